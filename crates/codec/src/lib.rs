@@ -1,0 +1,1 @@
+//! Floats to bits and back.

@@ -1,0 +1,1 @@
+//! The commit and the change of ring, as a state machine.

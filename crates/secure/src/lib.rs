@@ -1,0 +1,1 @@
+//! Connections authenticated and encrypted from a job's secret.

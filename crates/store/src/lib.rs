@@ -1,0 +1,1 @@
+//! Where a job's ring is recorded: the embedded coordinator, or etcd.

@@ -1,1 +1,184 @@
-//! Who sends what to whom.
+//! Who sends what to whom: a pure function from members, racks and sizes to routes.
+//!
+//! Members form a tree of groups, and a step is cut into chunks. For each chunk, every group picks
+//! one of its parts, and the member that stands for that part stands for the group. The others send
+//! it their sums, so that the member that stands for the root ends up owning the chunk. The result
+//! then travels back round the same groups, outermost first. All three schedules are this one
+//! construction: they differ in the size of a group, and in the path that sums take inside one.
+//!
+//! Only integer arithmetic is used, so every member computes the same plan on any processor.
+
+mod bits;
+mod chunks;
+mod schedule;
+mod tree;
+mod turns;
+
+use std::cmp::Reverse;
+use std::ops::Range;
+
+pub use schedule::{Schedule, UnknownSchedule};
+use tree::{Group, Tree};
+use turns::Turns;
+
+/// One end of a message on its way to a chunk's owner.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Hop {
+    /// The member at the other end, by its place in the ring.
+    pub member: usize,
+    /// Bits a value in that message.
+    pub bits: u8,
+}
+
+/// What one member does with one chunk.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Route {
+    /// Whose messages we add to our own values, in this order.
+    pub children: Vec<Hop>,
+    /// Where our message goes. `None` if we own the chunk: our message is then the result.
+    pub parent: Option<Hop>,
+    /// Who hands us the result. `None` if we own the chunk.
+    pub result_from: Option<usize>,
+    /// Whom we hand the result to, those with the longest way still to go first.
+    pub result_to: Vec<usize>,
+}
+
+/// The path that messages take inside a group.
+#[derive(Clone, Copy, Debug)]
+enum Path {
+    /// From each part to the next, always in the same direction.
+    Ring,
+    /// Straight between the picked part and each of the others.
+    Star,
+}
+
+/// The routes of every member for every chunk of a step.
+#[derive(Debug)]
+pub struct Plan {
+    schedule: Schedule,
+    bits: u8,
+    reduce: Path,
+    gather: Path,
+    tree: Tree,
+    turns: Turns,
+    /// The first block of each chunk, and then the number of blocks.
+    bounds: Vec<usize>,
+}
+
+impl Plan {
+    /// Plans a step for one member per entry of `racks`, which is sorted by rack.
+    ///
+    /// `bits` is the width of the result, and `result_len` its bytes for a range of blocks.
+    ///
+    /// # Panics
+    /// If there are no members.
+    pub fn new(
+        racks: &[&str],
+        schedule: Schedule,
+        bits: u8,
+        block_count: usize,
+        result_len: &dyn Fn(Range<usize>) -> usize,
+    ) -> Self {
+        assert!(!racks.is_empty(), "a ring has at least one member");
+        // A tiny step costs the latency of its hops, not the time of its bytes.
+        let tiny = chunks::is_tiny(result_len(0..block_count));
+        let schedule = match schedule {
+            Schedule::Auto if tiny => Schedule::Direct,
+            Schedule::Auto => Schedule::Nested,
+            chosen => chosen,
+        };
+        let (tree, reduce, gather) = match schedule {
+            Schedule::Flat => (Tree::flat(racks.len()), Path::Ring, Path::Ring),
+            Schedule::Nested | Schedule::Auto => (Tree::new(racks, 4), Path::Ring, Path::Ring),
+            Schedule::Direct if tiny => (Tree::new(racks, 16), Path::Star, Path::Star),
+            Schedule::Direct => (Tree::new(racks, 16), Path::Star, Path::Ring),
+        };
+        let turns = Turns::new(&tree);
+        let bounds = chunks::cut(block_count, result_len, turns.periods());
+        Self { schedule, bits, reduce, gather, tree, turns, bounds }
+    }
+
+    /// The schedule in use, never [`Schedule::Auto`].
+    pub fn schedule(&self) -> Schedule {
+        self.schedule
+    }
+
+    /// The number of chunks: at least one, even with no blocks.
+    pub fn chunk_count(&self) -> usize {
+        self.bounds.len() - 1
+    }
+
+    /// The blocks that make up a chunk.
+    pub fn blocks(&self, chunk: usize) -> Range<usize> {
+        self.bounds[chunk]..self.bounds[chunk + 1]
+    }
+
+    /// A member's route for each chunk.
+    pub fn routes(&self, member: usize) -> Vec<Route> {
+        (0..self.chunk_count()).map(|chunk| self.route(member, chunk)).collect()
+    }
+
+    /// All chunks, in the order in which a member should prefer to work on them.
+    ///
+    /// The backward pass yields the last blocks first, so they come first, and chunk 0 comes last.
+    /// Within each lap of its innermost group, a member starts with the chunk that has the longest
+    /// way to go. At any moment, therefore, each member of the group works for a different owner.
+    pub fn send_order(&self, member: usize) -> Vec<usize> {
+        let mut order: Vec<usize> = (0..self.chunk_count()).rev().collect();
+        if let Some((group, place)) = self.tree.groups_above(member).next() {
+            let lap = self.turns.lap(group.level);
+            order.sort_by_cached_key(|&chunk| {
+                let way_to_go = group.distance(place, self.turns.pick(group, chunk));
+                (chunk == 0, Reverse(chunk / lap), Reverse(way_to_go))
+            });
+        }
+        order
+    }
+
+    /// Describes the harm, if these settings are known to hurt training.
+    pub fn warning(&self) -> Option<String> {
+        bits::warning(self.schedule, self.bits, self.tree.member_count())
+    }
+
+    /// Climbs from the member towards the root, for as long as it stands for the group.
+    fn route(&self, member: usize, chunk: usize) -> Route {
+        let mut route = Route::default();
+        for (group, place) in self.tree.groups_above(member) {
+            let size = group.parts.len();
+            let picked = self.turns.pick(group, chunk);
+            // Seats count round the ring from the picked part, which has seat 0.
+            let seat = group.distance(picked, place);
+            let at = |seat: usize| self.representative(group.parts[(picked + seat) % size], chunk);
+
+            let (senders, receiver) = match self.reduce {
+                Path::Ring if seat == 0 => (size - 1..size, 0),
+                Path::Ring => (seat.max(2) - 1..seat, seat + 1),
+                Path::Star if seat == 0 => (1..size, 0),
+                Path::Star => (0..0, 0),
+            };
+            let (source, sinks) = match self.gather {
+                Path::Ring => (seat.saturating_sub(1), seat + 1..size.min(seat + 2)),
+                Path::Star if seat == 0 => (0, 1..size),
+                Path::Star => (0, 0..0),
+            };
+            route.children.extend(senders.map(at));
+            route.result_to.splice(0..0, sinks.map(|seat| at(seat).member));
+            if seat != 0 {
+                route.parent = Some(Hop { member: at(receiver).member, bits: at(seat).bits });
+                route.result_from = Some(at(source).member);
+                break;
+            }
+        }
+        route
+    }
+
+    /// The member that stands for a node of the tree in this chunk, and the bits that it sends.
+    fn representative(&self, mut node: usize, chunk: usize) -> Hop {
+        let mut one_in = 1;
+        while let Some(group @ Group { parts, .. }) = self.tree.group(node) {
+            one_in *= parts.len();
+            node = parts[self.turns.pick(group, chunk)];
+        }
+        Hop { member: node, bits: bits::hop_bits(self.bits, one_in, self.tree.member_count()) }
+    }
+}

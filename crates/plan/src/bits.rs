@@ -1,0 +1,42 @@
+//! How many bits each hop gets, and when they are too few.
+
+use crate::Schedule;
+
+/// Up to this many members, extra bits would cost the ring its 15x compression.
+const SMALL_RING: usize = 16;
+
+/// Bits a value for a member that sends only one chunk in `one_in` at this level of the tree.
+///
+/// Every level adds about as much rounding noise as the first, yet carries a fraction of its bytes,
+/// so bits are cheap there. They follow the sender's share rather than the level's height: a member
+/// of a small rack stands for it often, and its link could not carry as many.
+pub(crate) fn hop_bits(bits: u8, one_in: usize, members: usize) -> u8 {
+    if bits >= 8 || members <= SMALL_RING {
+        return bits;
+    }
+    let extra = match one_in {
+        ..3 => 0,
+        3..12 => 1,
+        12..48 => 2,
+        48.. => 4,
+    };
+    (bits + extra).min(8)
+}
+
+pub(crate) fn warning(schedule: Schedule, bits: u8, members: usize) -> Option<String> {
+    // A flat ring's noise grows with its length, and each bit cuts it to about a quarter.
+    let too_long = bits < 8 && members > 4_usize.pow(bits.into()) / 2;
+    if schedule == Schedule::Flat && too_long {
+        Some(format!(
+            "the flat schedule rounds each value {members} times in a row, which hurts training at \
+             bits={bits}: use schedule=\"auto\", or more bits"
+        ))
+    } else if bits == 1 {
+        Some(
+            "bits=1 can cost accuracy: compare a short run with bits=2 before you rely on it"
+                .into(),
+        )
+    } else {
+        None
+    }
+}

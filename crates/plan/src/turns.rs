@@ -1,0 +1,58 @@
+//! Whose turn it is: which of its parts a group picks for each chunk.
+//!
+//! A chunk's number is read as one digit for each level of the tree, the innermost varying fastest.
+//! Each digit sets a dial that all groups of that level read, so that neighbouring groups pick
+//! members in like places, and a member meets few peers. Picks are even, whatever was picked below.
+//! A member of a group of `k` then passes on `(k - 1) / k` of the chunks that it holds at that level
+//! and keeps the rest for the next, which adds up to the same load in a tree of any shape.
+
+use crate::tree::{Group, Tree};
+
+/// Positions of the dial between one digit and the next.
+const FINE: u64 = 1 << 16;
+
+#[derive(Debug)]
+pub(crate) struct Turns {
+    /// For each level, the chunks after which all the digits below it repeat; and then all digits.
+    periods: Vec<usize>,
+}
+
+impl Turns {
+    pub fn new(tree: &Tree) -> Self {
+        let mut periods = vec![1];
+        for level in 0..tree.level_count() {
+            let groups = tree.groups().iter().filter(|group| group.level == level);
+            let largest = groups.map(|group| group.parts.len()).max().unwrap_or(1);
+            periods.push(periods[level] * largest);
+        }
+        Self { periods }
+    }
+
+    /// Numbers of chunks that load the innermost 0, 1, 2, ... levels evenly, as do their multiples.
+    pub fn periods(&self) -> &[usize] {
+        &self.periods
+    }
+
+    /// The base of a level's digit: the size of its largest group.
+    pub fn lap(&self, level: usize) -> usize {
+        self.periods[level + 1] / self.periods[level]
+    }
+
+    /// The place of the part that a group picks for a chunk.
+    pub fn pick(&self, group: &Group, chunk: usize) -> usize {
+        let period = self.periods[group.level];
+        let (turn, lower_digits) = ((chunk / period) as u64, (chunk % period) as u64);
+        let lap = self.lap(group.level) as u64;
+        // A group smaller than the largest has no digit for each part: the jitter shares them out.
+        let jitter = golden(turn / lap);
+        // Without the skew, a step with fewer chunks than a period would never pick the last parts.
+        let skew = golden(lower_digits) * lap;
+        let dial = (turn * FINE + jitter + skew) % (lap * FINE);
+        (dial * group.parts.len() as u64 / (lap * FINE)) as usize
+    }
+}
+
+/// Multiples of the golden ratio, modulo one, in units of `1 / FINE`: any run is spread evenly.
+fn golden(index: u64) -> u64 {
+    index.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> (u64::BITS - FINE.ilog2())
+}

@@ -1,1 +1,22 @@
-//! Connections authenticated and encrypted from a job's secret.
+//! Connections that only holders of a job's secret can open, read or alter.
+//!
+//! Both ends derive one key pair from the secret, and accept no other in a TLS 1.3 handshake. There
+//! are no certificates, so there is nothing to issue, and nothing that depends on a clock.
+
+mod connect;
+mod listener;
+mod secret;
+mod tls;
+mod value;
+
+pub use connect::{ConnectError, connect};
+pub use listener::{BindError, Listener};
+pub use secret::{SIGNATURE_LEN, Secret};
+pub use value::{read_value, write_value};
+
+/// An authenticated, encrypted connection with `TCP_NODELAY` set. `get_ref().0` is its socket.
+pub type Stream = tokio_rustls::TlsStream<tokio::net::TcpStream>;
+
+/// The listener's first byte. In TLS 1.3 a client finishes before the server has checked it, so
+/// only this tells the client that its connection was accepted.
+const WELCOME: u8 = b'R';

@@ -1,0 +1,59 @@
+//! The dialling end of a connection.
+
+use std::io::{self, ErrorKind};
+use std::net::SocketAddr;
+
+use tokio::io::AsyncReadExt;
+use tokio::net::TcpStream;
+use tokio_rustls::TlsConnector;
+
+use crate::{Secret, Stream, WELCOME};
+
+/// A crowded listener hangs up on its slowest handshakes, and may take ours for one of them.
+const REDIALS: usize = 4;
+
+/// Why [`connect`] failed.
+#[derive(Debug, thiserror::Error)]
+pub enum ConnectError {
+    /// The host is up, and no process listens on that port.
+    #[error("nobody listens there")]
+    Refused,
+    /// The listener holds another secret, or only one of the two ends has any.
+    #[error("it holds a different secret: give every process of the job the same RINGSUM_SECRET")]
+    WrongSecret,
+    /// Anything else, which may well pass.
+    #[error(transparent)]
+    Other(io::Error),
+}
+
+/// Opens a connection, and returns once each end has accepted the other. It has no timeout.
+pub async fn connect(address: SocketAddr, secret: &Secret) -> Result<Stream, ConnectError> {
+    let mut outcome = dial(address, secret).await;
+    for _ in 0..REDIALS {
+        if !outcome.as_ref().is_err_and(hung_up) {
+            break;
+        }
+        outcome = dial(address, secret).await;
+    }
+    outcome.map_err(|error| match error.get_ref().and_then(|cause| cause.downcast_ref()) {
+        Some(rustls::Error::InvalidCertificate(_)) => ConnectError::WrongSecret,
+        _ if error.kind() == ErrorKind::ConnectionRefused => ConnectError::Refused,
+        _ => ConnectError::Other(error),
+    })
+}
+
+async fn dial(address: SocketAddr, secret: &Secret) -> io::Result<Stream> {
+    let socket = TcpStream::connect(address).await?;
+    socket.set_nodelay(true)?;
+    let connector = TlsConnector::from(secret.0.client.clone());
+    let mut stream = connector.connect(secret.0.name.clone().into(), socket).await?;
+    if stream.read_u8().await? != WELCOME {
+        return Err(io::Error::new(ErrorKind::InvalidData, "the listener speaks another protocol"));
+    }
+    Ok(stream.into())
+}
+
+fn hung_up(error: &io::Error) -> bool {
+    use ErrorKind::{BrokenPipe, ConnectionReset, UnexpectedEof};
+    matches!(error.kind(), BrokenPipe | ConnectionReset | UnexpectedEof)
+}

@@ -1,1 +1,149 @@
-//! Where a job's ring is recorded: the embedded coordinator, or etcd.
+//! Where a job's ring is recorded: a few keys, with linearizable reads and compare-and-swap.
+//!
+//! A [`Store`] is a client of the embedded [`Coordinator`], or of etcd. It connects only when it is
+//! used and lets go soon after, since a healthy job has no need of it.
+
+mod embedded;
+mod etcd;
+mod failover;
+mod pool;
+mod url;
+
+use std::net::IpAddr;
+
+use ringsum_secure::Secret;
+use serde::{Deserialize, Serialize};
+
+pub use embedded::Coordinator;
+pub use etcd::EtcdAccess;
+use url::{Scheme, Url};
+
+/// The largest value. By default etcd takes requests of up to 1.5 MiB, keys included.
+pub const VALUE_LIMIT_BYTES: usize = 1400 << 10;
+
+/// What a key holds.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Entry {
+    /// Names the write that left this value, for [`Store::swap`]. Versions have no order. A store
+    /// that has lost its data does not use them again, except that etcd gives a missing key 0.
+    pub version: u64,
+    /// `None` if the key is missing.
+    #[serde(with = "serde_bytes")]
+    pub value: Option<Vec<u8>>,
+}
+
+/// Why a call to the store failed.
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum StoreError {
+    /// The store's URL makes no sense.
+    #[error("{0}")]
+    BadUrl(String),
+    /// No answer came. A write may have taken effect, or may yet.
+    #[error("{0}")]
+    Unreachable(String),
+    /// A wrong secret, password or certificate, or a value too large: retrying is useless.
+    #[error("{0}")]
+    Denied(String),
+}
+
+/// A client of the store. Every call ends within about four seconds.
+pub struct Store {
+    url: Url,
+    client: Client,
+}
+
+enum Client {
+    Embedded(embedded::Client),
+    Etcd(etcd::Client),
+}
+
+impl Store {
+    /// Opens `ringsum://host:port`, `etcd://a:2379,b:2379` or, with TLS, `etcds://a:2379,b:2379`,
+    /// without connecting yet. Credentials for etcd come from [`EtcdAccess::from_env`].
+    pub fn open(url: &str, secret: &Secret) -> Result<Self, StoreError> {
+        Self::open_with(url, secret, &EtcdAccess::from_env())
+    }
+
+    /// Like [`Store::open`], with the given credentials for etcd.
+    pub fn open_with(url: &str, secret: &Secret, access: &EtcdAccess) -> Result<Self, StoreError> {
+        let url = Url::parse(url)?;
+        let client = match url.scheme {
+            Scheme::Embedded => Client::Embedded(embedded::Client::new(&url, secret)),
+            Scheme::Etcd | Scheme::EtcdTls => {
+                Client::Etcd(etcd::Client::new(&url, secret, access)?)
+            }
+        };
+        Ok(Self { url, client })
+    }
+
+    /// Our own address on the route to the store. The store need not be up.
+    pub async fn local_ip(&self) -> Result<IpAddr, StoreError> {
+        self.url.local_ip().await
+    }
+
+    /// Reads a key, and sees every write that finished before the call.
+    pub async fn read(&self, key: &str) -> Result<Entry, StoreError> {
+        match &self.client {
+            Client::Embedded(client) => client.read(key).await,
+            Client::Etcd(client) => client.read(key).await,
+        }
+    }
+
+    /// Writes a value if the key is still at `version`.
+    ///
+    /// `Ok(false)` means that it was never written. After an error the outcome is unknown.
+    pub async fn swap(&self, key: &str, version: u64, value: &[u8]) -> Result<bool, StoreError> {
+        self.write(key, Some(version), value).await
+    }
+
+    /// Writes a value, whatever the key holds.
+    ///
+    /// A request that went unanswered is sent again, and the first copy may still arrive after a
+    /// later write. Where the order of writes matters, use [`Store::swap`].
+    pub async fn put(&self, key: &str, value: &[u8]) -> Result<(), StoreError> {
+        self.write(key, None, value).await.map(drop)
+    }
+
+    async fn write(&self, key: &str, over: Option<u64>, value: &[u8]) -> Result<bool, StoreError> {
+        if value.len() > VALUE_LIMIT_BYTES {
+            return Err(StoreError::Denied(format!(
+                "{key} would hold {} bytes, and the store's limit is {VALUE_LIMIT_BYTES}",
+                value.len()
+            )));
+        }
+        let write =
+            Write { key: key.to_owned(), over, version: new_version(), value: value.into() };
+        let answer = match &self.client {
+            Client::Embedded(client) => client.write(&write).await?,
+            Client::Etcd(client) => client.write(&write).await?,
+        };
+        if answer.value || !answer.repeated {
+            return Ok(answer.value);
+        }
+        // The swap was sent more than once, and may have lost to its own first copy.
+        if self.read(key).await?.version == write.version {
+            return Ok(true);
+        }
+        Err(StoreError::Unreachable(format!("{} lost its answer to a write of {key}", self.url)))
+    }
+}
+
+/// A request to store a value.
+#[derive(Clone, Serialize, Deserialize)]
+struct Write {
+    key: String,
+    /// The version that the key must have, if it matters.
+    over: Option<u64>,
+    /// The version that it has afterwards.
+    version: u64,
+    #[serde(with = "serde_bytes")]
+    value: Vec<u8>,
+}
+
+/// Versions are random. A counter would start again on a store that has lost its data, and let a
+/// swap through whose read came before the loss. They are never 0, and always have a successor.
+fn new_version() -> u64 {
+    let mut bytes = [0; 8];
+    getrandom::getrandom(&mut bytes).expect("the operating system supplies random bytes");
+    u64::from_le_bytes(bytes).clamp(1, u64::MAX - 1)
+}

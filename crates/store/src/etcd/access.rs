@@ -1,0 +1,63 @@
+//! What it takes to be let into an etcd: certificates, or a user and password.
+
+use std::path::{Path, PathBuf};
+use std::{env, fs};
+
+use tonic::transport::{Certificate, ClientTlsConfig, Identity};
+
+use super::messages::AuthenticateRequest;
+use crate::StoreError;
+
+/// Credentials for etcd. Files are in PEM form.
+#[derive(Clone, Default)]
+pub struct EtcdAccess {
+    /// `RINGSUM_ETCD_CACERT`: the authority behind etcd's certificates, if not one of the system's.
+    pub cacert: Option<PathBuf>,
+    /// `RINGSUM_ETCD_CERT`: our certificate, if etcd asks for one.
+    pub cert: Option<PathBuf>,
+    /// `RINGSUM_ETCD_KEY`: its private key.
+    pub key: Option<PathBuf>,
+    /// `RINGSUM_ETCD_USER`: a user who may read and write the keys under `/ringsum/`.
+    pub user: Option<String>,
+    /// `RINGSUM_ETCD_PASSWORD`: that user's password.
+    pub password: Option<String>,
+}
+
+impl EtcdAccess {
+    /// Reads each field from its environment variable.
+    pub fn from_env() -> Self {
+        let var = |name| env::var(format!("RINGSUM_ETCD_{name}")).ok().filter(|v| !v.is_empty());
+        Self {
+            cacert: var("CACERT").map(PathBuf::from),
+            cert: var("CERT").map(PathBuf::from),
+            key: var("KEY").map(PathBuf::from),
+            user: var("USER"),
+            password: var("PASSWORD"),
+        }
+    }
+
+    pub(super) fn tls(&self) -> Result<ClientTlsConfig, StoreError> {
+        let config = match &self.cacert {
+            Some(path) => ClientTlsConfig::new().ca_certificate(Certificate::from_pem(read(path)?)),
+            None => ClientTlsConfig::new().with_native_roots(),
+        };
+        match (&self.cert, &self.key) {
+            (Some(cert), Some(key)) => {
+                Ok(config.identity(Identity::from_pem(read(cert)?, read(key)?)))
+            }
+            (None, None) => Ok(config),
+            _ => Err(StoreError::Denied("set both RINGSUM_ETCD_CERT and RINGSUM_ETCD_KEY".into())),
+        }
+    }
+
+    pub(super) fn login(&self) -> Option<AuthenticateRequest> {
+        let password = self.password.clone().unwrap_or_default();
+        Some(AuthenticateRequest { name: self.user.clone()?, password })
+    }
+}
+
+fn read(path: &Path) -> Result<Vec<u8>, StoreError> {
+    fs::read(path).map_err(|error| {
+        StoreError::Denied(format!("cannot read {}, given for etcd: {error}", path.display()))
+    })
+}

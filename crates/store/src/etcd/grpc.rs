@@ -1,0 +1,105 @@
+//! gRPC calls to one member of etcd, and what their errors mean for us.
+
+use std::collections::HashMap;
+use std::error::Error;
+use std::time::Duration;
+use std::{io, iter};
+
+use prost::Message;
+use tonic::client::Grpc;
+use tonic::codegen::http::uri::PathAndQuery;
+use tonic::metadata::AsciiMetadataValue;
+use tonic::transport::{Channel, Endpoint};
+use tonic::{Code, Request, Status};
+use tonic_prost::ProstCodec;
+
+use super::EtcdAccess;
+use crate::StoreError;
+use crate::failover::{Dialer, Failure};
+use crate::url::{Scheme, Url};
+
+/// How to dial each member, by its `host:port`.
+pub(super) struct Members(HashMap<String, Endpoint>);
+
+impl Members {
+    pub fn new(url: &Url, access: &EtcdAccess) -> Result<Self, StoreError> {
+        let tls = (url.scheme == Scheme::EtcdTls).then(|| access.tls()).transpose()?;
+        let scheme = if tls.is_some() { "https" } else { "http" };
+        let mut members = HashMap::new();
+        for name in &url.endpoints {
+            let mut endpoint = Endpoint::from_shared(format!("{scheme}://{name}"))
+                .map_err(|error| StoreError::BadUrl(format!("{url}: {}", root_cause(&error))))?;
+            if let Some(tls) = &tls {
+                endpoint = endpoint.tls_config(tls.clone()).map_err(|error| {
+                    StoreError::Denied(format!("bad certificates for etcd: {}", root_cause(&error)))
+                })?;
+            }
+            members.insert(name.clone(), endpoint);
+        }
+        Ok(Self(members))
+    }
+}
+
+impl Dialer for Members {
+    type Connection = Channel;
+    /// Many times a healthy write's few milliseconds, and well below an election's second or two.
+    const PATIENCE: Duration = Duration::from_millis(500);
+
+    async fn dial(&self, endpoint: &str) -> Result<Channel, Failure> {
+        self.0[endpoint].connect().await.map_err(|error| transport_failure(&error))
+    }
+}
+
+pub(super) async fn call<Q, A>(
+    channel: &Channel,
+    method: &'static str,
+    message: Q,
+    token: Option<AsciiMetadataValue>,
+) -> Result<A, Status>
+where
+    Q: Message + 'static,
+    A: Message + Default + 'static,
+{
+    let mut request = Request::new(message);
+    // A member without a leader then says so at once, instead of holding the request.
+    request.metadata_mut().insert("hasleader", AsciiMetadataValue::from_static("true"));
+    if let Some(token) = token {
+        request.metadata_mut().insert("token", token);
+    }
+    let mut grpc = Grpc::new(channel.clone());
+    grpc.ready().await.map_err(|error| Status::from_error(error.into()))?;
+    let path = PathAndQuery::from_static(method);
+    Ok(grpc.unary(request, path, ProstCodec::default()).await?.into_inner())
+}
+
+pub(super) fn failure(status: Status) -> Failure {
+    match status.code() {
+        _ if status.source().is_some() => transport_failure(&status),
+        Code::PermissionDenied | Code::InvalidArgument | Code::Unauthenticated => {
+            Failure::Denied(format!(
+                "{}: check RINGSUM_ETCD_USER and RINGSUM_ETCD_PASSWORD, and that the user may read \
+                 and write {}",
+                status.message(),
+                super::KEY_PREFIX
+            ))
+        }
+        _ => Failure::Passing(status.message().to_owned()),
+    }
+}
+
+fn transport_failure(error: &(dyn Error + 'static)) -> Failure {
+    let cause = root_cause(error);
+    let inner = cause.downcast_ref::<io::Error>().and_then(io::Error::get_ref);
+    match inner.and_then(|inner| inner.downcast_ref()) {
+        Some(rustls::Error::InvalidCertificate(_) | rustls::Error::AlertReceived(_)) => {
+            Failure::Denied(format!(
+                "{cause}: check RINGSUM_ETCD_CACERT, RINGSUM_ETCD_CERT and RINGSUM_ETCD_KEY"
+            ))
+        }
+        _ => Failure::Passing(cause.to_string()),
+    }
+}
+
+fn root_cause<'a>(error: &'a (dyn Error + 'static)) -> &'a (dyn Error + 'static) {
+    iter::successors(Some(error), |&error| error.source()).last().unwrap_or(error)
+}

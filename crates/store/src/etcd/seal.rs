@@ -1,0 +1,27 @@
+//! The form of a value in etcd: its version, the value, and a signature from the job's secret.
+//!
+//! Others may share the etcd. They can read a job's values, delete them or put old ones back, but
+//! cannot forge one, or move one to another key.
+
+use ringsum_secure::{SIGNATURE_LEN, Secret};
+
+use crate::{Entry, Write};
+
+pub(super) fn seal(secret: &Secret, write: &Write) -> Vec<u8> {
+    // The version leads, big-endian, so that etcd can test it by comparing bytes.
+    let mut sealed = [&write.version.to_be_bytes(), &write.value[..]].concat();
+    sealed.extend(secret.sign(&signed_bytes(&write.key, &sealed)));
+    sealed
+}
+
+/// Returns `None` unless a holder of the secret sealed this for this key.
+pub(super) fn unseal(secret: &Secret, key: &str, sealed: &[u8]) -> Option<Entry> {
+    let (body, signature) = sealed.split_last_chunk::<SIGNATURE_LEN>()?;
+    let (version, value) = body.split_first_chunk()?;
+    let entry = || Entry { version: u64::from_be_bytes(*version), value: Some(value.to_vec()) };
+    secret.verify(&signed_bytes(key, body), signature).then(entry)
+}
+
+fn signed_bytes(key: &str, body: &[u8]) -> Vec<u8> {
+    [&(key.len() as u64).to_be_bytes(), key.as_bytes(), body].concat()
+}

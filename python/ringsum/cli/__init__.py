@@ -1,0 +1,38 @@
+"""The `ringsum` command. Each subcommand has a file, which imports heavy things only when run."""
+
+import signal
+import sys
+from types import FrameType
+
+import typer
+from ringsum.cli import coordinator, lab, run
+from ringsum.lab import LabError
+
+# Options after the first word of a worker's command belong to that command.
+_TAKES_A_COMMAND = {"allow_interspersed_args": False}
+
+app = typer.Typer(
+    help="Compressed, atomic, fault-tolerant gradient sums over ordinary Ethernet.",
+    no_args_is_help=True,
+    add_completion=False,
+    pretty_exceptions_enable=False,
+)
+app.command(context_settings=_TAKES_A_COMMAND)(run.run)
+app.command(context_settings=_TAKES_A_COMMAND)(lab.lab)
+app.command()(coordinator.coordinator)
+
+
+def main() -> None:
+    for number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP):
+        # An ignored signal stays ignored: that is how nohup works.
+        if signal.getsignal(number) is not signal.SIG_IGN:
+            signal.signal(number, _unwind)
+    try:
+        app(prog_name="ringsum")
+    except LabError as error:
+        sys.exit(f"ringsum: {error}")
+
+
+def _unwind(number: int, frame: FrameType | None) -> None:
+    """Leaves through every `with` block, so that each cleans up."""
+    sys.exit(128 + number)

@@ -1,0 +1,47 @@
+"""Options that several subcommands share."""
+
+from typing import Annotated
+
+import typer
+from ringsum.lab import Queue, StoreKind, parse_rate
+
+_NETWORK = "The lab's network"
+
+
+def _rate(text: str) -> float:
+    try:
+        return parse_rate(text)
+    except ValueError as error:
+        raise typer.BadParameter(str(error)) from None
+
+
+Command = Annotated[list[str], typer.Argument(help="What each worker runs.", show_default=False)]
+Workers = Annotated[int, typer.Option("--workers", "-n", min=1, help="How many workers to start.")]
+Store = Annotated[
+    StoreKind, typer.Option(help="The embedded coordinator, or three members of a real etcd.")
+]
+Restarts = Annotated[
+    int, typer.Option(min=0, help="How many times a worker that fails is started again.")
+]
+Rate = Annotated[
+    float | None,
+    typer.Option(
+        "--rate",
+        parser=_rate,
+        metavar="RATE",
+        help="Of each worker's link, each way, such as 100mbit or 10gbit.",
+        rich_help_panel=_NETWORK,
+    ),
+]
+RackSize = Annotated[int, typer.Option(min=1, help="Workers in a rack.", rich_help_panel=_NETWORK)]
+Oversubscription = Annotated[
+    float,
+    typer.Option(min=1, help="A rack's links together, over its uplink.", rich_help_panel=_NETWORK),
+]
+HostQueue = Annotated[
+    Queue,
+    typer.Option(help="Whether urgent packets pass a host's own data.", rich_help_panel=_NETWORK),
+]
+Mtu = Annotated[
+    int, typer.Option(min=576, max=65535, help="The largest packet.", rich_help_panel=_NETWORK)
+]

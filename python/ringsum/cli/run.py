@@ -1,0 +1,21 @@
+"""`ringsum run`: a whole job on this machine's loopback."""
+
+import typer
+from ringsum.cli import options
+from ringsum.lab import Fleet, StoreKind
+
+
+def run(
+    command: options.Command,
+    workers: options.Workers,
+    store: options.Store = StoreKind.COORDINATOR,
+    restarts: options.Restarts = 0,
+) -> None:
+    """Start a store and workers on this machine: ringsum run -n 8 -- python train.py
+
+    When a worker dies the others go on. The exit code is 0 if every worker's last run succeeded,
+    and otherwise that of the first to fail for good.
+    """
+    with Fleet(command, workers, store=store) as fleet:
+        fleet.start()
+        raise typer.Exit(fleet.wait(restarts))

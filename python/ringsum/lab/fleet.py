@@ -1,0 +1,134 @@
+"""One job on this machine: its store, its workers and what they are told."""
+
+import os
+import secrets
+import signal
+from collections.abc import Mapping, Sequence
+from contextlib import ExitStack, closing
+from pathlib import Path
+
+from ringsum.lab.errors import LabError
+from ringsum.lab.network import Network
+from ringsum.lab.process import Process
+from ringsum.lab.site import Output, Site, print_prefixed, raise_descriptor_limit
+from ringsum.lab.stores import StoreKind
+from ringsum.lab.topology import Topology
+
+
+class Fleet:
+    """Workers w0, w1, ... all run `command`, on loopback or, given a `topology`, in a lab.
+
+    Nothing runs until `start`. Leaving the `with` block ends and removes everything.
+    """
+
+    def __init__(
+        self,
+        command: Sequence[str],
+        workers: int,
+        *,
+        store: StoreKind = StoreKind.COORDINATOR,
+        topology: Topology | None = None,
+        env: Mapping[str, str] | None = None,
+        output: Output = print_prefixed,
+    ) -> None:
+        raise_descriptor_limit()
+        names = [f"w{rank}" for rank in range(workers)]
+        self.secret = os.environ.get("RINGSUM_SECRET") or secrets.token_urlsafe(32)
+        self._output = output
+        with ExitStack() as stack:
+            network = None
+            if topology:
+                network = stack.enter_context(closing(Network(topology, names, store.hosts)))
+            self.site = stack.enter_context(closing(Site(network)))
+            self.store = store.create(self.site, self.secret)
+            self.env = {**self._job_env(names), **(env or {})}
+            """What every worker is told, on top of our own environment."""
+            self.workers = {
+                name: self.site.process(name, command, self._worker_env(name, rank), output)
+                for rank, name in enumerate(names)
+            }
+            self._cleanup = stack.pop_all()
+
+    def __enter__(self) -> "Fleet":
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self._cleanup.close()
+
+    @property
+    def network(self) -> Network:
+        if self.site.network is None:
+            raise LabError("this job runs on loopback: give it a topology to have links to fail")
+        return self.site.network
+
+    @property
+    def directory(self) -> Path:
+        """Scratch space, in shared memory if possible, that goes when the fleet does."""
+        return self.site.supervisor.directory
+
+    def start(self) -> None:
+        self.store.start()
+        for worker in self.workers.values():
+            worker.start()
+
+    def wait(self, restarts: int = 0) -> int:
+        """Waits for all the workers, starting each one that fails again up to `restarts` times.
+
+        Returns 0 if every worker's last run succeeded, and else the code of the first to fail
+        for good, as a shell would give it.
+        """
+        waiting = [worker for worker in self.workers.values() if worker.starts]
+        exits = self.site.supervisor.exits
+        first_failure = 0
+        while waiting:
+            with exits:
+                ended = exits.wait_for(lambda: [w for w in waiting if not w.running])
+            for worker in ended:
+                code = worker.returncode or 0
+                # Once a worker has finished, the job is over and there is no ring to come back to.
+                job_is_over = any(w.returncode == 0 for w in self.workers.values())
+                if code != 0 and worker.starts <= restarts and not job_is_over:
+                    self._announce(worker, f"restart {worker.starts} of {restarts}")
+                    worker.start()
+                    continue
+                waiting.remove(worker)
+                if code != 0:
+                    self._announce(worker, f"{len(waiting)} still running")
+                    first_failure = first_failure or (code if code > 0 else 128 - code)
+        return first_failure
+
+    def _announce(self, worker: Process, consequence: str) -> None:
+        code = worker.returncode or 0
+        fate = f"exited with code {code}" if code > 0 else f"died ({signal.strsignal(-code)})"
+        self._output("ringsum", f"{worker.name} {fate}; {consequence}", True)
+
+    def _job_env(self, names: Sequence[str]) -> dict[str, str]:
+        state_directory = self.directory / "state"
+        state_directory.mkdir()
+        cores_each = str(max(1, len(os.sched_getaffinity(0)) // len(names)))
+        defaults = {
+            "RINGSUM_JOB": f"run-{secrets.token_hex(4)}",
+            "RINGSUM_STATE_DIR": str(state_directory),
+            # Otherwise NumPy and PyTorch start a thread for every core in every worker.
+            "OMP_NUM_THREADS": cores_each,
+            "PYTHONUNBUFFERED": "1",
+        }
+        return {
+            **{key: os.environ.get(key, value) for key, value in defaults.items()},
+            "RINGSUM_COORDINATOR": self.store.url,
+            "RINGSUM_SECRET": self.secret,
+            "RINGSUM_WORKERS": str(len(names)),
+            # As torchrun sets them, so that a DistributedDataParallel script runs unchanged.
+            "WORLD_SIZE": str(len(names)),
+            "LOCAL_WORLD_SIZE": str(len(names)),
+            "MASTER_ADDR": self.site.address(names[0]),
+            "MASTER_PORT": str(self.site.reserve_port(names[0])),
+            "GLOO_SOCKET_IFNAME": self.site.device,
+        }
+
+    def _worker_env(self, name: str, rank: int) -> dict[str, str]:
+        env = {**self.env, "RINGSUM_NAME": name}
+        env |= dict.fromkeys(["RINGSUM_RANK", "RANK", "LOCAL_RANK"], str(rank))
+        if self.site.network:
+            env["RINGSUM_RACK"] = self.site.network.hosts[name].rack
+        return env

@@ -1,0 +1,83 @@
+"""A named process of a job, a worker or a member of the store, and the ways that it can fail."""
+
+import signal
+from collections.abc import Mapping, Sequence
+from contextlib import AbstractContextManager, nullcontext
+
+from ringsum.lab.network import Host
+from ringsum.lab.supervisor import Child, OnLine, Supervisor
+
+
+class Process:
+    """It may be started many times. `command` and `env` may be changed between runs."""
+
+    def __init__(
+        self,
+        supervisor: Supervisor,
+        name: str,
+        command: Sequence[str],
+        env: Mapping[str, str],
+        host: Host | None,
+        on_line: OnLine,
+    ) -> None:
+        self.name = name
+        self.command = list(command)
+        self.env = dict(env)
+        self.host = host
+        self.starts = 0
+        self._supervisor = supervisor
+        self._on_line = on_line
+        self._child: Child | None = None
+
+    @property
+    def running(self) -> bool:
+        """True for a paused process too."""
+        return self._child is not None and not self._child.ended.is_set()
+
+    @property
+    def pid(self) -> int | None:
+        return self._child.popen.pid if self._child and self.running else None
+
+    @property
+    def returncode(self) -> int | None:
+        """Of the latest run, once it has ended. Negative for a signal."""
+        return self._child.popen.returncode if self._child and not self.running else None
+
+    def on_its_host(self) -> AbstractContextManager[None]:
+        """Inside this block, new sockets and processes see the network as this process does."""
+        return self.host.namespace.entered() if self.host else nullcontext()
+
+    def start(self, extra_env: Mapping[str, str] | None = None) -> None:
+        """Starts a run. `extra_env` holds for this run alone."""
+        if self.running:
+            raise RuntimeError(f"{self.name} is already running")
+        env = {**self.env, **(extra_env or {})}
+        with self.on_its_host():
+            self._child = self._supervisor.spawn(self.command, env, self._on_line)
+        self.starts += 1
+
+    def kill(self) -> None:
+        """Sends SIGKILL, and returns once the process is gone."""
+        self.signal(signal.SIGKILL)
+        self.wait()
+
+    def restart(self, extra_env: Mapping[str, str] | None = None) -> None:
+        self.kill()
+        self.start(extra_env)
+
+    def pause(self) -> None:
+        self.signal(signal.SIGSTOP)
+
+    def resume(self) -> None:
+        self.signal(signal.SIGCONT)
+
+    def signal(self, number: int) -> None:
+        """Signals the process and its children, if it is running."""
+        if self._child:
+            self._child.signal(number)
+
+    def wait(self, timeout: float | None = None) -> int | None:
+        """Returns the exit code, or None if it still runs after `timeout` seconds."""
+        if self._child:
+            self._child.ended.wait(timeout)
+        return self.returncode

@@ -1,0 +1,68 @@
+"""Where a job's processes live: on loopback, or each on a host of the lab's network."""
+
+import os
+import resource
+import socket
+import sys
+from collections.abc import Callable, Mapping, Sequence
+from contextlib import ExitStack
+from functools import partial
+
+from ringsum.lab.network import HOST_DEVICE, Network
+from ringsum.lab.process import Process
+from ringsum.lab.supervisor import Supervisor
+
+Output = Callable[[str, str, bool], None]
+"""Takes a process's name, one of its lines, and whether that came from standard error.
+
+It is called on the thread that watches all the processes, so it must not wait for any of them.
+"""
+
+
+def print_prefixed(name: str, line: str, is_error: bool) -> None:
+    stream = sys.stderr if is_error else sys.stdout
+    stream.write(f"[{name}] {line}\n")
+    stream.flush()
+
+
+def raise_descriptor_limit() -> None:
+    """The usual soft limit of 1,024 is spent by 250 workers."""
+    _, hard = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (hard, hard))
+
+
+class Site:
+    def __init__(self, network: Network | None) -> None:
+        self.network = network
+        self.device = HOST_DEVICE if network else "lo"
+        self.supervisor = Supervisor()
+        self._reservations = ExitStack()
+
+    def address(self, name: str) -> str:
+        return self.network.hosts[name].address if self.network else "127.0.0.1"
+
+    def reserve_port(self, name: str) -> int:
+        """A port for `name` to listen on, which stays free while that process is down.
+
+        A socket that is bound but not listening refuses connections and keeps the kernel from
+        giving the port away, yet lets a server with SO_REUSEADDR take it.
+        """
+        with ExitStack() as stack:
+            if self.network:
+                stack.enter_context(self.network.hosts[name].namespace.entered())
+            holder = self._reservations.enter_context(socket.socket())
+        holder.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        holder.bind((self.address(name), 0))
+        return int(holder.getsockname()[1])
+
+    def process(
+        self, name: str, command: Sequence[str], env: Mapping[str, str], output: Output
+    ) -> Process:
+        """A process for the host of that name, with `env` on top of ours. It is not started."""
+        host = self.network.hosts[name] if self.network else None
+        on_line = partial(output, name)
+        return Process(self.supervisor, name, command, {**os.environ, **env}, host, on_line)
+
+    def close(self) -> None:
+        self.supervisor.close()
+        self._reservations.close()

@@ -1,0 +1,124 @@
+"""The store that a launched job uses: the embedded coordinator, or three real etcd members."""
+
+import json
+import socket
+import sys
+import time
+from abc import ABC, abstractmethod
+from collections import deque
+from enum import Enum
+from http.client import HTTPConnection, HTTPException
+from typing import Any
+
+from ringsum.lab.errors import LabError, find_program
+from ringsum.lab.process import Process
+from ringsum.lab.site import Site
+
+_START_SECONDS = 60.0
+_POLL_SECONDS = 0.02
+
+
+class Store(ABC):
+    url: str
+    members: dict[str, Process]
+
+    def __init__(self) -> None:
+        self.log: deque[str] = deque(maxlen=20)
+        """The members' latest lines, which are of interest only when one fails."""
+
+    def start(self) -> None:
+        """Starts the members that are down, and returns once the store answers."""
+        for member in self.members.values():
+            if not member.running:
+                member.start()
+        deadline = time.monotonic() + _START_SECONDS
+        while not self.answers():
+            all_running = all(member.running for member in self.members.values())
+            if not all_running or time.monotonic() > deadline:
+                raise LabError("\n".join([f"the store at {self.url} did not start:", *self.log]))
+            time.sleep(_POLL_SECONDS)
+
+    @abstractmethod
+    def answers(self) -> bool: ...
+
+    def _keep(self, name: str, line: str, is_error: bool) -> None:
+        self.log.append(f"[{name}] {line}")
+
+
+class CoordinatorStore(Store):
+    HOSTS = ("coordinator",)
+
+    def __init__(self, site: Site, secret: str) -> None:
+        super().__init__()
+        (name,) = self.HOSTS
+        self._address = (site.address(name), site.reserve_port(name))
+        listen = "{}:{}".format(*self._address)
+        command = [sys.executable, "-m", "ringsum", "coordinator", "--listen", listen]
+        self._process = site.process(name, command, {"RINGSUM_SECRET": secret}, self._keep)
+        self.url = f"ringsum://{listen}"
+        self.members = {name: self._process}
+
+    def answers(self) -> bool:
+        with self._process.on_its_host(), socket.socket() as probe:
+            probe.settimeout(1.0)
+            return probe.connect_ex(self._address) == 0
+
+
+class EtcdStore(Store):
+    HOSTS = ("etcd0", "etcd1", "etcd2")
+
+    def __init__(self, site: Site) -> None:
+        super().__init__()
+        etcd = find_program("etcd", "etcd-server")
+        self._clients = {n: f"{site.address(n)}:{site.reserve_port(n)}" for n in self.HOSTS}
+        peers = {n: f"http://{site.address(n)}:{site.reserve_port(n)}" for n in self.HOSTS}
+        self.url = "etcd://" + ",".join(self._clients.values())
+        self.members = {}
+        for name in self.HOSTS:
+            command = [
+                etcd,
+                f"--name={name}",
+                f"--data-dir={site.supervisor.directory / name}",
+                f"--listen-client-urls=http://{self._clients[name]}",
+                f"--advertise-client-urls=http://{self._clients[name]}",
+                f"--listen-peer-urls={peers[name]}",
+                f"--initial-advertise-peer-urls={peers[name]}",
+                "--initial-cluster=" + ",".join(f"{n}={url}" for n, url in peers.items()),
+            ]
+            # Members talk to one another directly, whatever proxy this shell has.
+            env = {"NO_PROXY": "*"}
+            self.members[name] = site.process(name, command, env, self._keep)
+
+    def answers(self) -> bool:
+        return all(self._status(name).get("leader") for name in self.members)
+
+    def leader(self) -> Process | None:
+        """The member that leads now, if any does."""
+        for name, member in self.members.items():
+            status = self._status(name)
+            if "leader" in status and status["leader"] == status["header"]["member_id"]:
+                return member
+        return None
+
+    def _status(self, name: str) -> dict[str, Any]:
+        connection = HTTPConnection(self._clients[name], timeout=1.0)
+        try:
+            with self.members[name].on_its_host():
+                connection.request("POST", "/v3/maintenance/status", "{}")
+            return dict(json.load(connection.getresponse()))
+        except (OSError, HTTPException, ValueError):
+            return {}
+        finally:
+            connection.close()
+
+
+class StoreKind(str, Enum):
+    COORDINATOR = "coordinator"
+    ETCD = "etcd"
+
+    @property
+    def hosts(self) -> tuple[str, ...]:
+        return EtcdStore.HOSTS if self is StoreKind.ETCD else CoordinatorStore.HOSTS
+
+    def create(self, site: Site, secret: str) -> Store:
+        return EtcdStore(site) if self is StoreKind.ETCD else CoordinatorStore(site, secret)

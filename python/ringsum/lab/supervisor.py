@@ -1,0 +1,187 @@
+"""Starts child processes, relays their output, notices their ends, and lets none outlive us."""
+
+import os
+import selectors
+import shutil
+import signal
+import subprocess
+import sys
+import tempfile
+import threading
+import time
+from collections.abc import Callable, Mapping, Sequence
+from contextlib import suppress
+from functools import partial
+from pathlib import Path
+from typing import IO
+
+from ringsum.lab import janitor
+from ringsum.lab.errors import LabError
+
+OnLine = Callable[[str, bool], None]
+"""Takes a line without its ending, and whether it came from standard error."""
+
+_GRACE_SECONDS = 3.0
+_LONGEST_LINE_BYTES = 1 << 20
+_SHARED_MEMORY = Path("/dev/shm")
+_LEAST_SHARED_BYTES = 1 << 30
+
+
+class Child:
+    """One run of a command, in a process group of its own."""
+
+    def __init__(self, popen: "subprocess.Popen[bytes]") -> None:
+        self.popen = popen
+        self.ended = threading.Event()
+        """Set once the process is gone and all that it wrote has been relayed."""
+
+    def signal(self, number: int) -> None:
+        if self.popen.returncode is None:
+            with suppress(ProcessLookupError):
+                os.killpg(self.popen.pid, number)
+
+
+class Supervisor:
+    """One thread serves all the children, so that a thousand of them cost little."""
+
+    def __init__(self) -> None:
+        self.directory = Path(tempfile.mkdtemp(prefix="ringsum-", dir=_scratch_parent()))
+        """Private scratch space, removed at the end."""
+        self.exits = threading.Condition()
+        """Notified whenever a child ends."""
+        self._janitor = subprocess.Popen(
+            [sys.executable, "-I", "-S", janitor.__file__, self.directory],
+            stdin=subprocess.PIPE,
+            bufsize=0,
+            start_new_session=True,
+        )
+        self._children: set[Child] = set()
+        self._selector = selectors.EpollSelector()
+        self._closing = os.eventfd(0)
+        self._selector.register(self._closing, selectors.EVENT_READ)
+        self._thread = threading.Thread(target=self._serve, name="supervisor", daemon=True)
+        self._thread.start()
+
+    def spawn(self, command: Sequence[str], env: Mapping[str, str], on_line: OnLine) -> Child:
+        try:
+            popen = subprocess.Popen(
+                command,
+                env=env,
+                stdin=subprocess.DEVNULL,
+                stdout=subprocess.PIPE,
+                stderr=subprocess.PIPE,
+                start_new_session=True,
+            )
+        except OSError as error:
+            raise LabError(f"cannot start `{command[0]}`: {error.strerror}") from None
+        assert popen.stdout and popen.stderr
+        child = Child(popen)
+        self._tell_janitor(f"+{popen.pid}")
+        pipes = [_Pipe(popen.stdout, on_line, False), _Pipe(popen.stderr, on_line, True)]
+        exit_watch = os.pidfd_open(popen.pid)
+        with self.exits:
+            self._children.add(child)
+            for pipe in pipes:
+                self._selector.register(pipe.file, selectors.EVENT_READ, partial(self._relay, pipe))
+            reap = partial(self._reap, child, exit_watch, pipes)
+            self._selector.register(exit_watch, selectors.EVENT_READ, reap)
+        return child
+
+    def close(self) -> None:
+        """Asks every child to end, kills those that don't, and removes the directory."""
+        with self.exits:
+            children = list(self._children)
+        for child in children:
+            child.signal(signal.SIGTERM)
+            child.signal(signal.SIGCONT)
+        deadline = time.monotonic() + _GRACE_SECONDS
+        for child in children:
+            if not child.ended.wait(max(0.0, deadline - time.monotonic())):
+                child.signal(signal.SIGKILL)
+        for child in children:
+            child.ended.wait()
+        os.eventfd_write(self._closing, 1)
+        self._thread.join()
+        self._selector.close()
+        os.close(self._closing)
+        self._janitor.communicate()
+
+    def _serve(self) -> None:
+        while True:
+            for key, _ in self._selector.select():
+                if key.fd == self._closing:
+                    return
+                with self.exits:
+                    key.data()
+
+    def _relay(self, pipe: "_Pipe") -> None:
+        if not pipe.file.closed and pipe.read() == b"":
+            self._finish(pipe)
+
+    def _finish(self, pipe: "_Pipe") -> None:
+        if not pipe.file.closed:
+            self._selector.unregister(pipe.file)
+            pipe.drain_and_close()
+
+    def _reap(self, child: Child, exit_watch: int, pipes: list["_Pipe"]) -> None:
+        # Its own children go with it. Until it is reaped, the group's number cannot be reused.
+        child.signal(signal.SIGKILL)
+        self._tell_janitor(f"-{child.popen.pid}")
+        for pipe in pipes:
+            self._finish(pipe)
+        child.popen.wait()
+        self._selector.unregister(exit_watch)
+        os.close(exit_watch)
+        self._children.remove(child)
+        child.ended.set()
+        self.exits.notify_all()
+
+    def _tell_janitor(self, line: str) -> None:
+        assert self._janitor.stdin
+        self._janitor.stdin.write(f"{line}\n".encode())
+
+
+class _Pipe:
+    """Cuts one of a child's outputs into lines."""
+
+    def __init__(self, file: IO[bytes], on_line: OnLine, is_error: bool) -> None:
+        os.set_blocking(file.fileno(), False)
+        self.file = file
+        self._on_line = on_line
+        self._is_error = is_error
+        self._unfinished = b""
+
+    def read(self) -> bytes | None:
+        """Relays what has arrived and returns it: None if nothing yet, and empty at the end."""
+        try:
+            data = os.read(self.file.fileno(), 1 << 16)
+        except BlockingIOError:
+            return None
+        # A carriage return ends a line too, or a progress bar would show only at the end.
+        lines = (self._unfinished + data).splitlines(keepends=True)
+        self._unfinished = b""
+        for line in lines:
+            if line.endswith((b"\n", b"\r")) or len(line) >= _LONGEST_LINE_BYTES:
+                self._emit(line)
+            else:
+                self._unfinished = line
+        return data
+
+    def drain_and_close(self) -> None:
+        while self.read():
+            pass
+        if self._unfinished:
+            self._emit(self._unfinished)
+        self.file.close()
+
+    def _emit(self, line: bytes) -> None:
+        # Whoever read our output may be gone, as after `| head`. The job goes on regardless.
+        with suppress(OSError):
+            self._on_line(line.rstrip(b"\r\n").decode(errors="replace"), self._is_error)
+
+
+def _scratch_parent() -> Path | None:
+    """Shared memory, unless it is missing or as small as a container's default."""
+    if not os.access(_SHARED_MEMORY, os.W_OK):
+        return None
+    return _SHARED_MEMORY if shutil.disk_usage(_SHARED_MEMORY).free > _LEAST_SHARED_BYTES else None

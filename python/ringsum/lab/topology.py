@@ -1,0 +1,47 @@
+"""The description of a lab's network: racks, rates and queues."""
+
+import re
+from collections.abc import Sequence
+from dataclasses import dataclass
+from enum import Enum
+
+_PREFIXES = {"": 1.0, "k": 1e3, "m": 1e6, "g": 1e9}
+
+
+class Queue(str, Enum):
+    """What a host's own outgoing queue does."""
+
+    PRIORITY = "priority"  # Urgent sockets pass queued data.
+    FIFO = "fifo"
+
+
+@dataclass(frozen=True)
+class Topology:
+    rate: float | None = None
+    """Bits a second on each worker's link, each way. None leaves the links unshaped."""
+    rack_size: int = 16
+    oversubscription: float = 1.0
+    """A rack's links together over its uplink. At 1 the uplink is never a limit."""
+    queue: Queue = Queue.PRIORITY
+    mtu: int = 1500
+
+    def racks(self, workers: Sequence[str]) -> dict[str, list[str]]:
+        starts = range(0, len(workers), self.rack_size)
+        return {
+            f"r{index}": list(workers[start : start + self.rack_size])
+            for index, start in enumerate(starts)
+        }
+
+    @property
+    def uplink_rate(self) -> float | None:
+        if self.rate is None or self.oversubscription <= 1:
+            return None
+        return self.rate * self.rack_size / self.oversubscription
+
+
+def parse_rate(text: str) -> float:
+    """Reads a rate as `tc` writes it, such as 100mbit or 2.5gbit, into bits a second."""
+    match = re.fullmatch(r"(\d+(?:\.\d+)?)\s*([kmg]?)bit(?:/s)?", text.strip().lower())
+    if match is None or float(match[1]) == 0:
+        raise ValueError(f"{text!r} is not a link rate; write it like 100mbit or 10gbit")
+    return float(match[1]) * _PREFIXES[match[2]]

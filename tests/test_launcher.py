@@ -1,0 +1,124 @@
+"""`ringsum run` and the fleet beneath it: what workers are told, and what is left afterwards."""
+
+import os
+import select
+import signal
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+import pytest
+from ringsum.lab import Fleet, StoreKind, Topology
+
+
+def launcher(script, *options):
+    return [sys.executable, "-m", "ringsum", "run", "--store=etcd", *options, "sh", "-c", script]
+
+
+def run(script, *options):
+    return subprocess.run(launcher(script, *options), capture_output=True, text=True)
+
+
+def until(condition):
+    while not condition():
+        time.sleep(0.01)
+
+
+def process_state(pid):
+    return Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[0]
+
+
+def test_workers_get_their_own_names_and_one_fresh_secret():
+    script = 'printf "$RINGSUM_NAME $RINGSUM_RANK $RINGSUM_WORKERS $RINGSUM_SECRET"; echo oops >&2'
+    done, again = run(script, "-n", "2"), run(script, "-n", "1")
+    secret = done.stdout.split()[-1]
+    assert done.returncode == 0
+    assert sorted(done.stdout.splitlines()) == [f"[w{r}] w{r} {r} 2 {secret}" for r in range(2)]
+    assert sorted(done.stderr.splitlines()) == ["[w0] oops", "[w1] oops"]
+    assert len(secret) >= 32
+    assert secret not in again.stdout
+
+
+def test_survivors_finish_and_the_exit_code_tells_of_the_death(tmp_path):
+    script = f"""
+        if [ $RINGSUM_RANK = 0 ]; then echo $$ > {tmp_path}/pid; kill -9 $$; fi
+        until [ -s {tmp_path}/pid ] && [ ! -e /proc/$(cat {tmp_path}/pid) ]; do sleep 0.01; done
+        echo survived
+    """
+    done = run(script, "-n", "3")
+    assert done.returncode == 128 + signal.SIGKILL
+    assert done.stdout.count("survived") == 2
+    assert "w0 died" in done.stderr
+
+
+@pytest.mark.parametrize(("restarts", "code"), [(1, 7), (2, 0)])
+def test_a_failing_worker_is_restarted_only_as_often_as_allowed(restarts, code):
+    script = "cd $RINGSUM_STATE_DIR; echo >> runs; echo ran; [ $(wc -l < runs) = 3 ] || exit 7"
+    done = run(script, "-n", "1", f"--restarts={restarts}")
+    assert done.returncode == code
+    assert done.stdout.count("ran") == restarts + 1
+
+
+def test_a_missing_program_is_named():
+    command = [*launcher("", "-n", "2")[:-3], "no-such-program"]
+    done = subprocess.run(command, capture_output=True, text=True)
+    assert done.returncode == 1
+    assert "cannot start `no-such-program`" in done.stderr
+
+
+@pytest.mark.parametrize("number", [signal.SIGINT, signal.SIGTERM, signal.SIGKILL])
+def test_nothing_outlives_a_launcher_that_is_signalled(number):
+    script = 'trap "" TERM; sleep 600 & echo $RINGSUM_STATE_DIR $$ $!; wait'
+    with subprocess.Popen(
+        launcher(script, "-n", "2"),
+        stdout=subprocess.PIPE,
+        text=True,
+        # A test runner that was started in the background would pass on an ignored SIGINT.
+        preexec_fn=lambda: signal.signal(signal.SIGINT, signal.SIG_DFL),
+    ) as process:
+        lines = [process.stdout.readline().split() for _ in range(2)]
+        state_directory = Path(lines[0][1])
+        children = Path(f"/proc/{process.pid}/task/{process.pid}/children").read_text().split()
+        watches = [os.pidfd_open(int(pid)) for pid in {*children, *lines[0][2:], *lines[1][2:]}]
+        assert state_directory.is_dir()
+        process.send_signal(number)
+        assert process.wait() in (128 + number, -signal.SIGKILL)
+    for watch in watches:
+        assert select.select([watch], [], [], 60)[0], "a process survived"
+        os.close(watch)
+    assert not state_directory.parent.exists()
+
+
+def test_a_worker_can_be_paused_killed_and_started_with_other_settings():
+    lines = []
+    command = ["sh", "-c", "echo ${MOOD:-calm}; exec sleep 600"]
+    with Fleet(command, 1, store=StoreKind.ETCD, output=lambda *line: lines.append(line)) as fleet:
+        worker = fleet.workers["w0"]
+        worker.start({"MOOD": "doomed"})
+        until(lambda: lines)
+        worker.pause()
+        until(lambda: process_state(worker.pid) == "T")
+        worker.resume()
+        until(lambda: process_state(worker.pid) == "S")
+        worker.kill()
+        assert worker.returncode == -signal.SIGKILL
+        worker.start()
+        until(lambda: len(lines) == 2)
+    assert lines == [("w0", "doomed", False), ("w0", "calm", False)]
+    assert not worker.running
+
+
+@pytest.mark.parametrize("topology", [None, Topology()], ids=["loopback", "lab"])
+def test_etcd_elects_another_leader_and_takes_the_old_one_back(topology):
+    if topology and os.geteuid() != 0:
+        pytest.skip("network namespaces need root")
+    with Fleet(["true"], 1, store=StoreKind.ETCD, topology=topology) as fleet:
+        fleet.store.start()
+        until(fleet.store.leader)
+        old = fleet.store.leader()
+        old.kill()
+        assert not fleet.store.answers()
+        until(lambda: fleet.store.leader() not in (None, old))
+        fleet.store.start()
+        assert old.running

@@ -1,1 +1,32 @@
-//! The commit and the change of ring, as a state machine.
+//! The commit and the change of ring, as a state machine with no sockets and no clock.
+//!
+//! A job is a sequence of *turns*. Each ends, on every member alike, as a committed sum (a *step*)
+//! or as a refusal of bad input. A ring makes one *attempt* at a turn: an attempt that fails ends
+//! the ring, and the next ring tries the turn again.
+//!
+//! - `ballot`: a healthy turn. Votes go up a tree, and the commit comes down.
+//! - `tally`: after a fault, members stop for good and gossip where they stood.
+//! - `decide`: from a tally to the next [`Record`], which one compare-and-swap makes true.
+//! - `change`: when to gossip, whom to probe, and whose turn it is to try the store.
+//! - `lateness`: who has yet to hand in a gradient.
+//! - [`Member`] joins these. Events go in, and [`Output`]s come out.
+
+mod ballot;
+mod change;
+mod decide;
+mod lateness;
+mod member;
+mod message;
+mod record;
+mod set;
+mod tally;
+
+pub use ballot::{Summary, Vote};
+pub use decide::{Blocked, Candidate, Request, found};
+pub use member::{Commit, Member, Output, Stored, Timing};
+pub use message::Message;
+pub use record::{
+    Absentee, Account, Attempt, Incarnation, Position, Quorum, Reason, Record, RingId, Seat,
+    Verdict, Worker, WriteOff,
+};
+pub use tally::Fault;

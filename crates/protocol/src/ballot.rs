@@ -1,0 +1,79 @@
+//! A healthy turn's commit: votes are gathered up a tree, and the outcome is announced down it.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
+use crate::record::Verdict;
+
+/// A hop costs more than a message, so the tree is wide: two levels reach 273 members.
+const FAN_OUT: usize = 16;
+
+pub fn parent(member: usize) -> Option<usize> {
+    member.checked_sub(1).map(|before| before / FAN_OUT)
+}
+
+pub fn children(member: usize, members: usize) -> Range<usize> {
+    let first = member * FAN_OUT + 1;
+    first.min(members)..(first + FAN_OUT).min(members)
+}
+
+/// What members add up about a turn as they vote. The commit does not depend on any of it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Summary {
+    pub error_energy: f64,
+    pub residual_energy: f64,
+    /// Someone is fetching a copy of the model, and will need the steps that follow it.
+    pub keep_history: bool,
+    /// The member that waited least for the result, and so was the last to hand in its gradient.
+    pub last_in: usize,
+    pub shortest_wait_s: f32,
+    pub longest_wait_s: f32,
+}
+
+impl Summary {
+    fn add(self, other: Self) -> Self {
+        let last = if other.shortest_wait_s < self.shortest_wait_s { other } else { self };
+        Self {
+            error_energy: self.error_energy + other.error_energy,
+            residual_energy: self.residual_energy + other.residual_energy,
+            keep_history: self.keep_history || other.keep_history,
+            longest_wait_s: self.longest_wait_s.max(other.longest_wait_s),
+            ..last
+        }
+    }
+}
+
+/// Says that a member, and all those below it in the tree, are ready with this verdict.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Vote {
+    pub verdict: Verdict,
+    pub summary: Summary,
+}
+
+pub enum Count {
+    Waiting,
+    Unanimous(Vote),
+    Split,
+}
+
+/// The votes of one member and its children, for one turn.
+#[derive(Clone, Debug, Default)]
+pub struct Ballot {
+    votes: BTreeMap<usize, Vote>,
+}
+
+impl Ballot {
+    /// Takes one of the `expected` votes. Only the last of them gives a count.
+    pub fn cast(&mut self, voter: usize, vote: Vote, expected: usize) -> Count {
+        if self.votes.insert(voter, vote).is_some() || self.votes.len() < expected {
+            return Count::Waiting;
+        }
+        if self.votes.values().any(|other| other.verdict != vote.verdict) {
+            return Count::Split;
+        }
+        let summary = self.votes.values().map(|vote| vote.summary).reduce(Summary::add);
+        Count::Unanimous(Vote { summary: summary.unwrap_or_default(), ..vote })
+    }
+}

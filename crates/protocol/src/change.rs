@@ -1,0 +1,126 @@
+//! The timing of a change of ring: when to gossip, whom to probe, and who tries the store first.
+
+use std::time::Duration;
+
+use crate::decide::Blocked;
+use crate::record::Reason;
+use crate::tally::{Fault, Tally};
+
+/// Gossip is repeated this often even without news, in case a link has mended.
+const REPEAT: Duration = Duration::from_secs(1);
+const PROBE_EVERY: Duration = Duration::from_millis(100);
+/// The head start that each rank of writers gives the rank before it. Ranks double in size.
+const HEAD_START: Duration = Duration::from_millis(250);
+/// Lets the reports of the accused overtake the accusations, where they are alive after all.
+const SETTLE: Duration = Duration::from_millis(20);
+
+/// One member's view of its stopped ring.
+#[derive(Clone, Debug)]
+pub struct Change {
+    pub tally: Tally,
+    /// The tally has news for our neighbours.
+    pub unsent: bool,
+    /// Someone has said that the store is not as we last saw it.
+    pub check_store: bool,
+    pub blocked: Option<Blocked>,
+    me: usize,
+    members: usize,
+    /// When we stop waiting for the members that nobody has heard from, or accused.
+    deadline: Duration,
+    complete_since: Option<Duration>,
+    gossiped: Option<Duration>,
+    probed: Duration,
+    probes: usize,
+    tried_store: Option<Duration>,
+}
+
+impl Change {
+    pub fn new(me: usize, members: usize, now: Duration, patience: Duration) -> Self {
+        Self {
+            tally: Tally::default(),
+            unsent: true,
+            check_store: false,
+            blocked: None,
+            me,
+            members,
+            deadline: now + patience,
+            complete_since: None,
+            gossiped: None,
+            probed: now,
+            probes: 0,
+            tried_store: None,
+        }
+    }
+
+    /// Notes the time at which the tally became as full as it is likely to get.
+    pub fn observe(&mut self, now: Duration, patience: Duration) {
+        // Whoever went silent with the accused has already had its `patience`.
+        if self.tally.accusations.iter().any(|a| a.fault == Fault::Silent) {
+            self.deadline = self.deadline.min(now + patience / 4);
+        }
+        if now >= self.deadline || self.tally.accounts_for(self.members) {
+            self.complete_since.get_or_insert(now);
+        }
+    }
+
+    pub fn is_complete(&self) -> bool {
+        self.complete_since.is_some()
+    }
+
+    /// Whether to send the tally to our neighbours now. News is batched, more so in a large ring.
+    pub fn gossip(&mut self, now: Duration) -> bool {
+        let batch = Duration::from_micros(5_000 + 25 * self.members as u64);
+        let due =
+            self.gossiped.is_none_or(|at| now >= at + if self.unsent { batch } else { REPEAT });
+        if due {
+            (self.gossiped, self.unsent) = (Some(now), false);
+        }
+        due
+    }
+
+    /// A member to call on, since its own neighbours may all be dead. Every member looks the same
+    /// distance round the ring, so that no one is called by many at once.
+    pub fn probe(&mut self, now: Duration) -> Option<usize> {
+        if now < self.probed + PROBE_EVERY {
+            return None;
+        }
+        (self.probed, self.probes) = (now, self.probes + 1);
+        // Multiples of the golden ratio spread evenly, and in time reach every distance.
+        let distance = (self.probes as f64 * 0.618_033_988_75).fract() * self.members as f64;
+        let member = (self.me + distance as usize) % self.members;
+        (!self.tally.reporters().contains(member)).then_some(member)
+    }
+
+    /// Whether to go to the store now. Usually one member does, and the rest hear of its record
+    /// before their time comes. If it cannot, twice as many try, and so on.
+    pub fn try_store(&mut self, now: Duration) -> bool {
+        let ahead = self.writers_ahead();
+        let due = match (self.tried_store, self.complete_since) {
+            (Some(at), _) if self.check_store => now >= at + HEAD_START,
+            (None, _) if self.check_store => true,
+            (_, None) => false,
+            (Some(at), _) => now >= at + HEAD_START + Duration::from_millis(20) * ahead,
+            (None, Some(since)) => {
+                let settle =
+                    if self.tally.accusations.is_empty() { Duration::ZERO } else { SETTLE };
+                now >= since + settle + HEAD_START * (u32::BITS - ahead.leading_zeros())
+            }
+        };
+        if due {
+            (self.tried_store, self.check_store) = (Some(now), false);
+        }
+        due
+    }
+
+    fn writers_ahead(&self) -> u32 {
+        let rank = |member| (!self.tally.sponsors.contains(member), member);
+        let reporters = self.tally.reporters();
+        let writers = reporters.iter().filter(|member| !self.tally.excused.contains_key(member));
+        writers.filter(|&member| rank(member) < rank(self.me)).count() as u32
+    }
+
+    /// When a job ends its members close one by one, and nobody needs a ring of those that remain.
+    pub fn is_winding_down(&self) -> bool {
+        !self.tally.wanted && self.tally.excused.values().any(|&reason| reason == Reason::Closed)
+    }
+}

@@ -1,0 +1,55 @@
+//! Finds out who a slow turn is waiting for.
+//!
+//! A member that has waited a while starts a roll call, which spreads by gossip. A hung trainer's
+//! native threads still answer it, so the culprit names itself, and in the end excuses itself.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::set::MemberSet;
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Roll {
+    pub turn: u64,
+    /// Members that had not handed in their gradient when they heard the call.
+    late: MemberSet,
+    /// Those of them that have since.
+    arrived: MemberSet,
+}
+
+impl Roll {
+    pub fn fits(&self, members: usize) -> bool {
+        self.late.fits(members) && self.arrived.fits(members)
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct Lateness {
+    pub roll: Roll,
+    pub since: Duration,
+    /// The roll has news for our neighbours.
+    pub unsent: bool,
+}
+
+impl Lateness {
+    pub fn new(turn: u64, now: Duration) -> Self {
+        Self { roll: Roll { turn, ..Roll::default() }, since: now, unsent: true }
+    }
+
+    pub fn merge(&mut self, other: &Roll) {
+        self.unsent |= self.roll.late.merge(&other.late) | self.roll.arrived.merge(&other.arrived);
+    }
+
+    pub fn answer(&mut self, me: usize, handed_in: bool) {
+        if !handed_in {
+            self.unsent |= self.roll.late.insert(me);
+        } else if self.roll.late.contains(me) {
+            self.unsent |= self.roll.arrived.insert(me);
+        }
+    }
+
+    pub fn awaited(&self) -> impl Iterator<Item = usize> + '_ {
+        self.roll.late.iter().filter(|&member| !self.roll.arrived.contains(member))
+    }
+}

@@ -1,0 +1,264 @@
+//! One worker's side of the protocol.
+//!
+//! Whoever drives a [`Member`] feeds it events, calls [`Member::tick`] after each batch of them and
+//! at least every [`Member::tick_interval`], and carries out its [`Output`]s in order. Messages may
+//! be delayed, reordered or duplicated. If one is lost, one end must come to `suspect` the other.
+
+mod changing;
+mod stepping;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use crate::ballot::{self, Ballot, Summary};
+use crate::change::Change;
+use crate::decide::{Blocked, Request};
+use crate::lateness::Lateness;
+use crate::message::{Body, Message};
+use crate::record::{Attempt, Incarnation, Position, Record, RingId, Worker};
+use crate::tally::Progress;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Timing {
+    pub patience: Duration,
+    pub step_timeout: Duration,
+}
+
+/// The attempt that we were ready with has committed.
+#[derive(Clone, Debug)]
+pub struct Commit {
+    pub attempt: Attempt,
+    /// Over all members. `None` if we learnt of the commit other than from the vote.
+    pub summary: Option<Summary>,
+    /// Some worker may come to ask for this turn, or for those kept before it.
+    pub keep_history: bool,
+}
+
+/// What the store held.
+#[derive(Clone, Debug)]
+pub struct Stored {
+    pub version: u64,
+    pub record: Option<Arc<Record>>,
+}
+
+#[derive(Clone, Debug)]
+pub enum Output {
+    Send {
+        to: Incarnation,
+        message: Message,
+    },
+    Commit(Commit),
+    /// There is a new record. Any attempt of an earlier ring that has not committed is void.
+    Ring(Arc<Record>),
+    /// Answer with [`Member::store_read`]. One call to the store is outstanding at a time.
+    ReadStore,
+    /// Answer with [`Member::store_swapped`].
+    SwapStore {
+        version: u64,
+        record: Arc<Record>,
+    },
+    /// The store has lost the record, so newcomers cannot find the ring through it.
+    StoreForgot,
+    /// The store holds another run of this job. This one can never change its ring again.
+    Replaced,
+}
+
+#[derive(Clone, Debug)]
+enum Phase {
+    Stepping(Ballot),
+    /// We have reported, and will never again vote or send a gradient in this ring.
+    Stopped(Box<Change>),
+    /// We have no seat in this ring.
+    Outside,
+}
+
+#[derive(Clone, Debug)]
+enum StoreCall {
+    /// Made while we were in this ring.
+    Read(RingId),
+    Swap(Arc<Record>),
+}
+
+#[derive(Clone, Debug)]
+pub struct Member {
+    me: Worker,
+    timing: Timing,
+    record: Arc<Record>,
+    /// Our place in `record.members`, unless we are outside.
+    place: usize,
+    /// Those that we gossip with: our neighbours in the schedule and in the tree of votes.
+    neighbours: BTreeSet<usize>,
+    phase: Phase,
+    position: Position,
+    progress: Progress,
+    /// Since when our caller has been waiting for this turn.
+    handed_in: Option<Duration>,
+    lateness: Option<Lateness>,
+    requests: Vec<Request>,
+    /// The residual norms that we have heard, ours among them.
+    norms: BTreeMap<Incarnation, f64>,
+    store_call: Option<StoreCall>,
+    store_watched: Duration,
+    /// The version at which the store was found to have lost our record, and our turn at the time.
+    store_forgot: Option<(u64, u64)>,
+    asked_for_record: Option<Duration>,
+    outputs: VecDeque<Output>,
+}
+
+impl Member {
+    /// A worker that has just started. If `record` does not seat it, it is outside until one does.
+    pub fn new(me: Worker, timing: Timing, record: Arc<Record>, now: Duration) -> Self {
+        let mut member = Self {
+            me,
+            timing,
+            record: record.clone(),
+            place: 0,
+            neighbours: BTreeSet::new(),
+            phase: Phase::Outside,
+            position: Position::default(),
+            progress: Progress::Partial,
+            handed_in: None,
+            lateness: None,
+            requests: Vec::new(),
+            norms: BTreeMap::new(),
+            store_call: None,
+            store_watched: now,
+            store_forgot: None,
+            asked_for_record: None,
+            outputs: VecDeque::new(),
+        };
+        member.enter(record, now);
+        member
+    }
+
+    pub fn poll(&mut self) -> Option<Output> {
+        self.outputs.pop_front()
+    }
+
+    pub fn record(&self) -> &Arc<Record> {
+        &self.record
+    }
+
+    pub fn position(&self) -> Position {
+        self.position
+    }
+
+    pub fn place(&self) -> Option<usize> {
+        (!matches!(self.phase, Phase::Outside)).then_some(self.place)
+    }
+
+    pub fn is_stopped(&self) -> bool {
+        matches!(self.phase, Phase::Stopped(_))
+    }
+
+    /// The attempt that we may send gradients for. The driver must send none while this is `None`.
+    pub fn attempt(&self) -> Option<Attempt> {
+        let level = self.position.turn >= self.record.start.turn;
+        (matches!(self.phase, Phase::Stepping(_)) && level)
+            .then(|| self.position.attempt(self.record.ring))
+    }
+
+    /// Whether our next turn may commit, or have committed, with what we have already sent.
+    pub fn in_doubt(&self) -> bool {
+        match &self.phase {
+            Phase::Stopped(change) if change.tally.dooms(self.position.turn) => false,
+            _ => self.progress != Progress::Partial,
+        }
+    }
+
+    pub fn blocked(&self) -> Option<&Blocked> {
+        match &self.phase {
+            Phase::Stopped(change) => change.blocked.as_ref(),
+            _ => None,
+        }
+    }
+
+    /// The members that a slow turn is known to be waiting for.
+    pub fn awaited(&self) -> Vec<&str> {
+        let places = self.lateness.iter().flat_map(Lateness::awaited);
+        places.map(|place| self.record.name(place)).collect()
+    }
+
+    /// Adds the members that we exchange gradients with to those that we watch and gossip with.
+    /// Call it after each [`Output::Ring`].
+    pub fn meet(&mut self, places: impl IntoIterator<Item = usize>) {
+        for place in places {
+            if place != self.place && self.neighbours.insert(place) {
+                self.send(place, Body::Announce);
+            }
+        }
+    }
+
+    /// The driver must keep a connection to each, and [`suspect`](Self::suspect) those that fail.
+    pub fn neighbours(&self) -> impl Iterator<Item = &Worker> {
+        self.neighbours.iter().map(|&place| &self.record.members[place].worker)
+    }
+
+    /// We have caught up to `position`, by replay or from a copy of the model.
+    pub fn caught_up(&mut self, position: Position) {
+        assert!(self.progress == Progress::Partial, "caught up in the middle of an attempt");
+        assert!(
+            self.place().is_none() || position.turn <= self.record.start.turn,
+            "a ring cannot have committed a turn without one of its members"
+        );
+        (self.position, self.handed_in) = (position, None);
+    }
+
+    pub fn receive(&mut self, from: Incarnation, message: Message, now: Duration) {
+        let Message { run, ring, body } = message;
+        if run != self.record.run {
+            return;
+        }
+        let sender = self.record.place_of(from).filter(|_| ring == self.record.ring);
+        match (body, sender) {
+            (Body::Record(record), _) => self.offer(record, now),
+            (Body::WantRecord, _) => self.reply(from, Body::Record(self.record.clone())),
+            _ if ring.number < self.record.ring.number => self.reply(from, Body::Announce),
+            _ if ring != self.record.ring => self.heard_of_ring(from, ring.number, now),
+            (_, None) | (Body::Announce, _) => {}
+            _ if self.place().is_none() => {}
+            (Body::Vote { turn, vote, norm }, Some(sender)) => {
+                self.norms.insert(from, norm);
+                if turn == self.position.turn && ballot::parent(sender) == Some(self.place) {
+                    self.count(sender, vote, now);
+                }
+            }
+            (Body::Commit { turn, vote, norm }, Some(_)) => {
+                self.norms.insert(from, norm);
+                if turn == self.position.turn {
+                    self.announce(vote, now);
+                }
+            }
+            (Body::Waiting(roll), Some(_)) => self.hear_roll(&roll, now),
+            (Body::Stopped(tally), Some(sender)) => self.hear_tally(sender, &tally, now),
+        }
+    }
+
+    pub fn tick(&mut self, now: Duration) {
+        match self.phase {
+            Phase::Stepping(_) => self.tick_stepping(now),
+            Phase::Stopped(_) => self.tick_stopped(now),
+            Phase::Outside => {}
+        }
+    }
+
+    pub fn tick_interval(&self) -> Duration {
+        Duration::from_millis(if self.is_stopped() { 10 } else { 250 })
+    }
+
+    fn send(&mut self, place: usize, body: Body) {
+        self.reply(self.record.members[place].worker.incarnation, body);
+    }
+
+    fn reply(&mut self, to: Incarnation, body: Body) {
+        let message = Message { run: self.record.run, ring: self.record.ring, body };
+        self.outputs.push_back(Output::Send { to, message });
+    }
+
+    fn gossip(&mut self, body: &Body) {
+        for place in self.neighbours.clone() {
+            self.send(place, body.clone());
+        }
+    }
+}

@@ -1,0 +1,135 @@
+//! What the members of a stopped ring know about it.
+//!
+//! A tally only grows, and merging is order-blind, so it can be gossiped over whatever links still
+//! work. There is no leader to lose: anyone whose tally is full enough may write the next record.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+
+use crate::record::{Position, Reason, Verdict};
+use crate::set::MemberSet;
+
+/// How far a member has come in the attempt at its next turn.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Progress {
+    /// Some of its contribution has not left it, so nobody can be ready.
+    Partial,
+    /// Its residual is staged, and all of its contribution may have left it.
+    Sent,
+    /// It holds all the result's bytes.
+    Ready(Verdict),
+}
+
+/// Where a member stood when it stopped.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Report {
+    pub position: Position,
+    pub progress: Progress,
+}
+
+/// What a link can tell about the member at its other end.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Fault {
+    /// A connection closed, and may have lost frames. That says nothing yet about the member.
+    Broken,
+    /// Nothing was heard from it for `patience`.
+    Silent,
+    /// Its host says that nobody listens at its address, or another incarnation does.
+    Gone,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Accusation {
+    pub accused: usize,
+    pub accuser: usize,
+    pub fault: Fault,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Tally {
+    /// Members are never more than a turn apart, so there are few distinct reports.
+    pub reports: BTreeMap<Report, MemberSet>,
+    pub accusations: BTreeSet<Accusation>,
+    /// Members that ask to be left out.
+    pub excused: BTreeMap<usize, Reason>,
+    /// Members that hold requests, and so should be the first to write.
+    pub sponsors: MemberSet,
+    /// The residual norms of the accused and the excused, from whoever last heard them.
+    pub norms: BTreeMap<usize, f64>,
+    /// For each version of a store that has lost the record, the members that have seen that for
+    /// themselves. They have promised to take no record from anyone but the store.
+    pub witnesses: BTreeMap<u64, MemberSet>,
+    /// Someone is waiting for the next ring.
+    pub wanted: bool,
+}
+
+impl Tally {
+    /// Returns whether we learnt anything.
+    pub fn merge(&mut self, other: &Self) -> bool {
+        let entries = self.entries();
+        self.accusations.extend(&other.accusations);
+        for (&member, &reason) in &other.excused {
+            self.excused.entry(member).or_insert(reason);
+        }
+        for (&member, &norm) in &other.norms {
+            self.norms.entry(member).or_insert(norm);
+        }
+        self.wanted |= other.wanted;
+
+        let mut grew = self.sponsors.merge(&other.sponsors);
+        for (&report, members) in &other.reports {
+            grew |= self.reports.entry(report).or_default().merge(members);
+        }
+        for (&version, members) in &other.witnesses {
+            grew |= self.witnesses.entry(version).or_default().merge(members);
+        }
+        grew || self.entries() > entries
+    }
+
+    fn entries(&self) -> usize {
+        self.accusations.len() + self.excused.len() + self.norms.len() + usize::from(self.wanted)
+    }
+
+    /// Whether it names only places in a ring of this size.
+    pub fn fits(&self, members: usize) -> bool {
+        let sets = self.reports.values().chain(self.witnesses.values()).chain([&self.sponsors]);
+        let accusations = self.accusations.iter().flat_map(|a| [&a.accused, &a.accuser]);
+        let mut places = accusations.chain(self.excused.keys()).chain(self.norms.keys());
+        sets.into_iter().all(|set| set.fits(members)) && places.all(|&place| place < members)
+    }
+
+    pub fn reporters(&self) -> MemberSet {
+        self.reporters_where(|_| true)
+    }
+
+    pub fn reporters_where(&self, matches: impl Fn(&Report) -> bool) -> MemberSet {
+        let mut found = MemberSet::default();
+        for (_, members) in self.reports.iter().filter(|(report, _)| matches(report)) {
+            found.merge(members);
+        }
+        found
+    }
+
+    pub fn accused_of(&self, fault: Fault) -> MemberSet {
+        self.accusations.iter().filter(|a| a.fault == fault).map(|a| a.accused).collect()
+    }
+
+    /// Whether every member has reported, or been found dead or silent.
+    pub fn accounts_for(&self, members: usize) -> bool {
+        let mut accounted = self.reporters();
+        accounted.merge(&self.accusations.iter().map(|a| a.accused).collect());
+        accounted.len() == members
+    }
+
+    /// The furthest that any reporter has come.
+    pub fn latest(&self) -> Option<Position> {
+        self.reports.keys().map(|report| report.position).max()
+    }
+
+    /// Whether some reporter stopped short of its contribution to `turn`. If so, this ring's
+    /// attempt at that turn can never commit, whoever writes the next record.
+    pub fn dooms(&self, turn: u64) -> bool {
+        self.reports.keys().any(|r| (r.position.turn, r.progress) <= (turn, Progress::Partial))
+    }
+}

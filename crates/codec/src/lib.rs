@@ -1,1 +1,45 @@
 //! Floats to bits and back.
+//!
+//! A worker runs this once for every block of its gradient, whether it is a sender or the owner:
+//!
+//! ```text
+//! input   = gradient + the decoded messages of its children
+//! message = compress(input + feedback * residual)
+//! staged  = residual + (input - decode(message))
+//! ```
+//!
+//! The last line is the whole of conservation. It holds whatever `compress` does, because sender
+//! and receiver decode a message to the very same bits (see `docs/conservation.md`).
+//!
+//! To compress a block is to divide it by its row and column scales (`balance`), rotate it until
+//! it looks Gaussian (`rotation`), round it to a uniform grid (`grid`), and send one scale with it
+//! that makes the result unbiased (`block`, `header`). All of that is written once, over the
+//! vectors of `simd`, and gives the same bits on every processor.
+
+// A closure or an iterator adaptor that is not inlined loses its caller's instruction set, and
+// with it a factor of ten. The kernels therefore walk their vectors with plain indices.
+#![allow(clippy::needless_range_loop)]
+
+mod balance;
+mod block;
+mod checksum;
+mod codec;
+mod decode;
+mod encode;
+mod feedback;
+mod grid;
+mod header;
+mod layout;
+mod random;
+mod rotation;
+mod settings;
+mod simd;
+mod tally;
+mod vectors;
+
+pub use balance::StateError;
+pub use codec::{Codec, Measure};
+pub use encode::{BadValue, Cause, Encode, Message};
+pub use layout::{BLOCK_LEN, Layout, TensorSpec};
+pub use settings::{Scale, Settings, SettingsError};
+pub use simd::simd_level;

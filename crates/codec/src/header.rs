@@ -1,0 +1,56 @@
+//! The two bytes before each compressed block: its scale, and one flag.
+//!
+//! The scale is a float with 9 bits of exponent and 6 of fraction. That reaches from 2^-256 to
+//! 2^256, well past float32 at both ends, as the scales of subnormal and of huge blocks must.
+
+use crate::random::Key;
+
+pub const LEN: usize = 2;
+
+const STALE: u16 = 1 << 15;
+/// The bits of a float64's fraction that a scale lacks.
+const DROPPED_BITS: u32 = 52 - 6;
+/// The leading bits of 2^-256.
+const ORIGIN: u64 = (1023 - 256) << 6;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Header(u16);
+
+impl Header {
+    /// Rounds `scale` up or down at random, so that it stays right on average.
+    #[inline(always)]
+    pub fn new(scale: f64, stale: bool, key: Key) -> Self {
+        // Drawing by the scale itself keeps the roundings of a block's hops independent.
+        let dither = key.draw(scale.to_bits()) >> (64 - DROPPED_BITS);
+        let code = ((scale.to_bits() + dither) >> DROPPED_BITS) - ORIGIN;
+        debug_assert!((1..STALE.into()).contains(&code), "no block has the scale {scale}");
+        Self(code as u16 | if stale { STALE } else { 0 })
+    }
+
+    #[inline(always)]
+    pub fn read(message: &[u8]) -> Self {
+        Self(u16::from_le_bytes([message[0], message[1]]))
+    }
+
+    #[inline(always)]
+    pub fn write(self, message: &mut [u8]) {
+        message[..LEN].copy_from_slice(&self.0.to_le_bytes());
+    }
+
+    /// Whether the block is zero everywhere.
+    #[inline(always)]
+    pub fn is_zero(self) -> bool {
+        self.0 == 0
+    }
+
+    /// Whether the block is mostly old residual, and so says little about this step's gradients.
+    #[inline(always)]
+    pub fn is_stale(self) -> bool {
+        self.0 & STALE != 0
+    }
+
+    #[inline(always)]
+    pub fn scale(self) -> f64 {
+        f64::from_bits((u64::from(self.0 & !STALE) + ORIGIN) << DROPPED_BITS)
+    }
+}

@@ -1,0 +1,109 @@
+//! The codec's settings, which all members of a job must share.
+
+use serde::{Deserialize, Serialize};
+
+/// The width at which values travel as plain float32.
+pub(crate) const PLAIN_BITS: u8 = 32;
+
+/// How a block's scale is chosen, for values `x` that were rounded to the levels `q`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Scale {
+    /// `|x|² / <x, q>`: right on average, so that the residual holds only noise.
+    Unbiased,
+    /// `<x, q> / |q|²`: the textbook's choice. It delivers part of each gradient late.
+    LeastError,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Settings {
+    /// Bits a value in a step's result: 1, 2, 3, 4, 8, or 32 for no compression.
+    pub bits: u8,
+    pub scale: Scale,
+    /// The fraction of the residual that an ordinary step feeds back.
+    pub feedback: f32,
+    /// The most that is fed back, as a multiple of the rounding noise of the block's input.
+    pub feedback_cap: f32,
+    /// A residual this many times that noise is fed back whole.
+    pub flush_above: f32,
+    /// Whether matrices are divided by row and column scales before they are rotated.
+    pub row_column_scales: bool,
+    /// How fast those scales follow the sums.
+    pub scales_rate: f32,
+    /// The least energy that those scales expect of a row or column, relative to its neighbours.
+    pub scales_floor: f32,
+    /// Whether the Hadamard transform is followed by turns through random angles. Without them, a
+    /// block that a few values dominate is biased.
+    pub turns: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum SettingsError {
+    #[error("bits must be 1, 2, 3, 4, 8 or 32, not {0}")]
+    Bits(u8),
+    #[error(
+        "there is no codec setting {0:?}; there are scale, feedback, feedback_cap, flush_above, \
+         row_column_scales, scales_rate, scales_floor and turns"
+    )]
+    UnknownKey(String),
+    #[error("the codec setting {key} must be {expected}, not {value:?}")]
+    BadValue { key: String, value: String, expected: &'static str },
+}
+
+impl Settings {
+    /// The defaults at this width.
+    pub fn new(bits: u8) -> Result<Self, SettingsError> {
+        if !matches!(bits, 1..=4 | 8 | PLAIN_BITS) {
+            return Err(SettingsError::Bits(bits));
+        }
+        Ok(Self {
+            bits,
+            scale: Scale::Unbiased,
+            feedback: 0.1,
+            feedback_cap: 0.6,
+            flush_above: 64.0,
+            row_column_scales: true,
+            scales_rate: 0.02,
+            scales_floor: 0.001,
+            turns: true,
+        })
+    }
+
+    /// Sets the field named `key`, for experiments.
+    ///
+    /// A `feedback` of 0 or 1 means just that, for every block: no cap or flush applies.
+    pub fn tune(&mut self, key: &str, value: &str) -> Result<(), SettingsError> {
+        let bad = |expected| SettingsError::BadValue {
+            key: key.to_owned(),
+            value: value.to_owned(),
+            expected,
+        };
+        let number = |least: f32, most: f32, expected| {
+            value.parse().ok().filter(|number| (least..=most).contains(number)).ok_or(bad(expected))
+        };
+        let fraction = || number(0.0, 1.0, "between 0 and 1");
+        let multiple = || number(f32::MIN_POSITIVE, f32::INFINITY, "a positive number or inf");
+        let switch = || match value.to_ascii_lowercase().as_str() {
+            "on" | "true" | "1" => Ok(true),
+            "off" | "false" | "0" => Ok(false),
+            _ => Err(bad("on or off")),
+        };
+        match key {
+            "scale" => {
+                self.scale = match value {
+                    "unbiased" => Scale::Unbiased,
+                    "least-error" => Scale::LeastError,
+                    _ => return Err(bad("unbiased or least-error")),
+                }
+            }
+            "feedback" => self.feedback = fraction()?,
+            "feedback_cap" => self.feedback_cap = multiple()?,
+            "flush_above" => self.flush_above = multiple()?,
+            "row_column_scales" => self.row_column_scales = switch()?,
+            "scales_rate" => self.scales_rate = fraction()?,
+            "scales_floor" => self.scales_floor = number(1e-4, 1.0, "between 0.0001 and 1")?,
+            "turns" => self.turns = switch()?,
+            _ => return Err(SettingsError::UnknownKey(key.to_owned())),
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,185 @@
+//! The vector as two AVX2 registers.
+
+use std::arch::x86_64::*;
+
+use bytemuck::cast;
+
+use super::{Kernel, LANES, Vector};
+
+pub fn is_available() -> bool {
+    is_x86_feature_detected!("avx2") && is_x86_feature_detected!("fma")
+}
+
+#[target_feature(enable = "avx2,fma")]
+pub fn run<K: Kernel>(kernel: K) -> K::Output {
+    let output = kernel.run::<Avx2>();
+    _mm_sfence();
+    output
+}
+
+#[inline]
+#[target_feature(enable = "avx2")]
+pub fn sum_halves(low: __m256, high: __m256) -> f32 {
+    let eight = _mm256_add_ps(low, high);
+    let four = _mm_add_ps(_mm256_castps256_ps128(eight), _mm256_extractf128_ps::<1>(eight));
+    let two = _mm_add_ps(four, _mm_movehl_ps(four, four));
+    _mm_cvtss_f32(_mm_add_ss(two, _mm_movehdup_ps(two)))
+}
+
+#[derive(Clone, Copy)]
+struct Avx2([__m256; 2]);
+
+/// Calls intrinsics that touch no memory.
+macro_rules! avx2 {
+    ($call:expr) => {
+        // SAFETY: `Avx2` is only named by `run`, whose caller has checked the processor.
+        unsafe { $call }
+    };
+}
+
+/// Applies one intrinsic to the lower halves of its arguments, and to the upper.
+macro_rules! both {
+    ($intrinsic:ident, $($vector:expr),+) => {
+        Self(avx2!([
+            cast($intrinsic($(cast($vector.0[0])),+)),
+            cast($intrinsic($(cast($vector.0[1])),+)),
+        ]))
+    };
+}
+
+impl Avx2 {
+    #[inline(always)]
+    fn integers(lanes: [u32; LANES]) -> Self {
+        Self(cast(lanes))
+    }
+}
+
+impl Vector for Avx2 {
+    #[inline(always)]
+    fn splat(value: f32) -> Self {
+        Self([avx2!(_mm256_set1_ps(value)); 2])
+    }
+
+    #[inline(always)]
+    fn load(values: &[f32; LANES]) -> Self {
+        Self(cast(*values))
+    }
+
+    #[inline(always)]
+    fn to_array(self) -> [f32; LANES] {
+        cast(self.0)
+    }
+
+    #[inline(always)]
+    fn stream(self, to: &mut [f32; LANES]) {
+        if to.as_ptr().addr().is_multiple_of(size_of::<Self>()) {
+            // SAFETY: `to` is two aligned registers, and `run` has the instruction and fences it.
+            unsafe {
+                _mm256_stream_ps(to.as_mut_ptr(), self.0[0]);
+                _mm256_stream_ps(to.as_mut_ptr().add(LANES / 2), self.0[1]);
+            }
+        } else {
+            *to = self.to_array();
+        }
+    }
+
+    #[inline(always)]
+    fn add(self, other: Self) -> Self {
+        both!(_mm256_add_ps, self, other)
+    }
+
+    #[inline(always)]
+    fn sub(self, other: Self) -> Self {
+        both!(_mm256_sub_ps, self, other)
+    }
+
+    #[inline(always)]
+    fn mul(self, other: Self) -> Self {
+        both!(_mm256_mul_ps, self, other)
+    }
+
+    #[inline(always)]
+    fn mul_add(self, factor: Self, term: Self) -> Self {
+        both!(_mm256_fmadd_ps, self, factor, term)
+    }
+
+    #[inline(always)]
+    fn mul_sub(self, factor: Self, term: Self) -> Self {
+        both!(_mm256_fmsub_ps, self, factor, term)
+    }
+
+    #[inline(always)]
+    fn clamp(self, least: Self, most: Self) -> Self {
+        let raised = both!(_mm256_max_ps, self, least);
+        both!(_mm256_min_ps, raised, most)
+    }
+
+    #[inline(always)]
+    fn sum(self) -> f32 {
+        avx2!(sum_halves(self.0[0], self.0[1]))
+    }
+
+    #[inline(always)]
+    fn negate(self, lanes: u16) -> Self {
+        let to_sign =
+            Self::integers([31, 30, 29, 28, 27, 26, 25, 24, 23, 22, 21, 20, 19, 18, 17, 16]);
+        let lanes = Self::splat_bits(lanes.into());
+        let signs = both!(_mm256_sllv_epi32, lanes, to_sign).and(Self::splat(-0.0));
+        both!(_mm256_xor_ps, self, signs)
+    }
+
+    #[inline(always)]
+    fn exchange(self, distance: usize) -> Self {
+        let [low, high] = self.0;
+        let halves = Self(if distance < LANES / 2 { [low, high] } else { [high, low] });
+        let lanes = Self::integers([0, 1, 2, 3, 4, 5, 6, 7, 0, 1, 2, 3, 4, 5, 6, 7]);
+        let distance = Self::splat_bits(distance as u32);
+        let sources = both!(_mm256_xor_si256, lanes, distance);
+        both!(_mm256_permutevar8x32_ps, halves, sources)
+    }
+
+    #[inline(always)]
+    fn splat_bits(bits: u32) -> Self {
+        Self::splat(f32::from_bits(bits))
+    }
+
+    #[inline(always)]
+    fn and(self, other: Self) -> Self {
+        both!(_mm256_and_ps, self, other)
+    }
+
+    #[inline(always)]
+    fn or(self, other: Self) -> Self {
+        both!(_mm256_or_ps, self, other)
+    }
+
+    #[inline(always)]
+    fn wrapping_add(self, other: Self) -> Self {
+        both!(_mm256_add_epi32, self, other)
+    }
+
+    #[inline(always)]
+    fn shift_left(self, count: u32) -> Self {
+        let count = Self::splat_bits(count);
+        both!(_mm256_sllv_epi32, self, count)
+    }
+
+    #[inline(always)]
+    fn shift_right(self, count: u32) -> Self {
+        let count = Self::splat_bits(count);
+        both!(_mm256_srlv_epi32, self, count)
+    }
+
+    #[inline(always)]
+    fn from_bytes(bytes: &[u8; LANES]) -> Self {
+        let low: __m128i = cast(*bytes);
+        let high = avx2!(_mm_unpackhi_epi64(low, low));
+        Self(cast(avx2!([_mm256_cvtepu8_epi32(low), _mm256_cvtepu8_epi32(high)])))
+    }
+
+    #[inline(always)]
+    fn to_bytes(self) -> [u8; LANES] {
+        let [a, b, c, d]: [__m128i; 4] = cast(self.and(Self::splat_bits(0xff)).0);
+        cast(avx2!(_mm_packus_epi16(_mm_packus_epi32(a, b), _mm_packus_epi32(c, d))))
+    }
+}

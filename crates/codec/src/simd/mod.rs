@@ -1,0 +1,152 @@
+//! A vector of 16 floats, in three instruction sets that give the same bits.
+//!
+//! The backends' types are private, and reach the rest of the crate only as the type parameter
+//! that [`run`] gives a [`Kernel`]. So no vector exists on a processor that cannot handle it,
+//! which is what makes the backends' safe methods sound.
+
+#[cfg(target_arch = "x86_64")]
+mod avx2;
+#[cfg(target_arch = "x86_64")]
+mod avx512;
+mod float_mode;
+mod portable;
+
+use std::sync::LazyLock;
+
+pub use float_mode::with_standard_floats;
+
+pub const LANES: usize = 16;
+
+/// Every arithmetic method rounds once, as IEEE 754 prescribes. The methods from `splat_bits` on
+/// treat each lane as a `u32`.
+pub trait Vector: Copy {
+    fn splat(value: f32) -> Self;
+    fn load(values: &[f32; LANES]) -> Self;
+    fn to_array(self) -> [f32; LANES];
+    /// Stores past the cache if `to` is a whole cache line. [`run`] fences such stores.
+    fn stream(self, to: &mut [f32; LANES]);
+
+    fn add(self, other: Self) -> Self;
+    fn sub(self, other: Self) -> Self;
+    fn mul(self, other: Self) -> Self;
+    /// `self * factor + term`
+    fn mul_add(self, factor: Self, term: Self) -> Self;
+    /// `self * factor - term`
+    fn mul_sub(self, factor: Self, term: Self) -> Self;
+    /// No lane may be NaN.
+    fn clamp(self, least: Self, most: Self) -> Self;
+    /// Adds the upper half of the lanes to the lower until one is left.
+    fn sum(self) -> f32;
+    /// Negates the lanes whose bits are set.
+    fn negate(self, lanes: u16) -> Self;
+    /// Lane `i` takes the value of lane `i ^ distance`.
+    fn exchange(self, distance: usize) -> Self;
+
+    fn splat_bits(bits: u32) -> Self;
+    fn and(self, other: Self) -> Self;
+    fn or(self, other: Self) -> Self;
+    fn wrapping_add(self, other: Self) -> Self;
+    fn shift_left(self, count: u32) -> Self;
+    fn shift_right(self, count: u32) -> Self;
+    /// Each lane's value is one byte.
+    fn from_bytes(bytes: &[u8; LANES]) -> Self;
+    /// Each lane's lowest byte.
+    fn to_bytes(self) -> [u8; LANES];
+
+    #[inline(always)]
+    fn from_words(bytes: &[u8; 4 * LANES]) -> Self {
+        Self::load(&bytemuck::cast(*bytes))
+    }
+
+    #[inline(always)]
+    fn to_words(self) -> [u8; 4 * LANES] {
+        bytemuck::cast(self.to_array())
+    }
+}
+
+#[cfg(target_endian = "big")]
+compile_error!("messages are little-endian, and are read and written in place");
+
+/// Work that is written once for all backends. `run`, and whatever it calls with a vector, must be
+/// `#[inline(always)]`, so that it is compiled for the instruction set of its caller.
+pub trait Kernel {
+    type Output;
+    fn run<V: Vector>(self) -> Self::Output;
+}
+
+/// An instruction set that this processor has.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Level(Backend);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Backend {
+    #[cfg(target_arch = "x86_64")]
+    Avx512,
+    #[cfg(target_arch = "x86_64")]
+    Avx2,
+    Portable,
+}
+
+impl Level {
+    /// Fastest first.
+    pub fn available() -> Vec<Self> {
+        let backends = [
+            #[cfg(target_arch = "x86_64")]
+            avx512::is_available().then_some(Backend::Avx512),
+            #[cfg(target_arch = "x86_64")]
+            avx2::is_available().then_some(Backend::Avx2),
+            Some(Backend::Portable),
+        ];
+        backends.into_iter().flatten().map(Self).collect()
+    }
+
+    pub fn chosen() -> Self {
+        static CHOSEN: LazyLock<Level> = LazyLock::new(|| {
+            let levels = Level::available();
+            let wanted = std::env::var("RINGSUM_SIMD").unwrap_or_default();
+            *levels.iter().find(|level| level.name() == wanted).unwrap_or(&levels[0])
+        });
+        *CHOSEN
+    }
+
+    pub fn name(self) -> &'static str {
+        match self.0 {
+            #[cfg(target_arch = "x86_64")]
+            Backend::Avx512 => "avx512",
+            #[cfg(target_arch = "x86_64")]
+            Backend::Avx2 => "avx2",
+            Backend::Portable => "portable",
+        }
+    }
+}
+
+/// The instruction set in use: the one that `RINGSUM_SIMD` names (`avx512`, `avx2` or `portable`)
+/// if this processor has it, and else the fastest that it has.
+pub fn simd_level() -> &'static str {
+    Level::chosen().name()
+}
+
+pub fn run<K: Kernel>(level: Level, kernel: K) -> K::Output {
+    with_standard_floats(|| match level.0 {
+        // SAFETY: a `Level` is only ever made for a backend that is available.
+        #[cfg(target_arch = "x86_64")]
+        Backend::Avx512 => unsafe { avx512::run(kernel) },
+        // SAFETY: as above.
+        #[cfg(target_arch = "x86_64")]
+        Backend::Avx2 => unsafe { avx2::run(kernel) },
+        Backend::Portable => portable::run(kernel),
+    })
+}
+
+/// Asks for the cache line of `address`, which need not be valid.
+#[inline(always)]
+pub fn prefetch<T>(address: *const T) {
+    #[cfg(target_arch = "x86_64")]
+    // SAFETY: a prefetch never faults, and every x86-64 processor has the instruction.
+    unsafe {
+        use std::arch::x86_64::{_MM_HINT_T1, _mm_prefetch};
+        _mm_prefetch::<_MM_HINT_T1>(address.cast());
+    }
+    #[cfg(not(target_arch = "x86_64"))]
+    let _ = address;
+}

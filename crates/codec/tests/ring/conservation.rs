@@ -1,0 +1,55 @@
+//! The bound of `docs/conservation.md`, checked as an outside checker would check it.
+
+use ringsum_codec::TensorSpec;
+
+use crate::simulation::{Ring, Tree, tensor, tuned};
+
+fn awkward_tensors() -> Vec<TensorSpec> {
+    let shapes: [&[usize]; 10] =
+        [&[], &[0], &[3], &[40], &[100], &[257], &[9, 31], &[8, 300], &[0, 4], &[12, 8, 8]];
+    let exact = TensorSpec { exact: true, ..tensor(&[300]) };
+    shapes.into_iter().map(tensor).chain([exact]).collect()
+}
+
+fn assert_step_conserves(ring: &mut Ring, gradients: &[Vec<f32>]) {
+    let before = ring.residuals.clone();
+    let sums = ring.step(gradients).unwrap();
+    for (place, &sum) in sums.iter().enumerate() {
+        let (mut gap, mut mass) = (f64::from(sum), 0.0);
+        for worker in 0..gradients.len() {
+            let [gradient, old, new] =
+                [gradients, &before, &ring.residuals].map(|all| f64::from(all[worker][place]));
+            gap += new - old - gradient;
+            mass += gradient.abs() + old.abs() + new.abs();
+        }
+        let bound = (gradients.len() + 1) as f64 * 2_f64.powi(-23) * mass;
+        assert!(gap.abs() <= bound, "value {place} is off by {gap:e}, above {bound:e}");
+    }
+}
+
+#[test]
+fn every_value_is_conserved_at_every_width() {
+    for bits in [1, 2, 3, 4, 8, 32] {
+        let every_hop_width = Tree::rings(&[(2, 1), (2, 5), (2, 32), (2, 7), (2, 6)]);
+        for tree in
+            [Tree::flat(1, bits), Tree::flat(2, bits), Tree::flat(13, bits), every_hop_width]
+        {
+            let mut ring = Ring::new(tree, awkward_tensors(), tuned(bits, &[]));
+            for _ in 0..30 {
+                let gradients = ring.gradients(|_, place| 10_f32.powi((place / 31 % 7) as i32 - 3));
+                assert_step_conserves(&mut ring, &gradients);
+            }
+        }
+    }
+}
+
+#[test]
+fn every_value_is_conserved_across_the_range_of_float32() {
+    for tree in [Tree::flat(3, 2), Tree::nested(), Tree::direct()] {
+        let mut ring = Ring::new(tree, awkward_tensors(), tuned(2, &[]));
+        for size in [1e-44, 1e-40, 1e-30, 0.0, 1e-15, 1.0, 1e9, 1e20, 1e35, 1.0, 0.0, 1e-40] {
+            let gradients = ring.gradients(|_, _| size);
+            assert_step_conserves(&mut ring, &gradients);
+        }
+    }
+}

@@ -1,0 +1,160 @@
+//! A whole ring in one thread: every worker runs the real codec, along one reduction tree.
+
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use rand_distr::StandardNormal;
+use ringsum_codec::{BadValue, Codec, Encode, Message, Settings, TensorSpec};
+
+/// For each worker but the last, which is the owner, a later worker and the width sent to it.
+#[derive(Clone, Debug)]
+pub struct Tree(Vec<(usize, u8)>);
+
+impl Tree {
+    pub fn flat(workers: usize, bits: u8) -> Self {
+        Self::rings(&[(workers, bits)])
+    }
+
+    /// Levels of `(size, bits)`, innermost first, in which each worker sends to the next.
+    pub fn rings(levels: &[(usize, u8)]) -> Self {
+        Self::levels(levels, |place, _| place + 1)
+    }
+
+    /// Levels in which all send to the last.
+    pub fn stars(levels: &[(usize, u8)]) -> Self {
+        Self::levels(levels, |_, size| size - 1)
+    }
+
+    pub fn nested() -> Self {
+        Self::rings(&[(4, 2), (4, 3), (4, 4), (4, 6)])
+    }
+
+    pub fn direct() -> Self {
+        Self::stars(&[(16, 2), (16, 4)])
+    }
+
+    fn levels(levels: &[(usize, u8)], target: impl Fn(usize, usize) -> usize) -> Self {
+        let hop = |worker: usize| {
+            let mut stride = 1;
+            for &(size, bits) in levels {
+                let place = worker / stride % size;
+                if place < size - 1 {
+                    return Some((worker + (target(place, size) - place) * stride, bits));
+                }
+                stride *= size;
+            }
+            None
+        };
+        Self((0..).map_while(hop).collect())
+    }
+
+    pub fn workers(&self) -> usize {
+        self.0.len() + 1
+    }
+}
+
+pub fn tensor(shape: &[usize]) -> TensorSpec {
+    TensorSpec { name: format!("{shape:?}"), shape: shape.to_vec(), exact: false }
+}
+
+pub fn tuned(bits: u8, tuning: &[(&str, &str)]) -> Settings {
+    let mut settings = Settings::new(bits).unwrap();
+    tuning.iter().for_each(|(key, value)| settings.tune(key, value).unwrap());
+    settings
+}
+
+pub fn energy(values: &[f32]) -> f64 {
+    values.iter().map(|&value| f64::from(value).powi(2)).sum()
+}
+
+/// Gradients, residuals and sums are all model-shaped buffers.
+pub struct Ring {
+    pub codec: Codec,
+    pub residuals: Vec<Vec<f32>>,
+    tree: Tree,
+    step: u64,
+    random: SmallRng,
+}
+
+impl Ring {
+    pub fn new(tree: Tree, tensors: Vec<TensorSpec>, settings: Settings) -> Self {
+        let codec = Codec::new(tensors, settings, 7);
+        let residuals = vec![vec![0.0; codec.layout().buffer_len()]; tree.workers()];
+        Self { codec, residuals, tree, step: 0, random: SmallRng::seed_from_u64(1) }
+    }
+
+    /// Independent Gaussian gradients, whose deviation is `size(worker, place in the buffer)`.
+    pub fn gradients(&mut self, size: impl Fn(usize, usize) -> f32) -> Vec<Vec<f32>> {
+        let layout = self.codec.layout();
+        let mut gradients = vec![vec![0.0; layout.buffer_len()]; self.tree.workers()];
+        for (worker, gradient) in gradients.iter_mut().enumerate() {
+            for place in (0..layout.tensors().len()).flat_map(|t| layout.tensor_values(t)) {
+                gradient[place] =
+                    size(worker, place) * self.random.sample::<f32, _>(StandardNormal);
+            }
+        }
+        gradients
+    }
+
+    /// Commits a step, and returns its sums.
+    pub fn step(&mut self, gradients: &[Vec<f32>]) -> Result<Vec<f32>, BadValue> {
+        self.codec.begin();
+        let layout = self.codec.layout();
+        let blocks = 0..layout.block_count();
+        let owner = self.tree.workers() - 1;
+        let mut inboxes = vec![Vec::<(u8, Vec<u8>)>::new(); owner + 2];
+        let mut staged = vec![vec![f32::NAN; layout.buffer_len()]; owner + 1];
+        for worker in 0..=owner {
+            let result = (owner + 1, self.codec.settings().bits);
+            let (parent, bits) = self.tree.0.get(worker).copied().unwrap_or(result);
+            let tensors = layout.tensors_in(blocks.clone());
+            let tensors = tensors.map(|t| Some(&gradients[worker][layout.tensor_values(t)]));
+            let children =
+                inboxes[worker].iter().map(|(bits, bytes)| Message { bits: *bits, bytes });
+            let mut message = vec![0xaa; layout.message_len(blocks.clone(), bits)];
+            self.codec.encode(Encode {
+                step: self.step,
+                blocks: blocks.clone(),
+                gradients: &tensors.collect::<Vec<_>>(),
+                children: &children.collect::<Vec<_>>(),
+                residual: &self.residuals[worker],
+                staged: &mut staged[worker],
+                bits,
+                message: &mut message,
+            })?;
+            inboxes[parent].push((bits, message));
+        }
+        let mut sums = vec![f32::NAN; layout.buffer_len()];
+        self.codec.decode(self.step, blocks, &inboxes[owner + 1][0].1, &mut sums);
+        self.codec.commit();
+        self.residuals = staged;
+        self.step += 1;
+        Ok(sums)
+    }
+
+    /// Commits a step, and returns how far each sum is from the true one.
+    pub fn errors(&mut self, gradients: &[Vec<f32>]) -> Vec<f32> {
+        let sums = self.step(gradients).unwrap();
+        let error = |(place, &sum): (usize, &f32)| {
+            let truth: f64 = gradients.iter().map(|gradient| f64::from(gradient[place])).sum();
+            (f64::from(sum) - truth) as f32
+        };
+        sums.iter().enumerate().map(error).collect()
+    }
+
+    /// Commits a step of Gaussian gradients of this size. Returns the energy of its error,
+    /// relative to that of a sum of gradients of size 1.
+    pub fn gaussian_step(&mut self, size: f32) -> f64 {
+        let gradients = self.gradients(|_, _| size);
+        energy(&self.errors(&gradients)) / self.unit_energy()
+    }
+
+    /// Of all workers, in the same unit.
+    pub fn residual_energy(&self) -> f64 {
+        self.residuals.iter().map(|residual| energy(residual)).sum::<f64>() / self.unit_energy()
+    }
+
+    fn unit_energy(&self) -> f64 {
+        let values: usize = self.codec.layout().tensors().iter().map(TensorSpec::value_count).sum();
+        (values * self.tree.workers()) as f64
+    }
+}

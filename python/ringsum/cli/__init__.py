@@ -5,7 +5,7 @@ import sys
 from types import FrameType
 
 import typer
-from ringsum.cli import coordinator, lab, run
+from ringsum.cli import bench, coordinator, lab, run
 from ringsum.lab import LabError
 
 # Options after the first word of a worker's command belong to that command.
@@ -20,6 +20,7 @@ app = typer.Typer(
 app.command(context_settings=_TAKES_A_COMMAND)(run.run)
 app.command(context_settings=_TAKES_A_COMMAND)(lab.lab)
 app.command()(coordinator.coordinator)
+app.command()(bench.bench)
 
 
 def main() -> None:

@@ -33,6 +33,12 @@ Rate = Annotated[
         rich_help_panel=_NETWORK,
     ),
 ]
+SlowLink = Annotated[
+    float | None,
+    typer.Option(
+        parser=_rate, metavar="RATE", help="Of the last worker's link.", rich_help_panel=_NETWORK
+    ),
+]
 RackSize = Annotated[int, typer.Option(min=1, help="Workers in a rack.", rich_help_panel=_NETWORK)]
 Oversubscription = Annotated[
     float,

@@ -58,7 +58,7 @@ class Fleet:
     @property
     def network(self) -> Network:
         if self.site.network is None:
-            raise LabError("this job runs on loopback: give it a topology to have links to fail")
+            raise LabError("this job runs on loopback, and only the lab has links to slow or cut")
         return self.site.network
 
     @property

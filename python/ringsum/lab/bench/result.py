@@ -1,0 +1,79 @@
+"""A benchmark's figures, worked out from its record."""
+
+import math
+import statistics
+from dataclasses import dataclass
+
+from ringsum.lab.bench.conductor import Record, StepRecord
+from ringsum.lab.bench.job import Backend, Job
+
+# See Audit for what a leak is. The bare TCP ring sums nothing, so there is nothing to check.
+_ALLOWED_LEAK = {
+    Backend.RINGSUM: 1e-5,
+    Backend.GLOO: 1e-5,
+    Backend.MPI: 1e-5,
+    Backend.GLOO_FP16: 5e-2,
+}
+
+
+@dataclass(frozen=True)
+class Result:
+    """Times are exposed times: from the common start to the last worker's end, less compute."""
+
+    job: Job
+    link_rate: float | None
+    schedule: str | None
+    median_seconds: float
+    slowest_percent_seconds: float
+    """The fastest of the slowest 1% of the steps."""
+    worst_seconds: float
+    floor_multiple: float | None
+    """The median over the wire floor at the job's bits, whatever the backend."""
+    algbw_gbytes: float
+    busbw_gbytes: float
+    compression: float | None
+    error: float | None
+    leak: float | None
+    wrong: int | None
+    cpu_seconds: float
+    """For a worker and a step, on average."""
+    memory_bytes: int
+    """The largest of any worker's peak, beyond its interpreter, imports and gradient."""
+    sockets: int
+    join_seconds: float
+    step_seconds: list[float]
+
+
+def summarize(job: Job, record: Record, link_rate: float | None) -> Result:
+    timed = record.steps[job.warmup :]
+    exposed = [max(step.seconds) - job.forward - job.backward for step in timed]
+    ranked = sorted(exposed)
+    median = statistics.median(exposed)
+    floor = job.floor_seconds(link_rate) if link_rate else None
+    before = _total_bytes(record.steps[job.warmup - 1]) if job.warmup else 0
+    sent_each = (_total_bytes(timed[-1]) - before) / job.steps / job.workers
+    allowed_leak = _ALLOWED_LEAK.get(job.backend)
+    return Result(
+        job=job,
+        link_rate=link_rate,
+        schedule=record.schedule,
+        median_seconds=median,
+        slowest_percent_seconds=ranked[-math.ceil(len(ranked) / 100)],
+        worst_seconds=ranked[-1],
+        floor_multiple=median / floor if floor else None,
+        algbw_gbytes=4 * job.values / median / 1e9,
+        busbw_gbytes=job.float32_ring_bytes / median / 1e9,
+        compression=job.float32_ring_bytes / sent_each if sent_each and job.workers > 1 else None,
+        error=record.audit.error if allowed_leak else None,
+        leak=float(record.audit.leaks.max()) if allowed_leak else None,
+        wrong=record.audit.wrong(allowed_leak) if allowed_leak else None,
+        cpu_seconds=statistics.fmean(cpu for step in timed for cpu in step.cpu_seconds),
+        memory_bytes=record.memory_bytes,
+        sockets=record.sockets,
+        join_seconds=record.join_seconds,
+        step_seconds=exposed,
+    )
+
+
+def _total_bytes(step: StepRecord) -> int:
+    return sum(count or 0 for count in step.bytes_sent)

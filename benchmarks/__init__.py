@@ -1,0 +1,1 @@
+"""The published benchmarks: `make bench`, or `python -m benchmarks --help`."""

@@ -1,0 +1,47 @@
+# Every target does its own set-up, and installs only what is missing.
+
+export PATH := $(CURDIR)/.venv/bin:$(PATH):$(HOME)/.cargo/bin:/usr/sbin
+export VIRTUAL_ENV := $(CURDIR)/.venv
+
+PYTHON := .venv/bin/python
+DEVELOP := .venv/bin/maturin develop --release
+LAB_PACKAGES := etcd-server iproute2 nftables openmpi-bin
+SPEECH_PACKAGES := $(foreach language,en es fr it ru,asterisk-core-sounds-$(language)-wav)
+# A test starts several processes of its own. Below 4 cores this is 0: one test at a time.
+TEST_JOBS ?= $(shell echo $$(( $$(nproc) / 4 )))
+
+.PHONY: build demo test lint bench wheel toolchain everything
+
+# A release build, in .venv.
+build: toolchain
+	$(DEVELOP)
+
+demo: build
+	$(PYTHON) examples/demo.py
+
+test: everything
+	scripts/install-debian $(LAB_PACKAGES) $(SPEECH_PACKAGES) chromium
+	cargo test --workspace
+	$(PYTHON) -m pytest -n $(TEST_JOBS) -ra
+
+lint: everything
+	cargo fmt --all --check
+	cargo clippy --workspace --all-targets -- -D warnings
+	.venv/bin/ruff check
+	.venv/bin/ruff format --check
+	$(PYTHON) -m mypy
+
+# Needs root. `make bench ROWS="wire-16 small-step"` picks rows, and ROWS=--list names them.
+bench: everything
+	scripts/install-debian $(LAB_PACKAGES)
+	$(PYTHON) -m benchmarks $(ROWS)
+
+# One wheel for every supported Python, in dist/. Installing it needs no Rust.
+wheel: toolchain
+	.venv/bin/maturin build --release --out dist
+
+everything: toolchain
+	$(DEVELOP) --extras bench,plot,test,torch
+
+toolchain:
+	@scripts/install-toolchain

@@ -1,0 +1,188 @@
+//! Times a ring worker's encode and decode against a memcpy of the same values.
+//!
+//! ```text
+//! cargo run --release -p ringsum-codec --example speed -- [values=1.2e9] [threads=1] [bits=2] \
+//!     [columns=4096] [children=1] [any key of Settings::tune=...]
+//! ```
+//!
+//! At full size this needs 16 GB of memory.
+
+use std::error::Error;
+use std::ops::Range;
+use std::time::Instant;
+
+use bytemuck::{cast_slice, cast_slice_mut};
+use memmap2::MmapMut;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use rand_distr::StandardNormal;
+use ringsum_codec::{Codec, Encode, Message, Settings, TensorSpec, simd_level};
+
+const TENSOR_LEN: usize = 4 << 20;
+const CHUNK_BLOCKS: usize = 1024;
+const WARM_UP_STEPS: u64 = 2;
+const TIMED_STEPS: u64 = 5;
+
+struct Options {
+    values: usize,
+    threads: usize,
+    columns: usize,
+    children: usize,
+    settings: Settings,
+}
+
+fn options() -> Result<Options, Box<dyn Error>> {
+    let settings = Settings::new(2)?;
+    let mut options = Options { values: 1_200_000_000, threads: 1, columns: 4096, children: 1, settings };
+    for argument in std::env::args().skip(1) {
+        let (key, value) = argument.split_once('=').ok_or("arguments look like threads=4")?;
+        match key {
+            "values" => options.values = value.parse::<f64>()? as usize,
+            "threads" => options.threads = value.parse()?,
+            "columns" => options.columns = value.parse()?,
+            "children" => options.children = value.parse()?,
+            "bits" => options.settings.bits = Settings::new(value.parse()?)?.bits,
+            _ => options.settings.tune(key, value)?,
+        }
+    }
+    Ok(options)
+}
+
+/// With huge pages, as the runtime's buffers have, and touched already.
+fn buffer(len: usize) -> MmapMut {
+    let mut buffer = MmapMut::map_anon(len).expect("enough memory");
+    #[cfg(target_os = "linux")]
+    let _ = buffer.advise(memmap2::Advice::HugePage);
+    buffer.fill(0);
+    buffer
+}
+
+/// One thread's share of the model.
+struct Stripe {
+    chunks: Vec<Range<usize>>,
+    residual: MmapMut,
+    /// Also takes the sums, as in a worker that keeps two model-shaped buffers.
+    staged: MmapMut,
+    result: MmapMut,
+}
+
+struct Worker {
+    codec: Codec,
+    gradients: Vec<MmapMut>,
+    children: usize,
+}
+
+impl Worker {
+    fn stripe(&self, blocks: Range<usize>) -> Stripe {
+        let layout = self.codec.layout();
+        let chunk = |start: usize| start..blocks.end.min(start + CHUNK_BLOCKS);
+        let bytes = layout.values(blocks.clone()).len() * size_of::<f32>();
+        Stripe {
+            chunks: blocks.clone().step_by(CHUNK_BLOCKS).map(chunk).collect(),
+            residual: buffer(bytes),
+            staged: buffer(bytes),
+            result: buffer(layout.message_len(blocks, self.codec.settings().bits)),
+        }
+    }
+
+    /// Each chunk of a stripe, with its place in the stripe's buffers and in its result.
+    fn places<'a>(&'a self, chunks: &'a [Range<usize>]) -> impl Iterator<Item = [Range<usize>; 3]> {
+        let (layout, bits) = (self.codec.layout(), self.codec.settings().bits);
+        chunks.iter().map(move |blocks| {
+            let [before, through] = [blocks.start, blocks.end].map(|end| chunks[0].start..end);
+            let values = layout.values(before.clone()).len()..layout.values(through.clone()).len();
+            let bytes = layout.message_len(before, bits)..layout.message_len(through, bits);
+            [blocks.clone(), values, bytes]
+        })
+    }
+
+    fn copy(&self, stripe: &mut Stripe) {
+        stripe.staged.copy_from_slice(&stripe.residual);
+    }
+
+    /// The children's messages are real ones: the last step's result.
+    fn encode(&self, step: u64, stripe: &mut Stripe) {
+        let bits = self.codec.settings().bits;
+        let mut received = Vec::new();
+        for [blocks, values, bytes] in self.places(&stripe.chunks) {
+            let tensors = &self.gradients[self.codec.layout().tensors_in(blocks.clone())];
+            let gradients: Vec<_> = tensors.iter().map(|tensor| Some(cast_slice(tensor))).collect();
+            stripe.result[bytes.clone()].clone_into(&mut received);
+            let job = Encode {
+                step,
+                blocks,
+                gradients: &gradients,
+                children: &vec![Message { bits, bytes: &received }; self.children],
+                residual: &cast_slice(&stripe.residual)[values.clone()],
+                staged: &mut cast_slice_mut(&mut stripe.staged)[values],
+                bits,
+                message: &mut stripe.result[bytes],
+            };
+            self.codec.encode(job).expect("finite gradients");
+        }
+        std::mem::swap(&mut stripe.residual, &mut stripe.staged);
+    }
+
+    fn decode(&self, step: u64, stripe: &mut Stripe) {
+        for [blocks, values, bytes] in self.places(&stripe.chunks) {
+            let sums = &mut cast_slice_mut(&mut stripe.staged)[values];
+            self.codec.decode(step, blocks, &stripe.result[bytes], sums);
+        }
+    }
+}
+
+fn seconds(work: impl FnOnce()) -> f64 {
+    let start = Instant::now();
+    work();
+    start.elapsed().as_secs_f64()
+}
+
+fn seconds_on_threads(stripes: &mut [Stripe], work: impl Fn(&mut Stripe) + Sync) -> f64 {
+    seconds(|| {
+        std::thread::scope(|scope| {
+            for stripe in stripes {
+                scope.spawn(|| work(stripe));
+            }
+        })
+    })
+}
+
+fn main() -> Result<(), Box<dyn Error>> {
+    let Options { values, threads, columns, children, settings } = options()?;
+    let spec = TensorSpec { name: "weight".into(), shape: vec![TENSOR_LEN / columns, columns], exact: false };
+    let noise = SmallRng::seed_from_u64(0).sample_iter(StandardNormal);
+    let gradient: Vec<f32> = noise.take(spec.value_count()).collect();
+    let tensors = vec![spec; values.div_ceil(gradient.len())];
+    let mut gradients: Vec<_> = tensors.iter().map(|_| buffer(size_of_val(&*gradient))).collect();
+    gradients.iter_mut().for_each(|tensor| tensor.copy_from_slice(cast_slice(&gradient)));
+
+    let mut worker = Worker { codec: Codec::new(tensors, settings, 0), gradients, children };
+    let blocks = worker.codec.layout().block_count();
+    let stripe = |thread| worker.stripe(blocks * thread / threads..blocks * (thread + 1) / threads);
+    let mut stripes: Vec<_> = (0..threads).map(stripe).collect();
+
+    let mut times = [const { Vec::new() }; 4];
+    for step in 0..WARM_UP_STEPS + TIMED_STEPS {
+        worker.codec.begin();
+        let step_times = [
+            seconds_on_threads(&mut stripes, |stripe| worker.copy(stripe)),
+            seconds_on_threads(&mut stripes, |stripe| worker.encode(step, stripe)),
+            seconds_on_threads(&mut stripes, |stripe| worker.decode(step, stripe)),
+            seconds(|| worker.codec.commit()),
+        ];
+        if step >= WARM_UP_STEPS {
+            times.iter_mut().zip(step_times).for_each(|(times, time)| times.push(time));
+        }
+    }
+    let [copy, encode, decode, commit] = times.map(|mut times| {
+        times.sort_by(f64::total_cmp);
+        times[times.len() / 2]
+    });
+    println!(
+        "{}, {threads} threads, medians: memcpy {copy:.3} s, encode {encode:.3} s, \
+         decode {decode:.3} s, commit {commit:.4} s: {:.2}x a memcpy",
+        simd_level(),
+        (encode + decode + commit) / copy
+    );
+    Ok(())
+}

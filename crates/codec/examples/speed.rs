@@ -33,7 +33,8 @@ struct Options {
 
 fn options() -> Result<Options, Box<dyn Error>> {
     let settings = Settings::new(2)?;
-    let mut options = Options { values: 1_200_000_000, threads: 1, columns: 4096, children: 1, settings };
+    let mut options =
+        Options { values: 1_200_000_000, threads: 1, columns: 4096, children: 1, settings };
     for argument in std::env::args().skip(1) {
         let (key, value) = argument.split_once('=').ok_or("arguments look like threads=4")?;
         match key {
@@ -149,7 +150,11 @@ fn seconds_on_threads(stripes: &mut [Stripe], work: impl Fn(&mut Stripe) + Sync)
 
 fn main() -> Result<(), Box<dyn Error>> {
     let Options { values, threads, columns, children, settings } = options()?;
-    let spec = TensorSpec { name: "weight".into(), shape: vec![TENSOR_LEN / columns, columns], exact: false };
+    let spec = TensorSpec {
+        name: "weight".into(),
+        shape: vec![TENSOR_LEN / columns, columns],
+        exact: false,
+    };
     let noise = SmallRng::seed_from_u64(0).sample_iter(StandardNormal);
     let gradient: Vec<f32> = noise.take(spec.value_count()).collect();
     let tensors = vec![spec; values.div_ceil(gradient.len())];

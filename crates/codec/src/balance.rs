@@ -7,114 +7,44 @@
 //! Only *shares* are kept: each row's and column's part in a step's energy, as a running mean. So
 //! a spike counts as one ordinary step, and a change of loss scale changes nothing.
 
-use std::ops::Range;
-
 use xxhash_rust::xxh3::Xxh3Default;
 
-use crate::layout::{BLOCK_LEN, Block, Form, Layout};
-use crate::settings::Settings;
-use crate::simd::{LANES, Vector};
+use crate::matrix::Dimensions;
+use crate::simd::{LANES, Line};
 use crate::tally::{MatrixTally, Tallies};
 
-/// A tensor seen as a matrix: its first dimension by all the others.
-#[derive(Clone, Copy, Debug)]
-pub struct Dimensions {
-    pub rows: usize,
-    pub columns: usize,
-}
-
-/// The part of a block that lies in one row.
-pub struct Segment {
-    pub row: usize,
-    pub column: usize,
-    /// Its place in the block.
-    pub values: Range<usize>,
-}
-
-impl Dimensions {
-    /// Shorter rows or columns say too little about their own size.
-    const LEAST_SIDE: usize = 8;
-
-    /// Of each tensor that has row and column scales.
-    pub fn of_tensors(layout: &Layout, settings: &Settings) -> Vec<Option<Self>> {
-        let dimensions = |tensor: usize| {
-            let (&rows, rest) = layout.tensors()[tensor].shape.split_first()?;
-            let columns = rest.iter().product();
-            let first = layout.runs(layout.tensor_blocks(tensor)).next()?.block(0);
-            let compressed = first.form(settings.bits) != Form::Plain;
-            (settings.row_column_scales && compressed && rows.min(columns) >= Self::LEAST_SIDE)
-                .then_some(Self { rows, columns })
-        };
-        (0..layout.tensors().len()).map(dimensions).collect()
-    }
-
-    #[inline(always)]
-    pub fn segments(self, block: &Block) -> Segments {
-        let (row, column) = (block.start / self.columns, block.start % self.columns);
-        Segments { row, column, columns: self.columns, values: 0..block.len }
-    }
-}
-
-#[derive(Clone)]
-pub struct Segments {
-    row: usize,
-    column: usize,
-    columns: usize,
-    values: Range<usize>,
-}
-
-impl Iterator for Segments {
-    type Item = Segment;
-
-    #[inline(always)]
-    fn next(&mut self) -> Option<Segment> {
-        if self.values.is_empty() {
-            return None;
-        }
-        let end = self.values.end.min(self.values.start + self.columns - self.column);
-        let segment =
-            Segment { row: self.row, column: self.column, values: self.values.start..end };
-        (self.row, self.column, self.values.start) = (self.row + 1, 0, end);
-        Some(segment)
-    }
-}
-
-/// For each value of a block, its usual size relative to the others, and one over that. Past the
-/// end of a short block both are zero, which keeps its padding zero.
-#[derive(Clone, Copy)]
-pub struct Weights<'a> {
-    pub direct: &'a [f32],
-    pub inverse: &'a [f32],
-}
-
-/// Room for the weights of a block that spans rows. A row's last vector may overshoot.
-#[repr(align(64))]
-pub struct WeightsBuffer([[f32; BLOCK_LEN + LANES]; 2]);
-
-impl Default for WeightsBuffer {
-    fn default() -> Self {
-        Self([[0.0; _]; 2])
-    }
-}
+/// An idle row's share must not decay into the subnormals, which are slow.
+const LEAST_SHARE: f32 = 1e-12;
 
 /// The rows of a matrix, or its columns.
 #[derive(Clone, Debug)]
-struct Side {
+pub struct Side {
     /// They average 1.
     shares: Vec<f32>,
-    /// The root of each share, and one over that, with room for a vector to overshoot.
-    sizes: Vec<f32>,
-    inverses: Vec<f32>,
+    sizes: Vec<Line>,
+    inverses: Vec<Line>,
     floor: f32,
 }
 
 impl Side {
     fn new(len: usize, floor: f32) -> Self {
-        let padded = vec![1.0; len + LANES];
+        let lines = vec![Line([1.0; LANES]); len / LANES + 2];
         let mut side =
-            Self { shares: vec![1.0; len], sizes: padded.clone(), inverses: padded, floor };
+            Self { shares: vec![1.0; len], sizes: lines.clone(), inverses: lines, floor };
         side.derive_sizes();
         side
+    }
+
+    /// The root of each share, and then enough for a vector to overshoot.
+    #[inline(always)]
+    pub fn sizes(&self) -> &[f32] {
+        bytemuck::cast_slice(&self.sizes)
+    }
+
+    /// One over each of `sizes`.
+    #[inline(always)]
+    pub fn inverses(&self) -> &[f32] {
+        bytemuck::cast_slice(&self.inverses)
     }
 
     fn follow<T: Copy + Into<u64>>(&mut self, energies: &[T], rate: f32) {
@@ -124,22 +54,21 @@ impl Side {
         }
         let weight = rate * self.shares.len() as f32 / total as f32;
         for (share, &energy) in self.shares.iter_mut().zip(energies) {
-            // An idle row must not decay into the subnormals, which are slow.
             *share = ((1.0 - rate) * *share + weight * energy.into() as f32).max(LEAST_SHARE);
         }
         self.derive_sizes();
     }
 
     fn derive_sizes(&mut self) {
-        let derived = self.sizes.iter_mut().zip(&mut self.inverses);
+        let [sizes, inverses] = [&mut self.sizes, &mut self.inverses]
+            .map(|lines| bytemuck::cast_slice_mut::<_, f32>(lines));
+        let derived = sizes.iter_mut().zip(inverses);
         for (share, (size, inverse)) in self.shares.iter().zip(derived) {
             *size = (share + self.floor).sqrt();
             *inverse = 1.0 / *size;
         }
     }
 }
-
-const LEAST_SHARE: f32 = 1e-12;
 
 #[derive(Clone, Debug)]
 pub struct Matrix {
@@ -148,16 +77,16 @@ pub struct Matrix {
     pub peak_energy: f64,
     /// Steps that have been folded in.
     steps: u64,
-    rows: Side,
-    columns: Side,
+    pub rows: Side,
+    pub columns: Side,
     /// The least size of a row, relative to the largest in the same block.
-    least_row: f32,
+    pub least_row: f32,
 }
 
 impl Matrix {
     fn new(dimensions: Dimensions, floor: f32) -> Self {
         let (rows, columns) =
-            (Side::new(dimensions.rows, 0.0), Side::new(dimensions.columns, floor));
+            (Side::new(dimensions.scaled_rows(), 0.0), Side::new(dimensions.columns, floor));
         Self { dimensions, peak_energy: 0.0, steps: 0, rows, columns, least_row: floor.sqrt() }
     }
 
@@ -170,57 +99,6 @@ impl Matrix {
         }
         self.peak_energy = tally.peak_energy;
         self.steps = self.steps.saturating_add(1);
-    }
-
-    #[inline(always)]
-    fn weights<'a, V: Vector>(
-        &'a self,
-        block: &Block,
-        buffer: &'a mut WeightsBuffer,
-    ) -> Weights<'a> {
-        let Side { sizes, inverses, .. } = &self.columns;
-        let segments = self.dimensions.segments(block);
-        if segments.column + block.len <= self.dimensions.columns {
-            // Within one row, the block's own scale does the work of the row's.
-            let columns = segments.column..segments.column + block.len;
-            return Weights { direct: &sizes[columns.clone()], inverse: &inverses[columns] };
-        }
-
-        let (mut largest, mut largest_inverse) = (0.0, 0.0);
-        for Segment { row, .. } in segments.clone() {
-            if self.rows.sizes[row] > largest {
-                (largest, largest_inverse) = (self.rows.sizes[row], self.rows.inverses[row]);
-            }
-        }
-        let [direct, inverse] = &mut buffer.0;
-        for Segment { row, column, values } in segments {
-            let size = (self.rows.sizes[row] * largest_inverse).max(self.least_row);
-            let size_inverse = (self.rows.inverses[row] * largest).min(1.0 / self.least_row);
-            let len = values.len().next_multiple_of(LANES);
-            scale_into::<V>(&mut direct[values.start..][..len], &sizes[column..], size);
-            scale_into::<V>(&mut inverse[values.start..][..len], &inverses[column..], size_inverse);
-        }
-        Weights { direct: &direct[..block.len], inverse: &inverse[..block.len] }
-    }
-}
-
-#[inline(always)]
-fn scale_into<V: Vector>(to: &mut [f32], from: &[f32], factor: f32) {
-    for (to, from) in to.as_chunks_mut().0.iter_mut().zip(from.as_chunks().0) {
-        *to = V::load(from).mul(V::splat(factor)).to_array();
-    }
-}
-
-#[inline(always)]
-pub fn weights<'a, V: Vector>(
-    matrix: Option<&'a Matrix>,
-    block: &Block,
-    buffer: &'a mut WeightsBuffer,
-) -> Weights<'a> {
-    static EVEN: [f32; BLOCK_LEN] = [1.0; _];
-    match matrix {
-        Some(matrix) => matrix.weights::<V>(block, buffer),
-        None => Weights { direct: &EVEN[..block.len], inverse: &EVEN[..block.len] },
     }
 }
 

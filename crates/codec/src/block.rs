@@ -1,22 +1,28 @@
 //! Compresses one block, and expands it again.
 
-use crate::balance::Weights;
 use crate::header::{self, Header};
 use crate::random::Key;
 use crate::rotation::Rotation;
-use crate::settings::Scale;
-use crate::simd::{LANES, Vector};
-use crate::vectors::{self, dot, load, mul, power_of_two};
+use crate::settings::{PLAIN_BITS, Scale};
+use crate::simd::{LANES, Vector, rarely};
+use crate::vectors::{self, ORDINARY_ENERGY, dot, load, mul, power_of_two};
+use crate::weights::Weights;
 use crate::{Codec, grid};
 
 /// A zoomed block with less energy is what a cancellation left over. It waits in the residual.
 const NEGLIGIBLE_ENERGY: f32 = power_of_two(-122) as f32;
 
+/// At 32 bits, a block is its padded values and has no header.
+#[inline(always)]
+pub fn message_len(vectors: usize, bits: u8) -> usize {
+    grid::packed_len(vectors, bits) + if bits == PLAIN_BITS { 0 } else { header::LEN }
+}
+
 /// What every member knows of one block at one step.
 pub struct BlockCodec<'a, const N: usize> {
     key: Key,
     rotation: Rotation<'a, N>,
-    weights: Weights<'a>,
+    weights: Weights<'a, N>,
     scale: Scale,
 }
 
@@ -36,8 +42,8 @@ impl<V: Vector, const N: usize> Expanded<V, N> {
 
 impl<'a, const N: usize> BlockCodec<'a, N> {
     #[inline(always)]
-    pub fn new(codec: &'a Codec, key: Key, weights: Weights<'a>) -> Self {
-        let rotation = Rotation::new(key, codec.turns.as_deref());
+    pub fn new(codec: &'a Codec, key: Key, weights: Weights<'a, N>) -> Self {
+        let rotation = Rotation::new(&codec.tables, key);
         Self { key, rotation, weights, scale: codec.settings.scale }
     }
 
@@ -54,9 +60,11 @@ impl<'a, const N: usize> BlockCodec<'a, N> {
         bits: u8,
         message: &mut [u8],
     ) -> Option<Expanded<V, N>> {
-        let zoom = vectors::zoom(rough_energy);
-        if let Some(zoom) = zoom {
-            values = vectors::scale(values, zoom);
+        let mut unzoom = 1.0;
+        if !ORDINARY_ENERGY.contains(&rough_energy) && rough_energy != 0.0 {
+            rarely();
+            unzoom = if rough_energy < 1.0 { power_of_two(-95) } else { power_of_two(90) };
+            values = vectors::scale(values, 1.0 / unzoom);
         }
         values = mul(values, &load(self.weights.inverse));
         let energy = dot(&values, &values);
@@ -75,7 +83,7 @@ impl<'a, const N: usize> BlockCodec<'a, N> {
             Scale::Unbiased => f64::from(energy) / overlap,
             Scale::LeastError => overlap / f64::from(gain * dot(&levels, &levels)),
         };
-        let header = Header::new(zoom.map_or(scale, |zoom| scale / zoom), stale, self.key);
+        let header = Header::new(scale * unzoom, stale, self.key);
         header.write(message);
         Some(self.rotate_back(levels, header))
     }
@@ -95,27 +103,4 @@ impl<'a, const N: usize> BlockCodec<'a, N> {
         self.rotation.undo(&mut levels);
         Expanded { shape: mul(levels, &load(self.weights.direct)), scale: header.scale() }
     }
-}
-
-/// Reads a block that travels as float32.
-#[inline(always)]
-pub fn read_plain<V: Vector, const N: usize>(message: &[u8]) -> [V; N] {
-    let mut block = vectors::zeros();
-    let (whole, rest) = message.as_chunks();
-    for i in 0..N {
-        if let Some(words) = whole.get(i) {
-            block[i] = V::from_words(words);
-        } else if i == whole.len() {
-            let mut words = [0; 4 * LANES];
-            words[..rest.len()].copy_from_slice(rest);
-            block[i] = V::from_words(&words);
-        }
-    }
-    block
-}
-
-#[inline(always)]
-pub fn write_plain<V: Vector, const N: usize>(block: &[V; N], message: &mut [u8]) {
-    let values = vectors::to_arrays(block);
-    message.copy_from_slice(&bytemuck::cast_slice(values.as_flattened())[..message.len()]);
 }

@@ -5,7 +5,7 @@
 use crate::layout::Layout;
 use crate::random::Key;
 use crate::simd::{Kernel, LANES, Vector};
-use crate::vectors::load;
+use crate::vectors::{load, padded};
 
 const KEY: Key = Key(0x7265_7369_6475_616c);
 
@@ -37,11 +37,9 @@ impl Kernel for OfBuffer<'_> {
     fn run<V: Vector>(self) -> u64 {
         let mut sum = 0_u64;
         for run in self.layout.runs(0..self.layout.block_count()) {
-            let tensor = &self.buffer[self.layout.tensor_values(run.tensor)];
-            for index in run.indices.clone() {
-                let block = run.block(index);
-                let values = load::<V, LANES>(&tensor[block.start..][..block.len]);
-                sum = sum.wrapping_add(of_block(&values, block.number));
+            let values = &self.buffer[self.layout.tensor_values(run.tensor)][run.values()];
+            for (values, number) in values.chunks(run.block_len).zip(run.first_block..) {
+                sum = sum.wrapping_add(of_block(&load::<V, LANES>(&padded(values)), number));
             }
         }
         sum

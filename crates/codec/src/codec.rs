@@ -3,16 +3,16 @@
 use std::ops::Range;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
-use crate::balance::{Balance, Dimensions, StateError};
-use crate::checksum;
-use crate::decode::Decoder;
-use crate::encode::{BadValue, Encode, Encoder};
+use crate::balance::{Balance, StateError};
+use crate::encode::{self, BadValue, Encode};
 use crate::layout::{Layout, TensorSpec};
+use crate::matrix::Dimensions;
 use crate::random::Key;
-use crate::rotation::Turns;
+use crate::rotation::Tables;
 use crate::settings::Settings;
 use crate::simd::{self, Level, with_standard_floats};
 use crate::tally::Tallies;
+use crate::{checksum, decode};
 
 /// What one attempt did to one tensor. For reports only: the last bits depend on thread timing.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -29,7 +29,7 @@ pub struct Measure {
 pub struct Codec {
     pub(crate) layout: Layout,
     pub(crate) settings: Settings,
-    pub(crate) turns: Option<Box<Turns>>,
+    pub(crate) tables: Box<Tables>,
     pub(crate) balance: Balance,
     pub(crate) tallies: Tallies,
     pub(crate) level: Level,
@@ -43,7 +43,7 @@ impl Codec {
         let layout = Layout::new(tensors, settings.bits);
         let dimensions = Dimensions::of_tensors(&layout, &settings);
         with_standard_floats(|| Self {
-            turns: settings.turns.then(|| Turns::new(Key(seed).child(0))),
+            tables: Tables::new(Key(seed).child(0), settings.turns),
             balance: Balance::new(&dimensions, settings.scales_floor),
             tallies: Tallies::new(&dimensions),
             level: Level::chosen(),
@@ -83,7 +83,7 @@ impl Codec {
         assert_eq!(job.message.len(), self.layout.message_len(blocks(), job.bits));
         assert_eq!(job.residual.len(), self.layout.values(blocks()).len());
         assert_eq!(job.staged.len(), job.residual.len());
-        simd::run(self.level, Encoder { codec: self, job })
+        with_standard_floats(|| encode::encode(self, job))
     }
 
     /// Decodes part of a step's result into `sums`, which is cut to `values(blocks)`. Each block
@@ -91,7 +91,7 @@ impl Codec {
     pub fn decode(&self, step: u64, blocks: Range<usize>, message: &[u8], sums: &mut [f32]) {
         assert_eq!(message.len(), self.layout.message_len(blocks.clone(), self.settings.bits));
         assert_eq!(sums.len(), self.layout.values(blocks.clone()).len());
-        simd::run(self.level, Decoder { codec: self, step, blocks, message, sums });
+        with_standard_floats(|| decode::decode(self, step, blocks, message, sums));
     }
 
     /// Of this attempt, by tensor.
@@ -123,7 +123,8 @@ impl Codec {
     /// Of a whole buffer: the wrapping sum of what `encode` returned as it staged that buffer.
     pub fn checksum(&self, buffer: &[f32]) -> u64 {
         assert_eq!(buffer.len(), self.layout.buffer_len());
-        simd::run(self.level, checksum::OfBuffer { layout: &self.layout, buffer })
+        let kernel = checksum::OfBuffer { layout: &self.layout, buffer };
+        with_standard_floats(|| simd::run(self.level, kernel))
     }
 
     pub(crate) fn step_key(&self, step: u64) -> Key {

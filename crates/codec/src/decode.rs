@@ -2,97 +2,80 @@
 
 use std::ops::Range;
 
-use crate::balance::{self, Matrix, WeightsBuffer};
-use crate::block::{BlockCodec, read_plain};
-use crate::layout::{Block, Form};
-use crate::random::Key;
-use crate::simd::{Kernel, LANES, Vector};
+use crate::block::{self, BlockCodec};
+use crate::layout::{Form, Offset, Run};
+use crate::simd::{self, Kernel, Vector};
 use crate::tally::MatrixTally;
-use crate::vectors::{dot, energy, stream, zeros};
-use crate::{Codec, Measure};
+use crate::vectors::{blocks_mut, dot, zeros};
+use crate::weights::Weigher;
+use crate::{Codec, Measure, plain};
 
-pub struct Decoder<'a> {
-    pub codec: &'a Codec,
-    pub step: u64,
-    pub blocks: Range<usize>,
-    pub message: &'a [u8],
-    pub sums: &'a mut [f32],
-}
-
-impl Kernel for Decoder<'_> {
-    type Output = ();
-
-    #[inline(always)]
-    fn run<V: Vector>(self) {
-        let Self { codec, step, blocks, mut message, mut sums } = self;
-        let bits = codec.settings.bits;
-        let step_key = codec.step_key(step);
-        let mut buffer = WeightsBuffer::default();
-        let mut sheet = codec.tallies.sheet();
-
-        for run in codec.layout.runs(blocks) {
-            let matrix = codec.balance.matrix(run.tensor);
-            let mut sum_energy = 0.0;
-            for index in run.indices.clone() {
-                let block = run.block(index);
-                let (block_message, block_sums);
-                (block_message, message) = message.split_at(block.message_len(bits));
-                (block_sums, sums) = sums.split_at_mut(block.padded_len());
-                let delivery = Delivery {
-                    codec,
-                    block,
-                    key: step_key.child(block.number as u64),
-                    matrix,
-                    tally: sheet[run.tensor].as_mut(),
-                    buffer: &mut buffer,
-                    message: block_message,
-                    sums: block_sums,
-                };
-                sum_energy += match block.form(bits) {
-                    Form::Plain => delivery.copy::<V>(),
-                    Form::Compressed { vectors: 4 } => delivery.expand::<V, 4>(),
-                    Form::Compressed { vectors: 8 } => delivery.expand::<V, 8>(),
-                    Form::Compressed { .. } => delivery.expand::<V, 16>(),
-                };
+pub fn decode(codec: &Codec, step: u64, blocks: Range<usize>, message: &[u8], sums: &mut [f32]) {
+    let mut sheet = codec.tallies.sheet();
+    let mut offset = Offset::default();
+    for run in codec.layout.runs(blocks) {
+        let message = &message[offset.bytes_of(&run, codec.settings.bits)];
+        let sums = &mut sums[offset.values_of(&run)];
+        let tally = sheet[run.tensor].as_mut();
+        let level = codec.level;
+        let sum_energy = match run.form {
+            Form::Plain => simd::run(level, plain::Deliver { run, message, sums }),
+            Form::Compressed { vectors } => {
+                let delivery = Delivery { codec, step, run, tally, message, sums };
+                match vectors {
+                    4 => simd::run(level, Compressed::<4>(delivery)),
+                    8 => simd::run(level, Compressed::<8>(delivery)),
+                    _ => simd::run(level, Compressed::<16>(delivery)),
+                }
             }
-            codec.record(run.tensor, Measure { sum_energy, ..Measure::default() });
-        }
+        };
+        codec.record(run.tensor, Measure { sum_energy, ..Measure::default() });
+        offset = offset.after(run);
     }
 }
 
-/// One block of the result. Both ways to deliver it return the energy of its sums.
+/// One run of the result.
 struct Delivery<'a> {
     codec: &'a Codec,
-    block: Block,
-    key: Key,
-    matrix: Option<&'a Matrix>,
+    step: u64,
+    run: Run,
     tally: Option<&'a mut MatrixTally>,
-    buffer: &'a mut WeightsBuffer,
     message: &'a [u8],
     sums: &'a mut [f32],
 }
 
-impl Delivery<'_> {
-    #[inline(always)]
-    fn copy<V: Vector>(self) -> f64 {
-        let sums = read_plain::<V, LANES>(self.message);
-        stream(&sums, self.sums);
-        energy(&sums)
-    }
+/// Delivers compressed blocks of `N` vectors, and gives their energy.
+struct Compressed<'a, const N: usize>(Delivery<'a>);
+
+impl<const N: usize> Kernel for Compressed<'_, N> {
+    type Output = f64;
 
     #[inline(always)]
-    fn expand<V: Vector, const N: usize>(self) -> f64 {
-        let weights = balance::weights::<V>(self.matrix, &self.block, self.buffer);
-        let coder = BlockCodec::<N>::new(self.codec, self.key, weights);
-        let Some(sums) = coder.expand::<V>(self.message, self.codec.settings.bits) else {
-            stream(&zeros::<V, N>(), self.sums);
-            return 0.0;
-        };
-        stream(&sums.values(), self.sums);
-        let shape_energy = dot(&sums.shape, &sums.shape);
-        if let (Some(tally), Some(matrix)) = (self.tally, self.matrix) {
-            tally.add(matrix, &self.block, &sums, shape_energy);
+    fn run<V: Vector>(self) -> f64 {
+        let Delivery { codec, step, run, mut tally, message, sums } = self.0;
+        let bits = codec.settings.bits;
+        let step_key = codec.step_key(step);
+        let matrix = codec.balance.matrix(run.tensor);
+        let mut weigher = Weigher::new(matrix, run);
+        let mut sum_energy = 0.0;
+
+        let messages = message.chunks_exact(block::message_len(N, bits));
+        for (index, (message, sums)) in messages.zip(blocks_mut::<N>(sums)).enumerate() {
+            let key = step_key.child((run.first_block + index) as u64);
+            let coder = BlockCodec::new(codec, key, weigher.weights::<V, N>(index));
+            let Some(block) = coder.expand::<V>(message, bits) else {
+                V::stream(&zeros(), sums);
+                continue;
+            };
+            V::stream(&block.values(), sums);
+
+            let shape_energy = dot(&block.shape, &block.shape);
+            sum_energy += f64::from(shape_energy) * block.scale * block.scale;
+            if let (Some(tally), Some(matrix)) = (&mut tally, matrix) {
+                let segments = matrix.dimensions.segments(&run, index);
+                tally.add(matrix, segments, key, &block, shape_energy);
+            }
         }
-        f64::from(shape_energy) * sums.scale * sums.scale
+        sum_energy
     }
 }

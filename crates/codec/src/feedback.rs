@@ -10,6 +10,7 @@
 
 use crate::grid;
 use crate::settings::Settings;
+use crate::simd::rarely;
 
 /// The rule at one hop's width.
 #[derive(Clone, Copy, Debug)]
@@ -38,8 +39,10 @@ impl Feedback {
     pub fn fraction(&self, input_energy: f64, residual_energy: f64) -> f32 {
         let capped_energy = self.cap_above * input_energy;
         if residual_energy > self.flush_above * input_energy {
+            rarely();
             1.0
         } else if residual_energy > capped_energy {
+            rarely();
             self.fraction * (capped_energy / residual_energy).sqrt() as f32
         } else {
             self.fraction

@@ -4,9 +4,9 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
+use crate::block;
 use crate::settings::PLAIN_BITS;
 use crate::simd::LANES;
-use crate::{grid, header};
 
 /// Values in a block. Only the last block of a tensor may hold fewer.
 pub const BLOCK_LEN: usize = 256;
@@ -15,7 +15,7 @@ pub const BLOCK_LEN: usize = 256;
 const PLAIN_TAIL_LEN: usize = 8;
 const SHORTEST_ROTATION: usize = 64;
 
-pub(crate) const WIDTHS: [u8; 9] = [1, 2, 3, 4, 5, 6, 7, 8, PLAIN_BITS];
+const WIDTHS: [u8; 9] = [1, 2, 3, 4, 5, 6, 7, 8, PLAIN_BITS];
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TensorSpec {
@@ -41,70 +41,44 @@ pub(crate) enum Form {
     },
 }
 
+/// Adjacent blocks of one tensor, all of one length.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Block {
-    /// Its number in the whole model.
-    pub number: usize,
-    /// The place of its first value in its tensor.
-    pub start: usize,
-    pub len: usize,
-    exact: bool,
-}
-
-impl Block {
-    pub const FULL: Self = Self { number: 0, start: 0, len: BLOCK_LEN, exact: false };
-
-    #[inline(always)]
-    pub fn is_full(&self) -> bool {
-        self.len == BLOCK_LEN && !self.exact
-    }
-
-    #[inline(always)]
-    pub fn form(&self, bits: u8) -> Form {
-        if self.exact || bits == PLAIN_BITS || self.len <= PLAIN_TAIL_LEN {
-            return Form::Plain;
-        }
-        Form::Compressed { vectors: self.len.next_power_of_two().max(SHORTEST_ROTATION) / LANES }
-    }
-
-    #[inline(always)]
-    pub fn message_len(&self, bits: u8) -> usize {
-        match self.form(bits) {
-            Form::Plain => self.len * size_of::<f32>(),
-            Form::Compressed { vectors } => header::LEN + grid::packed_len(vectors, bits),
-        }
-    }
-
-    /// Its length in a buffer, where every tensor starts on a cache line.
-    #[inline(always)]
-    pub fn padded_len(&self) -> usize {
-        self.len.next_multiple_of(LANES)
-    }
-}
-
-/// The blocks that a range has in one tensor.
-#[derive(Clone, Debug)]
 pub(crate) struct Run {
     pub tensor: usize,
-    /// Counted from the tensor's first block.
-    pub indices: Range<usize>,
-    first_number: usize,
-    tensor_len: usize,
-    exact: bool,
+    /// The first block's number in the whole model.
+    pub first_block: usize,
+    pub blocks: usize,
+    /// The first value's place in the tensor.
+    pub start: usize,
+    pub block_len: usize,
+    pub form: Form,
 }
 
 impl Run {
-    #[inline(always)]
-    pub fn block(&self, index: usize) -> Block {
-        let start = index * BLOCK_LEN;
-        let len = (self.tensor_len - start).min(BLOCK_LEN);
-        Block { number: self.first_number + index, start, len, exact: self.exact }
+    /// Where it lies in its tensor.
+    pub fn values(&self) -> Range<usize> {
+        self.start..self.start + self.blocks * self.block_len
+    }
+
+    /// The length of each block in a buffer: a whole number of cache lines.
+    pub fn padded_block_len(&self) -> usize {
+        match self.form {
+            Form::Plain => self.block_len.next_multiple_of(LANES),
+            Form::Compressed { vectors } => vectors * LANES,
+        }
+    }
+
+    pub fn block_message_len(&self, bits: u8) -> usize {
+        match self.form {
+            Form::Plain => self.block_len * size_of::<f32>(),
+            Form::Compressed { vectors } => block::message_len(vectors, bits),
+        }
     }
 }
 
-/// Everything that lies before some block.
+/// The place of a block, counted from some earlier one.
 #[derive(Clone, Copy, Debug, Default)]
-struct Offset {
+pub(crate) struct Offset {
     blocks: usize,
     values: usize,
     /// For each of `WIDTHS`.
@@ -112,11 +86,28 @@ struct Offset {
 }
 
 impl Offset {
-    fn advance(&mut self, block: Block, count: usize) {
-        self.blocks += count;
-        self.values += count * block.padded_len();
-        for (bytes, bits) in self.bytes.iter_mut().zip(WIDTHS) {
-            *bytes += count * block.message_len(bits);
+    /// In a message of this width.
+    #[inline(always)]
+    pub fn bytes(&self, bits: u8) -> usize {
+        assert!(matches!(bits, 1..=8 | PLAIN_BITS), "a hop carries 1 to 8 bits a value, or 32");
+        self.bytes[usize::from(bits).min(WIDTHS.len()) - 1]
+    }
+
+    /// Where `run` lies in a message, if it starts here.
+    pub fn bytes_of(&self, run: &Run, bits: u8) -> Range<usize> {
+        self.bytes(bits)..self.bytes(bits) + run.blocks * run.block_message_len(bits)
+    }
+
+    /// Where `run` lies in a buffer, if it starts here.
+    pub fn values_of(&self, run: &Run) -> Range<usize> {
+        self.values..self.values + run.blocks * run.padded_block_len()
+    }
+
+    pub fn after(self, run: Run) -> Self {
+        Self {
+            blocks: self.blocks + run.blocks,
+            values: self.values_of(&run).end,
+            bytes: WIDTHS.map(|bits| self.bytes_of(&run, bits).end),
         }
     }
 }
@@ -134,11 +125,9 @@ impl Layout {
     pub(crate) fn new(tensors: Vec<TensorSpec>, bits: u8) -> Self {
         let mut layout = Self { tensors, bits, offsets: vec![Offset::default()] };
         for tensor in 0..layout.tensors.len() {
-            let run = layout.run(tensor, 0..0);
-            let full_blocks = run.tensor_len / BLOCK_LEN;
-            let mut end = layout.offsets[tensor];
-            end.advance(run.block(0), full_blocks);
-            end.advance(run.block(full_blocks), usize::from(run.block(full_blocks).len > 0));
+            let blocks = layout.tensors[tensor].value_count().div_ceil(BLOCK_LEN);
+            let end =
+                layout.tensor_runs(tensor, 0..blocks).fold(layout.offsets[tensor], Offset::after);
             layout.offsets.push(end);
         }
         layout
@@ -182,29 +171,38 @@ impl Layout {
 
     /// Bytes in the blocks' message. The messages of adjacent ranges concatenate.
     pub fn message_len(&self, blocks: Range<usize>, bits: u8) -> usize {
-        let width = WIDTHS.iter().position(|&width| width == bits);
-        let width = width.expect("a hop carries 1 to 8 bits a value, or 32");
-        self.offset(blocks.end).bytes[width] - self.offset(blocks.start).bytes[width]
+        self.offset(blocks.end).bytes(bits) - self.offset(blocks.start).bytes(bits)
     }
 
-    /// One run for each of `tensors_in(blocks)`.
     pub(crate) fn runs(&self, blocks: Range<usize>) -> impl Iterator<Item = Run> {
-        self.tensors_in(blocks.clone()).map(move |tensor| {
+        self.tensors_in(blocks.clone()).flat_map(move |tensor| {
             let own = self.tensor_blocks(tensor);
             let (start, end) = (blocks.start.max(own.start), blocks.end.min(own.end));
-            self.run(tensor, start - own.start..end - own.start)
+            self.tensor_runs(tensor, start - own.start..end - own.start)
         })
     }
 
-    fn run(&self, tensor: usize, indices: Range<usize>) -> Run {
+    /// The full blocks and then the short one, if any, among `indices` of a tensor's blocks.
+    fn tensor_runs(&self, tensor: usize, indices: Range<usize>) -> impl Iterator<Item = Run> {
         let spec = &self.tensors[tensor];
-        Run {
+        let (full_blocks, tail_len) =
+            (spec.value_count() / BLOCK_LEN, spec.value_count() % BLOCK_LEN);
+        let run = |indices: Range<usize>, block_len: usize| Run {
             tensor,
-            indices,
-            first_number: self.offsets[tensor].blocks,
-            tensor_len: spec.value_count(),
-            exact: spec.exact || self.bits == PLAIN_BITS,
-        }
+            first_block: self.offsets[tensor].blocks + indices.start,
+            blocks: indices.len(),
+            start: indices.start * BLOCK_LEN,
+            block_len,
+            form: if spec.exact || self.bits == PLAIN_BITS || block_len <= PLAIN_TAIL_LEN {
+                Form::Plain
+            } else {
+                let padded_len = block_len.next_power_of_two().max(SHORTEST_ROTATION);
+                Form::Compressed { vectors: padded_len / LANES }
+            },
+        };
+        let full = run(indices.start..indices.end.min(full_blocks), BLOCK_LEN);
+        let tail = run(indices.start.max(full_blocks)..indices.end, tail_len);
+        [full, tail].into_iter().filter(|run| run.blocks > 0)
     }
 
     /// The tensor that holds `block`, or the number of tensors for the block after the last.
@@ -215,10 +213,10 @@ impl Layout {
 
     fn offset(&self, block: usize) -> Offset {
         let tensor = self.tensor_of(block);
-        let mut offset = self.offsets[tensor];
-        if block > offset.blocks {
-            offset.advance(self.run(tensor, 0..0).block(0), block - offset.blocks);
+        let start = self.offsets[tensor];
+        if block == start.blocks {
+            return start;
         }
-        offset
+        self.tensor_runs(tensor, 0..block - start.blocks).fold(start, Offset::after)
     }
 }

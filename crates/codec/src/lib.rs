@@ -29,13 +29,17 @@ mod encode;
 mod feedback;
 mod grid;
 mod header;
+mod hop;
 mod layout;
+mod matrix;
+mod plain;
 mod random;
 mod rotation;
 mod settings;
 mod simd;
 mod tally;
 mod vectors;
+mod weights;
 
 pub use balance::StateError;
 pub use codec::{Codec, Measure};

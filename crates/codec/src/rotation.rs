@@ -1,170 +1,185 @@
 //! A random rotation that makes any block look Gaussian, so that one fixed grid suits them all.
 //!
 //! Picture the block as 16 vectors of 16 lanes. Adding two vectors is cheap and mixing lanes is
-//! not, so all the arithmetic runs down the lanes:
+//! not, so all the arithmetic runs down the lanes, in *stages* that pair the vectors off and map
+//! each pair `(a, b)` to `(a + t b, t a - b)`. Between stages, a *deal* gives one of each lane's
+//! values to every lane.
 //!
-//! 1. Random signs.
-//! 2. A Hadamard transform down each lane.
-//! 3. Vector `i` exchanges lanes `i` apart, which deals each lane's values out to all the lanes.
-//! 4. A Hadamard transform down each lane. Steps 2 to 4 amount to a 256-point Hadamard matrix.
-//! 5. One more, whose first stage turns each pair of values through a random angle. Without it, a
-//!    block with one large value would come out as two spikes instead of a bell.
+//! 1. Four stages with `t = ±1` at random: a Hadamard transform with random signs.
+//! 2. A deal, and four stages with `t = 1`. Every value has now reached all 256 places.
+//! 3. A deal, and three *turns*: stages with `t = ±0.7` or so. Without them, a block with one
+//!    large value comes out as two spikes instead of a bell, and its small values are biased.
 //!
-//! Nothing is normalised: the block's energy grows by [`Rotation::gain`].
+//! Every stage and deal is its own transpose. Nothing is normalised: see [`Rotation::gain`].
+
+use std::array::from_fn;
 
 use crate::random::Key;
-use crate::simd::{LANES, Vector};
+use crate::simd::{LANES, Line, Vector};
 
-/// The number of places in the table at which a block's angles may start.
-const STARTS: usize = 32;
+/// The size of `t` in each turn. They differ so that few sums of their products coincide.
+const TURNS: [f32; 3] = [0.7, 0.8, 0.62];
 
-#[derive(Clone, Copy, Debug, Default)]
-#[repr(align(64))]
-struct Turn {
-    cos: [f32; LANES],
-    sin: [f32; LANES],
+/// The bits of a block's key that say where in a table one stage finds its `t`.
+const SIGN_CHOICE_BITS: u32 = 6;
+const TURN_CHOICE_BITS: u32 = 4;
+const PAIRS: usize = LANES / 2;
+
+/// A job's random values of `t`, from which each block picks, so that it need draw only one word.
+#[derive(Debug)]
+pub struct Tables {
+    signs: [Line; (1 << SIGN_CHOICE_BITS) + PAIRS],
+    turns: Option<[[Line; (1 << TURN_CHOICE_BITS) + PAIRS]; TURNS.len()]>,
 }
 
-/// A job's table of random angles.
-#[derive(Debug)]
-pub struct Turns([Turn; STARTS + LANES / 2]);
-
-impl Turns {
-    /// Normalises points drawn from a disc, since `sin` and `cos` differ from system to system.
-    pub fn new(key: Key) -> Box<Self> {
-        let coordinate = |bits: u64| (f64::from(bits as i32) + 0.5) / f64::from(i32::MAX);
-        let mut points = (0..)
-            .map(|position| key.draw(position))
-            .map(|bits| (coordinate(bits), coordinate(bits >> 32)))
-            .map(|(x, y)| (x, y, (x * x + y * y).sqrt()))
-            .filter(|&(.., radius)| radius < 1.0);
-        let mut turns = Box::new(Self([Turn::default(); _]));
-        for turn in &mut turns.0 {
-            for (lane, (x, y, radius)) in (0..LANES).zip(&mut points) {
-                (turn.cos[lane], turn.sin[lane]) = ((x / radius) as f32, (y / radius) as f32);
-            }
+impl Tables {
+    pub fn new(key: Key, with_turns: bool) -> Box<Self> {
+        fn table<const LEN: usize>(key: Key, size: f32) -> [Line; LEN] {
+            let line =
+                |bits: u64| Line(from_fn(|lane| if bits >> lane & 1 == 0 { size } else { -size }));
+            from_fn(|index| line(key.draw(index as u64)))
         }
-        turns
+        let turns = from_fn(|turn| table(key.child(turn as u64 + 1), TURNS[turn]));
+        Box::new(Self { signs: table(key.child(0), 1.0), turns: with_turns.then_some(turns) })
     }
 }
 
 /// The rotation of one block of `N` vectors at one step.
-pub struct Rotation<'a, const N: usize> {
-    rounds: [Round<'a, N>; 2],
-}
-
 #[derive(Clone, Copy)]
-struct Round<'a, const N: usize> {
-    signs: [u16; LANES],
-    turns: Option<&'a [Turn]>,
-    /// Vector `i` exchanges lanes `i * stride` apart.
-    stride: usize,
+pub struct Rotation<'a, const N: usize> {
+    tables: &'a Tables,
+    choices: u64,
 }
 
 impl<'a, const N: usize> Rotation<'a, N> {
-    /// With fewer vectors than lanes, one round reaches only `N` of the lanes.
-    const ROUNDS: usize = if N == LANES { 1 } else { 2 };
+    /// A short block has room for fewer stages, so it goes through them twice.
+    const IS_SHORT: bool = N < LANES;
 
     #[inline(always)]
-    pub fn new(key: Key, turns: Option<&'a Turns>) -> Self {
-        Self { rounds: [Round::new(key, turns, 1), Round::new(key.child(5), turns, LANES / N)] }
+    pub fn new(tables: &'a Tables, key: Key) -> Self {
+        Self { tables, choices: key.0 }
+    }
+
+    /// The factor by which `apply` multiplies a block's energy, and so does `undo`.
+    #[inline(always)]
+    pub fn gain(self) -> f32 {
+        let mut gain = (N * N) as f32;
+        if self.tables.turns.is_some() {
+            for t in TURNS.into_iter().take(N.ilog2() as usize) {
+                gain *= 1.0 + t * t;
+            }
+        }
+        if Self::IS_SHORT { gain * gain } else { gain }
     }
 
     #[inline(always)]
-    pub fn gain(&self) -> f32 {
-        let round = if self.rounds[0].turns.is_some() { N * N * N / 2 } else { N * N };
-        round.pow(Self::ROUNDS as u32) as f32
-    }
-
-    #[inline(always)]
-    pub fn apply<V: Vector>(&self, block: &mut [V; N]) {
-        for round in 0..Self::ROUNDS {
-            self.rounds[round].apply(block);
+    pub fn apply<V: Vector>(self, block: &mut [V; N]) {
+        self.forwards(block);
+        if Self::IS_SHORT {
+            self.second().forwards(block);
         }
     }
 
-    /// The transpose, which undoes `apply` but for the gain.
     #[inline(always)]
-    pub fn undo<V: Vector>(&self, block: &mut [V; N]) {
-        for round in (0..Self::ROUNDS).rev() {
-            self.rounds[round].undo(block);
+    pub fn undo<V: Vector>(self, block: &mut [V; N]) {
+        if Self::IS_SHORT {
+            self.second().backwards(block);
         }
+        self.backwards(block);
+    }
+
+    #[inline(always)]
+    fn second(self) -> Self {
+        Self::new(self.tables, Key(self.choices).child(0))
+    }
+
+    #[inline(always)]
+    fn forwards<V: Vector>(self, block: &mut [V; N]) {
+        stage::<V, N, 1>(block, self.signs(0));
+        stage::<V, N, 2>(block, self.signs(1));
+        stage::<V, N, 4>(block, self.signs(2));
+        stage::<V, N, 8>(block, self.signs(3));
+        deal(block, 1);
+        hadamard(block);
+        deal(block, LANES / N);
+        if let Some(turns) = &self.tables.turns {
+            stage::<V, N, 1>(block, self.turn(turns, 0));
+            stage::<V, N, 2>(block, self.turn(turns, 1));
+            stage::<V, N, 4>(block, self.turn(turns, 2));
+        }
+    }
+
+    #[inline(always)]
+    fn backwards<V: Vector>(self, block: &mut [V; N]) {
+        if let Some(turns) = &self.tables.turns {
+            stage::<V, N, 4>(block, self.turn(turns, 2));
+            stage::<V, N, 2>(block, self.turn(turns, 1));
+            stage::<V, N, 1>(block, self.turn(turns, 0));
+        }
+        deal(block, LANES / N);
+        hadamard(block);
+        deal(block, 1);
+        stage::<V, N, 8>(block, self.signs(3));
+        stage::<V, N, 4>(block, self.signs(2));
+        stage::<V, N, 2>(block, self.signs(1));
+        stage::<V, N, 1>(block, self.signs(0));
+    }
+
+    #[inline(always)]
+    fn signs(self, stage: usize) -> &'a [Line] {
+        &self.tables.signs[self.choice(stage, SIGN_CHOICE_BITS)..]
+    }
+
+    #[inline(always)]
+    fn turn<const LEN: usize>(self, turns: &'a [[Line; LEN]; 3], turn: usize) -> &'a [Line] {
+        &turns[turn][self.choice(4 + turn, TURN_CHOICE_BITS)..]
+    }
+
+    #[inline(always)]
+    fn choice(self, byte: usize, bits: u32) -> usize {
+        (self.choices >> (8 * byte)) as usize % (1 << bits)
     }
 }
 
-impl<'a, const N: usize> Round<'a, N> {
-    #[inline(always)]
-    fn new(key: Key, turns: Option<&'a Turns>, stride: usize) -> Self {
-        let signs = bytemuck::cast([key.draw(0), key.draw(1), key.draw(2), key.draw(3)]);
-        let start = key.0 as usize % STARTS;
-        Self { signs, turns: turns.map(|turns| &turns.0[start..start + N / 2]), stride }
-    }
-
-    #[inline(always)]
-    fn apply<V: Vector>(&self, block: &mut [V; N]) {
-        self.negate(block);
-        self.hadamard(block);
-        if let Some(turns) = self.turns {
-            turn(block, turns);
-            butterflies(block, N / 2);
-        }
-    }
-
-    #[inline(always)]
-    fn undo<V: Vector>(&self, block: &mut [V; N]) {
-        if let Some(turns) = self.turns {
-            butterflies(block, N / 2);
-            turn(block, turns);
-        }
-        self.hadamard(block);
-        self.negate(block);
-    }
-
-    #[inline(always)]
-    fn negate<V: Vector>(&self, block: &mut [V; N]) {
-        for i in 0..N {
-            block[i] = block[i].negate(self.signs[i]);
-        }
-    }
-
-    /// Steps 2 to 4, which are their own transpose.
-    #[inline(always)]
-    fn hadamard<V: Vector>(&self, block: &mut [V; N]) {
-        butterflies(block, N);
-        for i in 1..N {
-            block[i] = block[i].exchange(i * self.stride);
-        }
-        butterflies(block, N);
-    }
-}
-
-/// Mirrors each pair as it turns it, which makes this its own inverse.
+/// The first vector of a pair whose vectors are `span` apart.
 #[inline(always)]
-fn turn<V: Vector, const N: usize>(block: &mut [V; N], turns: &[Turn]) {
-    for i in 0..N / 2 {
-        let (cos, sin) = (V::load(&turns[i].cos), V::load(&turns[i].sin));
-        let (a, b) = (block[i], block[i + N / 2]);
-        block[i] = a.mul_add(cos, b.mul(sin));
-        block[i + N / 2] = a.mul_sub(sin, b.mul(cos));
-    }
-}
-
-/// A Hadamard transform down each lane, over each group of `size` vectors.
-#[inline(always)]
-fn butterflies<V: Vector, const N: usize>(block: &mut [V; N], size: usize) {
-    stage::<V, N, 1>(block, size);
-    stage::<V, N, 2>(block, size);
-    stage::<V, N, 4>(block, size);
-    stage::<V, N, 8>(block, size);
+fn first_of(pair: usize, span: usize) -> usize {
+    pair / span * 2 * span + pair % span
 }
 
 #[inline(always)]
-fn stage<V: Vector, const N: usize, const SPAN: usize>(block: &mut [V; N], size: usize) {
-    if SPAN < size {
+fn stage<V: Vector, const N: usize, const SPAN: usize>(block: &mut [V; N], factors: &[Line]) {
+    if SPAN < N {
         for pair in 0..N / 2 {
-            let i = pair / SPAN * 2 * SPAN + pair % SPAN;
-            (block[i], block[i + SPAN]) =
-                (block[i].add(block[i + SPAN]), block[i].sub(block[i + SPAN]));
+            let i = first_of(pair, SPAN);
+            let (a, b, t) = (block[i], block[i + SPAN], V::load(&factors[pair].0));
+            (block[i], block[i + SPAN]) = (t.mul_add(b, a), t.mul_sub(a, b));
         }
+    }
+}
+
+#[inline(always)]
+fn plain_stage<V: Vector, const N: usize, const SPAN: usize>(block: &mut [V; N]) {
+    if SPAN < N {
+        for pair in 0..N / 2 {
+            let i = first_of(pair, SPAN);
+            let (a, b) = (block[i], block[i + SPAN]);
+            (block[i], block[i + SPAN]) = (a.add(b), a.sub(b));
+        }
+    }
+}
+
+#[inline(always)]
+fn hadamard<V: Vector, const N: usize>(block: &mut [V; N]) {
+    plain_stage::<V, N, 1>(block);
+    plain_stage::<V, N, 2>(block);
+    plain_stage::<V, N, 4>(block);
+    plain_stage::<V, N, 8>(block);
+}
+
+#[inline(always)]
+fn deal<V: Vector, const N: usize>(block: &mut [V; N], stride: usize) {
+    for i in 1..N {
+        block[i] = block[i].exchange(i * stride);
     }
 }

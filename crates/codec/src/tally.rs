@@ -5,11 +5,13 @@
 
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
-use crate::balance::{Dimensions, Matrix, Segment};
+use crate::balance::Matrix;
 use crate::block::Expanded;
-use crate::layout::{BLOCK_LEN, Block};
+use crate::layout::BLOCK_LEN;
+use crate::matrix::{Dimensions, Segment, Segments};
+use crate::random::Key;
 use crate::simd::{LANES, Vector};
-use crate::vectors::{power_of_two, to_arrays};
+use crate::vectors::{mul, power_of_two, store};
 
 /// Threads that can decode at once without waiting. A sheet costs no memory until it is used.
 const SHEETS: usize = 16;
@@ -18,6 +20,10 @@ const SHEETS: usize = 16;
 const ROW_UNITS: f64 = power_of_two(32);
 /// If the peak moves by more than this factor, rows may have overflowed or rounded to nothing.
 const TRUSTED_CHANGE: f64 = power_of_two(18);
+
+/// A tall matrix tallies its columns from a random sample of its blocks: at least this many rows'
+/// worth, and at least a sixteenth.
+const SAMPLES_A_COLUMN: usize = 128;
 
 /// Adding this to a small float leaves the nearest integer in the low bits.
 const ROUNDER: f32 = 8_388_608.0;
@@ -30,15 +36,19 @@ pub struct MatrixTally {
     columns: Vec<u32>,
     /// What a block adds to `columns`: as much as is sure not to overflow.
     block_units: f32,
+    /// A block counts towards `columns` if these bits of its key are all zero.
+    sample_mask: u64,
 }
 
 impl MatrixTally {
-    fn new(Dimensions { rows, columns }: Dimensions) -> Self {
+    fn new(dimensions: Dimensions) -> Self {
+        let Dimensions { rows, columns } = dimensions;
         Self {
             peak_energy: 0.0,
-            rows: vec![0; rows],
+            rows: vec![0; dimensions.scaled_rows()],
             columns: vec![0; columns + LANES],
             block_units: ((1 << 31) / rows).clamp(1 << 10, 1 << 20) as f32,
+            sample_mask: (1 << (rows / SAMPLES_A_COLUMN).clamp(1, 16).ilog2()) - 1,
         }
     }
 
@@ -56,7 +66,8 @@ impl MatrixTally {
     pub fn add<V: Vector, const N: usize>(
         &mut self,
         matrix: &Matrix,
-        block: &Block,
+        segments: Segments,
+        key: Key,
         sums: &Expanded<V, N>,
         shape_energy: f32,
     ) {
@@ -65,34 +76,59 @@ impl MatrixTally {
             return;
         }
         self.peak_energy = self.peak_energy.max(energy);
+        let sampled = (key.0 >> 56) & self.sample_mask == 0;
+        if !sampled && self.rows.is_empty() {
+            return;
+        }
         let row_units = energy / matrix.peak_energy * ROW_UNITS;
 
-        let mut parts = sums.shape;
-        let to_units = V::splat(self.block_units / shape_energy);
-        for i in 0..N {
-            parts[i] = parts[i].mul(parts[i]).mul(to_units);
-        }
-        for Segment { row, column, values } in matrix.dimensions.segments(block) {
-            let columns = &mut self.columns[column..][..values.len().next_multiple_of(LANES)];
-            let columns: &mut [[f32; LANES]] = bytemuck::cast_slice_mut(columns);
-            let share = if values.len() == N * LANES {
+        if let Some(Segment { row, column, .. }) = segments.whole(N * LANES) {
+            if sampled {
+                let parts = self.parts(&sums.shape, shape_energy);
+                let columns = self.columns_from(column, N);
                 for i in 0..N {
                     add_rounded(&mut columns[i], parts[i]);
                 }
-                1.0
-            } else {
-                let mut spilled = [0.0; BLOCK_LEN + LANES];
-                spilled[..N * LANES].copy_from_slice(to_arrays(&parts).as_flattened());
-                spilled[values.end..][..LANES].fill(0.0);
-                let mut total = V::splat(0.0);
-                for (columns, part) in columns.iter_mut().zip(spilled[values.start..].as_chunks().0)
-                {
-                    add_rounded(columns, V::load(part));
-                    total = total.add(V::load(part));
+            }
+            self.add_to_row(row, row_units);
+            return;
+        }
+
+        let mut parts = [0.0; BLOCK_LEN + LANES];
+        parts[..N * LANES]
+            .copy_from_slice(store(&self.parts(&sums.shape, shape_energy)).as_flattened());
+        for Segment { row, column, values } in segments {
+            let parts = parts[values.start..].as_chunks().0;
+            let mut total = V::splat(0.0);
+            for (i, columns) in
+                self.columns_from(column, values.len().div_ceil(LANES)).iter_mut().enumerate()
+            {
+                let part = V::load(&parts[i]).and(first_lanes(values.len() - i * LANES));
+                total = total.add(part);
+                if sampled {
+                    add_rounded(columns, part);
                 }
-                total.sum() / self.block_units
-            };
-            self.rows[row] = self.rows[row].saturating_add((row_units * f64::from(share)) as u64);
+            }
+            self.add_to_row(row, row_units * f64::from(total.sum() / self.block_units));
+        }
+    }
+
+    /// Each value's part of `block_units`.
+    #[inline(always)]
+    fn parts<V: Vector, const N: usize>(&self, shape: &[V; N], shape_energy: f32) -> [V; N] {
+        mul(mul(*shape, shape), &[V::splat(self.block_units / shape_energy); N])
+    }
+
+    /// The lanes hold integers, whatever their type says.
+    #[inline(always)]
+    fn columns_from(&mut self, column: usize, vectors: usize) -> &mut [[f32; LANES]] {
+        bytemuck::cast_slice_mut(&mut self.columns[column..][..vectors * LANES])
+    }
+
+    #[inline(always)]
+    fn add_to_row(&mut self, row: usize, units: f64) {
+        if let Some(row) = self.rows.get_mut(row) {
+            *row = row.saturating_add(units as u64);
         }
     }
 
@@ -119,7 +155,14 @@ impl MatrixTally {
     }
 }
 
-/// The lanes of `totals` are integers.
+/// A mask that keeps at most `count` lanes.
+#[inline(always)]
+fn first_lanes<V: Vector>(count: usize) -> V {
+    static MASKS: [[u32; LANES]; 2] = [[u32::MAX; LANES], [0; LANES]];
+    let lanes = &MASKS.as_flattened()[LANES - count.min(LANES)..][..LANES];
+    V::load(&bytemuck::cast_slice(lanes)[0])
+}
+
 #[inline(always)]
 fn add_rounded<V: Vector>(totals: &mut [f32; LANES], parts: V) {
     let rounded = parts.add(V::splat(ROUNDER)).and(V::splat_bits(!ROUNDER.to_bits()));

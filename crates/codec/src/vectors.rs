@@ -1,15 +1,30 @@
 //! Arithmetic on a block of `N` vectors, over the whole range of float32.
+//!
+//! Blocks of extreme size are rare, and leave the registers for a plain path through float64.
 
 use std::ops::Range;
 
-use crate::simd::{LANES, Vector};
+use crate::simd::{LANES, Vector, rarely};
 
 /// Energies that float32 adds up accurately, with room for weights and a rotation's gain.
-const ORDINARY_ENERGY: Range<f64> = power_of_two(-100)..power_of_two(60);
+pub const ORDINARY_ENERGY: Range<f64> = power_of_two(-100)..power_of_two(60);
 const ORDINARY_FACTOR: Range<f64> = power_of_two(-120)..power_of_two(120);
+
+/// A block in memory.
+pub type Values<const N: usize> = [[f32; LANES]; N];
 
 pub const fn power_of_two(exponent: i64) -> f64 {
     f64::from_bits(((1023 + exponent) as u64) << 52)
+}
+
+#[inline(always)]
+pub fn blocks<const N: usize>(values: &[f32]) -> &[Values<N>] {
+    values.as_chunks().0.as_chunks().0
+}
+
+#[inline(always)]
+pub fn blocks_mut<const N: usize>(values: &mut [f32]) -> &mut [Values<N>] {
+    values.as_chunks_mut().0.as_chunks_mut().0
 }
 
 #[inline(always)]
@@ -17,43 +32,30 @@ pub fn zeros<V: Vector, const N: usize>() -> [V; N] {
     [V::splat(0.0); N]
 }
 
-/// Fills up with zeros if `values` is short.
 #[inline(always)]
-pub fn load<V: Vector, const N: usize>(values: &[f32]) -> [V; N] {
-    let mut padded;
-    let rows: &[[f32; LANES]; N] = match values.as_chunks().0.first_chunk() {
-        Some(rows) => rows,
-        None => {
-            padded = [[0.0; LANES]; N];
-            padded.as_flattened_mut()[..values.len()].copy_from_slice(values);
-            &padded
-        }
-    };
+pub fn load<V: Vector, const N: usize>(values: &Values<N>) -> [V; N] {
     let mut block = zeros();
     for i in 0..N {
-        block[i] = V::load(&rows[i]);
+        block[i] = V::load(&values[i]);
     }
     block
 }
 
+/// Fills up with zeros.
 #[inline(always)]
-pub fn to_arrays<V: Vector, const N: usize>(block: &[V; N]) -> [[f32; LANES]; N] {
-    let mut rows = [[0.0; LANES]; N];
-    for i in 0..N {
-        rows[i] = block[i].to_array();
-    }
-    rows
+pub fn padded<const N: usize>(values: &[f32]) -> Values<N> {
+    let mut padded = [[0.0; LANES]; N];
+    padded.as_flattened_mut()[..values.len()].copy_from_slice(values);
+    padded
 }
 
-/// Writes as many vectors as `to` holds, past the cache.
 #[inline(always)]
-pub fn stream<V: Vector, const N: usize>(block: &[V; N], to: &mut [f32]) {
-    let rows = to.as_chunks_mut().0;
+pub fn store<V: Vector, const N: usize>(block: &[V; N]) -> Values<N> {
+    let mut values = [[0.0; LANES]; N];
     for i in 0..N {
-        if let Some(row) = rows.get_mut(i) {
-            block[i].stream(row);
-        }
+        values[i] = block[i].to_array();
     }
+    values
 }
 
 macro_rules! lane_by_lane {
@@ -71,13 +73,18 @@ lane_by_lane!(add, sub, mul);
 
 /// Multiplies by a positive `factor` that may lie outside the range of float32.
 #[inline(always)]
-pub fn scale<V: Vector, const N: usize>(mut block: [V; N], mut factor: f64) -> [V; N] {
-    if !ORDINARY_FACTOR.contains(&factor) {
-        let last = if factor < 1.0 { power_of_two(-100) } else { power_of_two(100) };
-        block = mul(block, &[V::splat((factor / last) as f32); N]);
-        factor = last;
+pub fn scale<V: Vector, const N: usize>(block: [V; N], factor: f64) -> [V; N] {
+    if ORDINARY_FACTOR.contains(&factor) {
+        return mul(block, &[V::splat(factor as f32); N]);
     }
-    mul(block, &[V::splat(factor as f32); N])
+    let mut values = store(&block);
+    scale_extreme(values.as_flattened_mut(), factor);
+    load(&values)
+}
+
+#[cold]
+fn scale_extreme(values: &mut [f32], factor: f64) {
+    values.iter_mut().for_each(|value| *value = (f64::from(*value) * factor) as f32);
 }
 
 #[inline(always)]
@@ -89,20 +96,25 @@ pub fn dot<V: Vector, const N: usize>(a: &[V; N], b: &[V; N]) -> f32 {
     sums[0].add(sums[1]).sum()
 }
 
-/// The power of two that makes a block of this energy safe to square, if it needs one.
-#[inline(always)]
-pub fn zoom(energy: f64) -> Option<f64> {
-    if ORDINARY_ENERGY.contains(&energy) {
-        return None;
-    }
-    Some(if energy < 1.0 { power_of_two(95) } else { power_of_two(-90) })
-}
-
 /// The sum of squares. It is finite if every value is, and zero only if every value is.
 #[inline(always)]
 pub fn energy<V: Vector, const N: usize>(block: &[V; N]) -> f64 {
     let energy = f64::from(dot(block, block));
-    let Some(zoom) = zoom(energy) else { return energy };
-    let zoomed = scale(*block, zoom);
-    f64::from(dot(&zoomed, &zoomed)) / (zoom * zoom)
+    if ORDINARY_ENERGY.contains(&energy) {
+        return energy;
+    }
+    rarely();
+    let mut bits = block[0];
+    for i in 1..N {
+        bits = bits.or(block[i]);
+    }
+    if bits.to_array().iter().fold(0, |all, lane| all | lane.to_bits()) << 1 == 0 {
+        return 0.0;
+    }
+    energy_extreme(store(block).as_flattened())
+}
+
+#[cold]
+fn energy_extreme(values: &[f32]) -> f64 {
+    values.iter().map(|&value| f64::from(value) * f64::from(value)).sum()
 }

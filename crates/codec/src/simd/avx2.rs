@@ -4,7 +4,7 @@ use std::arch::x86_64::*;
 
 use bytemuck::cast;
 
-use super::{Kernel, LANES, Vector};
+use super::{Kernel, LANES, Line, Vector};
 
 pub fn is_available() -> bool {
     is_x86_feature_detected!("avx2") && is_x86_feature_detected!("fma")
@@ -71,15 +71,19 @@ impl Vector for Avx2 {
     }
 
     #[inline(always)]
-    fn stream(self, to: &mut [f32; LANES]) {
-        if to.as_ptr().addr().is_multiple_of(size_of::<Self>()) {
-            // SAFETY: `to` is two aligned registers, and `run` has the instruction and fences it.
-            unsafe {
-                _mm256_stream_ps(to.as_mut_ptr(), self.0[0]);
-                _mm256_stream_ps(to.as_mut_ptr().add(LANES / 2), self.0[1]);
+    fn stream<const N: usize>(block: &[Self; N], to: &mut [[f32; LANES]; N]) {
+        if to.as_ptr().cast::<Line>().is_aligned() {
+            for i in 0..N {
+                // SAFETY: `to[i]` is two aligned registers, and `run` has the instruction and fences it.
+                unsafe {
+                    _mm256_stream_ps(to[i].as_mut_ptr(), block[i].0[0]);
+                    _mm256_stream_ps(to[i].as_mut_ptr().add(LANES / 2), block[i].0[1]);
+                }
             }
         } else {
-            *to = self.to_array();
+            for i in 0..N {
+                to[i] = block[i].to_array();
+            }
         }
     }
 
@@ -117,15 +121,6 @@ impl Vector for Avx2 {
     #[inline(always)]
     fn sum(self) -> f32 {
         avx2!(sum_halves(self.0[0], self.0[1]))
-    }
-
-    #[inline(always)]
-    fn negate(self, lanes: u16) -> Self {
-        let to_sign =
-            Self::integers([31, 30, 29, 28, 27, 26, 25, 24, 23, 22, 21, 20, 19, 18, 17, 16]);
-        let lanes = Self::splat_bits(lanes.into());
-        let signs = both!(_mm256_sllv_epi32, lanes, to_sign).and(Self::splat(-0.0));
-        both!(_mm256_xor_ps, self, signs)
     }
 
     #[inline(always)]

@@ -4,7 +4,7 @@ use std::arch::x86_64::*;
 
 use bytemuck::cast;
 
-use super::{Kernel, LANES, Vector, avx2};
+use super::{Kernel, LANES, Line, Vector, avx2};
 
 pub fn is_available() -> bool {
     avx2::is_available()
@@ -48,12 +48,16 @@ impl Vector for Avx512 {
     }
 
     #[inline(always)]
-    fn stream(self, to: &mut [f32; LANES]) {
-        if to.as_ptr().cast::<__m512>().is_aligned() {
-            // SAFETY: `to` is one aligned vector, and `run` has the instruction and fences it.
-            unsafe { _mm512_stream_ps(to.as_mut_ptr(), self.0) }
+    fn stream<const N: usize>(block: &[Self; N], to: &mut [[f32; LANES]; N]) {
+        if to.as_ptr().cast::<Line>().is_aligned() {
+            for i in 0..N {
+                // SAFETY: `to[i]` is one aligned vector, and `run` has the instruction and fences it.
+                unsafe { _mm512_stream_ps(to[i].as_mut_ptr(), block[i].0) }
+            }
         } else {
-            *to = self.to_array();
+            for i in 0..N {
+                to[i] = block[i].to_array();
+            }
         }
     }
 
@@ -91,11 +95,6 @@ impl Vector for Avx512 {
     fn sum(self) -> f32 {
         let [low, high]: [__m256; 2] = cast(self.0);
         avx512!(avx2::sum_halves(low, high))
-    }
-
-    #[inline(always)]
-    fn negate(self, lanes: u16) -> Self {
-        Self(avx512!(_mm512_mask_xor_ps(self.0, lanes, self.0, _mm512_set1_ps(-0.0))))
     }
 
     #[inline(always)]

@@ -17,14 +17,19 @@ pub use float_mode::with_standard_floats;
 
 pub const LANES: usize = 16;
 
+/// A vector in memory that is one whole cache line, and so loads at twice the speed.
+#[derive(Clone, Copy, Debug, bytemuck::Pod, bytemuck::Zeroable)]
+#[repr(C, align(64))]
+pub struct Line(pub [f32; LANES]);
+
 /// Every arithmetic method rounds once, as IEEE 754 prescribes. The methods from `splat_bits` on
 /// treat each lane as a `u32`.
 pub trait Vector: Copy {
     fn splat(value: f32) -> Self;
     fn load(values: &[f32; LANES]) -> Self;
     fn to_array(self) -> [f32; LANES];
-    /// Stores past the cache if `to` is a whole cache line. [`run`] fences such stores.
-    fn stream(self, to: &mut [f32; LANES]);
+    /// Stores past the cache if `to` starts on a cache line. [`run`] fences such stores.
+    fn stream<const N: usize>(block: &[Self; N], to: &mut [[f32; LANES]; N]);
 
     fn add(self, other: Self) -> Self;
     fn sub(self, other: Self) -> Self;
@@ -37,8 +42,6 @@ pub trait Vector: Copy {
     fn clamp(self, least: Self, most: Self) -> Self;
     /// Adds the upper half of the lanes to the lower until one is left.
     fn sum(self) -> f32;
-    /// Negates the lanes whose bits are set.
-    fn negate(self, lanes: u16) -> Self;
     /// Lane `i` takes the value of lane `i ^ distance`.
     fn exchange(self, distance: usize) -> Self;
 
@@ -126,8 +129,9 @@ pub fn simd_level() -> &'static str {
     Level::chosen().name()
 }
 
+/// The caller must be inside [`with_standard_floats`].
 pub fn run<K: Kernel>(level: Level, kernel: K) -> K::Output {
-    with_standard_floats(|| match level.0 {
+    match level.0 {
         // SAFETY: a `Level` is only ever made for a backend that is available.
         #[cfg(target_arch = "x86_64")]
         Backend::Avx512 => unsafe { avx512::run(kernel) },
@@ -135,8 +139,13 @@ pub fn run<K: Kernel>(level: Level, kernel: K) -> K::Output {
         #[cfg(target_arch = "x86_64")]
         Backend::Avx2 => unsafe { avx2::run(kernel) },
         Backend::Portable => portable::run(kernel),
-    })
+    }
 }
+
+/// Marks a branch as rare, so that the compiler neither computes it ahead nor keeps registers for it.
+#[cold]
+#[inline(always)]
+pub fn rarely() {}
 
 /// Asks for the cache line of `address`, which need not be valid.
 #[inline(always)]

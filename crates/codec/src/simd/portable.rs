@@ -40,8 +40,8 @@ impl Vector for Portable {
     }
 
     #[inline]
-    fn stream(self, to: &mut [f32; LANES]) {
-        *to = self.0;
+    fn stream<const N: usize>(block: &[Self; N], to: &mut [[f32; LANES]; N]) {
+        *to = block.map(Self::to_array);
     }
 
     #[inline]
@@ -77,11 +77,6 @@ impl Vector for Portable {
     #[inline]
     fn sum(self) -> f32 {
         [8, 4, 2, 1].into_iter().fold(self, |sums, half| sums.add(sums.exchange(half))).0[0]
-    }
-
-    #[inline]
-    fn negate(self, lanes: u16) -> Self {
-        Self::from_bits(|i| self.bits(i) ^ (u32::from(lanes >> i) << 31))
     }
 
     #[inline]

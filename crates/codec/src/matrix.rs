@@ -1,0 +1,82 @@
+//! Sees a tensor as a matrix, its first dimension by all the others, and cuts blocks into rows.
+
+use std::ops::Range;
+
+use crate::layout::{BLOCK_LEN, Form, Layout, Run};
+use crate::settings::Settings;
+
+/// Shorter rows or columns say too little about their own size.
+const LEAST_SIDE: usize = 8;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Dimensions {
+    pub rows: usize,
+    pub columns: usize,
+}
+
+impl Dimensions {
+    /// Of each tensor that has row and column scales.
+    pub fn of_tensors(layout: &Layout, settings: &Settings) -> Vec<Option<Self>> {
+        let dimensions = |tensor: usize| {
+            let (&rows, rest) = layout.tensors()[tensor].shape.split_first()?;
+            let columns = rest.iter().product();
+            let compressed = layout.runs(layout.tensor_blocks(tensor)).next()?.form != Form::Plain;
+            (settings.row_column_scales && compressed && rows.min(columns) >= LEAST_SIDE)
+                .then_some(Self { rows, columns })
+        };
+        (0..layout.tensors().len()).map(dimensions).collect()
+    }
+
+    /// Where no block spans two rows, each block's own scale does the work of its row's.
+    pub fn scaled_rows(self) -> usize {
+        if self.columns.is_multiple_of(BLOCK_LEN) { 0 } else { self.rows }
+    }
+
+    /// Of the run's block number `index`.
+    #[inline(always)]
+    pub fn segments(self, run: &Run, index: usize) -> Segments {
+        let start = run.start + index * BLOCK_LEN;
+        let (row, column) = (start / self.columns, start % self.columns);
+        Segments { row, column, columns: self.columns, values: 0..run.block_len }
+    }
+}
+
+/// The part of a block that lies in one row.
+pub struct Segment {
+    pub row: usize,
+    pub column: usize,
+    /// Its place in the block.
+    pub values: Range<usize>,
+}
+
+#[derive(Clone)]
+pub struct Segments {
+    row: usize,
+    column: usize,
+    columns: usize,
+    values: Range<usize>,
+}
+
+impl Segments {
+    /// The only segment, if the block lies in one row and has no padding.
+    #[inline(always)]
+    pub fn whole(&self, padded_len: usize) -> Option<Segment> {
+        self.clone().next().filter(|first| first.values.end == padded_len)
+    }
+}
+
+impl Iterator for Segments {
+    type Item = Segment;
+
+    #[inline(always)]
+    fn next(&mut self) -> Option<Segment> {
+        if self.values.is_empty() {
+            return None;
+        }
+        let end = self.values.end.min(self.values.start + self.columns - self.column);
+        let segment =
+            Segment { row: self.row, column: self.column, values: self.values.start..end };
+        (self.row, self.column, self.values.start) = (self.row + 1, 0, end);
+        Some(segment)
+    }
+}

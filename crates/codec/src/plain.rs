@@ -1,0 +1,102 @@
+//! Blocks that travel as float32. They deliver their whole residual, and leave none.
+
+use std::ops::Range;
+
+use crate::hop::{Hop, Outcome};
+use crate::layout::{BLOCK_LEN, Run};
+use crate::settings::PLAIN_BITS;
+use crate::simd::{Kernel, LANES, Vector};
+use crate::vectors::{add, blocks_mut, energy, store, zeros};
+
+/// Fills up with zeros if `bytes` is short.
+#[inline(always)]
+pub fn read<V: Vector, const N: usize>(bytes: &[u8]) -> [V; N] {
+    let mut padded;
+    let words = match bytes.as_chunks().0.first_chunk::<N>() {
+        Some(words) => words,
+        None => {
+            padded = [[0; 4 * LANES]; N];
+            padded.as_flattened_mut()[..bytes.len()].copy_from_slice(bytes);
+            &padded
+        }
+    };
+    let mut block = zeros();
+    for i in 0..N {
+        block[i] = V::from_words(&words[i]);
+    }
+    block
+}
+
+/// As much as `bytes` holds.
+#[inline(always)]
+pub fn write<V: Vector, const N: usize>(block: &[V; N], bytes: &mut [u8]) {
+    bytes.copy_from_slice(&bytemuck::cast_slice(store(block).as_flattened())[..bytes.len()]);
+}
+
+/// As much as `values` holds.
+#[inline(always)]
+fn stream<V: Vector>(block: &[V; LANES], values: &mut [f32]) {
+    match blocks_mut(values) {
+        [whole] => V::stream(block, whole),
+        _ => write(block, bytemuck::cast_slice_mut(values)),
+    }
+}
+
+/// Where the run's block number `index` lies among the run's bytes.
+#[inline(always)]
+fn bytes_of(run: &Run, index: usize) -> Range<usize> {
+    let len = run.block_message_len(PLAIN_BITS);
+    index * len..(index + 1) * len
+}
+
+/// A hop over plain blocks. It gives `None` if any value is not finite.
+pub struct Sum<'a>(pub Hop<'a>);
+
+impl Kernel for Sum<'_> {
+    type Output = Option<Outcome>;
+
+    #[inline(always)]
+    fn run<V: Vector>(self) -> Option<Outcome> {
+        let Hop { run, gradient, children, offset, residual, staged, message, .. } = self.0;
+        let gradient = gradient.map(bytemuck::cast_slice::<f32, u8>);
+        let mut outcome = Outcome::default();
+        for (index, staged) in staged.chunks_mut(BLOCK_LEN).enumerate() {
+            let bytes = || bytes_of(&run, index);
+            let mut sum = read::<V, LANES>(gradient.map_or(&[], |gradient| &gradient[bytes()]));
+            for child in children {
+                sum = add(sum, &read(&child.bytes[offset.bytes(child.bits)..][bytes()]));
+            }
+            let residual = read(&bytemuck::cast_slice(residual)[bytes()]);
+            sum = add(sum, &residual);
+            if !energy(&sum).is_finite() {
+                return None;
+            }
+            write(&sum, &mut message[bytes()]);
+            stream::<V>(&zeros(), staged);
+            outcome.measure.error_energy += energy(&residual);
+        }
+        Some(outcome)
+    }
+}
+
+/// Delivers a run of plain blocks, and gives their energy.
+pub struct Deliver<'a> {
+    pub run: Run,
+    pub message: &'a [u8],
+    pub sums: &'a mut [f32],
+}
+
+impl Kernel for Deliver<'_> {
+    type Output = f64;
+
+    #[inline(always)]
+    fn run<V: Vector>(self) -> f64 {
+        let mut sum_energy = 0.0;
+        for (index, sums) in self.sums.chunks_mut(BLOCK_LEN).enumerate() {
+            let block = read::<V, LANES>(&self.message[bytes_of(&self.run, index)]);
+            stream(&block, sums);
+            sum_energy += energy(&block);
+        }
+        sum_energy
+    }
+}

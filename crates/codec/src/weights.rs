@@ -1,0 +1,86 @@
+//! Spreads row and column scales out over the values of one block.
+
+use crate::balance::Matrix;
+use crate::layout::{BLOCK_LEN, Run};
+use crate::matrix::{Segment, Segments};
+use crate::simd::{LANES, Line, Vector};
+use crate::vectors::{Values, blocks};
+
+/// For each value of a block, its usual size relative to the others, and one over that. Past the
+/// end of a short block both are zero, which keeps its padding zero.
+#[derive(Clone, Copy)]
+pub struct Weights<'a, const N: usize> {
+    pub direct: &'a Values<N>,
+    pub inverse: &'a Values<N>,
+}
+
+/// Gives the weights of each block of a run.
+pub struct Weigher<'a> {
+    matrix: Option<&'a Matrix>,
+    run: Run,
+    /// For blocks that are not a plain slice of the columns. A row's last vector may overshoot.
+    buffers: [[Line; BLOCK_LEN / LANES + 1]; 2],
+}
+
+impl<'a> Weigher<'a> {
+    #[inline(always)]
+    pub fn new(matrix: Option<&'a Matrix>, run: Run) -> Self {
+        let mut buffers = [[Line([0.0; LANES]); _]; 2];
+        for buffer in &mut buffers {
+            bytemuck::cast_slice_mut(buffer)[..run.block_len].fill(1.0_f32);
+        }
+        Self { matrix, run, buffers }
+    }
+
+    /// Of the run's block number `index`.
+    #[inline(always)]
+    pub fn weights<V: Vector, const N: usize>(&mut self, index: usize) -> Weights<'_, N> {
+        if let Some(matrix) = self.matrix {
+            let segments = matrix.dimensions.segments(&self.run, index);
+            if let Some(Segment { column, .. }) = segments.whole(N * LANES) {
+                let columns = &matrix.columns;
+                return Weights::new(&columns.sizes()[column..], &columns.inverses()[column..]);
+            }
+            self.spread::<V>(matrix, segments);
+        }
+        Weights::new(bytemuck::cast_slice(&self.buffers[0]), bytemuck::cast_slice(&self.buffers[1]))
+    }
+
+    #[inline(always)]
+    fn spread<V: Vector>(&mut self, matrix: &Matrix, segments: Segments) {
+        let (sizes, inverses) = (matrix.rows.sizes(), matrix.rows.inverses());
+        let (mut largest, mut largest_inverse) = (0.0, 0.0);
+        for Segment { row, .. } in segments.clone() {
+            if sizes[row] > largest {
+                (largest, largest_inverse) = (sizes[row], inverses[row]);
+            }
+        }
+
+        let [direct, inverse] = &mut self.buffers;
+        let direct: &mut [f32] = bytemuck::cast_slice_mut(direct);
+        let inverse: &mut [f32] = bytemuck::cast_slice_mut(inverse);
+        for Segment { row, column, values } in segments {
+            let size = (sizes[row] * largest_inverse).max(matrix.least_row);
+            let size_inverse = (inverses[row] * largest).min(1.0 / matrix.least_row);
+            let to = values.start..values.start + values.len().next_multiple_of(LANES);
+            scale_into::<V>(&mut direct[to.clone()], &matrix.columns.sizes()[column..], size);
+            scale_into::<V>(&mut inverse[to], &matrix.columns.inverses()[column..], size_inverse);
+        }
+        direct[self.run.block_len..][..LANES].fill(0.0);
+        inverse[self.run.block_len..][..LANES].fill(0.0);
+    }
+}
+
+impl<'a, const N: usize> Weights<'a, N> {
+    #[inline(always)]
+    fn new(direct: &'a [f32], inverse: &'a [f32]) -> Self {
+        Self { direct: &blocks(direct)[0], inverse: &blocks(inverse)[0] }
+    }
+}
+
+#[inline(always)]
+fn scale_into<V: Vector>(to: &mut [f32], from: &[f32], factor: f32) {
+    for (to, from) in to.as_chunks_mut().0.iter_mut().zip(from.as_chunks().0) {
+        *to = V::load(from).mul(V::splat(factor)).to_array();
+    }
+}

@@ -81,8 +81,8 @@ impl Tree {
     /// Groups `nodes`, level upon level, until one is left, and returns it.
     fn join(&mut self, mut nodes: Vec<usize>, arity: usize, mut level: usize) -> usize {
         while nodes.len() > 1 {
-            // Rounding down more often than up keeps groups full, and so their shares small.
-            let count = ((nodes.len() + arity / 4) / arity).max(1);
+            // The nearest count, and the lower of two: full groups keep shares small.
+            let count = ((nodes.len() + (arity - 1) / 2) / arity).max(1);
             let bound = |index: usize| index * nodes.len() / count;
             nodes = (0..count).map(|i| self.add(&nodes[bound(i)..bound(i + 1)], level)).collect();
             level += 1;

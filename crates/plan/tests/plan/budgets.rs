@@ -1,0 +1,90 @@
+//! The bytes, balance, sockets, hops and error that plans must stay within.
+//!
+//! `cargo test -p ringsum-plan budgets -- --nocapture` prints the figures.
+
+use ringsum_plan::Schedule::{self, Auto, Direct, Flat, Nested};
+
+use crate::cost::Cost;
+use crate::step::{Step, uneven_racks};
+
+const VALUES: usize = 12_000_000;
+
+fn cost(racks: &[usize], schedule: Schedule, values: usize) -> Cost {
+    let cost = Step::new(racks, schedule, 2, values).cost();
+    let members: usize = racks.iter().sum();
+    println!("{schedule}, {members} members in {} racks, {values} values: {cost:.3?}", racks.len());
+    cost
+}
+
+#[test]
+fn compression_is_15x_at_16_members_and_14x_at_256() {
+    assert!(cost(&[16], Auto, 16_000_000).compression >= 15.0);
+    for racks in [vec![16; 16], uneven_racks(256)] {
+        assert!(cost(&racks, Nested, VALUES).compression >= 14.0);
+        assert!(cost(&racks, Direct, VALUES).compression >= 15.0);
+    }
+}
+
+#[test]
+fn equal_racks_are_loaded_equally() {
+    for schedule in [Flat, Nested, Direct] {
+        assert!(cost(&[16; 16], schedule, VALUES).imbalance < 1.03);
+    }
+}
+
+#[test]
+fn any_number_of_members_is_balanced_with_few_sockets_and_hops() {
+    for members in (2..50).chain((53..1000).step_by(59)).chain([251, 255, 512, 997, 1000]) {
+        for racks in [vec![members], uneven_racks(members)] {
+            // In a star, one chunk too many for a member is fifteen messages too many.
+            for (schedule, imbalance) in [(Nested, 1.08), (Direct, 1.25)] {
+                let cost = cost(&racks, schedule, VALUES);
+                assert!(cost.imbalance < imbalance, "{racks:?}");
+                assert!(cost.sockets <= 150 && cost.depth < 60, "{racks:?}");
+            }
+        }
+    }
+}
+
+#[test]
+fn uneven_racks_even_out_in_a_large_step() {
+    for schedule in [Nested, Direct] {
+        let cost = cost(&uneven_racks(1000), schedule, 120_000_000);
+        assert!(cost.imbalance < 1.08 && cost.sockets <= 150);
+    }
+}
+
+#[test]
+fn a_member_alone_in_its_rack_is_not_overloaded() {
+    let racks = [&[1][..], &[48; 10], &[1, 1], &[48; 10], &[1]].concat();
+    for schedule in [Nested, Direct] {
+        let cost = cost(&racks, schedule, 120_000_000);
+        assert!(cost.imbalance < 1.08 && cost.sockets <= 150);
+    }
+}
+
+#[test]
+fn a_rack_needs_less_than_half_of_an_uplink_oversubscribed_4_to_1() {
+    for size in [16, 23, 48] {
+        for schedule in [Flat, Nested, Direct] {
+            assert!(cost(&[size; 11], schedule, VALUES).uplink_load < size as f64 / 4.0 / 2.0);
+        }
+    }
+}
+
+#[test]
+fn error_is_small_at_256_members_and_grows_by_less_than_a_fifth_up_to_1000() {
+    for (schedule, limit) in [(Nested, 0.55), (Direct, 0.35)] {
+        let at_256 = cost(&[16; 16], schedule, VALUES).error;
+        assert!(at_256 < limit);
+        for racks in [vec![1000], uneven_racks(1000)] {
+            assert!(cost(&racks, schedule, 3_000_000).error < 1.2 * at_256);
+        }
+    }
+}
+
+#[test]
+fn a_tiny_step_takes_one_hop_each_way_for_each_level() {
+    assert_eq!(cost(&[16], Auto, 1024).depth, 2);
+    assert_eq!(cost(&[16; 16], Auto, 1024).depth, 4);
+}

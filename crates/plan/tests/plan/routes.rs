@@ -1,0 +1,132 @@
+//! What must hold for every plan, whatever the members, racks and sizes.
+
+use proptest::collection::vec;
+use proptest::prelude::*;
+use ringsum_plan::Schedule::{self, Auto, Direct, Flat, Nested};
+use ringsum_plan::{Hop, Plan};
+
+use crate::step::{Step, message_len, uneven_racks};
+
+/// Rack sizes for 1 to 1,000 members.
+fn fleets() -> impl Strategy<Value = Vec<usize>> {
+    prop_oneof![
+        (1..=20_usize).prop_map(|members| vec![members]),
+        (1..=1000_usize).prop_map(|members| vec![members]),
+        prop::sample::select(&[2, 3, 13, 251, 509, 997]).prop_map(|prime| vec![prime]),
+        (1..=1000_usize).prop_map(uneven_racks),
+        vec(Just(1), 1..=1000),
+        vec(prop_oneof![1..=3_usize, 1..=48_usize], 1..=20),
+    ]
+}
+
+fn steps() -> impl Strategy<Value = (Vec<usize>, Schedule, u8, usize)> {
+    let schedules = prop::sample::select(&[Auto, Flat, Nested, Direct]);
+    let bits = prop::sample::select(&[1, 2, 3, 4, 8, 32]);
+    let values = prop_oneof![0..2_usize, 0..50_000_usize, 0..5_000_000_usize];
+    (fleets(), schedules, bits, values)
+}
+
+/// Walks a chunk's sums back from its owner, as the receivers expect them.
+fn contributors(step: &Step, chunk: usize) -> Vec<usize> {
+    let mut found = vec![step.owner(chunk)];
+    for next in 0..step.routes.len() {
+        let Some(&member) = found.get(next) else { break };
+        for child in &step.routes[member][chunk].children {
+            let sent = step.routes[child.member][chunk].parent;
+            assert_eq!(sent, Some(Hop { member, bits: child.bits }));
+            found.push(child.member);
+        }
+    }
+    found.sort_unstable();
+    found
+}
+
+/// Follows a chunk's result from its owner, as the senders pass it on.
+fn recipients(step: &Step, chunk: usize) -> Vec<usize> {
+    let mut found = vec![step.owner(chunk)];
+    assert_eq!(step.routes[found[0]][chunk].result_from, None);
+    for next in 0..step.routes.len() {
+        let Some(&member) = found.get(next) else { break };
+        for &to in &step.routes[member][chunk].result_to {
+            assert_eq!(step.routes[to][chunk].result_from, Some(member));
+            found.push(to);
+        }
+    }
+    found.sort_unstable();
+    found
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(200))]
+
+    #[test]
+    fn every_member_counts_once_and_gets_the_result_once((racks, schedule, bits, values) in steps()) {
+        let step = Step::new(&racks, schedule, bits, values);
+        let everyone: Vec<usize> = (0..step.routes.len()).collect();
+        for chunk in 0..step.plan.chunk_count() {
+            prop_assert_eq!(&contributors(&step, chunk), &everyone);
+            prop_assert_eq!(&recipients(&step, chunk), &everyone);
+        }
+        let mut hops = step.routes.iter().flatten().filter_map(|route| route.parent);
+        prop_assert!(hops.all(|hop| (bits..=bits.max(8)).contains(&hop.bits)));
+    }
+
+    #[test]
+    fn the_send_order_holds_every_chunk_and_ends_with_the_first((racks, schedule, bits, values) in steps()) {
+        let plan = Step::new(&racks, schedule, bits, values).plan;
+        for member in (0..racks.iter().sum()).step_by(37) {
+            let mut order = plan.send_order(member);
+            prop_assert_eq!(order.last(), Some(&0));
+            order.sort_unstable();
+            prop_assert!(order.into_iter().eq(0..plan.chunk_count()));
+        }
+    }
+
+    #[test]
+    fn chunks_tile_the_blocks_evenly(lens in vec(prop_oneof![Just(66_usize), 0..1100_usize], 0..20_000)) {
+        let mut ends = vec![0];
+        lens.iter().for_each(|len| ends.push(ends[ends.len() - 1] + len));
+        let result_len = |blocks: std::ops::Range<usize>| ends[blocks.end] - ends[blocks.start];
+        let plan = Plan::new(&[""; 13], Auto, 2, lens.len(), &result_len);
+        let chunks = || (0..plan.chunk_count()).map(|chunk| plan.blocks(chunk));
+        prop_assert!(chunks().flatten().eq(0..lens.len()));
+        let mean = ends[lens.len()] / plan.chunk_count();
+        prop_assert!(chunks().all(|blocks| result_len(blocks).abs_diff(mean) <= 1100));
+    }
+}
+
+#[test]
+fn members_of_a_group_start_on_different_owners_and_keep_to_backward_order() {
+    let step = Step::new(&[16], Direct, 2, 16_000_000);
+    let orders: Vec<_> = (0..16).map(|member| step.plan.send_order(member)).collect();
+    // In the last lap, chunk 0 is held back.
+    for tick in 0..240 {
+        let mut owners: Vec<usize> = orders.iter().map(|order| step.owner(order[tick])).collect();
+        owners.sort_unstable();
+        assert!(owners.into_iter().eq(0..16));
+        assert!(orders.iter().all(|order| order[tick].abs_diff(255 - tick) < 16));
+    }
+}
+
+#[test]
+fn chunks_of_the_largest_steps_still_fit_in_a_cache() {
+    let plan = Step::new(&[16], Auto, 2, 1_200_000_000).plan;
+    let lens = (0..plan.chunk_count()).map(|chunk| message_len(plan.blocks(chunk), 2));
+    assert!((60 << 10..=65 << 10).contains(&lens.max().unwrap()));
+}
+
+#[test]
+fn a_long_flat_ring_with_few_bits_draws_a_warning() {
+    let warns = |members, schedule, bits| Step::new(&[members], schedule, bits, 0).plan.warning();
+    assert!(warns(256, Flat, 2).unwrap().contains("256 times"));
+    assert!(warns(256, Auto, 1).is_some());
+    assert_eq!([warns(4, Flat, 2), warns(256, Flat, 32), warns(256, Auto, 2)], [None, None, None]);
+}
+
+#[test]
+fn a_schedule_is_parsed_from_its_name() {
+    for schedule in [Auto, Flat, Nested, Direct] {
+        assert_eq!(schedule.to_string().parse::<Schedule>().unwrap(), schedule);
+    }
+    assert!("ring".parse::<Schedule>().unwrap_err().to_string().contains("nested"));
+}

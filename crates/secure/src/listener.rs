@@ -153,7 +153,13 @@ async fn handshake(
     let hello = LazyConfigAcceptor::new(Acceptor::default(), socket).await?;
     let name_matches = hello.client_hello().server_name() == Some(secret.0.name.as_ref());
     knows_name.store(name_matches, Ordering::Relaxed);
-    let mut stream = hello.into_stream(secret.0.server.clone()).await?;
+    // Records that came with the hello, as a replay's do, would otherwise wait for the next read.
+    let mut buffered = Ok(());
+    let rest = hello.into_stream_with(secret.0.server.clone(), |connection| {
+        buffered = connection.process_new_packets().map(drop);
+    });
+    buffered.map_err(io::Error::other)?;
+    let mut stream = rest.await?;
     stream.write_u8(WELCOME).await?;
     stream.flush().await?;
     Ok(stream.into())

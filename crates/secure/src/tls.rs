@@ -136,3 +136,48 @@ impl ClientCertVerifier for PinnedKey {
 
     check_signatures!();
 }
+
+#[cfg(test)]
+mod tests {
+    use tokio_rustls::{TlsAcceptor, TlsConnector};
+
+    use super::*;
+
+    const OURS: [u8; 32] = [1; 32];
+    const THEIRS: [u8; 32] = [2; 32];
+
+    /// Our public key, which every handshake shows, with someone else's private key.
+    fn forged() -> Arc<CertifiedKey> {
+        Arc::new(CertifiedKey::new(key_pair(&OURS).cert.clone(), key_pair(&THEIRS).key.clone()))
+    }
+
+    /// Whether the client accepted the server, and the server the client.
+    async fn handshake(client: ClientConfig, server: ServerConfig) -> (bool, bool) {
+        let (near, far) = tokio::io::duplex(1 << 16);
+        let name = "ringsum".try_into().unwrap();
+        let (client, server) = tokio::join!(
+            TlsConnector::from(Arc::new(client)).connect(name, near),
+            TlsAcceptor::from(Arc::new(server)).accept(far),
+        );
+        (client.is_ok(), server.is_ok())
+    }
+
+    #[tokio::test]
+    async fn a_server_accepts_only_a_client_that_holds_the_private_key() {
+        for (key, accepted) in
+            [(key_pair(&OURS), true), (key_pair(&THEIRS), false), (forged(), false)]
+        {
+            let (mut client, server) = configs(&OURS);
+            client.client_auth_cert_resolver =
+                Arc::new(AlwaysResolvesClientRawPublicKeys::new(key));
+            assert_eq!(handshake(client, server).await, (true, accepted));
+        }
+    }
+
+    #[tokio::test]
+    async fn a_client_refuses_a_server_that_knows_only_the_public_key() {
+        let (client, mut server) = configs(&OURS);
+        server.cert_resolver = Arc::new(AlwaysResolvesServerRawPublicKeys::new(forged()));
+        assert_eq!(handshake(client, server).await, (false, false));
+    }
+}

@@ -1,21 +1,145 @@
 //! The embedded coordinator, through real sockets.
 
+mod common;
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use common::{FOREVER, Race, assert_denied, check_reads_and_writes, eventually, secret};
 use ringsum_secure::Secret;
-use ringsum_store::{Coordinator, Store};
+use ringsum_store::{Coordinator, Store, StoreError};
+use tokio::io::{AsyncReadExt, AsyncWriteExt, copy, copy_bidirectional};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::Notify;
+use tokio::task::{JoinHandle, JoinSet};
+use tokio::time::timeout;
+
+const ANY_PORT: &str = "127.0.0.1:0";
+
+fn start(address: SocketAddr) -> (SocketAddr, JoinHandle<()>) {
+    let coordinator = Coordinator::bind(address, &secret()).unwrap();
+    (coordinator.local_address(), tokio::spawn(coordinator.serve()))
+}
+
+fn start_anywhere() -> SocketAddr {
+    start(ANY_PORT.parse().unwrap()).0
+}
+
+fn open(address: SocketAddr) -> Store {
+    Store::open(&format!("ringsum://{address}"), &secret()).unwrap()
+}
 
 #[tokio::test]
-async fn a_swap_succeeds_only_on_the_version_that_was_read() {
-    let secret = Secret::new(Some("s"));
-    let coordinator = Coordinator::bind("127.0.0.1:0".parse().unwrap(), &secret).unwrap();
-    let url = format!("ringsum://{}", coordinator.local_address());
-    tokio::spawn(coordinator.serve());
-    let store = Store::open(&url, &secret).unwrap();
-    let check = async move {
-        let missing = store.read("ring").await.unwrap();
-        assert!(store.swap("ring", missing.version, b"1").await.unwrap());
-        assert!(!store.swap("ring", missing.version, b"2").await.unwrap());
-        assert_eq!(store.read("ring").await.unwrap().value.unwrap(), b"1");
-        assert!(store.local_ip().await.unwrap().is_loopback());
+async fn reads_and_writes_behave_as_documented() {
+    let url = format!("ringsum://localhost:{}", start_anywhere().port());
+    check_reads_and_writes(&Store::open(&url, &secret()).unwrap()).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn racing_swaps_are_told_the_truth() {
+    let race = Race::start(&format!("ringsum://{}", start_anywhere()));
+    race.wait_for_progress().await;
+    race.check().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn one_store_serves_a_thousand_calls_at_once() {
+    let store = Arc::new(open(start_anywhere()));
+    let write = |key: u32| {
+        let store = store.clone();
+        async move { store.put(&key.to_string(), &key.to_le_bytes()).await.unwrap() }
     };
-    tokio::spawn(check).await.unwrap();
+    (0..1000).map(write).collect::<JoinSet<()>>().join_all().await;
+    for key in 0..1000_u32 {
+        assert_eq!(store.read(&key.to_string()).await.unwrap().value.unwrap(), key.to_le_bytes());
+    }
+}
+
+#[tokio::test]
+async fn a_wrong_secret_is_denied() {
+    let url = format!("ringsum://{}", start_anywhere());
+    let store = Store::open(&url, &Secret::new(Some("another"))).unwrap();
+    assert_denied(store.read("ring").await, "RINGSUM_SECRET");
+}
+
+#[tokio::test]
+async fn a_restarted_coordinator_is_empty_and_honours_no_earlier_read() {
+    let (address, coordinator) = start(ANY_PORT.parse().unwrap());
+    let store = open(address);
+    let missing = store.read("ring").await.unwrap();
+    store.put("ring", b"1").await.unwrap();
+    let written = store.read("ring").await.unwrap();
+
+    coordinator.abort();
+    coordinator.await.unwrap_err();
+    assert!(matches!(store.read("ring").await, Err(StoreError::Unreachable(_))));
+    start(address);
+
+    assert_eq!(eventually(|| store.read("ring")).await.unwrap().value, None);
+    assert!(!store.swap("ring", missing.version, b"2").await.unwrap());
+    store.put("ring", b"1").await.unwrap();
+    assert!(!store.swap("ring", written.version, b"2").await.unwrap());
+}
+
+#[tokio::test]
+async fn a_call_to_a_silent_coordinator_ends() {
+    let silent = TcpListener::bind(ANY_PORT).await.unwrap();
+    let outcome = timeout(FOREVER, open(silent.local_addr().unwrap()).read("ring")).await.unwrap();
+    assert!(matches!(outcome, Err(StoreError::Unreachable(_))));
+}
+
+#[tokio::test]
+async fn an_idle_store_closes_its_socket() {
+    let (target, proxy) = (start_anywhere(), TcpListener::bind(ANY_PORT).await.unwrap());
+    let store = open(proxy.local_addr().unwrap());
+    let until_the_client_closes = async {
+        let (mut requests, mut to_client) = proxy.accept().await.unwrap().0.into_split();
+        let (mut answers, mut to_server) = TcpStream::connect(target).await.unwrap().into_split();
+        tokio::select! {
+            _ = copy(&mut requests, &mut to_server) => {}
+            _ = copy(&mut answers, &mut to_client) => panic!("the coordinator had to close it"),
+        }
+    };
+    tokio::join!(store.read("ring"), until_the_client_closes).0.unwrap();
+}
+
+#[tokio::test]
+async fn a_swap_whose_answer_is_lost_is_not_reported_as_lost() {
+    let (target, proxy) = (start_anywhere(), TcpListener::bind(ANY_PORT).await.unwrap());
+    let store = open(proxy.local_addr().unwrap());
+    let lose_next_answer = Arc::new(Notify::new());
+    let signal = lose_next_answer.clone();
+    tokio::spawn(async move {
+        let mut client = proxy.accept().await.unwrap().0;
+        let mut server = TcpStream::connect(target).await.unwrap();
+        tokio::select! {
+            biased;
+            () = signal.notified() => {}
+            _ = copy_bidirectional(&mut client, &mut server) => unreachable!(),
+        }
+        let mut request = [0; 1000];
+        let len = client.read(&mut request).await.unwrap();
+        server.write_all(&request[..len]).await.unwrap();
+        server.read_u8().await.unwrap();
+        drop(client);
+        let mut client = proxy.accept().await.unwrap().0;
+        let mut server = TcpStream::connect(target).await.unwrap();
+        copy_bidirectional(&mut client, &mut server).await
+    });
+    let missing = store.read("ring").await.unwrap();
+    lose_next_answer.notify_one();
+    assert!(store.swap("ring", missing.version, b"1").await.unwrap());
+}
+
+#[test]
+fn a_url_that_makes_no_sense_is_refused_with_examples() {
+    let bad =
+        ["", "a:1", "http://a:1", "ringsum://a", "ringsum://a:1,b:2", "etcd://a:1,", "etcd://a:x"];
+    for url in bad {
+        let error = Store::open(url, &secret()).err();
+        assert!(matches!(error, Some(StoreError::BadUrl(why)) if why.contains("write ringsum://")));
+    }
+    for url in ["ringsum://[::1]:7400", "ringsum://a.b-c:1/", "etcd://a:2379, 10.0.0.2:2379"] {
+        assert!(Store::open(url, &secret()).is_ok(), "{url}");
+    }
 }

@@ -1,12 +1,9 @@
 //! What it takes to be let into an etcd: certificates, or a user and password.
 
-use std::path::{Path, PathBuf};
-use std::{env, fs};
-
-use tonic::transport::{Certificate, ClientTlsConfig, Identity};
+use std::env;
+use std::path::PathBuf;
 
 use super::messages::AuthenticateRequest;
-use crate::StoreError;
 
 /// Credentials for etcd. Files are in PEM form.
 #[derive(Clone, Default)]
@@ -36,28 +33,8 @@ impl EtcdAccess {
         }
     }
 
-    pub(super) fn tls(&self) -> Result<ClientTlsConfig, StoreError> {
-        let config = match &self.cacert {
-            Some(path) => ClientTlsConfig::new().ca_certificate(Certificate::from_pem(read(path)?)),
-            None => ClientTlsConfig::new().with_native_roots(),
-        };
-        match (&self.cert, &self.key) {
-            (Some(cert), Some(key)) => {
-                Ok(config.identity(Identity::from_pem(read(cert)?, read(key)?)))
-            }
-            (None, None) => Ok(config),
-            _ => Err(StoreError::Denied("set both RINGSUM_ETCD_CERT and RINGSUM_ETCD_KEY".into())),
-        }
-    }
-
     pub(super) fn login(&self) -> Option<AuthenticateRequest> {
         let password = self.password.clone().unwrap_or_default();
         Some(AuthenticateRequest { name: self.user.clone()?, password })
     }
-}
-
-fn read(path: &Path) -> Result<Vec<u8>, StoreError> {
-    fs::read(path).map_err(|error| {
-        StoreError::Denied(format!("cannot read {}, given for etcd: {error}", path.display()))
-    })
 }

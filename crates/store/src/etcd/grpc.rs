@@ -1,11 +1,11 @@
 //! gRPC calls to one member of etcd, and what their errors mean for us.
 
-use std::collections::HashMap;
 use std::error::Error;
 use std::time::Duration;
 use std::{io, iter};
 
 use prost::Message;
+use tokio_rustls::TlsConnector;
 use tonic::client::Grpc;
 use tonic::codegen::http::uri::PathAndQuery;
 use tonic::metadata::AsciiMetadataValue;
@@ -13,30 +13,20 @@ use tonic::transport::{Channel, Endpoint};
 use tonic::{Code, Request, Status};
 use tonic_prost::ProstCodec;
 
-use super::EtcdAccess;
+use super::{EtcdAccess, tls};
 use crate::StoreError;
 use crate::failover::{Dialer, Failure};
 use crate::url::{Scheme, Url};
 
-/// How to dial each member, by its `host:port`.
-pub(super) struct Members(HashMap<String, Endpoint>);
+/// How to dial the members.
+pub(super) struct Members {
+    tls: Option<TlsConnector>,
+}
 
 impl Members {
     pub fn new(url: &Url, access: &EtcdAccess) -> Result<Self, StoreError> {
-        let tls = (url.scheme == Scheme::EtcdTls).then(|| access.tls()).transpose()?;
-        let scheme = if tls.is_some() { "https" } else { "http" };
-        let mut members = HashMap::new();
-        for name in &url.endpoints {
-            let mut endpoint = Endpoint::from_shared(format!("{scheme}://{name}"))
-                .map_err(|error| StoreError::BadUrl(format!("{url}: {}", root_cause(&error))))?;
-            if let Some(tls) = &tls {
-                endpoint = endpoint.tls_config(tls.clone()).map_err(|error| {
-                    StoreError::Denied(format!("bad certificates for etcd: {}", root_cause(&error)))
-                })?;
-            }
-            members.insert(name.clone(), endpoint);
-        }
-        Ok(Self(members))
+        let tls = (url.scheme == Scheme::EtcdTls).then(|| tls::connector(access));
+        Ok(Self { tls: tls.transpose().map_err(StoreError::Denied)? })
     }
 }
 
@@ -46,7 +36,18 @@ impl Dialer for Members {
     const PATIENCE: Duration = Duration::from_millis(500);
 
     async fn dial(&self, endpoint: &str) -> Result<Channel, Failure> {
-        self.0[endpoint].connect().await.map_err(|error| transport_failure(&error))
+        let scheme = if self.tls.is_some() { "https" } else { "http" };
+        let member = Endpoint::from_shared(format!("{scheme}://{endpoint}"))
+            .map_err(|error| transport_failure(&error))?;
+        let channel = match self.tls.clone() {
+            None => member.connect().await,
+            Some(connector) => {
+                let endpoint = endpoint.to_owned();
+                let connect = move |_| tls::connect(connector.clone(), endpoint.clone());
+                member.connect_with_connector(tower::service_fn(connect)).await
+            }
+        };
+        channel.map_err(|error| transport_failure(&error))
     }
 }
 

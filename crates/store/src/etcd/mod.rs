@@ -4,6 +4,7 @@ mod access;
 mod grpc;
 mod messages;
 mod seal;
+mod tls;
 
 use std::sync::Mutex;
 

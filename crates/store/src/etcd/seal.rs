@@ -25,3 +25,24 @@ pub(super) fn unseal(secret: &Secret, key: &str, sealed: &[u8]) -> Option<Entry>
 fn signed_bytes(key: &str, body: &[u8]) -> Vec<u8> {
     [&(key.len() as u64).to_be_bytes(), key.as_bytes(), body].concat()
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_value_that_is_altered_cut_short_or_moved_does_not_unseal() {
+        let secret = Secret::new(Some("secret"));
+        let write = Write { key: "ring".into(), over: None, version: 7, value: b"members".into() };
+        let sealed = seal(&secret, &write);
+        let entry = Entry { version: 7, value: Some(write.value) };
+        assert_eq!(unseal(&secret, "ring", &sealed), Some(entry));
+        assert_eq!(unseal(&secret, "rung", &sealed), None);
+        for index in 0..sealed.len() {
+            let mut altered = sealed.clone();
+            altered[index] ^= 1;
+            assert_eq!(unseal(&secret, "ring", &altered), None);
+            assert_eq!(unseal(&secret, "ring", &sealed[..index]), None);
+        }
+    }
+}

@@ -73,17 +73,21 @@ impl<'a, const N: usize> BlockCodec<'a, N> {
             return None;
         }
 
-        self.rotation.apply(&mut values);
+        // Start the root and the division now, so that the rotation hides their latency.
         let gain = self.rotation.gain();
-        let spacing = energy.sqrt() * (gain / (N * LANES) as f32).sqrt() * grid::spacing(bits);
-        let levels = grid::round(&values, 1.0 / spacing, bits, &mut message[header::LEN..]);
+        let spacing = (gain / (N * LANES) as f32).sqrt() * grid::spacing(bits);
+        let factor = std::hint::black_box(1.0 / spacing / energy.sqrt());
+        self.rotation.apply(&mut values);
+        let levels = grid::round(&values, factor, bits, &mut message[header::LEN..]);
 
-        let overlap = f64::from(dot(&values, &levels));
+        // Drawing by the energy keeps the roundings of a block's hops independent.
+let dither = self.key.draw(energy.to_bits().into());
+let overlap = dot(&values, &levels);
         let scale = match self.scale {
-            Scale::Unbiased => f64::from(energy) / overlap,
-            Scale::LeastError => overlap / f64::from(gain * dot(&levels, &levels)),
+            Scale::Unbiased => energy / overlap,
+            Scale::LeastError => overlap / (gain * dot(&levels, &levels)),
         };
-        let header = Header::new(scale * unzoom, stale, self.key);
+        let header = Header::new(f64::from(scale) * unzoom, stale, dither);
         header.write(message);
         Some(self.rotate_back(levels, header))
     }

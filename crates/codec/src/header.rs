@@ -3,8 +3,6 @@
 //! The scale is a float with 9 bits of exponent and 6 of fraction. That reaches from 2^-256 to
 //! 2^256, well past float32 at both ends, as the scales of subnormal and of huge blocks must.
 
-use crate::random::Key;
-
 pub const LEN: usize = 2;
 
 const STALE: u16 = 1 << 15;
@@ -19,9 +17,8 @@ pub struct Header(u16);
 impl Header {
     /// Rounds `scale` up or down at random, so that it stays right on average.
     #[inline(always)]
-    pub fn new(scale: f64, stale: bool, key: Key) -> Self {
-        // Drawing by the scale itself keeps the roundings of a block's hops independent.
-        let dither = key.draw(scale.to_bits()) >> (64 - DROPPED_BITS);
+    pub fn new(scale: f64, stale: bool, dither: u64) -> Self {
+        let dither = dither >> (64 - DROPPED_BITS);
         let code = ((scale.to_bits() + dither) >> DROPPED_BITS) - ORIGIN;
         debug_assert!((1..STALE.into()).contains(&code), "no block has the scale {scale}");
         Self(code as u16 | if stale { STALE } else { 0 })

@@ -87,13 +87,19 @@ fn scale_extreme(values: &mut [f32], factor: f64) {
     values.iter_mut().for_each(|value| *value = (f64::from(*value) * factor) as f32);
 }
 
+/// The dot product of each lane.
+#[inline(always)]
+pub fn lane_dots<V: Vector, const N: usize>(a: &[V; N], b: &[V; N]) -> V {
+    let mut sums = [a[0].mul(b[0]), a[1].mul(b[1]), a[2].mul(b[2]), a[3].mul(b[3])];
+    for i in 4..N {
+        sums[i % 4] = a[i].mul_add(b[i], sums[i % 4]);
+    }
+    sums[0].add(sums[1]).add(sums[2].add(sums[3]))
+}
+
 #[inline(always)]
 pub fn dot<V: Vector, const N: usize>(a: &[V; N], b: &[V; N]) -> f32 {
-    let mut sums = [a[0].mul(b[0]), a[1].mul(b[1])];
-    for i in 2..N {
-        sums[i % 2] = a[i].mul_add(b[i], sums[i % 2]);
-    }
-    sums[0].add(sums[1]).sum()
+    lane_dots(a, b).sum()
 }
 
 /// The sum of squares. It is finite if every value is, and zero only if every value is.

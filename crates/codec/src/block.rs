@@ -81,8 +81,8 @@ impl<'a, const N: usize> BlockCodec<'a, N> {
         let levels = grid::round(&values, factor, bits, &mut message[header::LEN..]);
 
         // Drawing by the energy keeps the roundings of a block's hops independent.
-let dither = self.key.draw(energy.to_bits().into());
-let overlap = dot(&values, &levels);
+        let dither = self.key.draw(energy.to_bits().into());
+        let overlap = dot(&values, &levels);
         let scale = match self.scale {
             Scale::Unbiased => energy / overlap,
             Scale::LeastError => overlap / (gain * dot(&levels, &levels)),

@@ -6,7 +6,9 @@ use crate::header::Header;
 use crate::layout::{Offset, Run};
 use crate::settings::PLAIN_BITS;
 use crate::simd::{Kernel, LANES, Vector, prefetch, rarely};
-use crate::vectors::{ORDINARY_ENERGY, lane_dots, Values, add, blocks, blocks_mut, energy, load, padded, sub, zeros};
+use crate::vectors::{
+    ORDINARY_ENERGY, Values, add, blocks, blocks_mut, energy, lane_dots, load, padded, sub, zeros,
+};
 use crate::weights::Weigher;
 use crate::{Codec, Measure, Message, checksum, plain};
 
@@ -49,8 +51,8 @@ impl<const N: usize> Kernel for Compressed<'_, N> {
         let feedback = Feedback::new(&codec.settings, bits);
         let mut weigher = Weigher::new(codec.balance.matrix(run.tensor), run);
         let mut outcome = Outcome::default();
-// The energies of ordinary blocks, by lane.
-let (mut errors, mut residuals) = (V::splat(0.0), V::splat(0.0));
+        // The energies of ordinary blocks, by lane.
+        let (mut errors, mut residuals) = (V::splat(0.0), V::splat(0.0));
 
         // Either zeros, for all the blocks of a missing gradient, or the one short block.
         let (gradients, rest) = gradient
@@ -108,8 +110,8 @@ let (mut errors, mut residuals) = (V::splat(0.0), V::splat(0.0));
             }
             outcome.checksum = outcome.checksum.wrapping_add(checksum::of_block(&kept, number));
         }
-outcome.measure.error_energy += f64::from(errors.sum());
-outcome.measure.residual_energy += f64::from(residuals.sum());
+        outcome.measure.error_energy += f64::from(errors.sum());
+        outcome.measure.residual_energy += f64::from(residuals.sum());
         // Whatever was not finite, in the input or in what was sent, has ended up in the residual.
         outcome.measure.residual_energy.is_finite().then_some(outcome)
     }

@@ -95,10 +95,8 @@ impl<'a, const N: usize> Rotation<'a, N> {
 
     #[inline(always)]
     fn forwards<V: Vector>(self, block: &mut [V; N]) {
-        stage::<V, N, 1>(block, self.signs(0));
-        stage::<V, N, 2>(block, self.signs(1));
-        stage::<V, N, 4>(block, self.signs(2));
-        stage::<V, N, 8>(block, self.signs(3));
+        self.flip(block);
+        hadamard(block);
         deal(block, 1);
         hadamard(block);
         deal(block, LANES / N);
@@ -119,15 +117,16 @@ impl<'a, const N: usize> Rotation<'a, N> {
         deal(block, LANES / N);
         hadamard(block);
         deal(block, 1);
-        stage::<V, N, 8>(block, self.signs(3));
-        stage::<V, N, 4>(block, self.signs(2));
-        stage::<V, N, 2>(block, self.signs(1));
-        stage::<V, N, 1>(block, self.signs(0));
+        hadamard(block);
+        self.flip(block);
     }
 
     #[inline(always)]
-    fn signs(self, stage: usize) -> &'a [Line] {
-        &self.tables.signs[self.choice(stage, SIGN_CHOICE_BITS)..]
+    fn flip<V: Vector>(self, block: &mut [V; N]) {
+        for i in 0..N {
+            let signs = &self.tables.signs[self.choice(i / 4, SIGN_CHOICE_BITS) + i % 4];
+            block[i] = block[i].mul(V::load(&signs.0));
+        }
     }
 
     #[inline(always)]

@@ -14,7 +14,7 @@ use crate::{Codec, Measure, Message, checksum, plain};
 
 /// A message is stale if it has this many times the energy of its fresh input.
 const STALE_ABOVE: f64 = 4.0;
-const PREFETCH_BLOCKS: usize = 4;
+const PREFETCH_BLOCKS: usize = 2;
 
 /// One worker's work on one run. All but `children` are cut to the run.
 pub struct Hop<'a> {
@@ -68,7 +68,6 @@ impl<const N: usize> Kernel for Compressed<'_, N> {
             let weights = weigher.weights::<V, N>(index);
             let coder = BlockCodec::new(codec, step_key.child(number as u64), weights);
 
-            prefetch_ahead(gradient);
             let input = Input::<V, N>::sum(gradient, children, &offset, index, &coder);
             prefetch_ahead(residual);
             let residual_energy = energy(&load::<V, N>(residual));
@@ -97,6 +96,7 @@ impl<const N: usize> Kernel for Compressed<'_, N> {
                 None => zeros(),
             };
 
+            prefetch_ahead(gradient);
             let error = sub(input.values, &sent);
             let kept = add(error, &load(residual));
             V::stream(&kept, staged);

@@ -5,6 +5,7 @@ import sys
 from types import FrameType
 
 import typer
+
 from ringsum.cli import bench, coordinator, lab, run
 from ringsum.lab import LabError
 

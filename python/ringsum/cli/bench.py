@@ -10,6 +10,7 @@ from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
 import typer
+
 from ringsum.cli import options
 from ringsum.lab import LabError, StoreKind, Topology
 from ringsum.lab.bench.job import Backend, Job, Mix

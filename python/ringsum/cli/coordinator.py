@@ -4,8 +4,9 @@ import os
 import signal
 from typing import Annotated
 
-import ringsum
 import typer
+
+import ringsum
 from ringsum.lab.site import raise_descriptor_limit
 
 

@@ -1,6 +1,7 @@
 """`ringsum lab`: a whole job on a shaped network of namespaces."""
 
 import typer
+
 from ringsum.cli import options
 from ringsum.lab import Fleet, StoreKind, Topology
 

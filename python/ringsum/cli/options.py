@@ -3,6 +3,7 @@
 from typing import Annotated
 
 import typer
+
 from ringsum.lab import Queue, StoreKind, parse_rate
 
 _NETWORK = "The lab's network"

@@ -1,6 +1,7 @@
 """`ringsum run`: a whole job on this machine's loopback."""
 
 import typer
+
 from ringsum.cli import options
 from ringsum.lab import Fleet, StoreKind
 

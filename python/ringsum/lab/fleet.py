@@ -107,7 +107,7 @@ class Fleet:
         state_directory.mkdir()
         cores_each = str(max(1, len(os.sched_getaffinity(0)) // len(names)))
         defaults = {
-            "RINGSUM_JOB": f"run-{secrets.token_hex(4)}",
+            "RINGSUM_JOB": "run",
             "RINGSUM_STATE_DIR": str(state_directory),
             # Otherwise NumPy and PyTorch start a thread for every core in every worker.
             "OMP_NUM_THREADS": cores_each,

@@ -5,6 +5,7 @@ from collections.abc import Sequence
 
 import numpy as np
 from numpy.typing import NDArray
+
 from ringsum.lab.bench.gradients import Floats
 
 _Doubles = NDArray[np.float64]

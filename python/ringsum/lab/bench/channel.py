@@ -13,6 +13,7 @@ from multiprocessing.connection import Connection, answer_challenge, deliver_cha
 from typing import Any
 
 import numpy as np
+
 from ringsum.lab.bench.gradients import RUN_VALUES, Floats
 from ringsum.lab.errors import LabError
 

@@ -5,6 +5,7 @@ from collections.abc import Mapping
 
 import numpy as np
 from numpy.typing import NDArray
+
 from ringsum.lab.bench.mixes import SPARSE_TENSOR, Shapes, total_size
 
 Floats = NDArray[np.float32]

@@ -7,6 +7,7 @@ from contextlib import ExitStack, closing
 from ipaddress import IPv4Address
 
 import numpy as np
+
 import ringsum
 from ringsum.lab.bench import worker
 from ringsum.lab.bench.channel import Workers

@@ -1,0 +1,70 @@
+//! What crosses between a blocking call and Python: interrupts, the model's state, and errors.
+
+use std::sync::Arc;
+
+use pyo3::prelude::*;
+use pyo3::pybacked::PyBackedBytes;
+use pyo3::types::PyBytes;
+use ringsum::{Caller, CallerError, Error};
+
+mod exceptions {
+    pyo3::import_exception!(ringsum.errors, BadInput);
+    pyo3::import_exception!(ringsum.errors, Error);
+    pyo3::import_exception!(ringsum.errors, JoinError);
+    pyo3::import_exception!(ringsum.errors, OutcomeUnknown);
+    pyo3::import_exception!(ringsum.errors, StaleGradient);
+    pyo3::import_exception!(ringsum.errors, StepAborted);
+    pyo3::import_exception!(ringsum.errors, TooFarBehind);
+}
+
+/// `save_state` and `load_state`, which are `None` in Python if the model is not shared.
+#[derive(FromPyObject)]
+pub struct Callbacks(Py<PyAny>, Py<PyAny>);
+
+impl Callbacks {
+    /// Makes a call with the GIL released.
+    pub fn block<T: Send>(
+        &self,
+        py: Python<'_>,
+        call: impl FnOnce(&mut dyn Caller) -> Result<T, Error> + Send,
+    ) -> PyResult<T> {
+        py.detach(|| call(&mut &*self)).map_err(|error| to_python(py, error))
+    }
+}
+
+impl Caller for &Callbacks {
+    fn check_interrupt(&mut self) -> Result<(), CallerError> {
+        attached(|py| py.check_signals())
+    }
+
+    fn save_state(&mut self) -> Result<Vec<u8>, CallerError> {
+        attached(|py| Ok(self.0.call0(py)?.extract::<PyBackedBytes>(py)?.to_vec()))
+    }
+
+    fn load_state(&mut self, state: &[u8]) -> Result<(), CallerError> {
+        attached(|py| self.1.call1(py, (PyBytes::new(py, state),)).map(drop))
+    }
+}
+
+fn attached<T>(call: impl FnOnce(Python<'_>) -> PyResult<T>) -> Result<T, CallerError> {
+    Python::attach(call).map_err(|error| Arc::new(error) as CallerError)
+}
+
+pub fn to_python(py: Python<'_>, error: Error) -> PyErr {
+    let message = error.to_string();
+    match error {
+        Error::BadInput(refusal) => {
+            exceptions::BadInput::new_err((message, refusal.worker, refusal.tensor))
+        }
+        Error::StepAborted(_) => exceptions::StepAborted::new_err(message),
+        Error::OutcomeUnknown(_) => exceptions::OutcomeUnknown::new_err(message),
+        Error::StaleGradient => exceptions::StaleGradient::new_err(message),
+        Error::TooFarBehind(_) => exceptions::TooFarBehind::new_err(message),
+        Error::Join(_) | Error::JobGone => exceptions::JoinError::new_err(message),
+        Error::Caller(error) => match error.downcast_ref::<PyErr>() {
+            Some(raised) => raised.clone_ref(py),
+            None => exceptions::Error::new_err(message),
+        },
+        Error::Failed(_) | Error::Closed => exceptions::Error::new_err(message),
+    }
+}

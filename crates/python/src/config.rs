@@ -1,0 +1,117 @@
+//! From `ringsum.settings.Settings` to the runtime's configuration.
+
+use std::fmt::Display;
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::sync::mpsc::Receiver;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use pyo3::exceptions::PyValueError;
+use pyo3::prelude::*;
+use ringsum::Level;
+use ringsum_codec::TensorSpec;
+use ringsum_protocol::{Quorum, Timing};
+use ringsum_secure::Secret;
+
+#[derive(FromPyObject)]
+pub struct Settings {
+    coordinator: String,
+    job: String,
+    name: String,
+    workers: usize,
+    rack: String,
+    bits: u8,
+    schedule: String,
+    min_workers: usize,
+    patience: f64,
+    step_timeout: f64,
+    state_dir: Option<PathBuf>,
+    threads: Option<usize>,
+    join_timeout: f64,
+    write_off_after: f64,
+    history: usize,
+    secret: Option<String>,
+    listen: Option<String>,
+    advertise: Option<String>,
+    tuning: Vec<(String, String)>,
+    shares_model: bool,
+    same_start: bool,
+}
+
+#[pyclass(frozen)]
+pub struct Config(pub ringsum::Config);
+
+#[pymethods]
+impl Config {
+    #[new]
+    fn new(
+        tensors: Vec<(String, Vec<usize>, bool)>,
+        settings: Settings,
+        log: &Log,
+    ) -> PyResult<Self> {
+        let mut codec = ringsum_codec::Settings::new(settings.bits).map_err(invalid)?;
+        for (key, value) in &settings.tuning {
+            codec.tune(key, value).map_err(invalid)?;
+        }
+        // Infinity is a natural way to say "never", and a year can be added to any instant.
+        let seconds =
+            |seconds: f64| Duration::try_from_secs_f64(seconds.min(3.2e7)).map_err(invalid);
+        let address = |text: Option<String>| {
+            text.map(|text| text.parse::<SocketAddr>()).transpose().map_err(invalid)
+        };
+        Ok(Self(ringsum::Config {
+            tensors: tensors
+                .into_iter()
+                .map(|(name, shape, exact)| TensorSpec { name, shape, exact })
+                .collect(),
+            codec,
+            schedule: settings.schedule.parse().map_err(invalid)?,
+            coordinator: settings.coordinator,
+            job: settings.job,
+            secret: Secret::new(settings.secret.as_deref()),
+            quorum: Quorum { workers: settings.workers, min_workers: settings.min_workers },
+            name: settings.name,
+            rack: settings.rack,
+            listen: address(settings.listen)?,
+            advertise: address(settings.advertise)?,
+            timing: Timing {
+                patience: seconds(settings.patience)?,
+                step_timeout: seconds(settings.step_timeout)?,
+            },
+            join_timeout: seconds(settings.join_timeout)?,
+            write_off_after: seconds(settings.write_off_after)?,
+            shares_model: settings.shares_model,
+            same_start: settings.same_start,
+            history: settings.history,
+            state_dir: settings.state_dir,
+            threads: settings.threads,
+            log: log.writer.lock().take().ok_or_else(|| invalid("this log is in use"))?,
+        }))
+    }
+}
+
+pub fn invalid(error: impl Display) -> PyErr {
+    PyValueError::new_err(error.to_string())
+}
+
+/// One worker's log. A Python thread reads it, so that no native thread ever waits for the GIL.
+#[pyclass(frozen)]
+pub struct Log {
+    writer: Mutex<Option<ringsum::Log>>,
+    lines: Mutex<Receiver<(Level, String)>>,
+}
+
+#[pymethods]
+impl Log {
+    #[new]
+    fn new() -> Self {
+        let (writer, lines) = ringsum::Log::channel();
+        Self { writer: Mutex::new(Some(writer)), lines: Mutex::new(lines) }
+    }
+
+    /// The next level and line, or `None` once the worker is gone.
+    fn read(&self, py: Python<'_>) -> Option<(u8, String)> {
+        py.detach(|| self.lines.lock().recv().ok()).map(|(level, line)| (level as u8, line))
+    }
+}

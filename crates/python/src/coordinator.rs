@@ -1,0 +1,42 @@
+//! The embedded coordinator, on threads of its own.
+
+use std::net::ToSocketAddrs;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use pyo3::prelude::*;
+use ringsum::Error;
+use ringsum_secure::Secret;
+use tokio::runtime::{Builder, Runtime};
+
+use crate::caller::to_python;
+use crate::config::invalid;
+
+#[pyclass(frozen)]
+pub struct Coordinator {
+    #[pyo3(get)]
+    address: String,
+    runtime: Mutex<Option<Runtime>>,
+}
+
+#[pymethods]
+impl Coordinator {
+    #[new]
+    fn new(py: Python<'_>, listen: &str, secret: Option<&str>) -> PyResult<Self> {
+        let address = listen.to_socket_addrs().ok().and_then(|mut addresses| addresses.next());
+        let address = address.ok_or_else(|| invalid(format!("'{listen}' is not a HOST:PORT")))?;
+        let runtime = Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
+        let bound = runtime
+            .block_on(async { ringsum_store::Coordinator::bind(address, &Secret::new(secret)) });
+        let coordinator = bound.map_err(|error| to_python(py, Error::Failed(error.to_string())))?;
+        let address = coordinator.local_address().to_string();
+        runtime.spawn(coordinator.serve());
+        Ok(Self { address, runtime: Mutex::new(Some(runtime)) })
+    }
+
+    fn close(&self, py: Python<'_>) {
+        if let Some(runtime) = { self.runtime.lock().take() } {
+            py.detach(|| runtime.shutdown_timeout(Duration::from_secs(5)));
+        }
+    }
+}

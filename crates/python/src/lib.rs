@@ -1,0 +1,24 @@
+//! `ringsum._core`: the bindings, and nothing else. The Python package checks arguments first.
+
+mod caller;
+mod config;
+mod coordinator;
+mod ring;
+
+use pyo3::prelude::*;
+
+#[pymodule]
+fn _core(module: &Bound<'_, PyModule>) -> PyResult<()> {
+    module.add("VERSION", ringsum::VERSION)?;
+    module.add_function(wrap_pyfunction!(simd_level, module)?)?;
+    module.add_class::<config::Config>()?;
+    module.add_class::<config::Log>()?;
+    module.add_class::<coordinator::Coordinator>()?;
+    module.add_class::<ring::Ring>()
+}
+
+/// The widest vector instructions that the codec uses on this machine.
+#[pyfunction]
+fn simd_level() -> &'static str {
+    ringsum_codec::simd_level()
+}

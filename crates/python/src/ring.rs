@@ -1,0 +1,230 @@
+//! One worker, with tensors known by number and passed as NumPy arrays, never copied.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use numpy::ndarray::ArrayView1;
+use numpy::{PyArray1, PyArrayDyn, PyArrayMethods, PyUntypedArrayMethods};
+use parking_lot::Mutex;
+use pyo3::prelude::*;
+use pyo3::types::{PyBytes, PyTuple};
+use ringsum::{Floats, Gradient, Report, Step};
+
+use crate::caller::Callbacks;
+use crate::config::{Config, invalid};
+
+/// A contiguous array's values, and a reference that keeps them where they are.
+struct Borrowed {
+    _array: Py<PyAny>,
+    address: usize,
+    len: usize,
+}
+
+impl Borrowed {
+    fn new(array: Bound<'_, PyArrayDyn<f32>>, place: Range<usize>) -> PyResult<Self> {
+        if !array.is_c_contiguous() || !array.data().is_aligned() || array.len() != place.len() {
+            return Err(invalid("expected a contiguous, aligned array of the tensor's size"));
+        }
+        Ok(Self {
+            address: array.data() as usize,
+            len: place.len(),
+            _array: array.into_any().unbind(),
+        })
+    }
+}
+
+impl AsRef<[f32]> for Borrowed {
+    fn as_ref(&self) -> &[f32] {
+        // SAFETY: `new` checked the layout, and NumPy neither frees nor moves the values of an array
+        // that is referred to. The caller promises not to write to them during the step.
+        unsafe { std::slice::from_raw_parts(self.address as *const f32, self.len) }
+    }
+}
+
+/// Keeps the sums' memory for as long as any array looks at it.
+#[pyclass(frozen)]
+struct Sums(#[expect(dead_code)] Arc<Floats>);
+
+#[pyclass(frozen, get_all)]
+struct RawStep {
+    number: u64,
+    members: Py<PyTuple>,
+    attempts: u32,
+    /// For each tensor, the energies of our error, of our residual and of the sum.
+    measures: Py<PyArray1<f64>>,
+    /// All members' error and residual energies, who was last to hand in, and by how many seconds.
+    summary: Option<(f64, f64, usize, f32)>,
+}
+
+type Names = (Arc<Vec<String>>, Py<PyTuple>);
+
+#[pyclass(frozen)]
+pub struct Ring {
+    ring: ringsum::Ring,
+    callbacks: Callbacks,
+    /// The last step's members, so that a thousand strings are not made afresh for each step.
+    names: Mutex<Option<Names>>,
+}
+
+#[pymethods]
+impl Ring {
+    #[new]
+    fn new(py: Python<'_>, config: &Config, callbacks: Callbacks) -> PyResult<Self> {
+        let ring = callbacks.block(py, |caller| ringsum::Ring::join(&config.0, caller))?;
+        Ok(Self { ring, callbacks, names: Mutex::new(None) })
+    }
+
+    /// Where each tensor starts and ends in the sums, or in a residual.
+    fn places(&self) -> Vec<(usize, usize)> {
+        let layout = self.ring.layout();
+        (0..layout.tensors().len())
+            .map(|tensor| layout.tensor_values(tensor))
+            .map(|r| (r.start, r.end))
+            .collect()
+    }
+
+    fn sums<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyArray1<f32>>> {
+        let (sums, len) = (self.ring.sums(), self.ring.layout().buffer_len());
+        let owner = Bound::new(py, Sums(sums.clone()))?.into_any();
+        // SAFETY: the memory holds `len` floats, and stays where it is for as long as `owner` lives.
+        Ok(unsafe {
+            PyArray1::borrow_from_array(&ArrayView1::from_shape_ptr(len, sums.as_ptr()), owner)
+        })
+    }
+
+    fn begin(&self, py: Python<'_>) -> PyResult<()> {
+        self.callbacks.block(py, |caller| self.ring.begin(caller))
+    }
+
+    fn add(
+        &self,
+        py: Python<'_>,
+        tensor: usize,
+        gradient: Bound<'_, PyArrayDyn<f32>>,
+    ) -> PyResult<()> {
+        let gradient = self.borrow(tensor, gradient)?;
+        py.detach(|| self.ring.add([gradient]));
+        Ok(())
+    }
+
+    fn refuse(&self, py: Python<'_>, tensor: String, reason: String) {
+        py.detach(|| self.ring.refuse(tensor, reason));
+    }
+
+    fn finish(&self, py: Python<'_>) -> PyResult<RawStep> {
+        self.raw(py, self.callbacks.block(py, |caller| self.ring.finish(caller))?)
+    }
+
+    /// A whole step, for one release of the GIL.
+    fn allreduce(
+        &self,
+        py: Python<'_>,
+        gradients: Vec<Bound<'_, PyArrayDyn<f32>>>,
+    ) -> PyResult<RawStep> {
+        let gradients =
+            gradients.into_iter().enumerate().map(|(tensor, array)| self.borrow(tensor, array));
+        let gradients = gradients.collect::<PyResult<Vec<_>>>()?;
+        let step = self.callbacks.block(py, |caller| {
+            self.ring.begin(caller)?;
+            self.ring.add(gradients);
+            self.ring.finish(caller)
+        })?;
+        self.raw(py, step)
+    }
+
+    fn next_missed(&self, py: Python<'_>) -> PyResult<Option<RawStep>> {
+        let step = self.callbacks.block(py, |caller| self.ring.next_missed(caller))?;
+        step.map(|step| self.raw(py, step)).transpose()
+    }
+
+    fn checkpoint<'py>(
+        &self,
+        py: Python<'py>,
+    ) -> PyResult<(Bound<'py, PyArray1<f32>>, Bound<'py, PyBytes>)> {
+        let checkpoint = self.callbacks.block(py, |caller| self.ring.checkpoint(caller))?;
+        Ok((PyArray1::from_vec(py, checkpoint.residual), PyBytes::new(py, &checkpoint.codec)))
+    }
+
+    fn restore(
+        &self,
+        py: Python<'_>,
+        residuals: Vec<Bound<'_, PyArrayDyn<f32>>>,
+        codec: Option<&[u8]>,
+    ) -> PyResult<()> {
+        let residuals =
+            residuals.into_iter().enumerate().map(|(tensor, array)| self.borrow(tensor, array));
+        let residuals = residuals.collect::<PyResult<Vec<_>>>()?;
+        let fill = |buffer: &mut [f32]| {
+            for (tensor, values) in residuals {
+                buffer[self.ring.layout().tensor_values(tensor)]
+                    .copy_from_slice((*values).as_ref());
+            }
+        };
+        self.callbacks.block(py, |caller| self.ring.restore(codec, fill, caller))
+    }
+
+    fn next_step(&self, py: Python<'_>) -> u64 {
+        py.detach(|| self.ring.next_step())
+    }
+
+    fn behind(&self, py: Python<'_>) -> u64 {
+        py.detach(|| self.ring.behind())
+    }
+
+    fn members(&self, py: Python<'_>) -> Vec<String> {
+        py.detach(|| self.ring.members())
+    }
+
+    fn schedule(&self, py: Python<'_>) -> Option<String> {
+        py.detach(|| self.ring.schedule()).map(|schedule| schedule.to_string())
+    }
+
+    fn bytes_sent(&self) -> u64 {
+        self.ring.bytes_sent()
+    }
+
+    fn write_offs(&self, py: Python<'_>) -> Vec<(String, f64, u64)> {
+        let write_offs = py.detach(|| self.ring.write_offs());
+        write_offs.into_iter().map(|lost| (lost.worker, lost.norm, lost.step)).collect()
+    }
+
+    fn leave(&self, py: Python<'_>) -> PyResult<()> {
+        self.callbacks.block(py, |caller| self.ring.leave(caller))
+    }
+
+    fn close(&self, py: Python<'_>) {
+        py.detach(|| self.ring.close());
+    }
+
+    fn detach(&self, py: Python<'_>) {
+        py.detach(|| self.ring.detach());
+    }
+}
+
+impl Ring {
+    fn borrow(
+        &self,
+        tensor: usize,
+        array: Bound<'_, PyArrayDyn<f32>>,
+    ) -> PyResult<(usize, Gradient)> {
+        Ok((tensor, Arc::new(Borrowed::new(array, self.ring.layout().tensor_values(tensor))?)))
+    }
+
+    fn raw(&self, py: Python<'_>, Step { number, members, report }: Step) -> PyResult<RawStep> {
+        let known = self.names.lock().take().filter(|(known, _)| Arc::ptr_eq(known, &members));
+        let tuple = match known {
+            Some((_, tuple)) => tuple,
+            None => PyTuple::new(py, members.iter())?.unbind(),
+        };
+        *self.names.lock() = Some((members, tuple.clone_ref(py)));
+
+        let Report { measures, summary, attempts } = report;
+        let measures =
+            measures.iter().flat_map(|m| [m.error_energy, m.residual_energy, m.sum_energy]);
+        let measures = PyArray1::from_iter(py, measures).unbind();
+        let summary = summary.map(|s| {
+            (s.error_energy, s.residual_energy, s.last_in, s.longest_wait_s - s.shortest_wait_s)
+        });
+        Ok(RawStep { number, members: tuple, attempts, measures, summary })
+    }
+}

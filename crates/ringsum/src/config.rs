@@ -1,0 +1,62 @@
+//! What a worker is told when it joins.
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use ringsum_codec::{Settings, TensorSpec};
+use ringsum_plan::Schedule;
+use ringsum_protocol::{Quorum, Timing};
+use ringsum_secure::Secret;
+
+use crate::log::Log;
+
+#[derive(Clone)]
+pub struct Config {
+    pub tensors: Vec<TensorSpec>,
+    pub codec: Settings,
+    pub schedule: Schedule,
+
+    /// The store's URL.
+    pub coordinator: String,
+    pub job: String,
+    pub secret: Secret,
+    pub quorum: Quorum,
+
+    pub name: String,
+    pub rack: String,
+    /// By default, any port of the address that routes to the coordinator.
+    pub listen: Option<SocketAddr>,
+    /// What others should dial, if not where we listen. Port 0 means the port that we listen on.
+    pub advertise: Option<SocketAddr>,
+
+    pub timing: Timing,
+    pub join_timeout: Duration,
+    /// How long a worker may be absent before its residual is written off.
+    pub write_off_after: Duration,
+
+    /// The caller can save and load its model, so a newcomer is given a copy.
+    pub shares_model: bool,
+    /// The job's first members, too, start from a copy of one member's model.
+    pub same_start: bool,
+    /// At least this many turns are kept for a worker that is left out.
+    pub history: usize,
+    /// Where the residual outlives this process. By default shared memory, if it has room.
+    pub state_dir: Option<PathBuf>,
+    /// Threads that encode and decode. By default as many as the model's size calls for.
+    pub threads: Option<usize>,
+    pub log: Log,
+}
+
+impl Config {
+    /// How long a connection may take to open, or a small question to be answered. A short
+    /// `patience` suits open links, but not a handshake on a busy machine.
+    pub(crate) fn dial_timeout(&self) -> Duration {
+        self.timing.patience.max(Duration::from_secs(2))
+    }
+
+    /// How long a call waits for enough workers before it is refused.
+    pub(crate) fn refuse_after(&self) -> Duration {
+        (2 * self.timing.patience).max(Duration::from_secs(6))
+    }
+}

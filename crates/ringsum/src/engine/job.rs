@@ -1,0 +1,121 @@
+//! The arithmetic on one chunk. This is the only part of a step that runs outside the node's lock.
+
+use std::sync::Arc;
+
+use ringsum_codec::{BadValue, Cause, Encode, Message};
+use ringsum_protocol::Attempt;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use super::{Gradient, Refusal, Routing, Workspace};
+use crate::net::{Frame, Label, Pass, Pool};
+use crate::terms::encode;
+
+/// A run gives out each of its chunks' jobs once, and the next run starts only when they have ended.
+pub struct Job {
+    pub(super) attempt: Attempt,
+    pub(super) routing: Arc<Routing>,
+    pub(super) chunk: usize,
+    pub(super) work: Work,
+}
+
+pub(super) enum Work {
+    Encode { gradients: Vec<Option<Gradient>>, children: Vec<Frame>, refusal: Option<Refusal> },
+    Decode(Arc<Frame>),
+}
+
+pub struct Done {
+    pub attempt: Attempt,
+    pub(super) chunk: usize,
+    pub(super) made: Made,
+}
+
+pub(super) enum Made {
+    Message { frame: Frame, checksum: u64 },
+    Sums { digest: u64, refusal: Option<Refusal> },
+}
+
+impl Job {
+    pub fn perform(self, workspace: &Workspace, pool: &Arc<Pool>) -> Done {
+        let made = match &self.work {
+            Work::Decode(result) => self.decode(result, workspace),
+            Work::Encode { gradients, children, refusal } => {
+                let refusals = children.iter().filter_map(Frame::refusal).chain(refusal.clone());
+                let encoded = match refusals.min() {
+                    Some(refusal) => Err(refusal),
+                    None => self.encode(gradients, children, workspace, pool),
+                };
+                encoded.unwrap_or_else(|refusal| self.refuse(&refusal, pool))
+            }
+        };
+        Done { attempt: self.attempt, chunk: self.chunk, made }
+    }
+
+    fn encode(
+        &self,
+        gradients: &[Option<Gradient>],
+        children: &[Frame],
+        workspace: &Workspace,
+        pool: &Arc<Pool>,
+    ) -> Result<Made, Refusal> {
+        let (codec, chunk) = (&workspace.codec, &self.routing.chunks[self.chunk]);
+        let bits = chunk.route.parent.map_or(codec.settings().bits, |parent| parent.bits);
+        let values = codec.layout().values(chunk.blocks.clone());
+        let len = codec.layout().message_len(chunk.blocks.clone(), bits);
+        let mut frame = pool.frame(self.label(false), len);
+
+        let messages = chunk.route.children.iter().zip(children);
+        let messages =
+            messages.map(|(hop, child)| Message { bits: hop.bits, bytes: child.payload() });
+        let gradients = gradients.iter().map(|gradient| gradient.as_deref().map(AsRef::as_ref));
+        let residual = workspace.residual.values().expect("a member's residual is settled");
+        let encoded = codec.encode(Encode {
+            step: workspace.codec_step(self.attempt.step),
+            blocks: chunk.blocks.clone(),
+            gradients: &Vec::from_iter(gradients),
+            children: &Vec::from_iter(messages),
+            residual: &residual[values.clone()],
+            // SAFETY: chunks are disjoint, and this is the only job that encodes this one.
+            staged: unsafe { workspace.residual.staged().slice_mut(values) },
+            bits,
+            message: frame.payload_mut(),
+        });
+        encoded.map(|checksum| Made::Message { frame, checksum }).map_err(
+            |BadValue { tensor, cause }| {
+                let reason = match cause {
+                    Cause::NotFinite => "holds a NaN or an infinity",
+                    Cause::Overflow => "makes the sum overflow float32",
+                };
+                Refusal {
+                    overflow: matches!(cause, Cause::Overflow),
+                    worker: self.routing.names[self.routing.place].clone(),
+                    tensor: codec.layout().tensors()[tensor].name.clone(),
+                    reason: reason.to_owned(),
+                }
+            },
+        )
+    }
+
+    fn refuse(&self, refusal: &Refusal, pool: &Arc<Pool>) -> Made {
+        let bytes = encode(refusal);
+        let mut frame = pool.frame(self.label(true), bytes.len());
+        frame.payload_mut().copy_from_slice(&bytes);
+        Made::Message { frame, checksum: 0 }
+    }
+
+    fn decode(&self, result: &Frame, workspace: &Workspace) -> Made {
+        let (codec, blocks) = (&workspace.codec, self.routing.chunks[self.chunk].blocks.clone());
+        if !result.label.refused {
+            // SAFETY: chunks are disjoint, and this is the only job that decodes this one.
+            let sums = unsafe { workspace.sums.slice_mut(codec.layout().values(blocks.clone())) };
+            codec.decode(workspace.codec_step(self.attempt.step), blocks, result.payload(), sums);
+        }
+        let digest = xxh3_64_with_seed(result.wire(), self.chunk as u64);
+        Made::Sums { digest, refusal: result.refusal() }
+    }
+
+    fn label(&self, refused: bool) -> Label {
+        let owned = self.routing.chunks[self.chunk].route.parent.is_none();
+        let pass = if owned { Pass::Gather } else { Pass::Reduce };
+        Label { ring: self.attempt.ring, turn: self.attempt.turn, chunk: self.chunk, pass, refused }
+    }
+}

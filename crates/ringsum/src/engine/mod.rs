@@ -1,0 +1,18 @@
+//! The step engine: one attempt's chunks, from the caller's gradient to the decoded sums.
+//!
+//! It touches no socket. [`Run`] takes frames and gradients, and says which job is due. A job is
+//! performed on any thread, and what it made goes back to the run, which says where to send it.
+
+mod floats;
+mod job;
+mod routing;
+mod run;
+mod submission;
+mod workspace;
+
+pub use floats::Floats;
+pub use job::Done;
+pub use routing::Routing;
+pub use run::{Finished, Run};
+pub use submission::{Gradient, Refusal, Submission};
+pub use workspace::Workspace;

@@ -1,0 +1,89 @@
+//! One member's part of one ring's plan, with every size and offset worked out beforehand.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::sync::Arc;
+
+use ringsum_codec::Layout;
+use ringsum_plan::{Plan, Route, Schedule};
+use ringsum_protocol::{Incarnation, Record};
+
+pub struct Chunk {
+    pub route: Route,
+    pub blocks: Range<usize>,
+    pub tensors: Range<usize>,
+    /// Where its result lies in the whole step's.
+    pub result_bytes: Range<usize>,
+    /// The length of each child's message.
+    pub child_bytes: Vec<usize>,
+    /// Chunks of lower rank are sent first.
+    pub rank: usize,
+}
+
+pub struct Routing {
+    pub record: Arc<Record>,
+    pub place: usize,
+    pub names: Arc<Vec<String>>,
+    pub schedule: Schedule,
+    pub warning: Option<String>,
+    pub chunks: Vec<Chunk>,
+    /// For each tensor, the chunks that need it.
+    pub chunks_of: Vec<Vec<usize>>,
+}
+
+impl Routing {
+    pub fn new(
+        record: Arc<Record>,
+        place: usize,
+        schedule: Schedule,
+        bits: u8,
+        layout: &Layout,
+    ) -> Self {
+        let racks = Vec::from_iter(record.members.iter().map(|seat| seat.worker.rack.as_str()));
+        let result_len = |blocks| layout.message_len(blocks, bits);
+        let plan = Plan::new(&racks, schedule, bits, layout.block_count(), &result_len);
+
+        let mut chunks = Vec::new();
+        let mut chunks_of = vec![Vec::new(); layout.tensors().len()];
+        for (index, route) in plan.routes(place).into_iter().enumerate() {
+            let blocks = plan.blocks(index);
+            let tensors = layout.tensors_in(blocks.clone());
+            chunks_of[tensors.clone()].iter_mut().for_each(|chunks| chunks.push(index));
+            let child_len = |bits| layout.message_len(blocks.clone(), bits);
+            let child_bytes = route.children.iter().map(|child| child_len(child.bits)).collect();
+            let result_bytes = result_len(0..blocks.start)..result_len(0..blocks.end);
+            chunks.push(Chunk { route, blocks, tensors, result_bytes, child_bytes, rank: 0 });
+        }
+        for (rank, chunk) in plan.send_order(place).into_iter().enumerate() {
+            chunks[chunk].rank = rank;
+        }
+        let names = Arc::new(record.members.iter().map(|seat| seat.worker.name.clone()).collect());
+        Self {
+            record,
+            place,
+            names,
+            schedule: plan.schedule(),
+            warning: plan.warning(),
+            chunks,
+            chunks_of,
+        }
+    }
+
+    pub fn incarnation(&self, place: usize) -> Incarnation {
+        self.record.members[place].worker.incarnation
+    }
+
+    /// The members that we send gradients to.
+    pub fn sinks(&self) -> BTreeSet<usize> {
+        let routes = self.chunks.iter().map(|chunk| &chunk.route);
+        routes
+            .flat_map(|r| r.parent.iter().map(|hop| hop.member).chain(r.result_to.iter().copied()))
+            .collect()
+    }
+
+    /// The members that send gradients to us.
+    pub fn sources(&self) -> BTreeSet<usize> {
+        let routes = self.chunks.iter().map(|chunk| &chunk.route);
+        routes.flat_map(|r| r.children.iter().map(|hop| hop.member).chain(r.result_from)).collect()
+    }
+}

@@ -1,0 +1,231 @@
+//! The state of one attempt: which chunks are waiting for what, and which job is due next.
+
+use std::cmp::Reverse;
+use std::collections::{BinaryHeap, VecDeque};
+use std::sync::Arc;
+
+use ringsum_protocol::{Attempt, Incarnation};
+
+use super::job::{Done, Job, Made, Work};
+use super::{Refusal, Routing, Submission};
+use crate::net::{Frame, Pass};
+
+/// This chunk is held back until the caller has finished. Nobody can then be ready before every
+/// caller has, and a caller can refuse its input up to the last.
+const SEAL: usize = 0;
+
+/// A frame that a correct member would not have sent.
+#[derive(Debug)]
+pub struct Unexpected;
+
+/// The whole result of an attempt.
+pub struct Finished {
+    pub routing: Arc<Routing>,
+    pub results: Vec<Arc<Frame>>,
+    pub digest: u64,
+    pub refusal: Option<Refusal>,
+}
+
+struct ChunkState {
+    /// The tensors and children's messages that it lacks before it can be encoded.
+    lacking: usize,
+    children: Vec<Option<Frame>>,
+    result: Option<Arc<Frame>>,
+}
+
+pub struct Run {
+    pub attempt: Attempt,
+    routing: Arc<Routing>,
+    chunks: Vec<ChunkState>,
+    supplied: Vec<bool>,
+    sealed: bool,
+
+    /// Chunks that others are waiting for us to pass on.
+    relays: VecDeque<usize>,
+    /// Chunks that start with us, by rank. Each waits for room on its link, which keeps queues short.
+    leaves: BinaryHeap<Reverse<(usize, usize)>>,
+    decodes: VecDeque<usize>,
+    /// Frames to send, and the places of the members to send them to.
+    pub outgoing: Vec<(usize, Arc<Frame>)>,
+
+    unencoded: usize,
+    undecoded: usize,
+    checksum: u64,
+    digest: u64,
+    refusal: Option<Refusal>,
+}
+
+impl Run {
+    pub fn new(attempt: Attempt, routing: Arc<Routing>, submission: &Submission) -> Self {
+        let chunks = routing.chunks.iter().enumerate().map(|(index, chunk)| ChunkState {
+            lacking: chunk.tensors.len() + chunk.route.children.len() + usize::from(index == SEAL),
+            children: chunk.route.children.iter().map(|_| None).collect(),
+            result: None,
+        });
+        let mut run = Self {
+            attempt,
+            chunks: chunks.collect(),
+            supplied: vec![false; submission.gradients.len()],
+            sealed: false,
+            relays: VecDeque::new(),
+            leaves: BinaryHeap::new(),
+            decodes: VecDeque::new(),
+            outgoing: Vec::new(),
+            unencoded: routing.chunks.len(),
+            undecoded: routing.chunks.len(),
+            checksum: 0,
+            digest: 0,
+            refusal: None,
+            routing,
+        };
+        for (tensor, _) in submission.gradients.iter().enumerate().filter(|(_, g)| g.is_some()) {
+            run.supply(tensor);
+        }
+        if submission.finished.is_some() {
+            run.seal();
+        }
+        run
+    }
+
+    /// The submission now has this tensor.
+    pub fn supply(&mut self, tensor: usize) {
+        if !std::mem::replace(&mut self.supplied[tensor], true) {
+            self.routing.clone().chunks_of[tensor].iter().for_each(|&chunk| self.provide(chunk));
+        }
+    }
+
+    /// The submission is finished.
+    pub fn seal(&mut self) {
+        if !std::mem::replace(&mut self.sealed, true) {
+            (0..self.supplied.len()).for_each(|tensor| self.supply(tensor));
+            self.provide(SEAL);
+        }
+    }
+
+    fn provide(&mut self, index: usize) {
+        self.chunks[index].lacking -= 1;
+        if self.chunks[index].lacking > 0 {
+            return;
+        }
+        let chunk = &self.routing.chunks[index];
+        if chunk.route.children.is_empty() {
+            self.leaves.push(Reverse((chunk.rank, index)));
+        } else {
+            self.relays.push_back(index);
+        }
+    }
+
+    /// Takes a frame of this attempt.
+    pub fn receive(&mut self, from: Incarnation, frame: Frame) -> Result<(), Unexpected> {
+        let index = frame.label.chunk;
+        let (chunk, state) =
+            self.routing.chunks.get(index).zip(self.chunks.get_mut(index)).ok_or(Unexpected)?;
+        let is_sender = |place| self.routing.incarnation(place) == from;
+        let fits = |len| {
+            if frame.label.refused {
+                frame.refusal().is_some()
+            } else {
+                frame.payload().len() == len
+            }
+        };
+        match frame.label.pass {
+            Pass::Reduce => {
+                let child = chunk.route.children.iter().position(|hop| is_sender(hop.member));
+                let is_due = |&child: &usize| matches!(state.children.get(child), Some(None));
+                let child = child
+                    .filter(is_due)
+                    .filter(|&c| fits(chunk.child_bytes[c]))
+                    .ok_or(Unexpected)?;
+                state.children[child] = Some(frame);
+                self.provide(index);
+            }
+            Pass::Gather => {
+                let is_due = state.lacking == 0 && state.result.is_none();
+                if !(is_due
+                    && chunk.route.result_from.is_some_and(is_sender)
+                    && fits(chunk.result_bytes.len()))
+                {
+                    return Err(Unexpected);
+                }
+                self.take_result(index, frame);
+            }
+        }
+        Ok(())
+    }
+
+    fn take_result(&mut self, index: usize, frame: Frame) {
+        let frame = Arc::new(frame);
+        let sinks = &self.routing.chunks[index].route.result_to;
+        self.outgoing.extend(sinks.iter().map(|&place| (place, frame.clone())));
+        self.chunks[index].result = Some(frame);
+        self.decodes.push_back(index);
+    }
+
+    /// Whether [`Run::next_job`] would give one.
+    pub fn has_job(&self, has_room: impl Fn(Incarnation) -> bool) -> bool {
+        !self.relays.is_empty() || !self.decodes.is_empty() || self.leaf_may_go(has_room)
+    }
+
+    fn leaf_may_go(&self, has_room: impl Fn(Incarnation) -> bool) -> bool {
+        self.leaves.peek().is_some_and(|&Reverse((_, chunk))| {
+            let parent = self.routing.chunks[chunk].route.parent;
+            parent.is_none_or(|parent| has_room(self.routing.incarnation(parent.member)))
+        })
+    }
+
+    /// What others wait for comes first, then what keeps our link busy, then what only we need.
+    pub fn next_job(
+        &mut self,
+        submission: &Submission,
+        has_room: impl Fn(Incarnation) -> bool,
+    ) -> Option<Job> {
+        let mut encode = self.relays.pop_front();
+        if encode.is_none() && self.leaf_may_go(has_room) {
+            encode = self.leaves.pop().map(|Reverse((_, chunk))| chunk);
+        }
+        let (chunk, work) = match encode {
+            Some(chunk) => {
+                let gradients =
+                    submission.gradients[self.routing.chunks[chunk].tensors.clone()].to_vec();
+                let children = self.chunks[chunk].children.drain(..).flatten().collect();
+                (chunk, Work::Encode { gradients, children, refusal: submission.refusal.clone() })
+            }
+            None => {
+                let chunk = self.decodes.pop_front()?;
+                (chunk, Work::Decode(self.chunks[chunk].result.clone()?))
+            }
+        };
+        Some(Job { attempt: self.attempt, routing: self.routing.clone(), chunk, work })
+    }
+
+    /// Takes what a job made. If that staged the last piece of the residual, returns the whole's
+    /// checksum, and the residual must be sealed before `outgoing` is sent.
+    pub fn complete(&mut self, Done { chunk, made, .. }: Done) -> Option<u64> {
+        match made {
+            Made::Message { frame, checksum } => {
+                match self.routing.chunks[chunk].route.parent {
+                    Some(parent) => self.outgoing.push((parent.member, Arc::new(frame))),
+                    None => self.take_result(chunk, frame),
+                }
+                self.checksum = self.checksum.wrapping_add(checksum);
+                self.unencoded -= 1;
+                (self.unencoded == 0).then_some(self.checksum)
+            }
+            Made::Sums { digest, refusal } => {
+                self.digest = self.digest.wrapping_add(digest);
+                self.refusal = self.refusal.take().into_iter().chain(refusal).min();
+                self.undecoded -= 1;
+                None
+            }
+        }
+    }
+
+    pub fn is_finished(&self) -> bool {
+        self.unencoded == 0 && self.undecoded == 0
+    }
+
+    pub fn into_finished(self) -> Finished {
+        let results = self.chunks.into_iter().filter_map(|chunk| chunk.result).collect();
+        Finished { routing: self.routing, results, digest: self.digest, refusal: self.refusal }
+    }
+}

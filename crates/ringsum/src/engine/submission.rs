@@ -1,0 +1,48 @@
+//! What the caller has handed in for one turn. It outlives any attempt, so that one can be retried.
+
+use std::fmt;
+use std::sync::Arc;
+use std::time::Instant;
+
+use serde::{Deserialize, Serialize};
+
+/// One tensor's values, in the caller's own memory.
+pub type Gradient = Arc<dyn AsRef<[f32]> + Send + Sync>;
+
+/// Why a turn is refused. It travels in place of a chunk's values, and ends up in the result, so
+/// that members who agree on the result agree on the refusal. Where several meet, the least goes on.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Refusal {
+    /// `worker` is only where the sum grew too large, so any other refusal says more.
+    pub overflow: bool,
+    pub worker: String,
+    pub tensor: String,
+    pub reason: String,
+}
+
+impl fmt::Display for Refusal {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { worker, tensor, reason, .. } = self;
+        write!(
+            f,
+            "tensor '{tensor}' of worker {worker} {reason}; the step was refused on every member, and nothing changed"
+        )
+    }
+}
+
+pub struct Submission {
+    /// The turn whose weights the gradient was computed on. It never counts in another.
+    pub turn: u64,
+    /// By tensor. Once `finished`, a missing one counts as zero.
+    pub gradients: Vec<Option<Gradient>>,
+    pub refusal: Option<Refusal>,
+    /// When the caller began to wait.
+    pub finished: Option<Instant>,
+    pub attempts: u32,
+}
+
+impl Submission {
+    pub fn new(turn: u64, tensors: usize) -> Self {
+        Self { turn, gradients: vec![None; tensors], refusal: None, finished: None, attempts: 0 }
+    }
+}

@@ -1,0 +1,76 @@
+//! The memory that jobs work in. They share it for reading, and each writes only its own chunk.
+
+use std::io;
+use std::sync::Arc;
+
+use ringsum_codec::{Codec, Measure};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::Floats;
+use crate::config::Config;
+use crate::residual::Residual;
+use crate::terms::digest;
+
+pub struct Workspace {
+    pub codec: Codec,
+    /// Added to a step's number to seed its rotations. It starts as a hash of the job's name, and
+    /// is saved, so that a restored job goes on with the very bits that it would have had.
+    pub step_offset: u64,
+    pub residual: Residual,
+    pub sums: Arc<Floats>,
+}
+
+impl Workspace {
+    pub fn open(config: &Config) -> io::Result<Self> {
+        let codec = Codec::new(config.tensors.clone(), config.codec.clone(), 0);
+        let residual = Residual::open(config, &codec)?;
+        let sums = Arc::new(Floats::zeroed(codec.layout().buffer_len())?);
+        Ok(Self { codec, step_offset: xxh3_64(config.job.as_bytes()), residual, sums })
+    }
+
+    pub fn codec_step(&self, step: u64) -> u64 {
+        step.wrapping_add(self.step_offset)
+    }
+
+    /// Covers all the state that decoding depends on.
+    pub fn state_digest(&self) -> u64 {
+        digest(&(self.codec.state_digest(), self.step_offset))
+    }
+
+    /// That state, as of `step`.
+    pub fn save_state(&self, step: u64) -> Vec<u8> {
+        [&self.codec_step(step).to_le_bytes()[..], &self.codec.save_state()].concat()
+    }
+
+    /// Makes `step` go on from a saved state.
+    pub fn load_state(&mut self, step: u64, state: &[u8]) -> Result<(), String> {
+        let (saved_step, codec) =
+            state.split_first_chunk().ok_or("the codec's state is cut short")?;
+        self.codec.load_state(codec).map_err(|error| error.to_string())?;
+        self.step_offset = u64::from_le_bytes(*saved_step).wrapping_sub(step);
+        Ok(())
+    }
+
+    /// Decodes the whole result of a step that was committed without us.
+    pub fn replay(&mut self, step: u64, result: &[u8], threads: usize) -> Vec<Measure> {
+        self.codec.begin();
+        let (step, codec, sums) = (self.codec_step(step), &self.codec, &self.sums);
+        let (layout, bits) = (codec.layout(), codec.settings().bits);
+        let decode = |part: usize| {
+            let [from, to] = [part, part + 1].map(|part| layout.block_count() * part / threads);
+            let bytes = layout.message_len(0..from, bits)..layout.message_len(0..to, bits);
+            // SAFETY: the parts are disjoint, and `&mut self` excludes any job.
+            let sums = unsafe { sums.slice_mut(layout.values(from..to)) };
+            codec.decode(step, from..to, &result[bytes], sums);
+        };
+        std::thread::scope(|scope| {
+            for part in 1..threads {
+                scope.spawn(move || decode(part));
+            }
+            decode(0);
+        });
+        let measures = self.codec.measures();
+        self.codec.commit();
+        measures
+    }
+}

@@ -1,0 +1,341 @@
+//! The task that brings a worker level with the ring, and then asks for its seat.
+//!
+//! It only fetches. What it fetches is applied on the caller's thread, one turn to a call, since the
+//! caller must see every turn. So the ring takes a worker back only once its caller is level too.
+
+use std::collections::{HashSet, VecDeque};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use ringsum_protocol::{Candidate, Fault, Incarnation, Position, Record, Worker};
+use tokio::time::timeout;
+
+use super::fetch::{self, Copy, Lacking};
+use super::{first_answer, name_taken, shuffled};
+use crate::config::Config;
+use crate::error::Error;
+use crate::history::{Piece, Shares};
+use crate::log::Level;
+use crate::net::{Answer, Ask, BULK_BYTES, Standing};
+use crate::node::{Node, State};
+
+const POLL_EVERY: Duration = Duration::from_millis(100);
+const MEMBERS_TRIED: usize = 8;
+/// A caller that has reached where the ring was this long ago will not keep it waiting for long.
+const LEVEL_WITHIN: Duration = Duration::from_secs(1);
+/// A worker that is left out again within this time of its return waits longer each time.
+const FLAPPING_WITHIN: Duration = Duration::from_secs(60);
+const LONGEST_BACKOFF: Duration = Duration::from_secs(15);
+
+#[derive(Default)]
+pub struct CatchUp {
+    /// The furthest that we know the ring to have come.
+    pub target: Position,
+    /// The turns that follow our position, ready to be replayed.
+    pub missed: VecDeque<Arc<Piece>>,
+    pub needs_snapshot: bool,
+    /// Ready to be loaded.
+    pub snapshot: Option<Arc<Copy>>,
+    /// Why we are getting no further.
+    pub trouble: Option<String>,
+    /// When the caller last showed that it wants to go on.
+    pub caller_seen: Option<Instant>,
+
+    /// The founder whose model we start from.
+    first_donor: Option<Worker>,
+    /// A copy from before this turn would only lead us to a turn that we cannot replay.
+    useless_before: u64,
+    listed: bool,
+    ever_listed: bool,
+    seated_since: Option<Instant>,
+    evictions: u32,
+    return_after: Option<Instant>,
+    /// Those that we could not reach in our last ring.
+    unreachable: HashSet<Incarnation>,
+}
+
+impl CatchUp {
+    pub fn new(config: &Config, record: &Record, place: Option<usize>) -> Self {
+        // The first model spreads down a binary tree.
+        let parent = place.filter(|_| config.same_start).and_then(|place| place.checked_sub(1));
+        let first_donor = parent.map(|before| record.members[before / 2].worker.clone());
+        Self {
+            needs_snapshot: place.is_none() || first_donor.is_some(),
+            first_donor,
+            ..Self::default()
+        }
+    }
+
+    /// Returns whether the last record listed us.
+    pub fn enter_ring(&mut self, record: &Record, me: &Worker) -> bool {
+        self.target = self.target.max(record.start);
+        self.trouble = None;
+        if record.place_of(me.incarnation).is_some() {
+            self.seated_since.get_or_insert_with(Instant::now);
+            self.unreachable.clear();
+        } else if let Some(since) = self.seated_since.take() {
+            self.evictions = if since.elapsed() < FLAPPING_WITHIN { self.evictions + 1 } else { 1 };
+            let backoff = Duration::from_secs((1 << (self.evictions - 1).min(8)) - 1);
+            self.return_after = Some(Instant::now() + backoff.min(LONGEST_BACKOFF));
+        }
+        let listed = record.find(&me.name).is_some_and(|(worker, _)| worker == me);
+        self.ever_listed |= listed;
+        std::mem::replace(&mut self.listed, listed)
+    }
+
+    pub fn lost_touch(&mut self, peer: Incarnation, fault: Fault) {
+        if fault != Fault::Broken {
+            self.unreachable.insert(peer);
+        }
+    }
+}
+
+pub async fn keep_up(node: &Node) {
+    let mut chase =
+        Chase { node, contact: None, marks: VecDeque::new(), asked: None, cleared: None };
+    loop {
+        if node.state.lock().is_level() {
+            node.phone.hang_up();
+            node.lagging.notified().await;
+            continue;
+        }
+        match chase.round().await {
+            Ok(true) => {}
+            Ok(false) => _ = timeout(POLL_EVERY, node.lagging.notified()).await,
+            Err(error) => return node.fail(&mut node.state.lock(), error),
+        }
+    }
+}
+
+struct Chase<'a> {
+    node: &'a Node,
+    /// The member that answered last.
+    contact: Option<Worker>,
+    /// The ring's next turn, at each time that we asked in the last `LEVEL_WITHIN`.
+    marks: VecDeque<(Instant, u64)>,
+    /// When we last asked for a seat, and in which ring.
+    asked: Option<(Instant, u32)>,
+    /// An earlier bearer of our name, which we have found dead or silent.
+    cleared: Option<Incarnation>,
+}
+
+impl Chase<'_> {
+    /// Returns whether there is more to do at once.
+    async fn round(&mut self) -> Result<bool, Error> {
+        let node = self.node;
+        let record = node.state.lock().member.record().clone();
+        self.check_name(&record).await?;
+        let Some((contact, standing)) = self.find_member(&record).await else {
+            return self.ask_store(&record).await;
+        };
+        if standing.ring != record.ring {
+            if let Ok(Answer::Record(record)) = node.phone.ask(&contact, &Ask::Record).await {
+                node.update(|state, now| state.member.offer(record, now));
+            }
+            return Ok(node.state.lock().member.record().ring != record.ring);
+        }
+        self.contact = Some(contact.clone());
+        self.marks.retain(|(at, _)| at.elapsed() < LEVEL_WITHIN);
+        self.marks.push_back((Instant::now(), standing.position.turn));
+
+        let (wants_snapshot, next_turn, room) = {
+            let mut state = node.state.lock();
+            let (seated, position) = (state.member.place().is_some(), state.member.position());
+            let catch_up = &mut state.catch_up;
+            catch_up.target = catch_up.target.max(standing.position);
+            catch_up.trouble.clone_from(&standing.blocked);
+            // Without a model to load, a newcomer needs only the codec's state at its first step.
+            let may_fetch = catch_up.snapshot.is_none() && (node.config.shares_model || seated);
+            let queued_bytes: usize = catch_up.missed.iter().map(|piece| piece.bytes.len()).sum();
+            let room = !catch_up.needs_snapshot
+                && (catch_up.missed.len() < 2 || queued_bytes < BULK_BYTES);
+            (
+                catch_up.needs_snapshot && may_fetch,
+                position.turn + catch_up.missed.len() as u64,
+                room,
+            )
+        };
+        if wants_snapshot {
+            self.fetch_snapshot(&record, contact).await;
+            return Ok(false);
+        }
+        self.ask_for_seat(&record, &standing).await;
+        if room && next_turn < standing.position.turn {
+            return self.fetch_turns(&record, next_turn..standing.position.turn).await;
+        }
+        Ok(false)
+    }
+
+    async fn check_name(&mut self, record: &Record) -> Result<(), Error> {
+        let me = self.node.me();
+        if let Some((bearer, _)) = record.find(&me.name)
+            && bearer != me
+            && self.cleared != Some(bearer.incarnation)
+        {
+            if self.node.phone.reaches(bearer).await {
+                return Err(name_taken(bearer));
+            }
+            self.cleared = Some(bearer.incarnation);
+        }
+        Ok(())
+    }
+
+    /// A member that is not behind us in its ring.
+    async fn find_member(&mut self, record: &Record) -> Option<(Worker, Standing)> {
+        let last = self.contact.take().filter(|last| record.place_of(last.incarnation).is_some());
+        let others = shuffled(record, self.node.me()).into_iter().take(MEMBERS_TRIED);
+        let phone = &self.node.phone;
+        first_answer(Vec::from_iter(last.iter().chain(others)), |member| async move {
+            match phone.ask(member, &Ask::Standing).await {
+                Ok(Answer::Standing(standing)) if standing.ring.number >= record.ring.number => {
+                    Some((member.clone(), standing))
+                }
+                _ => None,
+            }
+        })
+        .await
+    }
+
+    /// Nobody of the ring that we know answers, but there may be a later one.
+    async fn ask_store(&mut self, record: &Record) -> Result<bool, Error> {
+        let stored = self.node.registry.record().await.ok().and_then(|stored| stored.record);
+        self.node.update(|state, now| {
+            match stored {
+                Some(stored)
+                    if stored.run == record.run && stored.ring.number > record.ring.number =>
+                {
+                    state.member.offer(stored, now);
+                }
+                _ if !state.catch_up.ever_listed && state.catch_up.needs_snapshot => {
+                    return Err(Error::JobGone);
+                }
+                _ => {
+                    let trouble =
+                        "this worker has been left out, and cannot reach any member of the ring";
+                    state.catch_up.trouble = Some(trouble.to_owned());
+                }
+            }
+            Ok(false)
+        })
+    }
+
+    async fn fetch_snapshot(&mut self, record: &Record, contact: Worker) {
+        let node = self.node;
+        let (donor, turn) = {
+            let catch_up = &mut node.state.lock().catch_up;
+            (catch_up.first_donor.take().unwrap_or(contact), catch_up.useless_before)
+        };
+        self.contact = None;
+        if let Some(copy) =
+            fetch::copy(&node.phone, record, &donor, node.config.shares_model, turn).await
+        {
+            node.state.lock().catch_up.snapshot = Some(Arc::new(copy));
+            node.news.notify_all();
+        }
+    }
+
+    async fn fetch_turns(
+        &mut self,
+        record: &Record,
+        turns: std::ops::Range<u64>,
+    ) -> Result<bool, Error> {
+        let node = self.node;
+        let result_bytes =
+            node.layout.message_len(0..node.layout.block_count(), node.config.codec.bits);
+        let ring_changed = async {
+            while node.state.lock().member.record().ring == record.ring {
+                tokio::time::sleep(POLL_EVERY).await;
+            }
+        };
+        let fetched = tokio::select! {
+            fetched = fetch::turns(&node.phone, record, Shares::new(result_bytes), turns.clone()) => fetched,
+            () = ring_changed => Err(Lacking::ForNow),
+        };
+        let mut state = node.state.lock();
+        match fetched {
+            Ok(pieces) => {
+                state.catch_up.missed.extend(pieces.into_iter().map(Arc::new));
+                node.news.notify_all();
+                Ok(true)
+            }
+            Err(Lacking::ForNow) => Ok(false),
+            // What has been fetched is replayed first, since the caller may be in the middle of it.
+            Err(Lacking::Forgotten) if !state.catch_up.missed.is_empty() => Ok(false),
+            Err(Lacking::Forgotten) => {
+                state.fall_back_on_snapshot(node, "the members no longer hold").map(|()| true)
+            }
+        }
+    }
+
+    async fn ask_for_seat(&mut self, record: &Record, standing: &Standing) {
+        let node = self.node;
+        let recently =
+            |(at, ring): (Instant, u32)| ring == record.ring.number && at.elapsed() < LEVEL_WITHIN;
+        let unreachable = {
+            let state = node.state.lock();
+            let (catch_up, turn) = (&state.catch_up, state.member.position().turn);
+            let level = match catch_up.needs_snapshot {
+                true => !node.config.shares_model,
+                false => self.marks.iter().any(|&(_, mark)| turn >= mark),
+            };
+            let wanted = catch_up.caller_seen.is_some_and(|at| at.elapsed() < LEVEL_WITHIN);
+            // A ring that cannot go on needs us, however we have behaved.
+            let needed = standing.stopped;
+            let rested = needed || catch_up.return_after.is_none_or(|at| Instant::now() >= at);
+            if state.member.place().is_some()
+                || !(level && wanted && rested)
+                || self.asked.is_some_and(recently)
+            {
+                return;
+            }
+            if needed { HashSet::new() } else { catch_up.unreachable.clone() }
+        };
+        let members = || record.members.iter().map(|seat| &seat.worker);
+        // A cut that is still there would only stall the ring, and have us left out again.
+        for member in
+            Vec::from_iter(members().filter(|member| unreachable.contains(&member.incarnation)))
+        {
+            if !node.phone.reaches(member).await {
+                let trouble = format!(
+                    "this worker has been left out, and still cannot reach {}",
+                    member.name
+                );
+                node.state.lock().catch_up.trouble = Some(trouble);
+                return;
+            }
+        }
+
+        let Some(holdings) =
+            node.workspace.try_write().map(|mut workspace| workspace.residual.holdings())
+        else {
+            return;
+        };
+        let holds =
+            holdings.into_iter().filter(|stamp| stamp.run == record.run).map(|stamp| stamp.account);
+        let candidate = Candidate { worker: node.me().clone(), holds: holds.collect() };
+        let ask = &Ask::Admit { candidate, ring: record.ring };
+        // All candidates ask the same member, so that one change of ring admits them all.
+        let asked = first_answer(Vec::from_iter(members()), |member| async move {
+            matches!(node.phone.ask(member, ask).await, Ok(Answer::Done)).then_some(())
+        });
+        self.asked = asked.await.map(|()| (Instant::now(), record.ring.number));
+    }
+}
+
+impl State {
+    /// The next step cannot be replayed. `why` completes "... step N".
+    pub fn fall_back_on_snapshot(&mut self, node: &Node, why: &str) -> Result<(), Error> {
+        let why = format!("{why} step {}", self.member.position().step);
+        if !node.config.shares_model {
+            return Err(Error::TooFarBehind(format!(
+                "this worker cannot catch up, since {why}; restart it from a recent checkpoint, or \
+                 give join() save_state and load_state, or a longer history"
+            )));
+        }
+        node.say(Level::Warning, format!("fetching a copy of the model, since {why}"));
+        self.catch_up.missed.clear();
+        self.catch_up.useless_before = self.member.position().turn + 1;
+        self.catch_up.needs_snapshot = true;
+        Ok(())
+    }
+}

@@ -1,0 +1,114 @@
+//! Fetches from members what a worker has missed: turns to replay, or a copy of their state.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use futures_util::stream::{self, StreamExt, TryStreamExt};
+use ringsum_protocol::{Position, Record, Worker};
+
+use crate::history::{Piece, Shares};
+use crate::net::{Answer, Ask, Phone};
+
+/// How many shares are fetched at once.
+const AT_ONCE: usize = 8;
+/// How far down the ranks a share is looked for. Members that came later may outrank its keepers.
+const KEEPERS_TRIED: usize = 24;
+/// How long one donor is given to save its model, before another is asked.
+const DONOR_TRIES: usize = 200;
+const ASK_DONOR_EVERY: Duration = Duration::from_millis(25);
+
+pub enum Lacking {
+    /// Those that would hold it say that they do not.
+    Forgotten,
+    /// One of them may, but did not answer or was not that far yet.
+    ForNow,
+}
+
+/// The first of these turns, and perhaps more, each with its whole result.
+pub async fn turns(
+    phone: &Phone,
+    record: &Record,
+    shares: Shares,
+    turns: Range<u64>,
+) -> Result<Vec<Piece>, Lacking> {
+    let fetches =
+        (0..shares.count).map(|share| self::share(phone, record, shares, turns.clone(), share));
+    let mut fetched = stream::iter(Vec::from_iter(fetches)).buffered(AT_ONCE);
+    let mut whole = fetched.try_next().await?.unwrap_or_default();
+    while let Some(pieces) = fetched.try_next().await? {
+        whole.truncate(pieces.len());
+        for (whole, piece) in whole.iter_mut().zip(pieces) {
+            assert_eq!(
+                whole.turn.verdict, piece.turn.verdict,
+                "two members committed different results"
+            );
+            whole.bytes.extend(piece.bytes);
+        }
+    }
+    let is_whole =
+        |piece: &Piece| piece.turn.refusal.is_some() || piece.bytes.len() == shares.result_bytes;
+    if whole.iter().all(is_whole) { Ok(whole) } else { Err(Lacking::Forgotten) }
+}
+
+async fn share(
+    phone: &Phone,
+    record: &Record,
+    shares: Shares,
+    turns: Range<u64>,
+    share: usize,
+) -> Result<Vec<Piece>, Lacking> {
+    let mut lacking = Lacking::Forgotten;
+    let keepers = shares
+        .keepers(record, turns.start, share)
+        .into_iter()
+        .map(|place| &record.members[place].worker);
+    let keepers =
+        Vec::from_iter(keepers.filter(|&keeper| *keeper != phone.identity.me).take(KEEPERS_TRIED));
+    for keeper in keepers {
+        match phone.ask(keeper, &Ask::History { turns: turns.clone(), share }).await {
+            Ok(Answer::History { pieces, .. }) if !pieces.is_empty() => return Ok(pieces),
+            Ok(Answer::History { next_turn, .. }) if next_turn > turns.start => {}
+            _ => lacking = Lacking::ForNow,
+        }
+    }
+    Err(lacking)
+}
+
+/// A member's state between two turns.
+pub struct Copy {
+    pub position: Position,
+    pub model: Vec<u8>,
+    pub codec: Vec<u8>,
+}
+
+/// `None` if the donor does not give one, or is no longer in the ring of `record`.
+pub async fn copy(
+    phone: &Phone,
+    record: &Record,
+    donor: &Worker,
+    model: bool,
+    turn: u64,
+) -> Option<Copy> {
+    let mut tries = if model { DONOR_TRIES } else { 1 };
+    let snapshot = loop {
+        tries = tries.checked_sub(1)?;
+        match phone.ask(donor, &Ask::Snapshot { model, turn }).await.ok()? {
+            Answer::Snapshot(snapshot) if snapshot.ring == record.ring => break snapshot,
+            Answer::Later => tokio::time::sleep(ASK_DONOR_EVERY).await,
+            _ => return None,
+        }
+    };
+    let mut bytes = Vec::new();
+    while bytes.len() < snapshot.bytes {
+        match phone
+            .ask(donor, &Ask::SnapshotPart { id: snapshot.id, offset: bytes.len() })
+            .await
+            .ok()?
+        {
+            Answer::Bytes(part) if !part.is_empty() => bytes.extend_from_slice(&part),
+            _ => return None,
+        }
+    }
+    let codec = bytes.split_off(bytes.len().checked_sub(snapshot.codec_bytes)?);
+    Some(Copy { position: snapshot.position, model: bytes, codec })
+}

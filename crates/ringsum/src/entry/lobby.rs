@@ -1,0 +1,376 @@
+//! Finding the job: its members if it is running, or else the other workers that wait to found it.
+//!
+//! The first to arrive puts its address in the store and hosts the lobby. The rest enrol with it,
+//! so the store sees a couple of reads from each worker, and one record. If the host goes, the first
+//! to notice takes over.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use ringsum_protocol::{Candidate, Incarnation, Record, Stored, Worker, found};
+use ringsum_store::StoreError;
+use tokio::sync::Notify;
+use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
+
+use super::{first_answer, random, shuffled};
+use crate::config::Config;
+use crate::error::Error;
+use crate::log::{Level, some_of};
+use crate::net::{Answer, Ask, DialError, Door, Phone, Purpose, Visitor, answer, next_ask};
+use crate::node::Parts;
+use crate::registry::Registry;
+use crate::residual::Stamp;
+use crate::terms::Terms;
+
+const ENROL_EVERY: Duration = Duration::from_secs(2);
+/// A worker that has not enrolled again for this long has gone.
+const ENROLLED_FOR: Duration = Duration::from_secs(10);
+/// Once a worker has been refused the job is likely to stay one short, so the rest give up too,
+/// when nobody has arrived for this long.
+const AFTER_QUARREL: Duration = Duration::from_secs(10);
+const RETRY_AFTER: Duration = Duration::from_millis(100);
+/// How many members of the last ring must fail to answer before the job is taken for ended. Every
+/// worker of the new job finds the same of its own few.
+const MEMBERS_TRIED: usize = 16;
+
+/// Returns the job's record, and the members that have already opened links to us.
+pub async fn find_job(
+    parts: &mut Parts,
+    deadline: Instant,
+) -> Result<(Arc<Record>, Vec<Visitor>), Error> {
+    let Parts { config, workspace, phone, registry, door } = parts;
+    let hall = Hall {
+        terms: Terms::of(config),
+        guests: BTreeMap::new(),
+        quarrel: None,
+        arrival: Instant::now(),
+        hosting: false,
+    };
+    let lobby = Lobby {
+        config,
+        phone,
+        registry,
+        holds: workspace.residual.holdings(),
+        fingerprint: hall.terms.fingerprint(),
+        hall: Arc::new(Mutex::new(hall)),
+        news: Arc::default(),
+        linked: Mutex::default(),
+        rung: Notify::new(),
+        waiting_for: Mutex::new(format!(
+            "the coordinator at {} does not answer",
+            config.coordinator
+        )),
+    };
+    let record = tokio::select! {
+        record = lobby.search() => record?,
+        record = lobby.hear_from_members() => record,
+        never = lobby.keep_door(door) => match never {},
+        never = lobby.remind() => match never {},
+        () = tokio::time::sleep_until(deadline.into()) => {
+            let (seconds, why) = (config.join_timeout.as_secs_f64(), lobby.waiting_for.lock());
+            return Err(Error::Join(format!("could not join job '{}' within {seconds} s: {why}", config.job)));
+        }
+    };
+    phone.hang_up();
+    Ok((record, lobby.linked.into_inner()))
+}
+
+struct Guest {
+    worker: Worker,
+    holds: Vec<Stamp>,
+    enrolled: Instant,
+}
+
+/// What a host knows of those that wait with it.
+struct Hall {
+    terms: Terms,
+    hosting: bool,
+    guests: BTreeMap<String, Guest>,
+    quarrel: Option<String>,
+    arrival: Instant,
+}
+
+impl Hall {
+    fn enrol(
+        &mut self,
+        worker: &Worker,
+        holds: Vec<Stamp>,
+        fingerprint: u64,
+        replaces: Option<Incarnation>,
+    ) -> Answer {
+        if fingerprint != self.terms.fingerprint() {
+            self.refuse(format!(
+                "{} was refused, since its tensors or settings differ; its own error says how",
+                worker.name
+            ));
+            return Answer::OtherTerms(Box::new(self.terms.clone()));
+        }
+        match self.guests.get(&worker.name).map(|guest| guest.worker.clone()) {
+            Some(bearer) if bearer == *worker => {}
+            Some(bearer) if Some(bearer.incarnation) != replaces => {
+                self.refuse(format!("two workers are named {}", worker.name));
+                return Answer::NameTaken(bearer);
+            }
+            Some(_) => (self.arrival, self.quarrel) = (Instant::now(), None),
+            None => self.arrival = Instant::now(),
+        }
+        self.guests.insert(
+            worker.name.clone(),
+            Guest { worker: worker.clone(), holds, enrolled: Instant::now() },
+        );
+        let given_up = self.quarrel.is_some() && self.arrival.elapsed() >= AFTER_QUARREL;
+        Answer::Enrolled { present: self.guests.len(), quarrel: self.quarrel.clone(), given_up }
+    }
+
+    fn refuse(&mut self, why: String) {
+        (self.quarrel, self.arrival) = (Some(why), Instant::now());
+    }
+}
+
+struct Lobby<'a> {
+    config: &'a Config,
+    phone: &'a Phone,
+    registry: &'a Registry,
+    holds: Vec<Stamp>,
+    fingerprint: u64,
+    hall: Arc<Mutex<Hall>>,
+    /// The hall is full.
+    news: Arc<Notify>,
+    /// Members that have opened links to us, and the news of another.
+    linked: Mutex<Vec<Visitor>>,
+    rung: Notify,
+    waiting_for: Mutex<String>,
+}
+
+/// What became of one round of looking.
+enum Setback {
+    Retry(String),
+    Refused(Error),
+}
+
+impl From<StoreError> for Setback {
+    fn from(error: StoreError) -> Self {
+        match error {
+            StoreError::Unreachable(why) => Self::Retry(why),
+            other => Self::Refused(Error::Join(other.to_string())),
+        }
+    }
+}
+
+impl Lobby<'_> {
+    async fn search(&self) -> Result<Arc<Record>, Error> {
+        loop {
+            match self.look().await {
+                Ok(Some(record)) => return Ok(record),
+                Ok(None) => {}
+                Err(Setback::Refused(error)) => return Err(error),
+                Err(Setback::Retry(why)) => {
+                    *self.waiting_for.lock() = why;
+                    sleep(RETRY_AFTER).await;
+                }
+            }
+        }
+    }
+
+    async fn look(&self) -> Result<Option<Arc<Record>>, Setback> {
+        let me = &self.phone.identity.me;
+        let stored = self.registry.record().await?;
+        if let Some(record) = &stored.record {
+            if record.place_of(me.incarnation).is_some() {
+                return Ok(stored.record);
+            }
+            let members = shuffled(record, me).into_iter().take(MEMBERS_TRIED).collect();
+            if let Some(joined) = first_answer(members, |member| self.join(member)).await {
+                return joined.map(Some);
+            }
+        }
+        let (version, host) = self.registry.host().await?;
+        self.hall.lock().hosting = host.as_ref() == Some(me);
+        match host {
+            Some(host) if host == *me => return self.host(stored).await,
+            Some(host) => {
+                if let Some(record) = self.wait_with(&host).await? {
+                    return Ok(Some(record));
+                }
+                // The host may have left because the job has been founded.
+                if self.registry.record().await?.version != stored.version {
+                    return Ok(None);
+                }
+            }
+            None => {}
+        }
+        self.hall.lock().hosting = true;
+        self.registry.swap_host(version, me).await?;
+        Ok(None)
+    }
+
+    /// Asks a member of a running job whether we belong in it. `None` if it does not say.
+    async fn join(&self, member: &Worker) -> Option<Result<Arc<Record>, Setback>> {
+        match self.phone.ask(member, &Ask::Join { fingerprint: self.fingerprint }).await {
+            Ok(Answer::Record(record)) => Some(Ok(record)),
+            Ok(Answer::OtherTerms(terms)) => Some(Err(self.differs(&terms, member))),
+            Err(error @ DialError::Version(_)) => {
+                Some(Err(self.refused(format!("{}: {error}", member.name))))
+            }
+            _ => None,
+        }
+    }
+
+    /// Stays enrolled until the job is founded, or the host is gone.
+    async fn wait_with(&self, host: &Worker) -> Result<Option<Arc<Record>>, Setback> {
+        let (mut replaces, mut unanswered) = (None, 0);
+        while unanswered < 3 {
+            let ask =
+                Ask::Enrol { holds: self.holds.clone(), fingerprint: self.fingerprint, replaces };
+            match self.phone.ask(host, &ask).await {
+                Ok(Answer::Enrolled { present, quarrel, given_up }) => {
+                    self.note_progress(
+                        present,
+                        quarrel,
+                        given_up,
+                        &format!("{} has the list", host.name),
+                    )?;
+                    unanswered = 0;
+                    self.phone.hang_up();
+                    sleep(ENROL_EVERY).await;
+                }
+                Ok(Answer::NameTaken(bearer)) if self.phone.reaches(&bearer).await => {
+                    return Err(Setback::Refused(super::name_taken(&bearer)));
+                }
+                Ok(Answer::NameTaken(bearer)) => replaces = Some(bearer.incarnation),
+                Ok(Answer::OtherTerms(terms)) => return Err(self.differs(&terms, host)),
+                Ok(Answer::Record(_)) => return self.join(host).await.transpose(),
+                Err(error @ DialError::Version(_)) => {
+                    return Err(self.refused(format!("{}: {error}", host.name)));
+                }
+                Err(DialError::Gone) => break,
+                Ok(_) | Err(DialError::Silent) => {
+                    *self.waiting_for.lock() = format!(
+                        "{} is in the lobby at {}, which does not answer; check that workers can reach one another there, or set RINGSUM_ADVERTISE",
+                        host.name, host.address
+                    );
+                    unanswered += 1;
+                    sleep(RETRY_AFTER).await;
+                }
+            }
+        }
+        Ok(None)
+    }
+
+    /// Waits a while for the hall to fill, and founds the job if it does.
+    async fn host(&self, stored: Stored) -> Result<Option<Arc<Record>>, Setback> {
+        let (me, quorum) = (&self.phone.identity.me, self.config.quorum);
+        let previous = stored.record.as_deref();
+        let (enrolled, candidates) = {
+            let mut hall = self.hall.lock();
+            hall.guests.retain(|_, guest| {
+                guest.enrolled.elapsed() < ENROLLED_FOR
+                    && (guest.worker.name != me.name || guest.worker == *me)
+            });
+            let enrolled = hall.enrol(me, self.holds.clone(), self.fingerprint, None);
+            let candidates = hall.guests.values().map(|Guest { worker, holds, .. }| {
+                let of_this_job =
+                    holds.iter().filter(|stamp| previous.is_some_and(|p| p.run == stamp.run));
+                Candidate {
+                    worker: worker.clone(),
+                    holds: of_this_job.map(|stamp| stamp.account).collect(),
+                }
+            });
+            (enrolled, Vec::from_iter(candidates))
+        };
+        if candidates.len() >= quorum.workers {
+            let record = found(&candidates, previous, quorum, random(), stored.version);
+            let won = self.registry.swap_record(stored.version, &record).await?;
+            return Ok(won.then(|| Arc::new(record)));
+        }
+        if let Answer::Enrolled { present, quarrel, given_up } = enrolled {
+            let names = Vec::from_iter(candidates.iter().map(|c| c.worker.name.as_str()));
+            if given_up {
+                // Long enough for every guest to hear why.
+                sleep(ENROL_EVERY + RETRY_AFTER).await;
+            }
+            self.note_progress(present, quarrel, given_up, &some_of(&names))?;
+        }
+        _ = timeout(ENROL_EVERY / 2, self.news.notified()).await;
+        Ok(None)
+    }
+
+    fn note_progress(
+        &self,
+        present: usize,
+        quarrel: Option<String>,
+        given_up: bool,
+        who: &str,
+    ) -> Result<(), Setback> {
+        let quarrel = quarrel.map(|quarrel| format!(", and {quarrel}")).unwrap_or_default();
+        let workers = self.config.quorum.workers;
+        let why = format!("only {present} of {workers} workers have arrived ({who}){quarrel}");
+        *self.waiting_for.lock() = why.clone();
+        if given_up { Err(self.refused(why)) } else { Ok(()) }
+    }
+
+    fn differs(&self, theirs: &Terms, other: &Worker) -> Setback {
+        self.refused(Terms::of(self.config).differences(theirs, &other.name))
+    }
+
+    fn refused(&self, why: String) -> Setback {
+        Setback::Refused(Error::Join(format!(
+            "{} cannot join job '{}': {why}",
+            self.config.name, self.config.job
+        )))
+    }
+
+    async fn keep_door(&self, door: &mut Door) -> std::convert::Infallible {
+        let mut calls = JoinSet::<Option<()>>::new();
+        loop {
+            let mut visitor = door.next().await;
+            while calls.try_join_next().is_some() {}
+            if visitor.purpose == Purpose::Link {
+                self.linked.lock().push(visitor);
+                self.rung.notify_one();
+                continue;
+            }
+            let (hall, news, workers) =
+                (self.hall.clone(), self.news.clone(), self.config.quorum.workers);
+            calls.spawn(async move {
+                loop {
+                    let reply = match next_ask(&mut visitor.stream).await? {
+                        Ask::Enrol { holds, fingerprint, replaces } if hall.lock().hosting => {
+                            hall.lock().enrol(&visitor.worker, holds, fingerprint, replaces)
+                        }
+                        _ => Answer::Later,
+                    };
+                    answer(&mut visitor.stream, &reply).await?;
+                    if matches!(reply, Answer::Enrolled { present, .. } if present + 1 >= workers) {
+                        news.notify_one();
+                    }
+                }
+            });
+        }
+    }
+
+    /// A member that opens a link to us has a record that seats us. It spreads so from the host.
+    async fn hear_from_members(&self) -> Arc<Record> {
+        loop {
+            self.rung.notified().await;
+            let member = self.linked.lock().last().map(|visitor| visitor.worker.clone());
+            if let Some(member) = member
+                && let Ok(Answer::Record(record)) = self.phone.ask(&member, &Ask::Record).await
+            {
+                return record;
+            }
+        }
+    }
+
+    async fn remind(&self) -> std::convert::Infallible {
+        loop {
+            sleep(Duration::from_secs(10)).await;
+            self.config
+                .log
+                .say(Level::Warning, format!("waiting to join: {}", self.waiting_for.lock()));
+        }
+    }
+}

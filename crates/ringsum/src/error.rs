@@ -1,0 +1,41 @@
+//! The ways in which a call can fail.
+
+use std::sync::Arc;
+
+use crate::engine::Refusal;
+
+/// Whatever went wrong in the caller's own code, such as an interrupt.
+pub type CallerError = Arc<dyn std::error::Error + Send + Sync>;
+
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum Error {
+    /// Every member gets this one. Nothing changed.
+    #[error("{0}")]
+    BadInput(Refusal),
+    /// Nothing changed, and the call may be made again.
+    #[error("{0}")]
+    StepAborted(String),
+    /// The gradient may yet count. The next call finds out.
+    #[error("{0}")]
+    OutcomeUnknown(String),
+    #[error(
+        "this worker was too far behind to replay, and has loaded a copy of the model; its \
+         gradient did not count, and must be computed afresh"
+    )]
+    StaleGradient,
+    #[error("{0}")]
+    TooFarBehind(String),
+    /// This worker could not get into the job.
+    #[error("{0}")]
+    Join(String),
+    /// The job that we were joining ended meanwhile. A new one may be forming.
+    #[error("no member of the job answers any more")]
+    JobGone,
+    /// This worker cannot go on. The job may.
+    #[error("{0}")]
+    Failed(String),
+    #[error("this ring is closed")]
+    Closed,
+    #[error("{0}")]
+    Caller(CallerError),
+}

@@ -1,0 +1,31 @@
+//! The runtime: one worker's links, step engine and residual, around the protocol's state machine.
+//!
+//! - [`ring`](Ring) is what runs on the caller's thread: joining, stepping, replaying, leaving.
+//! - `entry` gets a worker into the ring: the lobby of a new job, and catching up with an old one.
+//! - `node` holds the state that all threads share, and carries out the protocol's outputs.
+//! - `engine` moves one attempt's chunks through the codec.
+//! - `net` is connections and what travels on them.
+//! - `residual` keeps the residual where it outlives the process.
+
+mod config;
+mod engine;
+mod entry;
+mod error;
+mod failpoint;
+mod history;
+mod log;
+mod net;
+mod node;
+mod registry;
+mod residual;
+mod ring;
+mod terms;
+
+pub use config::Config;
+pub use engine::{Floats, Gradient, Refusal};
+pub use error::{CallerError, Error};
+pub use log::{Level, Log};
+pub use ring::{Caller, Checkpoint, Report, Ring, Step};
+
+/// Workers of one job must run the same version.
+pub const VERSION: &str = env!("CARGO_PKG_VERSION");

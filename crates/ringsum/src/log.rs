@@ -1,0 +1,39 @@
+//! Where a worker's messages go. Each has its own, since one process may hold many workers.
+
+use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
+
+/// Lines beyond this many unread ones are dropped: logging must never hold up a step.
+const BACKLOG: usize = 1024;
+
+/// The values are those of Python's `logging`.
+#[derive(Clone, Copy, Debug)]
+pub enum Level {
+    Info = 20,
+    Warning = 30,
+    Error = 40,
+}
+
+#[derive(Clone)]
+pub struct Log(SyncSender<(Level, String)>);
+
+impl Log {
+    /// The receiver ends once the worker has.
+    pub fn channel() -> (Self, Receiver<(Level, String)>) {
+        let (sender, receiver) = sync_channel(BACKLOG);
+        (Self(sender), receiver)
+    }
+
+    pub(crate) fn say(&self, level: Level, line: String) {
+        _ = self.0.try_send((level, line));
+    }
+}
+
+/// The first few names, and the number of the rest.
+pub(crate) fn some_of(names: &[impl AsRef<str>]) -> String {
+    const SHOWN: usize = 8;
+    let shown = Vec::from_iter(names.iter().take(SHOWN).map(AsRef::as_ref)).join(", ");
+    match names.len().saturating_sub(SHOWN) {
+        0 => shown,
+        rest => format!("{shown} and {rest} more"),
+    }
+}

@@ -1,0 +1,142 @@
+//! How two workers open a connection: once the secret is proved, each says who it is.
+
+use std::io;
+use std::time::Duration;
+
+use ringsum_protocol::{Incarnation, Worker};
+use ringsum_secure::{ConnectError, Listener, Secret, Stream, connect, read_value, write_value};
+use serde::{Deserialize, Serialize};
+use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
+
+use crate::VERSION;
+
+const GREETING_LIMIT_BYTES: usize = 16 << 10;
+const GREETING_TIMEOUT: Duration = Duration::from_secs(10);
+const REDIAL_AFTER: Duration = Duration::from_millis(50);
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Purpose {
+    Link,
+    Call,
+}
+
+/// The version comes first, and always will, so that any two versions can tell that they differ.
+#[derive(Serialize, Deserialize)]
+struct Greeting {
+    version: String,
+    job: String,
+    #[serde(with = "serde_bytes")]
+    rest: Vec<u8>,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum DialError {
+    #[error("its process is gone")]
+    Gone,
+    #[error("it does not answer")]
+    Silent,
+    #[error("it runs version {0} of ringsum, and this worker runs {VERSION}")]
+    Version(String),
+}
+
+/// Who we are to other workers.
+#[derive(Clone)]
+pub struct Identity {
+    pub job: String,
+    pub secret: Secret,
+    pub me: Worker,
+    pub dial_timeout: Duration,
+}
+
+impl Identity {
+    /// Opens a connection to this very incarnation.
+    pub async fn dial(&self, to: &Worker, purpose: Purpose) -> Result<Stream, DialError> {
+        let keep_trying = async {
+            loop {
+                match connect(to.address, &self.secret).await {
+                    Err(ConnectError::Refused | ConnectError::WrongSecret) => {
+                        return Err(DialError::Gone);
+                    }
+                    Err(ConnectError::Other(_)) => {}
+                    Ok(mut stream) => {
+                        if let Ok(theirs) = self.greet(&mut stream, purpose, to.incarnation).await {
+                            return match self.recognise(theirs)? {
+                                (peer, ..) if peer.incarnation == to.incarnation => Ok(stream),
+                                _ => Err(DialError::Gone),
+                            };
+                        }
+                    }
+                }
+                sleep(REDIAL_AFTER).await;
+            }
+        };
+        timeout(self.dial_timeout, keep_trying).await.unwrap_or(Err(DialError::Silent))
+    }
+
+    /// Both ends speak at once, so this costs no round trip of its own.
+    async fn greet(
+        &self,
+        stream: &mut Stream,
+        purpose: Purpose,
+        to: Incarnation,
+    ) -> io::Result<Greeting> {
+        let rest = crate::terms::encode(&(&self.me, purpose, to));
+        write_value(stream, &Greeting { version: VERSION.to_owned(), job: self.job.clone(), rest })
+            .await?;
+        read_value(stream, GREETING_LIMIT_BYTES).await
+    }
+
+    fn recognise(&self, theirs: Greeting) -> Result<(Worker, Purpose, Incarnation), DialError> {
+        if theirs.job != self.job {
+            return Err(DialError::Gone);
+        }
+        if theirs.version != VERSION {
+            return Err(DialError::Version(theirs.version));
+        }
+        postcard::from_bytes(&theirs.rest).map_err(|_| DialError::Gone)
+    }
+}
+
+/// A worker of our job that has dialled us.
+pub struct Visitor {
+    pub worker: Worker,
+    pub purpose: Purpose,
+    pub stream: Stream,
+}
+
+pub struct Door {
+    listener: Listener,
+    identity: Identity,
+    greetings: JoinSet<Option<Visitor>>,
+}
+
+impl Door {
+    pub fn new(listener: Listener, identity: Identity) -> Self {
+        Self { listener, identity, greetings: JoinSet::new() }
+    }
+
+    /// Cancel-safe.
+    pub async fn next(&mut self) -> Visitor {
+        loop {
+            tokio::select! {
+                stream = self.listener.accept() => {
+                    self.greetings.spawn(Self::welcome(self.identity.clone(), stream));
+                }
+                Some(greeted) = self.greetings.join_next() => {
+                    if let Ok(Some(visitor)) = greeted {
+                        return visitor;
+                    }
+                }
+            }
+        }
+    }
+
+    async fn welcome(identity: Identity, mut stream: Stream) -> Option<Visitor> {
+        let us = identity.me.incarnation;
+        let theirs =
+            timeout(GREETING_TIMEOUT, identity.greet(&mut stream, Purpose::Call, us)).await;
+        let (worker, purpose, wanted) = identity.recognise(theirs.ok()?.ok()?).ok()?;
+        (wanted == us).then_some(Visitor { worker, purpose, stream })
+    }
+}

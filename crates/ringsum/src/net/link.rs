@@ -1,0 +1,210 @@
+//! One connection between neighbours: a queue of frames to send, and the task that carries them.
+
+use std::collections::VecDeque;
+use std::io::{self, IoSlice};
+use std::os::fd::{AsRawFd, BorrowedFd};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+
+use parking_lot::Mutex;
+use ringsum_protocol::{Fault, Incarnation, Message};
+use ringsum_secure::Stream;
+use socket2::SockRef;
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
+use tokio::sync::Notify;
+
+use super::frame::{self, Frame, Incoming, Pool};
+
+/// New chunks are started only while less than this is queued, and the kernel is left to hold no
+/// more unsent. The link stays busy, and a chunk that we relay never waits behind a long queue.
+const QUEUE_BYTES: usize = 32 << 10;
+/// The most that is handed to TLS at once.
+const BATCH_BYTES: usize = 64 << 10;
+/// What TLS 1.3 adds to each record, and the most that one holds.
+const RECORD_OVERHEAD_BYTES: usize = 22;
+const RECORD_BYTES: usize = 16 << 10;
+/// The highest priority that needs no privilege. Given to a socket that sends no chunks, it lets
+/// acknowledgements and votes pass the host's own queued data.
+const URGENT: u32 = 6;
+
+/// Whoever a link reports to.
+pub trait Listen: Send + Sync + 'static {
+    /// Something to hold while working for it, which tells it if the work panics.
+    fn alarm(&self) -> impl Send + '_;
+    fn pool(&self) -> &Arc<Pool>;
+    fn on_message(&self, from: Incarnation, message: Message);
+    fn on_chunk(&self, from: Incarnation, frame: Frame);
+    /// A link that had no room has some again.
+    fn on_room(&self);
+    fn on_sent(&self, bytes: usize);
+    fn on_end(&self, link: &Arc<Link>, fault: Fault);
+}
+
+enum Outgoing {
+    Control(Vec<u8>),
+    Chunk(Arc<Frame>),
+}
+
+#[derive(Default)]
+struct Queue {
+    /// Goes first.
+    control: VecDeque<Vec<u8>>,
+    chunks: VecDeque<Arc<Frame>>,
+    /// Nothing more will be queued.
+    closing: bool,
+}
+
+pub struct Link {
+    pub peer: Incarnation,
+    queue: Mutex<Queue>,
+    queued_bytes: AtomicUsize,
+    wake: Notify,
+    pub(super) open: AtomicBool,
+    pub(super) carries_chunks: AtomicBool,
+    /// Set by traffic, and cleared by whoever watches the link. `spoke` counts only chunks, and
+    /// `used` all but pings.
+    pub(super) heard: AtomicBool,
+    pub(super) spoke: AtomicBool,
+    pub(super) used: AtomicBool,
+}
+
+impl Link {
+    pub(super) fn new(peer: Incarnation, carries_chunks: bool) -> Self {
+        Self {
+            peer,
+            queue: Mutex::default(),
+            queued_bytes: AtomicUsize::new(0),
+            wake: Notify::new(),
+            open: AtomicBool::new(false),
+            carries_chunks: AtomicBool::new(carries_chunks),
+            heard: AtomicBool::new(true),
+            spoke: AtomicBool::new(true),
+            used: AtomicBool::new(true),
+        }
+    }
+
+    pub(super) fn send_control(&self, bytes: Vec<u8>) {
+        self.queue.lock().control.push_back(bytes);
+        self.wake.notify_one();
+    }
+
+    pub(super) fn ping(&self) {
+        self.send_control(frame::ping());
+    }
+
+    pub(super) fn send_chunk(&self, frame: Arc<Frame>) {
+        self.queued_bytes.fetch_add(frame.wire().len(), Relaxed);
+        self.queue.lock().chunks.push_back(frame);
+        self.wake.notify_one();
+    }
+
+    pub(super) fn has_room(&self) -> bool {
+        self.queued_bytes.load(Relaxed) < QUEUE_BYTES
+    }
+
+    /// Forgets the chunks of an attempt that has failed.
+    pub(super) fn drop_chunks(&self) {
+        let dropped: usize =
+            self.queue.lock().chunks.drain(..).map(|frame| frame.wire().len()).sum();
+        self.queued_bytes.fetch_sub(dropped, Relaxed);
+    }
+
+    /// Sends what is queued, and then tells the peer that no more will come.
+    pub(super) fn close(&self) {
+        self.queue.lock().closing = true;
+        self.wake.notify_one();
+    }
+
+    /// Carries frames both ways until the connection ends.
+    pub(super) async fn carry(&self, stream: Stream, listener: &impl Listen) {
+        self.open.store(true, Relaxed);
+        // SAFETY: the halves of the stream keep the socket open until this function ends.
+        let socket = unsafe { BorrowedFd::borrow_raw(stream.get_ref().0.as_raw_fd()) };
+        let (reader, writer) = tokio::io::split(stream);
+        let socket = SockRef::from(&socket);
+        // BBR slows rings by a third or more. Each of these only tunes, so a refusal is no error.
+        _ = socket.set_tcp_congestion(b"cubic");
+        _ = socket.set_tcp_notsent_lowat(QUEUE_BYTES as u32);
+        tokio::select! {
+            _ = self.read_all(reader, listener) => {}
+            _ = self.write_all(writer, &socket, listener) => {}
+        }
+    }
+
+    async fn read_all(
+        &self,
+        mut reader: impl AsyncRead + Unpin,
+        listener: &impl Listen,
+    ) -> io::Result<()> {
+        loop {
+            let incoming = frame::read(&mut reader, listener.pool()).await?;
+            self.heard.store(true, Relaxed);
+            match incoming {
+                Incoming::Ping => continue,
+                Incoming::Message(message) => listener.on_message(self.peer, message),
+                Incoming::Chunk(frame) => listener.on_chunk(self.peer, frame),
+            }
+            self.used.store(true, Relaxed);
+        }
+    }
+
+    async fn write_all(
+        &self,
+        mut writer: impl AsyncWrite + Unpin,
+        socket: &SockRef<'_>,
+        listener: &impl Listen,
+    ) -> io::Result<()> {
+        let (mut batch, mut priority) = (Vec::new(), None);
+        loop {
+            let closing = self.take_batch(&mut batch, listener);
+            if batch.is_empty() {
+                if closing {
+                    writer.shutdown().await?;
+                    // The reader goes on until the peer hangs up, which shows that it has read all.
+                    return std::future::pending().await;
+                }
+                self.wake.notified().await;
+                continue;
+            }
+            let wanted = if self.carries_chunks.load(Relaxed) { 0 } else { URGENT };
+            if priority.replace(wanted) != Some(wanted) {
+                _ = socket.set_priority(wanted);
+            }
+            let mut slices = Vec::from_iter(batch.iter().map(|outgoing| match outgoing {
+                Outgoing::Control(bytes) => IoSlice::new(bytes),
+                Outgoing::Chunk(frame) => IoSlice::new(frame.wire()),
+            }));
+            let mut rest = &mut slices[..];
+            while !rest.is_empty() {
+                let written = writer.write_vectored(rest).await?;
+                listener.on_sent(written + written.div_ceil(RECORD_BYTES) * RECORD_OVERHEAD_BYTES);
+                IoSlice::advance_slices(&mut rest, written);
+            }
+            writer.flush().await?;
+            if batch.iter().any(|outgoing| matches!(outgoing, Outgoing::Chunk(_))) {
+                self.spoke.store(true, Relaxed);
+            }
+            batch.clear();
+        }
+    }
+
+    /// Returns whether the link is closing.
+    fn take_batch(&self, batch: &mut Vec<Outgoing>, listener: &impl Listen) -> bool {
+        let mut queue = self.queue.lock();
+        batch.extend(queue.control.drain(..).map(Outgoing::Control));
+        let mut taken = 0;
+        while taken < BATCH_BYTES
+            && let Some(frame) = queue.chunks.pop_front()
+        {
+            taken += frame.wire().len();
+            batch.push(Outgoing::Chunk(frame));
+        }
+        let closing = queue.closing;
+        drop(queue);
+        let before = self.queued_bytes.fetch_sub(taken, Relaxed);
+        if before >= QUEUE_BYTES && before - taken < QUEUE_BYTES {
+            listener.on_room();
+        }
+        closing
+    }
+}

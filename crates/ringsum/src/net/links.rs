@@ -1,0 +1,197 @@
+//! All of a worker's links: opening them when first needed, watching them, and letting them go.
+
+use std::collections::{HashMap, HashSet};
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Weak};
+use std::time::{Duration, Instant};
+
+use ringsum_protocol::{Fault, Incarnation, Message, Worker};
+use ringsum_secure::Stream;
+use tokio::runtime::Handle;
+use tokio::task::AbortHandle;
+
+use super::door::{DialError, Identity, Purpose};
+use super::frame::{self, Frame};
+use super::link::{Link, Listen};
+
+/// A link to a worker that is no longer a neighbour is closed once unused for this long.
+const LINGER: Duration = Duration::from_secs(5);
+/// How many times in each `patience` a link is looked at, and pinged if it is idle.
+const LOOKS_PER_PATIENCE: u32 = 10;
+
+struct Watched {
+    link: Arc<Link>,
+    task: AbortHandle,
+    silent_for: Duration,
+    unused_for: Duration,
+}
+
+impl Drop for Watched {
+    fn drop(&mut self) {
+        self.task.abort();
+    }
+}
+
+pub struct Links<L> {
+    /// Two workers that dial each other at once have two links. Each then sends on its first.
+    peers: HashMap<Incarnation, Vec<Watched>>,
+    /// Those that we send chunks to in this ring.
+    sinks: HashSet<Incarnation>,
+    identity: Identity,
+    patience: Duration,
+    looked: Instant,
+    listener: Weak<L>,
+    runtime: Handle,
+}
+
+impl<L: Listen> Links<L> {
+    pub fn new(identity: Identity, patience: Duration, listener: Weak<L>, runtime: Handle) -> Self {
+        let (peers, sinks) = Default::default();
+        Self { peers, sinks, identity, patience, looked: Instant::now(), listener, runtime }
+    }
+
+    pub fn accept(&mut self, peer: Incarnation, stream: Stream) {
+        self.start(peer, async { Ok(stream) });
+    }
+
+    /// Opens a link to this worker, unless there is one.
+    pub fn connect(&mut self, to: &Worker) {
+        if !self.peers.contains_key(&to.incarnation) {
+            let (identity, worker) = (self.identity.clone(), to.clone());
+            self.start(to.incarnation, async move { identity.dial(&worker, Purpose::Link).await });
+        }
+    }
+
+    fn start(
+        &mut self,
+        peer: Incarnation,
+        opening: impl Future<Output = Result<Stream, DialError>> + Send + 'static,
+    ) {
+        let Some(listener) = self.listener.upgrade() else { return };
+        let link = Arc::new(Link::new(peer, self.sinks.contains(&peer)));
+        let carried = link.clone();
+        let task = self.runtime.spawn(async move {
+            let _alarm = listener.alarm();
+            let fault = match opening.await {
+                Ok(stream) => {
+                    carried.carry(stream, &*listener).await;
+                    Fault::Broken
+                }
+                Err(DialError::Silent) => Fault::Silent,
+                Err(DialError::Gone | DialError::Version(_)) => Fault::Gone,
+            };
+            listener.on_end(&carried, fault);
+        });
+        let (silent_for, unused_for) = Default::default();
+        let watched = Watched { link, task: task.abort_handle(), silent_for, unused_for };
+        self.peers.entry(peer).or_default().push(watched);
+    }
+
+    fn link(&self, peer: Incarnation) -> Option<&Link> {
+        Some(&self.peers.get(&peer)?.first()?.link)
+    }
+
+    /// The message is lost if there is no link.
+    pub fn send_message(&self, to: Incarnation, message: &Message) {
+        if let Some(link) = self.link(to) {
+            link.used.store(true, Relaxed);
+            link.send_control(frame::message(message));
+        }
+    }
+
+    pub fn send_chunk(&mut self, to: &Worker, frame: Arc<Frame>) {
+        self.connect(to);
+        if let Some(link) = self.link(to.incarnation) {
+            link.send_chunk(frame);
+        }
+    }
+
+    pub fn has_room(&self, peer: Incarnation) -> bool {
+        self.link(peer).is_none_or(Link::has_room)
+    }
+
+    pub fn drop_chunks(&self) {
+        self.peers.values().flatten().for_each(|watched| watched.link.drop_chunks());
+    }
+
+    /// Starts a ring in which we send chunks to `sinks`.
+    pub fn enter_ring(&mut self, sinks: HashSet<Incarnation>) {
+        self.drop_chunks();
+        // A dial that is still waiting speaks of the last ring's troubles, and not of this one's.
+        self.retain(|watched| watched.link.open.load(Relaxed) || watched.silent_for.is_zero());
+        for watched in self.peers.values().flatten() {
+            watched.link.carries_chunks.store(sinks.contains(&watched.link.peer), Relaxed);
+        }
+        self.sinks = sinks;
+    }
+
+    /// Forgets a link that has ended. Returns whether it was still one of ours.
+    pub fn remove(&mut self, link: &Arc<Link>) -> bool {
+        let mut found = false;
+        self.retain(|watched| {
+            found |= Arc::ptr_eq(&watched.link, link);
+            !Arc::ptr_eq(&watched.link, link)
+        });
+        found
+    }
+
+    pub fn look_interval(&self) -> Duration {
+        self.patience / LOOKS_PER_PATIENCE
+    }
+
+    /// Pings idle links, closes those that are not needed, and returns the peers that went silent.
+    pub fn look(&mut self, is_needed: impl Fn(Incarnation) -> bool) -> Vec<Incarnation> {
+        let (interval, patience) = (self.look_interval(), self.patience);
+        if self.looked.elapsed() < interval {
+            return Vec::new();
+        }
+        // Time for which we ourselves were paused or starved is no evidence against anyone.
+        let elapsed =
+            std::mem::replace(&mut self.looked, Instant::now()).elapsed().min(2 * interval);
+        let mut silent = Vec::new();
+        self.retain(|watched| {
+            let Watched { link, silent_for, unused_for, .. } = watched;
+            if !link.open.load(Relaxed) {
+                // A dial has a time limit of its own.
+                *silent_for += elapsed;
+                return true;
+            }
+            *silent_for = if link.heard.swap(false, Relaxed) {
+                Duration::ZERO
+            } else {
+                *silent_for + elapsed
+            };
+            let used = link.used.swap(false, Relaxed) || is_needed(link.peer);
+            *unused_for = if used { Duration::ZERO } else { *unused_for + elapsed };
+            if !link.spoke.swap(false, Relaxed) {
+                link.ping();
+            }
+            if *silent_for >= patience {
+                silent.push(link.peer);
+            }
+            *silent_for < patience && *unused_for < LINGER
+        });
+        silent
+    }
+
+    fn retain(&mut self, mut keep: impl FnMut(&mut Watched) -> bool) {
+        self.peers.retain(|_, links| {
+            links.retain_mut(&mut keep);
+            !links.is_empty()
+        });
+    }
+
+    /// Sends what is queued and hangs up. Each link is removed once its peer has hung up too.
+    pub fn close(&self) {
+        self.peers.values().flatten().for_each(|watched| watched.link.close());
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.peers.is_empty()
+    }
+
+    /// Drops every link at once.
+    pub fn sever(&mut self) {
+        self.peers.clear();
+    }
+}

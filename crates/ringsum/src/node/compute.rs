@@ -1,0 +1,118 @@
+//! The threads that encode and decode, and that settle the residual when the ring changes.
+
+use std::num::NonZero;
+
+use parking_lot::MutexGuard;
+use ringsum_codec::Layout;
+
+use super::{Alarm, Node, Settling, State};
+use crate::config::Config;
+use crate::engine::Workspace;
+use crate::error::Error;
+use crate::residual::Stamp;
+
+/// Up to this many values take less time to encode than a thread takes to wake.
+const INLINE_VALUES: usize = 1 << 16;
+/// One thread gets through this many values in a small part of any step.
+const VALUES_PER_THREAD: usize = 1 << 26;
+/// More than this gain nothing, since memory is by then the limit.
+const MOST_THREADS: usize = 8;
+
+pub fn thread_count(config: &Config, layout: &Layout) -> usize {
+    let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
+    match (config.threads, layout.buffer_len()) {
+        (Some(threads), _) => threads.max(1),
+        (None, ..=INLINE_VALUES) => 0,
+        // Half the cores are left to the trainer.
+        (None, values) => values.div_ceil(VALUES_PER_THREAD).min(cores / 2).clamp(1, MOST_THREADS),
+    }
+}
+
+impl State {
+    pub(super) fn has_work(&self) -> bool {
+        matches!(self.settling, Settling::Due { .. })
+            || self.run.as_ref().is_some_and(|run| run.has_job(|peer| self.links.has_room(peer)))
+    }
+}
+
+impl Node {
+    pub(super) fn start_computing(&self) {
+        for _ in 0..self.compute_threads {
+            let node = self.this.upgrade().expect("we are being called through it");
+            let work = move || {
+                let _alarm = Alarm(&node);
+                let mut state = node.state.lock();
+                while state.failure.is_none() {
+                    if !node.compute_once(&mut state) {
+                        node.work.wait(&mut state);
+                    }
+                }
+            };
+            let started = std::thread::Builder::new().name("ringsum-compute".into()).spawn(work);
+            if let Err(error) = started {
+                self.fail(
+                    &mut self.state.lock(),
+                    Error::Failed(format!("cannot start a thread: {error}")),
+                );
+            }
+        }
+    }
+
+    /// Does one piece of work, with the lock let go meanwhile. Returns whether there was any.
+    pub(super) fn compute_once(&self, state: &mut MutexGuard<'_, State>) -> bool {
+        if state.failure.is_some() {
+            return false;
+        }
+        if let Settling::Due { forget } = state.settling {
+            self.settle(state, forget);
+        } else {
+            let State { run: Some(run), submission: Some(submission), links, .. } = &mut **state
+            else {
+                return false;
+            };
+            let Some(job) = run.next_job(submission, |peer| links.has_room(peer)) else {
+                return false;
+            };
+            if state.has_work() {
+                self.work.notify_one();
+            }
+            // Taken before the state is let go, so that no later attempt can slip in between.
+            let workspace = self.workspace.read();
+            let done = MutexGuard::unlocked(state, move || job.perform(&workspace, &self.pool));
+            self.complete(state, done);
+        }
+        self.advance(state);
+        true
+    }
+
+    /// Picks the version of the residual that the record names.
+    fn settle(&self, state: &mut MutexGuard<'_, State>, forget: bool) {
+        let (record, me) = (state.member.record().clone(), self.me());
+        let seated = state.member.place().is_some();
+        if !seated && record.members.iter().any(|seat| seat.worker.name == me.name) {
+            state.settling = Settling::Unknown;
+            return self.lagging.notify_one();
+        }
+        let account = record.find(&me.name).map(|(_, account)| account).unwrap_or_default();
+
+        state.settling = Settling::Underway;
+        // Taken before the state is let go, so that two records are settled in their order.
+        let mut workspace = self.workspace.write();
+        let settled = MutexGuard::unlocked(state, move || {
+            let Workspace { residual, codec, .. } = &mut *workspace;
+            if forget {
+                residual.forget();
+            }
+            residual.settle(Stamp { run: record.run, account }, seated, codec).map(|()| record.ring)
+        });
+        match settled {
+            Err(error) => {
+                self.fail(state, Error::Failed(format!("cannot keep the residual: {error}")))
+            }
+            Ok(ring) if ring == state.member.record().ring => state.settling = Settling::Done,
+            Ok(_) => {}
+        }
+        self.lagging.notify_one();
+        self.news.notify_all();
+    }
+}

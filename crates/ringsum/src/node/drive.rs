@@ -1,0 +1,324 @@
+//! Joins the protocol to the engine and the links: starts attempts, votes, and commits.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use ringsum_protocol::{
+    Commit, Fault, Incarnation, Message, Output, Reason, Record, Summary, Verdict, Vote,
+};
+
+use super::{Alarm, Node, Outcome, Ready, Settling, State};
+use crate::engine::{Done, Finished, Routing, Run};
+use crate::error::Error;
+use crate::failpoint;
+use crate::history::Turn;
+use crate::net::{Frame, Link, Listen, Pool};
+use crate::terms::digest;
+
+impl Node {
+    pub(super) fn advance(&self, state: &mut State) {
+        if state.failure.is_some() {
+            return;
+        }
+        let now = self.now();
+        state.member.tick(now);
+        while let Some(output) = state.member.poll() {
+            self.carry_out(state, output);
+            if state.failure.is_some() {
+                return;
+            }
+        }
+
+        let attempt = state.member.attempt();
+        if state.run.take_if(|run| Some(run.attempt) != attempt).is_some() {
+            state.links.drop_chunks();
+        }
+        if state.member.is_stopped() {
+            self.hurry.notify_one();
+            if state.watch.stopped_for(now) > Duration::from_millis(5) {
+                failpoint::reach("reported", state.member.position().step);
+            }
+        }
+        self.start_run(state, now);
+        self.send_chunks(state);
+        if state.has_work() {
+            self.work.notify_one();
+        }
+    }
+
+    fn carry_out(&self, state: &mut State, output: Output) {
+        match output {
+            Output::Send { to, message } => {
+                let record = state.member.record();
+                if let Some(place) = record.place_of(to) {
+                    state.links.connect(&record.members[place].worker);
+                }
+                state.links.send_message(to, &message);
+            }
+            Output::Commit(commit) => self.commit(state, commit),
+            Output::Ring(record) => self.enter_ring(state, record),
+            Output::ReadStore => self.spawn(|node| async move {
+                let stored = node.registry.record().await.map_err(|error| error.to_string());
+                node.update(|state, now| state.member.store_read(stored, now));
+            }),
+            Output::SwapStore { version, record } => self.spawn(|node| async move {
+                let swapped = node.registry.swap_record(version, &record).await;
+                failpoint::reach("swapped", record.start.step);
+                let swapped = swapped.map_err(|error| error.to_string());
+                node.update(|state, now| state.member.store_swapped(swapped, now));
+            }),
+            Output::StoreForgot if state.watch.should_advertise() => {
+                self.spawn(|node| async move {
+                    if let Ok((version, _)) = node.registry.host().await {
+                        _ = node.registry.swap_host(version, node.me()).await;
+                    }
+                })
+            }
+            Output::StoreForgot => {}
+            Output::Replaced => {
+                let error = format!(
+                    "another run of job '{}' has taken this one's place in the store",
+                    self.config.job
+                );
+                self.fail(state, Error::Failed(error));
+            }
+        }
+    }
+
+    fn enter_ring(&self, state: &mut State, record: Arc<Record>) {
+        let me = self.me();
+        let listed = record.find(&me.name).map(|(worker, _)| worker);
+        let was_listed = state.catch_up.enter_ring(&record, me);
+        if was_listed && let Some(other) = listed.filter(|&other| other != me) {
+            let error = format!(
+                "another worker named {}, at {}, has taken this one's place",
+                me.name, other.address
+            );
+            return self.fail(state, Error::Failed(error));
+        }
+        if record
+            .absentee(&me.name)
+            .is_some_and(|a| a.worker == *me && a.reason == Reason::Diverged)
+        {
+            let error = "this worker computed other bits than the rest of the ring; suspect its memory or processor, or a load_state_dict that was not made alike on every member";
+            return self.fail(state, Error::Failed(error.to_owned()));
+        }
+
+        let forget =
+            (was_listed && listed.is_none()) || state.settling == Settling::Due { forget: true };
+        state.settling = Settling::Due { forget };
+        (state.run, state.ready) = (None, None);
+        state.early.retain(|(_, frame)| frame.label.ring.number >= record.ring.number);
+        state.early_bytes = state.early.iter().map(|(_, frame)| frame.footprint()).sum();
+
+        let (schedule, bits) = (self.config.schedule, self.config.codec.bits);
+        let place = record.place_of(me.incarnation);
+        state.routing = place.map(|place| {
+            Arc::new(Routing::new(record.clone(), place, schedule, bits, &self.layout))
+        });
+        self.pool.clear();
+        let mut sinks = Default::default();
+        if let Some(routing) = &state.routing {
+            sinks = routing.sinks().into_iter().map(|place| routing.incarnation(place)).collect();
+            state.member.meet(routing.sinks().into_iter().chain(routing.sources()));
+        }
+        state.links.enter_ring(sinks);
+        self.announce_ring(state, &record);
+        self.lagging.notify_one();
+        self.news.notify_all();
+    }
+
+    /// Starts the current attempt, once the caller has begun its turn.
+    fn start_run(&self, state: &mut State, now: Duration) {
+        let (Some(attempt), Some(submission), Some(routing)) =
+            (state.member.attempt(), &mut state.submission, &state.routing)
+        else {
+            return;
+        };
+        if state.run.is_some()
+            || state.ready.is_some()
+            || state.settling != Settling::Done
+            || submission.turn != attempt.turn
+        {
+            return;
+        }
+        // This also waits for the last attempt's jobs to end.
+        let mut workspace = self.workspace.write();
+        workspace.codec.begin();
+        workspace.residual.begin_staging();
+        drop(workspace);
+
+        submission.attempts += 1;
+        state.run = Some(Run::new(attempt, routing.clone(), submission));
+        state.early_bytes = 0;
+        for (from, frame) in std::mem::take(&mut state.early) {
+            self.take_chunk(state, from, frame, now);
+        }
+    }
+
+    fn take_chunk(&self, state: &mut State, from: Incarnation, frame: Frame, now: Duration) {
+        let (ring, turn) = (frame.label.ring, frame.label.turn);
+        let sound = match &mut state.run {
+            Some(run) if (ring, turn) == (run.attempt.ring, run.attempt.turn) => {
+                run.receive(from, frame).is_ok()
+            }
+            _ if ring.number < state.member.record().ring.number
+                || turn < state.member.position().turn =>
+            {
+                true
+            }
+            _ => {
+                // Our children cannot be more than an attempt or two ahead, at four times the width.
+                let limit = 16 * state.history.shares.result_bytes + (16 << 20);
+                let fits = state.early_bytes < limit;
+                if fits {
+                    state.early_bytes += frame.footprint();
+                    state.early.push((from, frame));
+                }
+                fits
+            }
+        };
+        if !sound {
+            state.member.suspect(from, Fault::Broken, now);
+        }
+    }
+
+    fn send_chunks(&self, state: &mut State) {
+        let (Some(run), Some(routing)) = (&mut state.run, &state.routing) else { return };
+        for (place, frame) in run.outgoing.drain(..) {
+            state.links.send_chunk(&routing.record.members[place].worker, frame);
+        }
+    }
+
+    /// Takes what a job made, unless its attempt has been given up.
+    pub(super) fn complete(&self, state: &mut State, done: Done) {
+        let (attempt, current) = (done.attempt, state.member.attempt());
+        let Some(run) =
+            state.run.as_mut().filter(|run| run.attempt == attempt && current == Some(attempt))
+        else {
+            return;
+        };
+        if let Some(checksum) = run.complete(done) {
+            self.workspace.read().residual.seal_staged(attempt, checksum);
+            failpoint::reach("staged", attempt.step);
+            state.member.contributed();
+            self.die_soon_at("sent", attempt.step);
+        }
+        self.send_chunks(state);
+        if let Some(run) = state.run.take_if(|run| run.is_finished()) {
+            failpoint::reach("ready", attempt.step);
+            self.vote(state, run.into_finished());
+            self.die_soon_at("voted", attempt.step);
+        }
+    }
+
+    /// A failpoint that first lets what has just been queued reach its socket.
+    fn die_soon_at(&self, stage: &'static str, step: u64) {
+        if failpoint::is_armed(stage, step) {
+            self.spawn(|_| async move {
+                for _ in 0..3 {
+                    tokio::task::yield_now().await;
+                }
+                failpoint::reach(stage, step);
+            });
+        }
+    }
+
+    fn vote(&self, state: &mut State, finished: Finished) {
+        let workspace = self.workspace.read();
+        let (state_digest, measures) = (workspace.state_digest(), workspace.codec.measures());
+        drop(workspace);
+
+        let refusal = finished.refusal.clone();
+        let verdict = Verdict {
+            digest: digest(&(finished.digest, state_digest)),
+            refused: refusal.is_some(),
+        };
+        let waited = state.submission.as_ref().and_then(|submission| submission.finished);
+        let wait_s = waited.map_or(0.0, |since| since.elapsed().as_secs_f32());
+        let summary = Summary {
+            error_energy: measures.iter().map(|measure| measure.error_energy).sum(),
+            residual_energy: measures.iter().map(|measure| measure.residual_energy).sum(),
+            keep_history: state.donation.is_wanted(),
+            shortest_wait_s: wait_s,
+            longest_wait_s: wait_s,
+            ..Summary::default()
+        };
+        let (number, routing) = (state.member.position().turn, &finished.routing);
+        let (ring, members) = (routing.record.ring, routing.names.clone());
+        let turn = Turn { number, ring, verdict, members, refusal, state_digest };
+        state.ready = Some(Ready { turn, finished, measures });
+        state.member.ready(Vote { verdict, summary }, self.now());
+    }
+
+    fn commit(&self, state: &mut State, Commit { attempt, summary, keep_history }: Commit) {
+        let Ready { turn, finished, measures } = state.ready.take().expect("only the ready commit");
+        assert_eq!((turn.ring, turn.number), (attempt.ring, attempt.turn));
+        failpoint::reach("decided", attempt.step);
+        if turn.refusal.is_none() {
+            let mut workspace = self.workspace.write();
+            workspace.residual.commit();
+            workspace.codec.commit();
+        }
+        failpoint::reach("committed", attempt.step);
+
+        if keep_history {
+            let for_newcomer = summary.map_or(state.donation.is_wanted(), |all| all.keep_history);
+            state.history.keep(turn.clone(), &finished.results, &finished.routing, for_newcomer);
+        } else {
+            state.history.clear();
+        }
+        state.outcome = Some(Outcome { turn, measures, summary });
+        self.news.notify_all();
+    }
+
+    pub(super) fn suspect(
+        &self,
+        state: &mut State,
+        peer: Incarnation,
+        fault: Fault,
+        now: Duration,
+    ) {
+        if state.member.is_stopped() || state.member.neighbours().any(|w| w.incarnation == peer) {
+            state.catch_up.lost_touch(peer, fault);
+            state.member.suspect(peer, fault, now);
+        }
+    }
+}
+
+impl Listen for Node {
+    fn alarm(&self) -> impl Send + '_ {
+        Alarm(self)
+    }
+
+    fn pool(&self) -> &Arc<Pool> {
+        &self.pool
+    }
+
+    fn on_message(&self, from: Incarnation, message: Message) {
+        self.update(|state, now| state.member.receive(from, message, now));
+    }
+
+    fn on_chunk(&self, from: Incarnation, frame: Frame) {
+        self.update(|state, now| self.take_chunk(state, from, frame, now));
+    }
+
+    fn on_room(&self) {
+        self.update(|_, _| {});
+    }
+
+    fn on_sent(&self, bytes: usize) {
+        self.bytes_sent.fetch_add(bytes as u64, Relaxed);
+    }
+
+    fn on_end(&self, link: &Arc<Link>, fault: Fault) {
+        self.update(|state, now| {
+            if state.links.remove(link) {
+                self.suspect(state, link.peer, fault, now);
+            }
+        });
+        // A caller that is closing waits for its links to end.
+        self.news.notify_all();
+    }
+}

@@ -1,0 +1,270 @@
+//! The state that a worker's threads share, under one lock.
+//!
+//! Three kinds of thread meet here: the caller's, the network's, and those that compute. Each does
+//! its slow work outside the lock, and then changes the state through [`Node::update`], which lets
+//! everything that follows from the change happen before it returns.
+
+mod compute;
+mod drive;
+mod serve;
+mod watch;
+
+use std::collections::VecDeque;
+use std::sync::atomic::AtomicU64;
+use std::sync::{Arc, Weak};
+use std::time::{Duration, Instant};
+
+use parking_lot::{Condvar, Mutex, MutexGuard, RwLock};
+use ringsum_codec::{Layout, Measure};
+use ringsum_protocol::{Incarnation, Member, Position, Record, Summary, Worker, WriteOff};
+use tokio::runtime::Handle;
+use tokio::sync::Notify;
+use tokio_util::sync::CancellationToken;
+
+use self::serve::Donation;
+use self::watch::Watch;
+use crate::config::Config;
+use crate::engine::{Finished, Routing, Run, Submission, Workspace};
+use crate::entry::{self, CatchUp};
+use crate::error::Error;
+use crate::history::{History, Turn};
+use crate::log::Level;
+use crate::net::{Door, Frame, Links, Phone, Pool};
+use crate::registry::Registry;
+
+pub struct Node {
+    pub config: Config,
+    pub layout: Layout,
+    pub phone: Phone,
+    pub registry: Registry,
+    pub bytes_sent: AtomicU64,
+    /// Taken after `state`, if both are. While `state` is held, only for a moment.
+    pub workspace: RwLock<Workspace>,
+    pub state: Mutex<State>,
+    /// Wakes the caller's thread.
+    pub news: Condvar,
+    /// Wakes the task that catches up.
+    pub lagging: Notify,
+    /// Wakes the threads that compute.
+    work: Condvar,
+    /// Wakes the task that keeps time.
+    hurry: Notify,
+    /// Zero for a model so small that waking a thread would cost more than the work.
+    compute_threads: usize,
+    pool: Arc<Pool>,
+    epoch: Instant,
+    runtime: Handle,
+    /// Ends every task but the links.
+    stop: CancellationToken,
+    this: Weak<Self>,
+}
+
+pub struct State {
+    pub member: Member,
+    pub links: Links<Node>,
+    /// Why we cannot go on. It is never cleared.
+    pub failure: Option<Error>,
+
+    /// `None` while we have no seat.
+    pub routing: Option<Arc<Routing>>,
+    pub settling: Settling,
+    pub submission: Option<Submission>,
+    pub run: Option<Run>,
+    /// Frames of an attempt that we have yet to start.
+    early: Vec<(Incarnation, Frame)>,
+    early_bytes: usize,
+    /// The result that we have voted for.
+    ready: Option<Ready>,
+    /// A turn that has committed, until the caller takes it.
+    pub outcome: Option<Outcome>,
+    /// The position that the caller has seen.
+    pub seen: Position,
+
+    pub catch_up: CatchUp,
+    pub donation: Donation,
+    history: History,
+    /// We are leaving, or are being handed a residual, and so take no other.
+    pub refuses_gifts: bool,
+    pub write_offs: VecDeque<WriteOff>,
+    watch: Watch,
+}
+
+/// How far the residual has been brought into line with the current record.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Settling {
+    /// `forget`: the record no longer lists us, so what we hold is void.
+    Due {
+        forget: bool,
+    },
+    Underway,
+    /// An earlier life of ours is still a member, so the record cannot say yet.
+    Unknown,
+    Done,
+}
+
+struct Ready {
+    turn: Turn,
+    finished: Finished,
+    measures: Vec<Measure>,
+}
+
+pub struct Outcome {
+    pub turn: Turn,
+    /// Of this worker's own part, by tensor.
+    pub measures: Vec<Measure>,
+    pub summary: Option<Summary>,
+}
+
+/// What a worker has by the time that it has found its job.
+pub struct Parts {
+    pub config: Config,
+    pub workspace: Workspace,
+    pub phone: Phone,
+    pub registry: Registry,
+    pub door: Door,
+}
+
+impl Node {
+    /// Must be called inside the runtime that is to run its tasks.
+    pub fn start(
+        parts: Parts,
+        record: Arc<Record>,
+        visitors: Vec<crate::net::Visitor>,
+    ) -> Arc<Self> {
+        let Parts { config, workspace, phone, registry, door } = parts;
+        let layout = workspace.codec.layout().clone();
+        let mut member =
+            Member::new(phone.identity.me.clone(), config.timing, record.clone(), Duration::ZERO);
+        let catch_up = CatchUp::new(&config, &record, member.place());
+        if member.place().is_some() {
+            member.caught_up(record.start);
+        }
+        let result_bytes = layout.message_len(0..layout.block_count(), config.codec.bits);
+
+        let node = Arc::new_cyclic(|this: &Weak<Self>| {
+            let (identity, patience) = (phone.identity.clone(), config.timing.patience);
+            let state = State {
+                links: Links::new(identity, patience, this.clone(), Handle::current()),
+                failure: None,
+                routing: None,
+                settling: Settling::Unknown,
+                submission: None,
+                run: None,
+                early: Vec::new(),
+                early_bytes: 0,
+                ready: None,
+                outcome: None,
+                seen: member.position(),
+                catch_up,
+                donation: Donation::default(),
+                history: History::new(result_bytes, config.history),
+                refuses_gifts: false,
+                write_offs: VecDeque::new(),
+                watch: Watch::default(),
+                member,
+            };
+            Self {
+                compute_threads: compute::thread_count(&config, &layout),
+                config,
+                layout,
+                phone,
+                registry,
+                bytes_sent: AtomicU64::new(0),
+                workspace: RwLock::new(workspace),
+                state: Mutex::new(state),
+                news: Condvar::new(),
+                lagging: Notify::new(),
+                work: Condvar::new(),
+                hurry: Notify::new(),
+                pool: Arc::default(),
+                epoch: Instant::now(),
+                runtime: Handle::current(),
+                stop: CancellationToken::new(),
+                this: this.clone(),
+            }
+        });
+        node.start_computing();
+        node.update(|state, _| {
+            for visitor in visitors {
+                state.links.accept(visitor.worker.incarnation, visitor.stream);
+            }
+        });
+        node.spawn(|node| async move { node.serve(door).await });
+        node.spawn(|node| async move { node.keep_time().await });
+        node.spawn(|node| async move { entry::keep_up(&node).await });
+        node
+    }
+
+    pub fn me(&self) -> &Worker {
+        &self.phone.identity.me
+    }
+
+    pub fn now(&self) -> Duration {
+        self.epoch.elapsed()
+    }
+
+    pub fn threads(&self) -> usize {
+        self.compute_threads.max(1)
+    }
+
+    /// Changes the state, and carries out whatever follows.
+    pub fn update<T>(&self, change: impl FnOnce(&mut State, Duration) -> T) -> T {
+        let mut state = self.state.lock();
+        let result = change(&mut state, self.now());
+        self.follow_up(&mut state);
+        result
+    }
+
+    /// As [`Node::update`], for a thread that already holds the lock. It may be let go meanwhile.
+    pub fn follow_up(&self, state: &mut MutexGuard<'_, State>) {
+        self.advance(state);
+        if self.compute_threads == 0 {
+            while self.compute_once(state) {}
+        }
+    }
+
+    pub fn say(&self, level: Level, line: String) {
+        self.config.log.say(level, line);
+    }
+
+    /// Ends this worker. Its links are cut, so that the others go on without it at once.
+    pub fn fail(&self, state: &mut State, error: Error) {
+        if state.failure.is_none() && !matches!(error, Error::JobGone) {
+            self.say(Level::Error, error.to_string());
+        }
+        self.end(state, error);
+        state.links.sever();
+    }
+
+    /// Stops everything but the links.
+    pub fn end(&self, state: &mut State, why: Error) {
+        state.failure.get_or_insert(why);
+        (state.submission, state.run, state.ready) = (None, None, None);
+        state.early.clear();
+        state.history.clear();
+        self.stop.cancel();
+        self.work.notify_all();
+        self.news.notify_all();
+    }
+
+    fn spawn<F: Future<Output = ()> + Send + 'static>(&self, task: impl FnOnce(Arc<Self>) -> F) {
+        let Some(node) = self.this.upgrade() else { return };
+        let task = task(node.clone());
+        self.runtime.spawn(async move {
+            let _alarm = Alarm(&node);
+            node.stop.run_until_cancelled(task).await;
+        });
+    }
+}
+
+/// A broken invariant in any thread must end the worker aloud, and not leave its ring waiting.
+struct Alarm<'a>(&'a Node);
+
+impl Drop for Alarm<'_> {
+    fn drop(&mut self) {
+        if std::thread::panicking() {
+            let error = "a thread of ringsum panicked; this is a bug, so please report it";
+            self.0.fail(&mut self.0.state.lock(), Error::Failed(error.to_owned()));
+        }
+    }
+}

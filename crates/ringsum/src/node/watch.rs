@@ -1,0 +1,140 @@
+//! The passing of time: the protocol's timers, silent links, and telling the log what goes on.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use ringsum_protocol::{Fault, Incarnation, Reason, Record, Request};
+
+use super::{Node, State};
+use crate::log::{Level, some_of};
+
+/// A wait that goes on is logged again this often.
+const REMIND_EVERY: Duration = Duration::from_secs(10);
+const ADVERTISE_EVERY: Duration = Duration::from_secs(5);
+const WRITE_OFFS_KEPT: usize = 4096;
+
+#[derive(Default)]
+pub struct Watch {
+    last_record: Option<Arc<Record>>,
+    absent_since: HashMap<Incarnation, Instant>,
+    stopped_since: Option<Duration>,
+    complained: Option<Instant>,
+    advertised: Option<Instant>,
+    warned_of_schedule: bool,
+}
+
+impl Watch {
+    pub fn stopped_for(&mut self, now: Duration) -> Duration {
+        now - *self.stopped_since.get_or_insert(now)
+    }
+
+    /// Whether to tell a store that has lost the record, once more, where newcomers can find us.
+    pub fn should_advertise(&mut self) -> bool {
+        is_due(&mut self.advertised, ADVERTISE_EVERY)
+    }
+}
+
+fn is_due(last: &mut Option<Instant>, every: Duration) -> bool {
+    let due = last.is_none_or(|at| at.elapsed() >= every);
+    if due {
+        *last = Some(Instant::now());
+    }
+    due
+}
+
+impl Node {
+    pub(super) async fn keep_time(&self) {
+        loop {
+            let (interval, stopped) = self.update(|state, now| {
+                let member = &state.member;
+                let silent =
+                    state.links.look(|peer| member.neighbours().any(|w| w.incarnation == peer));
+                for peer in silent {
+                    self.suspect(state, peer, Fault::Silent, now);
+                }
+                self.complain(state);
+                self.write_off_the_long_absent(state, now);
+                state.donation.expire();
+                (
+                    state.member.tick_interval().min(state.links.look_interval()),
+                    state.member.is_stopped(),
+                )
+            });
+            tokio::select! {
+                () = tokio::time::sleep(interval) => {}
+                () = self.hurry.notified(), if !stopped => {}
+            }
+        }
+    }
+
+    fn complain(&self, state: &mut State) {
+        let (step, awaited) = (state.member.position().step, state.member.awaited());
+        let complaint = match state.member.blocked() {
+            Some(blocked) => format!("step {step} cannot go on: {blocked}"),
+            None if awaited.is_empty() => return state.watch.complained = None,
+            None => format!("step {step} is waiting for the gradient of {}", some_of(&awaited)),
+        };
+        if is_due(&mut state.watch.complained, REMIND_EVERY) {
+            self.say(Level::Warning, complaint);
+        }
+    }
+
+    fn write_off_the_long_absent(&self, state: &mut State, now: Duration) {
+        if state.member.place() != Some(0) {
+            return;
+        }
+        for (&of, since) in &state.watch.absent_since {
+            if since.elapsed() >= self.config.write_off_after {
+                state.member.request(Request::WriteOff { of }, now);
+            }
+        }
+    }
+
+    /// Notes a new record, and logs what is new in it.
+    pub(super) fn announce_ring(&self, state: &mut State, record: &Arc<Record>) {
+        let watch = &mut state.watch;
+        let last = watch.last_record.replace(record.clone());
+        watch.stopped_since = None;
+
+        let mut since = std::mem::take(&mut watch.absent_since);
+        let mut left_out = Vec::<(Reason, Vec<&str>)>::new();
+        for absentee in &record.absent {
+            let (worker, reason) = (&absentee.worker, absentee.reason);
+            let known = since.remove(&worker.incarnation);
+            watch.absent_since.insert(worker.incarnation, known.unwrap_or_else(Instant::now));
+            match left_out.iter_mut().find(|(same, _)| *same == reason) {
+                _ if known.is_some() => {}
+                Some((_, names)) => names.push(&worker.name),
+                None => left_out.push((reason, vec![&worker.name])),
+            }
+        }
+        let (number, members, step) = (record.ring.number, record.members.len(), record.start.step);
+        self.say(Level::Info, format!("ring {number} has {members} members from step {step}"));
+        for (reason, names) in left_out.into_iter().filter(|_| last.is_some()) {
+            self.say(
+                Level::Warning,
+                format!("{} left out from step {step}: {reason}", some_of(&names)),
+            );
+        }
+
+        let known_up_to = last.as_ref().map_or(0, |last| last.ring.number);
+        for lost in record.write_offs.iter().filter(|lost| lost.ring > known_up_to) {
+            if last.is_some() || lost.ring == number {
+                let (worker, norm, step) = (&lost.worker, lost.norm, lost.step);
+                let line = format!(
+                    "the residual of {worker}, of norm {norm:.3e}, is written off at step {step}"
+                );
+                self.say(Level::Warning, line);
+            }
+            state.write_offs.push_back(lost.clone());
+        }
+        state.write_offs.drain(..state.write_offs.len().saturating_sub(WRITE_OFFS_KEPT));
+
+        if let Some(warning) = state.routing.as_ref().and_then(|routing| routing.warning.clone())
+            && !std::mem::replace(&mut watch.warned_of_schedule, true)
+        {
+            self.say(Level::Warning, warning);
+        }
+    }
+}

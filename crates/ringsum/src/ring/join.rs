@@ -1,0 +1,138 @@
+//! Starting a worker: its memory, its threads, its door, and its way into the job.
+
+use std::net::SocketAddr;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use ringsum_protocol::{Incarnation, Worker};
+use ringsum_secure::Listener;
+use rustix::process::{Resource, getrlimit, setrlimit};
+
+use super::{Caller, Model, POLL_EVERY, Ring};
+use crate::config::Config;
+use crate::engine::Workspace;
+use crate::entry::{find_job, random};
+use crate::error::Error;
+use crate::net::{Door, Identity, Phone};
+use crate::node::{Node, Parts, Settling};
+use crate::registry::Registry;
+
+/// Above this many values, sending and receiving each need a thread to fill a fast link.
+const TWO_NETWORK_THREADS_ABOVE: usize = 1 << 28;
+
+impl Ring {
+    /// Returns once the job's first ring has formed. If the job is already running, returns once
+    /// this worker has its state, and it may then be behind.
+    pub fn join(config: &Config, caller: &mut dyn Caller) -> Result<Self, Error> {
+        let mut limit = getrlimit(Resource::Nofile);
+        limit.current = limit.maximum;
+        _ = setrlimit(Resource::Nofile, limit);
+
+        let deadline = Instant::now() + config.join_timeout;
+        loop {
+            let ring = Self::start(config, deadline, caller)?;
+            match ring.wait_for_state(deadline, caller) {
+                Err(Error::JobGone) => {}
+                outcome => return outcome.map(|()| ring),
+            }
+        }
+    }
+
+    fn start(config: &Config, deadline: Instant, caller: &mut dyn Caller) -> Result<Self, Error> {
+        let workspace = Workspace::open(config).map_err(|error| {
+            Error::Join(format!("no room for the residual and the sums: {error}"))
+        })?;
+        let large = workspace.codec.layout().buffer_len() > TWO_NETWORK_THREADS_ABOVE;
+        let runtime = tokio::runtime::Builder::new_multi_thread()
+            .worker_threads(1 + usize::from(large))
+            .thread_name("ringsum-network")
+            .enable_all()
+            .build()
+            .map_err(|error| Error::Join(format!("cannot start a thread: {error}")))?;
+
+        let sums = workspace.sums.clone();
+        let start = async {
+            let mut parts = open(config, workspace, deadline).await?;
+            let (record, visitors) = find_job(&mut parts, deadline).await?;
+            Ok(Node::start(parts, record, visitors))
+        };
+        let interrupt = async {
+            loop {
+                tokio::time::sleep(POLL_EVERY).await;
+                if let Err(error) = caller.check_interrupt() {
+                    return Err(Error::Caller(error));
+                }
+            }
+        };
+        let node = runtime.block_on(async {
+            tokio::select! { node = start => node, interrupted = interrupt => interrupted }
+        })?;
+        Ok(Self { node, sums, runtime: Mutex::new(Some(runtime)) })
+    }
+
+    fn wait_for_state(&self, deadline: Instant, caller: &mut dyn Caller) -> Result<(), Error> {
+        let config = &self.node.config;
+        let (first, place) = {
+            let state = self.node.state.lock();
+            (state.member.record().clone(), state.member.place())
+        };
+        // A founder stays to hand its model to its two children in the tree that it spreads down.
+        let founder = place.filter(|_| config.same_start);
+        let children =
+            founder.map_or(0, |place| first.members.len().saturating_sub(2 * place + 1).min(2));
+        let mut has_state_since = None;
+
+        self.wait(caller, Model::AtRest, |state| {
+            if !state.catch_up.needs_snapshot && state.settling == Settling::Done {
+                // A child that found us slow has asked another.
+                let since = has_state_since.get_or_insert_with(Instant::now);
+                let still_asked = state.donation.is_being_fetched() || since.elapsed() < config.dial_timeout();
+                if state.donation.given >= children || !still_asked {
+                    return Some(Ok(()));
+                }
+            }
+            (Instant::now() >= deadline).then(|| {
+                let why = state.trouble().unwrap_or_else(|| "no member has handed over its state, which each does only inside a call to ringsum".to_owned());
+                let (job, seconds) = (&config.job, config.join_timeout.as_secs_f64());
+                Err(Error::Join(format!("could not join job '{job}' within {seconds} s: {why}")))
+            })
+        })
+    }
+}
+
+async fn open(config: &Config, workspace: Workspace, deadline: Instant) -> Result<Parts, Error> {
+    let refused = |error: &dyn std::fmt::Display| Error::Join(error.to_string());
+    let registry = Registry::open(&config.coordinator, &config.job, &config.secret)
+        .map_err(|e| refused(&e))?;
+    // The coordinator's name may not resolve until it has started.
+    let routed = async || loop {
+        match registry.store.local_ip().await {
+            Err(_) if Instant::now() < deadline => {
+                tokio::time::sleep(Duration::from_millis(500)).await
+            }
+            outcome => return outcome.map_err(|e| refused(&e)),
+        }
+    };
+    let listen = match config.listen {
+        Some(address) => address,
+        None => SocketAddr::new(routed().await?, 0),
+    };
+    let listener = Listener::bind(listen, &config.secret).map_err(|e| refused(&e))?;
+    let mut address = config.advertise.unwrap_or(listener.local_address());
+    if address.port() == 0 {
+        address.set_port(listener.local_address().port());
+    }
+    if address.ip().is_unspecified() {
+        address.set_ip(routed().await?);
+    }
+
+    let (name, rack) = (config.name.clone(), config.rack.clone());
+    let identity = Identity {
+        job: config.job.clone(),
+        secret: config.secret.clone(),
+        me: Worker { name, rack, address, incarnation: Incarnation(random()) },
+        dial_timeout: config.dial_timeout(),
+    };
+    let (door, phone) = (Door::new(listener, identity.clone()), Phone::new(identity));
+    Ok(Parts { config: config.clone(), workspace, phone, registry, door })
+}

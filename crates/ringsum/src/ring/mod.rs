@@ -1,0 +1,212 @@
+//! The worker as its caller sees it. Everything here runs on the caller's thread, and may block.
+
+mod checkpoint;
+mod join;
+mod leave;
+mod step;
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
+
+use parking_lot::{Mutex, MutexGuard};
+use ringsum_codec::Layout;
+use ringsum_plan::Schedule;
+use ringsum_protocol::{Reason, WriteOff};
+use tokio::runtime::Runtime;
+
+pub use self::checkpoint::Checkpoint;
+pub use self::step::{Report, Step};
+use crate::engine::Floats;
+use crate::error::{CallerError, Error};
+use crate::node::{Node, State};
+
+/// How often a caller that waits is asked whether it has been interrupted.
+const POLL_EVERY: Duration = Duration::from_millis(100);
+/// How long a worker that closes waits for its last messages to be read.
+const FAREWELL: Duration = Duration::from_secs(1);
+
+/// What a blocking call may need of its caller.
+pub trait Caller {
+    /// An error ends the call.
+    fn check_interrupt(&mut self) -> Result<(), CallerError>;
+    /// The model, as it stands after the last step that the caller was given.
+    fn save_state(&mut self) -> Result<Vec<u8>, CallerError>;
+    fn load_state(&mut self, state: &[u8]) -> Result<(), CallerError>;
+}
+
+/// Whether a call is one during which the caller's model may be copied or replaced.
+#[derive(Clone, Copy, PartialEq)]
+enum Model {
+    /// The caller has applied every step that it was given, and nothing more.
+    AtRest,
+    Unknown,
+}
+
+/// One worker. Its blocking calls must be made one at a time.
+pub struct Ring {
+    node: Arc<Node>,
+    sums: Arc<Floats>,
+    runtime: Mutex<Option<Runtime>>,
+}
+
+impl Ring {
+    pub fn layout(&self) -> &Layout {
+        &self.node.layout
+    }
+
+    /// Where each step's sums are, laid out as [`Ring::layout`] says, until the next step begins.
+    pub fn sums(&self) -> &Arc<Floats> {
+        &self.sums
+    }
+
+    /// The number of the next step that the caller will be given.
+    pub fn next_step(&self) -> u64 {
+        self.node.state.lock().seen.step
+    }
+
+    /// Committed steps that the caller has yet to be given, as far as we know.
+    pub fn behind(&self) -> u64 {
+        let state = self.node.state.lock();
+        state.catch_up.target.max(state.member.position()).step.saturating_sub(state.seen.step)
+    }
+
+    pub fn members(&self) -> Vec<String> {
+        let record = self.node.state.lock().member.record().clone();
+        record.members.iter().map(|seat| seat.worker.name.clone()).collect()
+    }
+
+    /// The schedule in use. `None` while we have no seat.
+    pub fn schedule(&self) -> Option<Schedule> {
+        self.node.state.lock().routing.as_ref().map(|routing| routing.schedule)
+    }
+
+    /// All that our links have handed to their sockets.
+    pub fn bytes_sent(&self) -> u64 {
+        self.node.bytes_sent.load(Relaxed)
+    }
+
+    pub fn write_offs(&self) -> Vec<WriteOff> {
+        self.node.state.lock().write_offs.iter().cloned().collect()
+    }
+
+    /// Ends this worker, and gives up its residual. A worker that has failed keeps it for the next.
+    pub fn close(&self) {
+        let healthy = self.node.update(|state, now| {
+            state.member.excuse(Reason::Closed, now);
+            state.failure.is_none()
+        });
+        self.detach();
+        if healthy {
+            self.node.workspace.read().residual.remove_files();
+        }
+    }
+
+    /// Ends this worker as a crash would: the residual waits for the next worker of this name.
+    pub fn detach(&self) {
+        let Some(runtime) = self.runtime.lock().take() else { return };
+        // Others may still be waiting for us to pass on the last commit.
+        let mut state = self.node.state.lock();
+        self.node.end(&mut state, Error::Closed);
+        state.links.close();
+        self.node.news.wait_while_for(&mut state, |state| !state.links.is_empty(), FAREWELL);
+        state.links.sever();
+        drop(state);
+        runtime.shutdown_timeout(FAREWELL);
+        self.node.workspace.read().residual.unlock_files();
+    }
+
+    /// Waits until `check` gives a result.
+    fn wait<T>(
+        &self,
+        caller: &mut dyn Caller,
+        model: Model,
+        mut check: impl FnMut(&mut MutexGuard<'_, State>) -> Option<Result<T, Error>>,
+    ) -> Result<T, Error> {
+        let mut state = self.node.state.lock();
+        let mut polled = Instant::now();
+        loop {
+            let errands = model == Model::AtRest && state.failure.is_none();
+            if errands {
+                state.catch_up.caller_seen = Some(Instant::now());
+                self.load_model(&mut state, caller)?;
+                self.donate_model(&mut state, caller)?;
+            }
+            if let Some(result) = check(&mut state) {
+                return result;
+            }
+            if let Some(failure) = &state.failure {
+                return Err(failure.clone());
+            }
+            if !(errands && state.has_errand()) {
+                self.node.news.wait_until(&mut state, polled + POLL_EVERY);
+            }
+            if polled.elapsed() >= POLL_EVERY {
+                MutexGuard::unlocked(&mut state, || caller.check_interrupt())
+                    .map_err(Error::Caller)?;
+                polled = Instant::now();
+            }
+        }
+    }
+
+    fn donate_model(
+        &self,
+        state: &mut MutexGuard<'_, State>,
+        caller: &mut dyn Caller,
+    ) -> Result<(), Error> {
+        if !state.may_donate() {
+            return Ok(());
+        }
+        let position = state.seen;
+        let codec = self.node.workspace.read().save_state(position.step);
+        let model = MutexGuard::unlocked(state, || caller.save_state());
+        state.donation.awaits_model = false;
+        let ring = state.member.record().ring;
+        state.donation.offer(ring, position, codec, model.map_err(Error::Caller)?);
+        Ok(())
+    }
+
+    fn load_model(
+        &self,
+        state: &mut MutexGuard<'_, State>,
+        caller: &mut dyn Caller,
+    ) -> Result<(), Error> {
+        let Some(copy) = state.catch_up.snapshot.clone() else { return Ok(()) };
+        state.submission = None;
+        MutexGuard::unlocked(state, || {
+            if self.node.config.shares_model {
+                caller.load_state(&copy.model).map_err(Error::Caller)?;
+            }
+            self.node
+                .workspace
+                .write()
+                .load_state(copy.position.step, &copy.codec)
+                .map_err(Error::Failed)
+        })?;
+        state.member.caught_up(copy.position);
+        (state.seen, state.outcome) = (copy.position, None);
+        (state.catch_up.snapshot, state.catch_up.needs_snapshot) = (None, false);
+        self.node.lagging.notify_one();
+        self.node.follow_up(state);
+        Ok(())
+    }
+}
+
+impl State {
+    /// The caller's model must be that of the ring's next turn, and our vote on that turn, which
+    /// asks the ring to keep it for the newcomer, must be still to come.
+    fn may_donate(&self) -> bool {
+        let in_time = !self.member.in_doubt() || self.member.is_stopped();
+        self.donation.awaits_model && self.is_level() && self.outcome.is_none() && in_time
+    }
+
+    fn has_errand(&self) -> bool {
+        self.catch_up.snapshot.is_some() || self.may_donate()
+    }
+}
+
+impl Drop for Ring {
+    fn drop(&mut self) {
+        self.detach();
+    }
+}

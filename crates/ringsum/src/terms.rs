@@ -1,0 +1,80 @@
+//! What all the workers of a job must agree on, and how to tell one what it has wrong.
+
+use std::collections::BTreeMap;
+
+use ringsum_codec::{Settings, TensorSpec};
+use ringsum_plan::Schedule;
+use ringsum_protocol::Quorum;
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::config::Config;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Terms {
+    tensors: Vec<TensorSpec>,
+    codec: Settings,
+    schedule: Schedule,
+    quorum: Quorum,
+    shares_model: bool,
+    same_start: bool,
+}
+
+impl Terms {
+    pub fn of(config: &Config) -> Self {
+        let Config { schedule, quorum, shares_model, same_start, .. } = *config;
+        let (tensors, codec) = (config.tensors.clone(), config.codec.clone());
+        Self { tensors, codec, schedule, quorum, shares_model, same_start }
+    }
+
+    pub fn fingerprint(&self) -> u64 {
+        digest(self)
+    }
+
+    /// Says how we differ from the worker named `other`.
+    pub fn differences(&self, theirs: &Self, other: &str) -> String {
+        let (ours, theirs) = (self.listed(), theirs.listed());
+        let keys = ours.keys().chain(theirs.keys().filter(|key| !ours.contains_key(*key)));
+        let show = |value: Option<&String>| value.map_or("missing", String::as_str).to_owned();
+        let lines: Vec<String> = keys
+            .filter(|key| ours.get(*key) != theirs.get(*key))
+            .filter(|key| *key != "tuning" || ours["bits"] == theirs["bits"])
+            .map(|key| {
+                let (here, there) = (show(ours.get(key)), show(theirs.get(key)));
+                format!("{key} is {here} here and {there} on {other}")
+            })
+            .take(8)
+            .collect();
+        if lines.is_empty() {
+            "the tensors are in another order".to_owned()
+        } else {
+            lines.join("; ")
+        }
+    }
+
+    fn listed(&self) -> BTreeMap<String, String> {
+        let settings = [
+            ("bits", self.codec.bits.to_string()),
+            ("tuning", format!("{:?}", self.codec)),
+            ("schedule", self.schedule.to_string()),
+            ("workers", self.quorum.workers.to_string()),
+            ("min_workers", self.quorum.min_workers.to_string()),
+            ("save_state", if self.shares_model { "given" } else { "not given" }.to_owned()),
+            ("same_start", self.same_start.to_string()),
+        ];
+        let tensors = self.tensors.iter().map(|TensorSpec { name, shape, exact }| {
+            let exact = if *exact { ", exact" } else { "" };
+            (format!("the shape of tensor '{name}'"), format!("{shape:?}{exact}"))
+        });
+        settings.into_iter().map(|(key, value)| (key.to_owned(), value)).chain(tensors).collect()
+    }
+}
+
+/// A hash that is the same on every machine.
+pub fn digest(value: &impl Serialize) -> u64 {
+    xxh3_64(&encode(value))
+}
+
+pub fn encode(value: &impl Serialize) -> Vec<u8> {
+    postcard::to_stdvec(value).expect("our types all serialize")
+}

@@ -1,0 +1,46 @@
+"""Compressed, atomic, fault-tolerant gradient sums over ordinary Ethernet.
+
+    with ringsum.join({"weight": (1024, 512), "bias": (1024,)}) as ring:
+        step = ring.allreduce(gradients)
+        step.sums["weight"] / len(step.members)
+
+Every member gets the same bits, or none gets any. Start at `join`.
+"""
+
+from ringsum._core import VERSION, simd_level
+from ringsum.checkpoint import reshard
+from ringsum.coordinator import Coordinator
+from ringsum.errors import (
+    BadInput,
+    Error,
+    JoinError,
+    OutcomeUnknown,
+    StaleGradient,
+    StepAborted,
+    TooFarBehind,
+)
+from ringsum.joining import join
+from ringsum.ring import Pending, Ring, WriteOff
+from ringsum.step import Report, Step, TensorReport
+
+__version__ = VERSION
+
+__all__ = [
+    "BadInput",
+    "Coordinator",
+    "Error",
+    "JoinError",
+    "OutcomeUnknown",
+    "Pending",
+    "Report",
+    "Ring",
+    "StaleGradient",
+    "Step",
+    "StepAborted",
+    "TensorReport",
+    "TooFarBehind",
+    "WriteOff",
+    "join",
+    "reshard",
+    "simd_level",
+]

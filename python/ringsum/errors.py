@@ -1,0 +1,40 @@
+"""The errors that ringsum raises. None of them comes with a partial result."""
+
+
+class Error(Exception):
+    """The base of all. Raised as itself, it means that this worker cannot go on."""
+
+
+class JoinError(Error):
+    """This worker was refused, or the job did not form in time."""
+
+
+class StepAborted(Error):
+    """Nothing changed, and the call may be made again."""
+
+
+class BadInput(StepAborted):
+    """A worker handed in a gradient that cannot be summed. Every member raises the same."""
+
+    def __init__(self, message: str, worker: str, tensor: str) -> None:
+        super().__init__(message, worker, tensor)
+        self.worker = worker
+        self.tensor = tensor
+
+    def __str__(self) -> str:
+        return str(self.args[0])
+
+
+class OutcomeUnknown(Error):
+    """This worker was cut off during a commit, which may have counted its gradient.
+
+    Call again with the same gradient. If the step did commit, that call returns it.
+    """
+
+
+class StaleGradient(Error):
+    """`load_state` replaced the model during the call, so compute the gradient afresh."""
+
+
+class TooFarBehind(Error):
+    """The steps that this worker missed are no longer kept, and it has no `load_state`."""

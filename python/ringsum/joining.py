@@ -1,0 +1,131 @@
+"""`join`, the way into a job."""
+
+import logging
+import operator
+import os
+import threading
+from collections.abc import Callable, Iterable, Mapping, Sequence
+
+from ringsum import _core
+from ringsum.ring import Ring
+from ringsum.settings import SettingError, resolve
+
+logger = logging.getLogger("ringsum")
+
+
+def join(
+    shapes: Mapping[str, Sequence[int]],
+    coordinator: str | None = None,
+    *,
+    job: str | None = None,
+    name: str | None = None,
+    workers: int | None = None,
+    rack: str | None = None,
+    bits: int | None = None,
+    schedule: str | None = None,
+    exact: Iterable[str] = (),
+    min_workers: int | None = None,
+    patience: float | None = None,
+    step_timeout: float | None = None,
+    join_timeout: float | None = None,
+    state_dir: str | os.PathLike[str] | None = None,
+    write_off_after: float | None = None,
+    history: int | None = None,
+    save_state: Callable[[], bytes] | None = None,
+    load_state: Callable[[bytes], object] | None = None,
+    same_start: bool = False,
+    threads: int | None = None,
+    secret: str | None = None,
+    listen: str | None = None,
+    advertise: str | None = None,
+    tuning: Mapping[str, object] | None = None,
+) -> Ring:
+    """Joins a job, and returns when its first ring has formed, or has taken this worker in.
+
+    Every number and string also comes from `RINGSUM_<NAME>`. The name and the number of workers
+    also come from torchrun, mpirun or Slurm, so `join(shapes)` is usually enough.
+
+    Args:
+        shapes: Each tensor's name and shape. The same on every worker, in any order.
+        coordinator: `ringsum://host:port`, or `etcd://a:2379,b:2379,c:2379`.
+        job: Tells apart jobs that share a coordinator.
+        name: This worker's. A worker that restarts under the same name gets its residual back.
+        workers: How many the first ring waits for. More may join later.
+        rack: Workers of one rack keep most of their traffic inside it.
+        bits: 1, 2 (the default), 3, 4 or 8 for each value, or 32 for no compression.
+        schedule: `auto` (the default), `nested`, `direct`, or the classic `flat` ring.
+        exact: Tensors to sum uncompressed, such as a loss or a count of frames.
+        min_workers: Fewer than this refuse to go on. By default a majority of `workers`.
+        patience: Seconds of silence before the ring goes on without a worker. By default 3.
+        step_timeout: Seconds to wait for a live worker's gradient. By default 600.
+        join_timeout: Seconds before this call gives up. By default 300.
+        state_dir: Where the residual outlives this process. By default shared memory.
+        write_off_after: Seconds of absence before a residual is written off. By default 600.
+        history: At least this many steps are kept for a worker that is left out. By default 128.
+        save_state: Returns the model and optimizer, for a worker that is new or too far behind.
+        load_state: Takes what another worker's `save_state` returned. Both are called only on the
+            caller's thread, inside `join`, `begin`, `finish`, `allreduce` or `catch_up`. Without
+            them, a worker that joins a running job simply starts at its current step.
+        same_start: The first workers, too, all load one worker's state before this returns.
+        threads: How many encode and decode. It never changes a bit of the result.
+        secret: Shared by the job's workers and coordinator. Needed beyond loopback.
+        listen: `host` or `host:port`. By default the address that routes to the coordinator.
+        advertise: What other workers should dial, if not where this one listens.
+        tuning: Overrides the codec's settings, for experiments. See docs/accuracy.md.
+
+    Raises:
+        JoinError: The message says what differs from the other workers, or who is missing.
+    """
+    if (save_state is None) != (load_state is None):
+        raise SettingError("give both save_state and load_state, or neither")
+    settings = resolve(
+        coordinator=coordinator,
+        job=job,
+        name=name,
+        workers=workers,
+        rack=rack,
+        bits=bits,
+        schedule=schedule,
+        min_workers=min_workers,
+        patience=patience,
+        step_timeout=step_timeout,
+        join_timeout=join_timeout,
+        state_dir=state_dir,
+        write_off_after=write_off_after,
+        history=history,
+        threads=threads,
+        secret=secret,
+        listen=listen,
+        advertise=advertise,
+        tuning=tuning or {},
+        shares_model=save_state is not None,
+        same_start=same_start,
+    )
+    checked = {key: _shape(key, shape) for key, shape in shapes.items()}
+    exact = set(exact)
+    if unknown := exact - checked.keys():
+        raise SettingError(f"exact names tensors that shapes does not: {sorted(unknown)}")
+    tensors = [(key, checked[key], key in exact) for key in sorted(checked)]
+
+    log = _core.Log()
+    try:
+        config = _core.Config(tensors, settings, log)
+    except ValueError as error:
+        raise SettingError(str(error)) from None
+    threading.Thread(target=_relay, args=(log, settings.name), daemon=True).start()
+    return Ring(_core.Ring(config, (save_state, load_state)), checked, settings)
+
+
+def _shape(name: str, shape: Sequence[int]) -> tuple[int, ...]:
+    try:
+        sizes = tuple(map(operator.index, shape))
+        if isinstance(name, str) and min(sizes, default=0) >= 0:
+            return sizes
+    except TypeError:
+        pass
+    raise SettingError(f"shapes must map names to tuples of sizes, not {name!r} to {shape!r}")
+
+
+def _relay(log: _core.Log, name: str) -> None:
+    for level, line in iter(log.read, None):
+        logger.log(level, "%s: %s", name, line)

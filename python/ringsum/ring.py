@@ -1,0 +1,284 @@
+"""A worker's handle on its job."""
+
+import atexit
+import os
+import sys
+import threading
+import time
+import weakref
+from collections.abc import Iterator, Mapping
+from contextlib import contextmanager
+from typing import Any, Literal, NamedTuple, overload
+
+import numpy as np
+
+from ringsum import _core
+from ringsum.errors import BadInput, Error
+from ringsum.settings import Settings
+from ringsum.step import Array, Report, Step
+
+
+class WriteOff(NamedTuple):
+    """A residual that is gone for good, and so will never be delivered."""
+
+    worker: str
+    norm: float
+    """Its Euclidean norm as last heard, or NaN if nobody who heard it is left."""
+    step: int
+    """The first step after the loss."""
+
+
+class Ring:
+    """One worker of a job, from `ringsum.join`. One thread at a time may step it."""
+
+    def __init__(
+        self, core: _core.Ring, shapes: dict[str, tuple[int, ...]], settings: Settings
+    ) -> None:
+        self.name = settings.name
+        self.bits = settings.bits
+        self.shapes = shapes
+        self._core = core
+        self._tensors = sorted(shapes)
+        self._index = {name: index for index, name in enumerate(self._tensors)}
+        self._places = core.places()
+        self._sums = self._split(core.sums())
+        self._schedule = settings.schedule
+        self._pending: object | None = None
+        self._calling = threading.Lock()
+        self._pid = os.getpid()
+        _open_rings.add(self)
+
+    def allreduce(self, gradients: Mapping[str, Array]) -> Step:
+        """Sums float32 gradients over all members. Blocks, retries, and never alters its input.
+
+        If this worker is `behind`, its gradient does not count, and it is given the next step that
+        it missed.
+
+        Raises:
+            BadInput: Some member's gradient cannot be summed. All raise it, and nothing changed.
+            StepAborted: Too few workers are within reach. Nothing changed, so call again.
+            OutcomeUnknown: This worker is cut off. Call again with the same gradient.
+        """
+        began = time.perf_counter()
+        if fault := self._first_fault(gradients):
+            pending = self.begin()
+            pending.refuse(*fault)
+            return pending.finish()
+        arrays = [_contiguous(gradients[name]) for name in self._tensors]
+        with self._call():
+            return self._step(self._core.allreduce(arrays), began)
+
+    def begin(self) -> "Pending":
+        """Starts a step whose tensors are handed in as the backward pass yields them.
+
+        A step that was begun and not finished is taken back.
+        """
+        with self._call():
+            self._core.begin()
+            self._pending = token = object()
+        return Pending(self, token)
+
+    @property
+    def behind(self) -> int:
+        """Committed steps that this worker has yet to see, as far as it knows."""
+        return self._core.behind()
+
+    @overload
+    def catch_up(self, *, refusals: Literal[False] = False) -> Iterator[Step]: ...
+    @overload
+    def catch_up(self, *, refusals: Literal[True]) -> Iterator[Step | BadInput]: ...
+    def catch_up(self, *, refusals: bool = False) -> Iterator[Step | BadInput]:
+        """Yields the steps that this worker missed, and ends once it is level and a member.
+
+        Apply each before taking the next. A refusal that it missed is raised, as it was on the
+        members, and then this may be called again; with `refusals`, it is yielded instead.
+        """
+        while True:
+            began = time.perf_counter()
+            try:
+                with self._call():
+                    raw = self._core.next_missed()
+            except BadInput as refusal:
+                if not refusals:
+                    raise
+                yield refusal
+                continue
+            if raw is None:
+                return
+            yield self._step(raw, began)
+
+    @property
+    def next_step(self) -> int:
+        """The number of the next step that this worker will be given."""
+        return self._core.next_step()
+
+    @property
+    def members(self) -> tuple[str, ...]:
+        """The members of the current ring, in its order."""
+        return tuple(self._core.members())
+
+    @property
+    def schedule(self) -> str:
+        """The schedule in use, with `auto` resolved once this worker has been a member."""
+        self._schedule = self._core.schedule() or self._schedule
+        return self._schedule
+
+    @property
+    def bytes_sent(self) -> int:
+        """All that this worker's links have handed to sockets: headers, votes and TLS too."""
+        return self._core.bytes_sent()
+
+    @property
+    def write_offs(self) -> list[WriteOff]:
+        """The residuals that the job has lost, oldest first. Every member is told of each."""
+        return [WriteOff(*lost) for lost in self._core.write_offs()]
+
+    def residuals(self) -> dict[str, Array]:
+        """A copy of what this worker has submitted and the job has yet to deliver."""
+        return self._split(self._core.checkpoint()[0])
+
+    def state_dict(self) -> dict[str, Any]:
+        """This worker's `residuals`, and the `codec` state that all members share, as of `step`."""
+        residual, codec = self._core.checkpoint()
+        return {"residuals": self._split(residual), "codec": codec, "step": self.next_step}
+
+    def load_state_dict(self, state: Mapping[str, Any]) -> None:
+        """Goes on from a `state_dict`, bit for bit. All members call it between the same two steps.
+
+        Step numbers are not restored. To restore with another number of workers, see `reshard`.
+        """
+        residuals = state["residuals"]
+        if fault := self._first_fault(residuals):
+            raise ValueError("the residual of tensor '{}' {}".format(*fault))
+        if not all(np.isfinite(residual).all() for residual in residuals.values()):
+            raise ValueError("a residual holds a NaN or an infinity")
+        arrays = [_contiguous(residuals[name]) for name in self._tensors]
+        with self._call():
+            self._core.restore(arrays, state.get("codec"))
+
+    def leave(self) -> None:
+        """Goes while the job goes on, and hands the residual to a member that stays.
+
+        Raises:
+            StepAborted: No member could take it. This worker has not left.
+        """
+        with self._call():
+            self._core.leave()
+
+    def close(self) -> None:
+        """Ends this worker, and frees its shared memory. If the job goes on, it writes the residual
+        off. Any thread may call this, and more than once."""
+        if os.getpid() == self._pid:
+            self._core.close()
+
+    def __enter__(self) -> "Ring":
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def __repr__(self) -> str:
+        return f"<Ring {self.name}: step {self.next_step}, {len(self.members)} members>"
+
+    @contextmanager
+    def _call(self) -> Iterator[None]:
+        if os.getpid() != self._pid:
+            raise Error("a ring does not survive a fork; call join() in the child")
+        if not self._calling.acquire(blocking=False):
+            raise Error(f"worker {self.name} is already in a call; step it from one thread at once")
+        try:
+            self._pending = None
+            yield
+        finally:
+            self._calling.release()
+
+    def _step(self, raw: "_core.RawStep", began: float) -> Step:
+        report = Report(raw, self._tensors, time.perf_counter() - began)
+        return Step(raw.number, raw.members, dict(self._sums), report)
+
+    def _split(self, buffer: Array) -> dict[str, Array]:
+        return {
+            name: buffer[slice(*self._places[self._index[name]])].reshape(shape)
+            for name, shape in self.shapes.items()
+        }
+
+    def _first_fault(self, tensors: Mapping[str, Array]) -> tuple[str, str] | None:
+        """A tensor that is missing or cannot be summed, and why."""
+        if not isinstance(tensors, Mapping):
+            return "*", f"came in a {type(tensors).__name__}, and not a mapping from names"
+        for name, values in tensors.items():
+            if reason := self._fault(name, values):
+                return str(name), reason
+        if len(tensors) < len(self.shapes):
+            return next(name for name in self.shapes if name not in tensors), "is missing"
+        return None
+
+    def _fault(self, name: str, values: object) -> str | None:
+        if name not in self.shapes:
+            return "is not among the shapes given to join()"
+        if not isinstance(values, np.ndarray | np.generic):
+            return f"is a {type(values).__name__}, and not a NumPy array"
+        if values.dtype != np.float32:
+            return f"has dtype {values.dtype}, and not float32"
+        if values.shape != self.shapes[name]:
+            return f"has shape {values.shape}, and not {self.shapes[name]}"
+        return None
+
+
+class Pending:
+    """A step that has begun. It gives the same bits as `allreduce`, whatever the order of `add`."""
+
+    def __init__(self, ring: Ring, token: object) -> None:
+        self._ring = ring
+        self._token = token
+        self._added: set[str] = set()
+
+    def add(self, name: str, gradient: Array) -> None:
+        """Hands in one tensor, which must not change until `finish` returns. Does not block.
+
+        If it cannot be summed, `finish` raises `BadInput` on every member.
+        """
+        ring = self._open()
+        reason = "was added twice" if name in self._added else ring._fault(name, gradient)
+        if reason:
+            self.refuse(str(name), reason)
+        else:
+            self._added.add(name)
+            ring._core.add(ring._index[name], _contiguous(gradient))
+
+    def refuse(self, tensor: str, reason: str) -> None:
+        """Makes this step a `BadInput` on every member: "tensor T of worker W <reason>"."""
+        self._open()._core.refuse(tensor[:1000], reason[:1000])
+
+    def finish(self) -> Step:
+        """Waits for the commit, as `allreduce` does. Tensors never added count as zero."""
+        began = time.perf_counter()
+        ring = self._open()
+        with ring._call():
+            return ring._step(ring._core.finish(), began)
+
+    def _open(self) -> Ring:
+        if self._ring._pending is not self._token:
+            raise Error("this step is over; call ring.begin() for the next")
+        return self._ring
+
+
+def _contiguous(values: Array) -> Array:
+    """The same memory where that will do, and otherwise a copy."""
+    if type(values) is np.ndarray and values.flags.c_contiguous and values.flags.aligned:
+        return values
+    return np.require(values, requirements="CAE")
+
+
+_open_rings: "weakref.WeakSet[Ring]" = weakref.WeakSet()
+
+
+@atexit.register
+def _close_at_exit() -> None:
+    """A script that crashes leaves its residual for its restart. One that ends frees it."""
+    crashed = hasattr(sys, "last_value")
+    for ring in list(_open_rings):
+        if not crashed:
+            ring.close()
+        elif ring._pid == os.getpid():
+            ring._core.detach()

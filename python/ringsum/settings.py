@@ -1,0 +1,138 @@
+"""Fills in `join`'s arguments from the environment and the defaults, and checks them."""
+
+import os
+import socket
+from collections.abc import Callable, Mapping
+from dataclasses import dataclass
+from typing import Any
+
+from ringsum.errors import JoinError
+
+# The variables that hold a worker's rank and the number of workers, innermost launcher first.
+_LAUNCHERS = (
+    ("RANK", "WORLD_SIZE"),
+    ("OMPI_COMM_WORLD_RANK", "OMPI_COMM_WORLD_SIZE"),
+    ("PMI_RANK", "PMI_SIZE"),
+    ("SLURM_PROCID", "SLURM_NTASKS"),
+)
+
+
+class SettingError(JoinError, ValueError):
+    """An argument of `join` is missing or makes no sense."""
+
+
+@dataclass(frozen=True, kw_only=True)
+class Settings:
+    """All that a worker is told, as `join` documents it."""
+
+    coordinator: str
+    job: str
+    name: str
+    workers: int
+    rack: str
+    bits: int
+    schedule: str
+    min_workers: int
+    patience: float
+    step_timeout: float
+    state_dir: str | None
+    threads: int | None
+    join_timeout: float
+    write_off_after: float
+    history: int
+    secret: str | None
+    listen: str | None
+    advertise: str | None
+    tuning: list[tuple[str, str]]
+    shares_model: bool
+    same_start: bool
+
+    def __post_init__(self) -> None:
+        if not 1 <= self.min_workers <= self.workers:
+            raise SettingError(
+                f"min_workers is {self.min_workers}, and must be from 1 to workers ({self.workers})"
+            )
+        if self.bits not in (1, 2, 3, 4, 8, 32):
+            raise SettingError(f"bits is {self.bits}, and must be 1, 2, 3, 4, 8 or 32")
+        for key in ("patience", "step_timeout", "join_timeout", "write_off_after", "threads"):
+            if (value := getattr(self, key)) is not None and not value > 0:
+                raise SettingError(f"{key} is {value}, and must be above zero")
+        if self.history < 0:
+            raise SettingError(f"history is {self.history}, and must not be negative")
+        if self.same_start and not self.shares_model:
+            raise SettingError("same_start needs save_state and load_state")
+
+    def __repr__(self) -> str:
+        return f"Settings(job={self.job!r}, name={self.name!r})"  # never the secret
+
+
+def resolve(
+    *, tuning: Mapping[str, object], shares_model: bool, same_start: bool, **given: object
+) -> Settings:
+    """Takes each setting from `given`, else from `RINGSUM_<NAME>`, else from the launcher."""
+
+    def setting(key: str, parse: Callable[[Any], Any], default: object = None) -> Any:
+        value = given.get(key)
+        if value is None:
+            value = os.environ.get(f"RINGSUM_{key.upper()}") or default
+        try:
+            return None if value is None else parse(value)
+        except (ValueError, OSError) as error:
+            raise SettingError(f"{key} cannot be {value!r}: {error}") from None
+
+    def required(key: str, parse: Callable[[Any], Any], default: object = None) -> Any:
+        if (value := setting(key, parse, default)) is None:
+            raise SettingError(
+                f"{key} is not set: pass it to join(), set RINGSUM_{key.upper()}, "
+                "or start the workers with `ringsum run`"
+            )
+        return value
+
+    rank, size = _launcher_rank()
+    coordinator = required("coordinator", str)
+    workers = required("workers", int, size)
+    return Settings(
+        coordinator=coordinator,
+        job=setting("job", str, _launcher_job()),
+        name=required("name", str, None if rank is None else f"w{rank}"),
+        workers=workers,
+        rack=setting("rack", str, ""),
+        bits=setting("bits", int, 2),
+        schedule=setting("schedule", str, "auto"),
+        min_workers=setting("min_workers", int, workers // 2 + 1),
+        patience=setting("patience", float, 3.0),
+        step_timeout=setting("step_timeout", float, 600.0),
+        state_dir=setting("state_dir", os.path.abspath),
+        threads=setting("threads", int),
+        join_timeout=setting("join_timeout", float, 300.0),
+        write_off_after=setting("write_off_after", float, 600.0),
+        history=setting("history", int, 128),
+        secret=setting("secret", str),
+        listen=setting("listen", _socket_address),
+        advertise=setting("advertise", _socket_address),
+        tuning=[(key, str(v).lower()) for key, v in tuning.items()],
+        shares_model=shares_model,
+        same_start=same_start,
+    )
+
+
+def _launcher_rank() -> tuple[str | None, str | None]:
+    for rank, size in _LAUNCHERS:
+        if rank in os.environ:
+            return os.environ[rank], os.environ.get(size)
+    return None, None
+
+
+def _launcher_job() -> str:
+    run_id = os.environ.get("TORCHELASTIC_RUN_ID", "none")
+    return os.environ.get("SLURM_JOB_ID") or (run_id if run_id != "none" else "default")
+
+
+def _socket_address(text: str) -> str:
+    """From `host` or `host:port` to `ip:port`. IPv6 addresses go in brackets."""
+    host, colon, port = text.rpartition(":")
+    if not colon or text.endswith("]"):
+        host, port = text, "0"
+    family, *_, address = socket.getaddrinfo(host.strip("[]"), port, type=socket.SOCK_STREAM)[0]
+    ip = f"[{address[0]}]" if family == socket.AF_INET6 else address[0]
+    return f"{ip}:{int(port)}"

@@ -1,0 +1,101 @@
+"""A committed step, and how much compression cost it."""
+
+import math
+from collections.abc import Sequence
+from dataclasses import dataclass, field
+from functools import cached_property
+from typing import TYPE_CHECKING, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+if TYPE_CHECKING:
+    from ringsum._core import RawStep
+
+Array = NDArray[np.float32]
+
+_WORST_LISTED = 5
+
+
+class TensorReport(NamedTuple):
+    """`Report.error` and `Report.residual` for one tensor, estimated from this worker's part."""
+
+    tensor: str
+    error: float
+    residual: float
+
+
+class Report:
+    """How a step went. Its figures are relative to the energy (the squared norm) of the sums.
+
+    A step that this worker only replayed has NaN for those that it could not measure.
+    """
+
+    def __init__(self, raw: "RawStep", tensors: Sequence[str], seconds: float) -> None:
+        self._raw = raw
+        self._tensors = tensors
+        self.seconds = seconds
+        """How long the caller waited."""
+        self.attempts: int = raw.attempts
+        """More than one if the ring changed meanwhile, and zero for a replayed step."""
+
+    @property
+    def error(self) -> float:
+        """The estimated squared error of this step's sums. Later steps make up for it."""
+        return self._relative(0)
+
+    @property
+    def residual(self) -> float:
+        """The energy of all members' residuals: what has been submitted and not yet delivered."""
+        return self._relative(1)
+
+    @property
+    def last_in(self) -> tuple[str, float] | None:
+        """The member that handed in its gradient last, and how many seconds after the first."""
+        summary = self._raw.summary
+        return None if summary is None else (self._raw.members[summary[2]], summary[3])
+
+    @cached_property
+    def worst(self) -> list[TensorReport]:
+        """The tensors with the largest relative error, the worst first."""
+        error, residual, energy = self._measures.T
+        with np.errstate(divide="ignore", invalid="ignore"):
+            error, residual = (part * len(self._raw.members) / energy for part in (error, residual))
+        ranked = np.argsort(-np.nan_to_num(error))[:_WORST_LISTED]
+        return [
+            TensorReport(self._tensors[i], float(error[i]), float(residual[i]))
+            for i in ranked
+            if error[i] > 0
+        ]
+
+    @property
+    def _measures(self) -> NDArray[np.float64]:
+        return self._raw.measures.reshape(-1, 3)
+
+    def _relative(self, column: int) -> float:
+        totals = self._measures.sum(axis=0)
+        if self._raw.summary is not None:
+            energy = float(self._raw.summary[column])
+        elif self.attempts:
+            energy = float(totals[column]) * len(self._raw.members)
+        else:
+            return math.nan
+        if totals[2] == 0:
+            return math.inf if energy else 0.0
+        return energy / float(totals[2])
+
+    def __repr__(self) -> str:
+        return f"Report(error={self.error:.3g}, residual={self.residual:.3g})"
+
+
+@dataclass(frozen=True, eq=False)
+class Step:
+    """One committed sum. Its number, members and sums are the same on every worker."""
+
+    number: int
+    """0, 1, 2, ...: a worker sees committed steps in order, with no gaps."""
+    members: tuple[str, ...]
+    """The workers in this sum. If ours is missing, our gradient did not count."""
+    sums: dict[str, Array] = field(repr=False)
+    """Valid until the next step begins. Copy what you want to keep."""
+    report: Report

@@ -1,0 +1,208 @@
+"""Workers that come and go, and what becomes of their residuals."""
+
+import logging
+import time
+from collections.abc import Callable
+
+import numpy as np
+import pytest
+import ringsum
+from threaded_job import SHAPES, Job, bits_of, crash, gradient, total
+
+
+def until(condition: Callable[[], object]) -> None:
+    while not condition():
+        time.sleep(0.01)
+
+
+def rejoin(job: Job, name: str, **settings: object) -> ringsum.Ring:
+    return job.join(name, **{"workers": 5, **settings})
+
+
+def test_a_restarted_worker_has_the_residual_of_its_last_step(job: Job) -> None:
+    *survivors, victim = job.found(5)
+    for _ in range(3):
+        job.step([*survivors, victim])
+    residual = bits_of(victim.residuals())
+    crash(victim)
+    job.step(survivors)
+    restarted = rejoin(job, "w4")
+    assert bits_of(restarted.residuals()) == residual
+    assert restarted.next_step == 4
+    job.step([*survivors, restarted])
+    assert survivors[0].write_offs == []
+
+
+@pytest.mark.parametrize("damage", ["missing", "torn", "old", "foreign"])
+def test_a_damaged_residual_is_written_off_aloud(job: Job, damage: str) -> None:
+    *survivors, victim = job.found(5)
+    job.step([*survivors, victim])
+    files = {path: path.read_bytes() for path in job.state_dir.glob("*.w4.*")}
+    for _ in range(2):
+        job.step([*survivors, victim])
+    norm = np.linalg.norm(total([victim.residuals()]))
+    crash(victim)
+    for path, old in files.items():
+        current = path.read_bytes()
+        path.unlink()
+        if damage == "torn":
+            path.write_bytes(old[:4096] + current[4096:8192][::-1] + current[8192:])
+        elif damage == "old":
+            path.write_bytes(old)
+        elif damage == "foreign":
+            path.write_bytes(path.with_name(path.name.replace("w4", "w3")).read_bytes())
+
+    restarted = rejoin(job, "w4")
+    assert not total([restarted.residuals()]).any()
+    job.step([*survivors, restarted])
+    for ring in [*survivors, restarted]:
+        assert ring.write_offs == [("w4", pytest.approx(norm, rel=1e-3), 3)]
+
+
+def test_the_residual_of_a_worker_that_never_returns_is_written_off(job: Job) -> None:
+    *survivors, victim = job.found(3, write_off_after=0.5)
+    job.step([*survivors, victim])
+    crash(victim)
+    until(lambda: all(ring.write_offs for ring in survivors))
+    restarted = rejoin(job, "w2", workers=3)
+    assert not total([restarted.residuals()]).any()
+
+
+def test_a_job_whose_workers_all_restart_goes_on_with_its_residuals(job: Job) -> None:
+    rings = job.found(3, min_workers=3)
+    for _ in range(2):
+        job.step(rings)
+    residuals = [bits_of(ring.residuals()) for ring in rings]
+    job.each(rings, crash)
+    rings = job.found(3, min_workers=3)
+    assert [bits_of(ring.residuals()) for ring in rings] == residuals
+    assert rings[0].next_step == 2
+    job.step(rings)
+
+
+def test_a_job_that_was_closed_starts_afresh_and_leaves_no_files(job: Job) -> None:
+    rings = job.found(3)
+    job.step(rings)
+    job.each(rings, ringsum.Ring.close)
+    assert list(job.state_dir.iterdir()) == []
+    assert job.found(3)[0].next_step == 0
+
+
+def test_leaving_workers_hand_their_residuals_over(job: Job) -> None:
+    rings = job.found(6, min_workers=2)
+    job.step(rings)
+    owed = total(ring.residuals() for ring in rings)
+    job.each(rings[:3], ringsum.Ring.leave)
+    until(lambda: all(len(ring.members) == 3 for ring in rings[3:]))
+    np.testing.assert_allclose(total(r.residuals() for r in rings[3:]), owed, rtol=1e-5, atol=1e-4)
+    job.step(rings[3:])
+    assert rings[3].write_offs == []
+
+
+def test_below_min_workers_steps_are_refused_until_enough_return(job: Job) -> None:
+    rings = job.found(5, min_workers=4)
+    job.step(rings)
+    job.each(rings[3:], crash)
+    for error in job.errors(rings[:3], lambda ring: ring.allreduce(gradient(SHAPES, 0))):
+        assert type(error) is ringsum.StepAborted
+        assert "min_workers is 4" in str(error) and "w3, w4" in str(error)
+    job.step([*rings[:3], rejoin(job, "w3", min_workers=4)])
+
+
+@pytest.mark.parametrize("values", [1000, 3_000_000])
+def test_a_hung_trainer_is_named_left_out_and_replays_what_it_missed(
+    job: Job, values: int, caplog: pytest.LogCaptureFixture
+) -> None:
+    shapes = {"weight": (values // 100, 100)}
+    *others, hung = job.found(6, shapes, step_timeout=2)
+    job.step([*others, hung])
+    residual = bits_of(hung.residuals())
+    tensors, nan = gradient(shapes, 0), {"weight": np.full(shapes["weight"], np.nan, np.float32)}
+
+    def train(ring: ringsum.Ring) -> list[object]:
+        seen: list[object] = []
+        for turn in range(110):
+            try:
+                step = ring.allreduce(nan if (turn, ring.name) == (40, "w1") else tensors)
+                seen.append((step.number, step.members, hash(bits_of(step.sums))))
+            except ringsum.BadInput as refusal:
+                seen.append(refusal.worker)
+        return seen
+
+    with caplog.at_level(logging.WARNING, "ringsum"):
+        seen = job.each(others, train)[0]
+    assert "waiting for the gradient of w5" in caplog.text
+    until(lambda: hung.behind == 109)
+    replayed = [
+        turn.worker
+        if isinstance(turn, ringsum.BadInput)
+        else (turn.number, turn.members, hash(bits_of(turn.sums)))
+        for turn in hung.catch_up(refusals=True)
+    ]
+    assert replayed == seen
+    assert bits_of(hung.residuals()) == residual
+    job.step([*others, hung])
+
+
+class Model:
+    """Is the running total of the sums, so it is right only if it has seen every step once."""
+
+    def __init__(self, start: float) -> None:
+        self.weights = np.full(SHAPES["weight"], start, np.float32)
+
+    def callbacks(self) -> dict[str, object]:
+        return {"save_state": lambda: self.weights.tobytes(), "load_state": self.load}
+
+    def load(self, state: bytes) -> None:
+        self.weights = np.frombuffer(state, np.float32).reshape(SHAPES["weight"]).copy()
+
+    def train(self, ring: ringsum.Ring, done: Callable[[ringsum.Step], bool]) -> bytes:
+        while True:
+            for step in ring.catch_up():
+                self.weights += step.sums["weight"]
+            step = ring.allreduce(gradient(SHAPES, ring.next_step))
+            self.weights += step.sums["weight"]
+            if done(step):
+                return self.weights.tobytes()
+
+
+def test_all_start_from_one_model_and_a_newcomer_is_given_a_copy(job: Job) -> None:
+    def work(rank: int) -> bytes:
+        model = Model(rank)
+        ring = rejoin(job, f"w{rank}", same_start=True, **model.callbacks())
+        return model.train(ring, lambda step: "w5" in step.members)
+
+    founders = [job.start(work, rank) for rank in range(5)]
+    until(lambda: len(job._rings) == 5 and job._rings[0].next_step > 10)
+    assert len({work(5), *(founder.result() for founder in founders)}) == 1
+
+
+def test_a_worker_too_far_behind_is_given_a_copy_of_the_model(job: Job) -> None:
+    models = [Model(0) for _ in range(3)]
+    settings = {"workers": 3, "step_timeout": 1, "history": 0}
+    rings = job.each(range(3), lambda i: job.join(f"w{i}", **settings, **models[i].callbacks()))
+
+    def work(rank: int) -> bytes:
+        if rank == 2:
+            until(lambda: rings[2].behind > 5)
+        return models[rank].train(rings[rank], lambda step: "w2" in step.members)
+
+    assert len(set(job.each(range(3), work))) == 1
+
+
+def test_a_worker_too_far_behind_with_no_model_to_load_says_so(job: Job) -> None:
+    *others, hung = job.found(3, step_timeout=1, history=0)
+    job.step(others)
+    with pytest.raises(ringsum.TooFarBehind, match="no longer hold step 0"):
+        hung.allreduce(gradient(SHAPES, 0))
+
+
+def test_steps_need_no_coordinator_and_members_restore_an_empty_one(job: Job) -> None:
+    rings = job.found(5)
+    job.coordinator.close()
+    job.step(rings)
+    crash(rings.pop())
+    job.coordinator = ringsum.Coordinator(job.coordinator.url.removeprefix("ringsum://"))
+    job.step(rings)
+    job.step([*rings, rejoin(job, "w4")])
+    assert rings[0].write_offs == []

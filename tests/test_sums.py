@@ -1,0 +1,183 @@
+"""Healthy steps: what valid input gives."""
+
+import os
+import signal
+import threading
+
+import numpy as np
+import pytest
+import ringsum
+from threaded_job import SHAPES, Job, bits_of, copy, gradient, total
+
+
+@pytest.mark.parametrize("schedule", ["flat", "nested", "direct"])
+@pytest.mark.parametrize("workers", [1, 2, 7, 20])
+def test_members_agree_and_conserve(job: Job, workers: int, schedule: str) -> None:
+    rings = job.found(workers, schedule=schedule)
+    for _ in range(5):
+        job.step(rings)
+    assert {ring.next_step for ring in rings} == {5}
+
+
+def test_more_bits_give_less_error(job: Job) -> None:
+    gradients = [gradient(SHAPES, i) for i in range(5)]
+    truth, errors = total(gradients), []
+    for bits in (1, 2, 3, 4, 8, 32):
+        sums = job.step(job.found(5, job=f"at-{bits}", bits=bits), gradients)
+        errors.append(np.sum((total([sums]) - truth) ** 2) / np.sum(truth**2))
+    assert all(more < fewer / 2 for fewer, more in zip(errors, errors[1:], strict=False))
+    assert errors[1] < 0.6 and errors[-1] < 1e-13
+
+
+def test_exact_tensors_are_not_compressed(job: Job) -> None:
+    shapes = {"frames": (3,), "weight": (1000,)}
+    gradients = [{**gradient(shapes, i), "frames": np.float32([i, 1, 999])} for i in range(4)]
+    sums = job.step(job.found(4, shapes, exact=["frames"]), gradients)
+    assert sums["frames"].tolist() == [6, 4, 3996]
+
+
+@pytest.mark.parametrize(
+    "shapes",
+    [{"a": ()}, {"a": (0,)}, {"a": (3, 0), "b": (2,), "c": (0,)}, {"a": (257,), "b": (1, 1, 1)}],
+    ids=["scalar", "empty", "fewer values than workers", "ragged"],
+)
+def test_odd_shapes_just_work(job: Job, shapes: dict[str, tuple[int, ...]]) -> None:
+    sums = job.step(job.found(5, shapes))
+    assert {name: values.shape for name, values in sums.items()} == shapes
+
+
+@pytest.mark.parametrize("scale", [1e-42, 1e-38, 1e25, 1e34])
+def test_extreme_magnitudes_keep_their_relative_error(job: Job, scale: float) -> None:
+    shapes, rng = {"a": (5000,)}, np.random.default_rng(0)
+    gradients = [{"a": np.float32(rng.standard_normal(5000) * scale)} for _ in range(3)]
+    truth = total(gradients)
+    error = total([job.step(job.found(3, shapes), gradients)]) - truth
+    assert np.sum(error**2) < 0.5 * np.sum(truth**2)
+
+
+def test_any_memory_layout_gives_the_same_bits_and_is_left_alone(job: Job) -> None:
+    plain = gradient(SHAPES, 0)
+    strided = {**plain, "weight": np.asfortranarray(plain["weight"])}
+    strided["bias"] = np.repeat(plain["bias"], 2)[::2]
+    strided["embedding"].flags.writeable = False
+    results = []
+    for each in (plain, strided):
+        original = bits_of(each)
+        with Job(job.state_dir) as run:
+            results.append(bits_of(run.step(run.found(1), [each])))
+        assert bits_of(each) == original
+    assert results[0] == results[1]
+
+
+def test_bits_do_not_depend_on_threads_or_on_the_order_of_streaming(job: Job) -> None:
+    shapes = {f"layer{i}": (50 + 90 * i, 64) for i in range(12)}
+
+    def streamed(ring: ringsum.Ring, tensors: dict[str, np.ndarray]) -> ringsum.Step:
+        pending = ring.begin()
+        for name in np.random.default_rng(int(ring.name[1:])).permutation(list(tensors)):
+            if tensors[name].any():
+                pending.add(str(name), tensors[name])
+        return pending.finish()
+
+    def run(threads: int, call) -> list[bytes]:
+        def train(ring: ringsum.Ring) -> bytes:
+            for step in range(4):
+                tensors = gradient(shapes, step, int(ring.name[1:]))
+                tensors[f"layer{ring.name[1:]}"][...] = 0
+                sums = call(ring, tensors).sums
+            return bits_of(sums) + bits_of(ring.residuals())
+
+        with Job(job.state_dir) as each:
+            return each.each(each.found(6, shapes, threads=threads), train)
+
+    assert run(1, ringsum.Ring.allreduce) == run(5, ringsum.Ring.allreduce) == run(2, streamed)
+
+
+def test_a_tensor_that_has_always_been_zero_stays_zero(job: Job) -> None:
+    rings = job.found(4)
+    for step in range(5):
+        zero = np.zeros(SHAPES["bias"], np.float32)
+        sums = job.step(rings, [{**gradient(SHAPES, step, i), "bias": zero} for i in range(4)])
+        assert not sums["bias"].any()
+
+
+def test_residuals_stay_bounded_and_drain_when_the_input_is_zero(job: Job) -> None:
+    shapes = {"weight": (64, 256)}
+    rings = job.found(5, shapes)
+
+    def norm() -> float:
+        return float(np.linalg.norm([ring.residuals()["weight"] for ring in rings]))
+
+    norms = []
+    for _ in range(200):
+        job.step(rings)
+        norms.append(norm())
+    assert max(norms[100:]) < 1.3 * np.median(norms[30:60])
+    for _ in range(60):
+        job.step(rings, [{"weight": np.zeros((64, 256), np.float32)}] * 5)
+    assert norm() < norms[-1] / 100
+
+
+def test_a_restored_job_goes_on_bit_for_bit(job: Job) -> None:
+    first = job.found(3)
+    for _ in range(4):
+        job.step(first)
+    states = [ring.state_dict() for ring in first]
+    second = job.found(3, job="another name")
+    for ring, state in zip(second, states, strict=True):
+        ring.load_state_dict(state)
+    for step in range(3):
+        gradients = [gradient(SHAPES, 99, step, i) for i in range(3)]
+        assert bits_of(job.step(first, gradients)) == bits_of(job.step(second, gradients))
+
+
+@pytest.mark.parametrize("workers", [2, 7])
+def test_restoring_with_another_number_of_workers_conserves_the_residuals(
+    job: Job, workers: int
+) -> None:
+    first = job.found(5)
+    job.step(first)
+    states = [ring.state_dict() for ring in first]
+    second = job.found(workers, job="resized")
+    for rank, ring in enumerate(second):
+        ring.load_state_dict(ringsum.reshard(states, rank, workers))
+    saved = total(state["residuals"] for state in states)
+    np.testing.assert_allclose(total(r.residuals() for r in second), saved, rtol=1e-5, atol=1e-4)
+    job.step(second)
+
+
+def test_compression_is_fifteenfold_at_sixteen_workers(job: Job) -> None:
+    shapes = {"weight": (4000, 4000)}
+    rings, tensors = job.found(16, shapes), gradient(shapes, 0)
+    job.each(rings, lambda ring: [ring.allreduce(tensors) for _ in range(2)])
+    float32_ring = 2 * (2 * 15 * 4 * 16e6)
+    assert 15 <= float32_ring / sum(ring.bytes_sent for ring in rings) < 16
+
+
+def test_a_tensor_above_four_gibibytes_is_summed_to_its_end(job: Job) -> None:
+    size = 2**30 + 1000
+    values = np.zeros(size, np.float32)
+    values[-1000:] = np.random.default_rng(0).standard_normal(1000)
+    ring = job.join("w0", {"huge": (size,)}, workers=1, bits=8, state_dir=None)
+    sums = ring.allreduce({"huge": values}).sums["huge"]
+    np.testing.assert_allclose(sums[-1000:], values[-1000:], atol=0.05)
+    assert not sums[:-1000].any()
+
+
+def test_an_interrupted_call_can_be_made_again(job: Job) -> None:
+    rings = job.found(2)
+    threading.Timer(0.3, os.kill, (os.getpid(), signal.SIGINT)).start()
+    before = copy(rings[0].residuals())
+    with pytest.raises(KeyboardInterrupt):
+        rings[0].allreduce(gradient(SHAPES, 7))
+    assert bits_of(rings[0].residuals()) == bits_of(before)
+    job.step(rings)
+
+
+def test_a_step_that_is_begun_and_dropped_leaves_no_trace(job: Job) -> None:
+    rings = job.found(3)
+    dropped = rings[0].begin()
+    dropped.add("weight", gradient(SHAPES, 7)["weight"])
+    job.step(rings)
+    with pytest.raises(ringsum.Error, match="this step is over"):
+        dropped.finish()

@@ -1,5 +1,6 @@
 """Healthy steps: what valid input gives."""
 
+import itertools
 import os
 import signal
 import threading
@@ -25,7 +26,7 @@ def test_more_bits_give_less_error(job: Job) -> None:
     for bits in (1, 2, 3, 4, 8, 32):
         sums = job.step(job.found(5, job=f"at-{bits}", bits=bits), gradients)
         errors.append(np.sum((total([sums]) - truth) ** 2) / np.sum(truth**2))
-    assert all(more < fewer / 2 for fewer, more in zip(errors, errors[1:], strict=False))
+    assert all(more < fewer / 2 for fewer, more in itertools.pairwise(errors))
     assert errors[1] < 0.6 and errors[-1] < 1e-13
 
 

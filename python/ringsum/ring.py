@@ -267,7 +267,7 @@ def _contiguous(values: Array) -> Array:
     """The same memory where that will do, and otherwise a copy."""
     if type(values) is np.ndarray and values.flags.c_contiguous and values.flags.aligned:
         return values
-    return np.require(values, requirements="CAE")
+    return np.array(values, order="C")
 
 
 _open_rings: "weakref.WeakSet[Ring]" = weakref.WeakSet()

@@ -32,6 +32,7 @@ pub struct Change {
     probed: Duration,
     probes: usize,
     tried_store: Option<Duration>,
+    witnessed: Option<Duration>,
 }
 
 impl Change {
@@ -49,6 +50,7 @@ impl Change {
             probed: now,
             probes: 0,
             tried_store: None,
+            witnessed: None,
         }
     }
 
@@ -110,6 +112,18 @@ impl Change {
             (self.tried_store, self.check_store) = (Some(now), false);
         }
         due
+    }
+
+    /// Joins the witnesses that the store has lost the record. Returns whether to restore it now:
+    /// only witnesses get a seat, so the other reporters are given time to look for themselves.
+    pub fn witness(&mut self, version: u64, now: Duration) -> bool {
+        let reporters = self.tally.reporters();
+        let witnesses = self.tally.witnesses.entry(version).or_default();
+        if witnesses.insert(self.me) {
+            (self.unsent, self.witnessed) = (true, Some(now));
+        }
+        witnesses.len() >= reporters.len()
+            || self.witnessed.is_some_and(|at| now >= at + 4 * HEAD_START)
     }
 
     fn writers_ahead(&self) -> u32 {

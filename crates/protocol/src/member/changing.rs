@@ -192,7 +192,7 @@ impl Member {
             }
             // Ours was written to a store that then lost it, and has been done over.
             Some(record) if record.ring.number == ours.number => self.enter(record, now),
-            _ => self.witness(version),
+            _ => self.witness(version, now),
         }
     }
 
@@ -207,14 +207,15 @@ impl Member {
     }
 
     /// We have seen for ourselves that the store, at this version, has lost our record.
-    fn witness(&mut self, version: u64) {
+    fn witness(&mut self, version: u64, now: Duration) {
         if self.store_forgot.is_none_or(|(seen, _)| seen != version) {
             self.store_forgot = Some((version, self.position.turn));
         }
         let Phase::Stopped(change) = &mut self.phase else { return };
-        change.unsent |= change.tally.witnesses.entry(version).or_default().insert(self.place);
         self.outputs.push_back(Output::StoreForgot);
-        self.write_next_record(version, true);
+        if change.witness(version, now) {
+            self.write_next_record(version, true);
+        }
     }
 
     fn write_next_record(&mut self, version: u64, restoring: bool) {

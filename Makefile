@@ -10,7 +10,7 @@ SPEECH_PACKAGES := $(foreach language,en es fr it ru,asterisk-core-sounds-$(lang
 # A test starts several processes of its own. Below 4 cores this is 0: one test at a time.
 TEST_JOBS ?= $(shell echo $$(( $$(nproc) / 4 )))
 
-.PHONY: build demo test lint bench wheel toolchain everything
+.PHONY: build demo test lint bench bench-codec wheel toolchain everything
 
 # A release build, in .venv.
 build: toolchain
@@ -32,9 +32,14 @@ lint: everything
 	$(PYTHON) -m mypy
 
 # Needs root. `make bench ROWS="wire-16 small-step"` picks rows, and ROWS=--list names them.
-bench: everything
+bench: everything $(if $(ROWS),,bench-codec)
 	scripts/install-debian $(LAB_PACKAGES)
 	$(PYTHON) -m benchmarks $(ROWS)
+
+# Encode plus decode of 1.2e9 values, against a memcpy of them.
+bench-codec: toolchain
+	cargo run --release -p ringsum-codec --example speed -- threads=1
+	cargo run --release -p ringsum-codec --example speed -- threads=4
 
 # One wheel for every supported Python, in dist/. Installing it needs no Rust.
 wheel: toolchain

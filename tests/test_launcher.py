@@ -13,7 +13,7 @@ from ringsum.lab import Fleet, StoreKind, Topology
 
 
 def launcher(script, *options):
-    return [sys.executable, "-m", "ringsum", "run", "--store=etcd", *options, "sh", "-c", script]
+    return [sys.executable, "-m", "ringsum", "run", *options, "sh", "-c", script]
 
 
 def run(script, *options):
@@ -60,6 +60,38 @@ def test_a_failing_worker_is_restarted_only_as_often_as_allowed(restarts, code):
     assert done.stdout.count("ran") == restarts + 1
 
 
+@pytest.mark.parametrize("store", ["coordinator", "etcd"])
+def test_workers_need_no_settings_and_two_launches_give_the_same_bits(store):
+    program = """
+import hashlib, numpy, ringsum
+with ringsum.join({"x": (5000,)}) as ring:
+    step = ring.allreduce({"x": numpy.arange(5000, dtype=numpy.float32)})
+    print(len(step.members), hashlib.sha256(step.sums["x"]).hexdigest())
+"""
+    script = f"exec {sys.executable} -c '{program}'"
+    printed = "".join(run(script, "-n", "3", f"--store={store}").stdout for _ in range(2))
+    answers = [line.split()[1:] for line in printed.splitlines()]
+    assert answers == [["3", answers[0][1]]] * 6
+
+
+def test_a_killed_coordinator_comes_back_at_its_address():
+    with Fleet(["true"], 1) as fleet:
+        fleet.store.start()
+        fleet.store.members["coordinator"].kill()
+        assert not fleet.store.answers()
+        fleet.store.start()
+        assert fleet.store.answers()
+
+
+def test_a_coordinator_without_a_secret_refuses_to_listen_beyond_loopback(monkeypatch):
+    monkeypatch.delenv("RINGSUM_SECRET", raising=False)
+    command = [sys.executable, "-m", "ringsum", "coordinator", "--listen=0.0.0.0:0"]
+    done = subprocess.run(command, capture_output=True, text=True, timeout=60)
+    assert done.returncode == 1
+    assert "secret" in done.stderr.lower()
+    assert "Traceback" not in done.stderr
+
+
 def test_a_missing_program_is_named():
     command = [*launcher("", "-n", "2")[:-3], "no-such-program"]
     done = subprocess.run(command, capture_output=True, text=True)
@@ -93,7 +125,7 @@ def test_nothing_outlives_a_launcher_that_is_signalled(number):
 def test_a_worker_can_be_paused_killed_and_started_with_other_settings():
     lines = []
     command = ["sh", "-c", "echo ${MOOD:-calm}; exec sleep 600"]
-    with Fleet(command, 1, store=StoreKind.ETCD, output=lambda *line: lines.append(line)) as fleet:
+    with Fleet(command, 1, output=lambda *line: lines.append(line)) as fleet:
         worker = fleet.workers["w0"]
         worker.start({"MOOD": "doomed"})
         until(lambda: lines)

@@ -7,7 +7,7 @@ from types import FrameType
 import typer
 
 from ringsum.cli import bench, coordinator, lab, run
-from ringsum.lab import LabError
+from ringsum.errors import Error
 
 # Options after the first word of a worker's command belong to that command.
 _TAKES_A_COMMAND = {"allow_interspersed_args": False}
@@ -31,7 +31,7 @@ def main() -> None:
             signal.signal(number, _unwind)
     try:
         app(prog_name="ringsum")
-    except LabError as error:
+    except Error as error:
         sys.exit(f"ringsum: {error}")
 
 

@@ -1,6 +1,5 @@
 """`ringsum coordinator`: the embedded store."""
 
-import os
 import signal
 from typing import Annotated
 
@@ -17,7 +16,7 @@ def coordinator(
 ) -> None:
     """Serve the embedded coordinator, where workers meet and record changes of ring."""
     raise_descriptor_limit()
-    with ringsum.Coordinator(listen, secret=os.environ.get("RINGSUM_SECRET")) as server:
+    with ringsum.Coordinator(listen) as server:
         typer.echo(f"serving {server.url}")
         while True:
             signal.pause()

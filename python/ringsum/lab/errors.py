@@ -3,8 +3,10 @@
 import os
 import shutil
 
+from ringsum.errors import Error
 
-class LabError(Exception):
+
+class LabError(Error):
     """A job could not be set up or run. The message says what to do about it."""
 
 

@@ -1,0 +1,68 @@
+"""`ringsum bench` end to end: on loopback, in the lab, as a fleet, and beside its peers."""
+
+import json
+import os
+import subprocess
+import sys
+
+import pytest
+
+RINGSUM = [sys.executable, "-m", "ringsum"]
+BRIEF = ["--values=1e6", "--warmup=1", "--steps=3"]
+
+needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="network namespaces need root")
+
+
+def bench(*options, launcher=()):
+    printed = subprocess.check_output([*launcher, *RINGSUM, "bench", "--json", *BRIEF, *options])
+    return [json.loads(line[line.index(b"{") :]) for line in printed.splitlines()]
+
+
+def test_ringsum_is_compressed_lossy_and_right_and_tcp_moves_the_same_bytes():
+    ours, tcp = bench("-n3", "--mix=one", "--backend=ringsum", "--backend=tcp")
+    assert ours["wrong"] == 0
+    assert 12 < ours["compression"] < 16
+    assert 0.01 < ours["error"] < 1
+    assert tcp["compression"] == pytest.approx(ours["compression"], rel=1e-3)
+
+
+def test_a_streamed_step_is_right_and_its_trace_shows_every_worker(tmp_path):
+    trace = tmp_path / "trace.json"
+    (result,) = bench("-n2", "--forward=0.05", "--backward=0.1", f"--trace={trace}")
+    assert result["wrong"] == 0
+    assert min(result["step_seconds"]) > 0
+    events = json.loads(trace.read_text())["traceEvents"]
+    exposed = {(e["tid"], e["args"]["step"]) for e in events if e["name"] == "exposed"}
+    assert exposed == {(rank, step) for rank in range(2) for step in range(4)}
+
+
+def test_workers_of_a_fleet_find_one_another_and_just_one_reports():
+    results = bench("--values=1000", "--bits=32", launcher=[*RINGSUM, "run", "-n3"])
+    assert [(r["job"]["workers"], r["job"]["values"]) for r in results] == [(3, 10**6), (3, 1000)]
+    assert all(result["wrong"] == 0 and result["error"] < 1e-12 for result in results)
+
+
+@needs_root
+@pytest.mark.parametrize(
+    ("backend", "bits_a_value"),
+    [("ringsum", 2), ("tcp", 2), ("gloo-fp16", 16), ("gloo", 32), ("mpi", 32)],
+)
+def test_no_backend_finds_a_way_round_the_shaped_links(backend, bits_a_value):
+    (result,) = bench("-n3", "--rack-size=2", "--rate=100mbit", f"--backend={backend}")
+    assert not result["wrong"]
+    # A link's burst lets the first 72 KiB through at once.
+    assert result["floor_multiple"] > 0.7 * bits_a_value / 2
+
+
+def test_workers_that_cannot_join_end_the_benchmark_with_their_reason():
+    done = subprocess.run([*RINGSUM, "bench", "-n2", "--bits=5"], capture_output=True, text=True)
+    assert done.returncode == 1
+    assert "of the benchmark failed" in done.stderr
+    assert "bits" in done.stderr
+
+
+def test_the_table_has_a_cell_under_every_heading():
+    printed = subprocess.check_output([*RINGSUM, "bench", "-n2", *BRIEF], text=True)
+    *_, titles, _, row = printed.splitlines()
+    assert len(row) == len(titles)
+    assert row[: titles.index("#wrong") + len("#wrong")].split()[-1] == "0"

@@ -83,9 +83,13 @@ impl<'a, const N: usize> BlockCodec<'a, N> {
         // Drawing by the energy keeps the roundings of a block's hops independent.
         let dither = self.key.draw(energy.to_bits().into());
         let overlap = dot(&values, &levels);
-        let scale = match self.scale {
-            Scale::Unbiased => energy / overlap,
-            Scale::LeastError => overlap / (gain * dot(&levels, &levels)),
+        // A stale block has no signal to be late, and the unbiased scale would let its noise grow
+        // from hop to hop: a flat ring would take hundreds of steps to drain.
+        let scale = if stale || self.scale == Scale::LeastError {
+            rarely();
+            overlap / (gain * dot(&levels, &levels))
+        } else {
+            energy / overlap
         };
         let header = Header::new(f64::from(scale) * unzoom, stale, dither);
         header.write(message);

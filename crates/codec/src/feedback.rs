@@ -1,12 +1,15 @@
 //! Decides how much of its residual a block feeds back.
 //!
-//! Ordinarily a tenth. But after a spike the residual is hundreds of times its usual size, and a
-//! tenth of it would swamp the next 35 steps. So the residual is compared with the rounding noise
+//! Ordinarily a fifth. But after a spike the residual is hundreds of times its usual size, and a
+//! fifth of it would swamp the next 20 steps. So the residual is compared with the rounding noise
 //! that this step's input will cause anyway:
 //!
 //! - What is fed back is capped near that noise, so that it can at most double the step's error.
-//! - A residual too large to leave under the cap in good time is flushed: fed back whole, which
-//!   leaves only the error of rounding it. This also drains the residual when the input is zero.
+//! - Whatever is too much to leave under the cap in good time is flushed at once. This also drains
+//!   the residual when the input is zero.
+//!
+//! Only the excess is flushed. If a residual over the limit went whole, those just under it would
+//! go one by one, as inputs waver, and disturb many later steps.
 
 use crate::grid;
 use crate::settings::Settings;
@@ -38,12 +41,11 @@ impl Feedback {
     #[inline(always)]
     pub fn fraction(&self, input_energy: f64, residual_energy: f64) -> f32 {
         let capped_energy = self.cap_above * input_energy;
-        if residual_energy > self.flush_above * input_energy {
+        if residual_energy > capped_energy {
             rarely();
-            1.0
-        } else if residual_energy > capped_energy {
-            rarely();
-            self.fraction * (capped_energy / residual_energy).sqrt() as f32
+            let capped = f64::from(self.fraction) * (capped_energy / residual_energy).sqrt();
+            let excess = 1.0 - (self.flush_above * input_energy / residual_energy).sqrt();
+            capped.max(excess) as f32
         } else {
             self.fraction
         }

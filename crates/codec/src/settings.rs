@@ -23,7 +23,7 @@ pub struct Settings {
     pub feedback: f32,
     /// The most that is fed back, as a multiple of the rounding noise of the block's input.
     pub feedback_cap: f32,
-    /// A residual this many times that noise is fed back whole.
+    /// What a residual holds beyond this many times that noise is fed back at once.
     pub flush_above: f32,
     /// Whether matrices are divided by row and column scales before they are rotated.
     pub row_column_scales: bool,
@@ -58,9 +58,9 @@ impl Settings {
         Ok(Self {
             bits,
             scale: Scale::Unbiased,
-            feedback: 0.1,
+            feedback: 0.2,
             feedback_cap: 0.6,
-            flush_above: 64.0,
+            flush_above: 32.0,
             row_column_scales: true,
             scales_rate: 0.02,
             scales_floor: 0.001,

@@ -47,7 +47,8 @@ impl Turns {
         let jitter = golden(turn / lap);
         // Without the skew, a step with fewer chunks than a period would never pick the last parts.
         let skew = golden(lower_digits) * lap;
-        let dial = (turn * FINE + jitter + skew) % (lap * FINE);
+        // The jitter never carries into the digit, so groups of the largest size take exact turns.
+        let dial = (turn + skew / FINE) % lap * FINE + (jitter + skew) % FINE;
         (dial * group.parts.len() as u64 / (lap * FINE)) as usize
     }
 }

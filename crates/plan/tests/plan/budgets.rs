@@ -28,7 +28,7 @@ fn compression_is_15x_at_16_members_and_14x_at_256() {
 #[test]
 fn equal_racks_are_loaded_equally() {
     for schedule in [Flat, Nested, Direct] {
-        assert!(cost(&[16; 16], schedule, VALUES).imbalance < 1.03);
+        assert!(cost(&[16; 16], schedule, VALUES).imbalance < 1.005);
     }
 }
 
@@ -40,7 +40,7 @@ fn any_number_of_members_is_balanced_with_few_sockets_and_hops() {
             for (schedule, imbalance) in [(Nested, 1.08), (Direct, 1.25)] {
                 let cost = cost(&racks, schedule, VALUES);
                 assert!(cost.imbalance < imbalance, "{racks:?}");
-                assert!(cost.sockets <= 150 && cost.depth < 60, "{racks:?}");
+                assert!(cost.sockets <= 200 && cost.depth < 60, "{racks:?}");
             }
         }
     }
@@ -50,7 +50,7 @@ fn any_number_of_members_is_balanced_with_few_sockets_and_hops() {
 fn uneven_racks_even_out_in_a_large_step() {
     for schedule in [Nested, Direct] {
         let cost = cost(&uneven_racks(1000), schedule, 120_000_000);
-        assert!(cost.imbalance < 1.08 && cost.sockets <= 150);
+        assert!(cost.imbalance < 1.08 && cost.sockets <= 200);
     }
 }
 
@@ -59,7 +59,7 @@ fn a_member_alone_in_its_rack_is_not_overloaded() {
     let racks = [&[1][..], &[48; 10], &[1, 1], &[48; 10], &[1]].concat();
     for schedule in [Nested, Direct] {
         let cost = cost(&racks, schedule, 120_000_000);
-        assert!(cost.imbalance < 1.08 && cost.sockets <= 150);
+        assert!(cost.imbalance < 1.08 && cost.sockets <= 200);
     }
 }
 

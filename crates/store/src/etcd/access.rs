@@ -3,8 +3,6 @@
 use std::env;
 use std::path::PathBuf;
 
-use super::messages::AuthenticateRequest;
-
 /// Credentials for etcd. Files are in PEM form.
 #[derive(Clone, Default)]
 pub struct EtcdAccess {
@@ -31,10 +29,5 @@ impl EtcdAccess {
             user: var("USER"),
             password: var("PASSWORD"),
         }
-    }
-
-    pub(super) fn login(&self) -> Option<AuthenticateRequest> {
-        let password = self.password.clone().unwrap_or_default();
-        Some(AuthenticateRequest { name: self.user.clone()?, password })
     }
 }

@@ -13,7 +13,7 @@ use tonic::transport::{Channel, Endpoint};
 use tonic::{Code, Request, Status};
 use tonic_prost::ProstCodec;
 
-use super::{EtcdAccess, tls};
+use super::{EtcdAccess, KEY_PREFIX, tls};
 use crate::StoreError;
 use crate::failover::{Dialer, Failure};
 use crate::url::{Scheme, Url};
@@ -73,18 +73,22 @@ where
     Ok(grpc.unary(request, path, ProstCodec::default()).await?.into_inner())
 }
 
+/// Whether etcd turned a request away for who sent it.
+pub(super) fn is_refusal(status: &Status) -> bool {
+    matches!(status.code(), Code::InvalidArgument | Code::PermissionDenied | Code::Unauthenticated)
+}
+
 pub(super) fn failure(status: Status) -> Failure {
-    match status.code() {
-        _ if status.source().is_some() => transport_failure(&status),
-        Code::PermissionDenied | Code::InvalidArgument | Code::Unauthenticated => {
-            Failure::Denied(format!(
-                "{}: check RINGSUM_ETCD_USER and RINGSUM_ETCD_PASSWORD, and that the user may read \
-                 and write {}",
-                status.message(),
-                super::KEY_PREFIX
-            ))
-        }
-        _ => Failure::Passing(status.message().to_owned()),
+    if status.source().is_some() {
+        transport_failure(&status)
+    } else if is_refusal(&status) {
+        Failure::Denied(format!(
+            "{}: check RINGSUM_ETCD_USER and RINGSUM_ETCD_PASSWORD, and that the user may read and \
+             write {KEY_PREFIX}",
+            status.message(),
+        ))
+    } else {
+        Failure::Passing(status.message().to_owned())
     }
 }
 

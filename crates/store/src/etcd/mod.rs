@@ -2,27 +2,22 @@
 
 mod access;
 mod grpc;
+mod login;
 mod messages;
 mod seal;
 mod tls;
 
-use std::sync::Mutex;
-
 use prost::Message;
 use ringsum_secure::Secret;
-use tonic::metadata::AsciiMetadataValue;
 use tonic::transport::Channel;
-use tonic::{Code, Status};
 
 pub use access::EtcdAccess;
 use messages::{
-    AUTHENTICATE, AuthenticateRequest, AuthenticateResponse, CREATE_REVISION, Compare, EQUAL,
-    GREATER, LESS, PutRequest, RANGE, RangeRequest, RangeResponse, RequestOp, TXN, TxnRequest,
-    TxnResponse, VALUE,
+    CREATE_REVISION, Compare, EQUAL, GREATER, LESS, PutRequest, RANGE, RangeRequest, RangeResponse,
+    RequestOp, TXN, TxnRequest, TxnResponse, VALUE,
 };
 
 use crate::failover::{Answer, Failover};
-use crate::pool::lock;
 use crate::url::Url;
 use crate::{Entry, StoreError, Write};
 
@@ -33,9 +28,7 @@ const MISSING_VERSION: u64 = 0;
 pub(crate) struct Client {
     failover: Failover<grpc::Members>,
     secret: Secret,
-    login: Option<AuthenticateRequest>,
-    /// Kept across connections, because checking a password is slow by design.
-    token: Mutex<Option<AsciiMetadataValue>>,
+    user: login::User,
 }
 
 impl Client {
@@ -43,8 +36,7 @@ impl Client {
         Ok(Self {
             failover: Failover::new(url, grpc::Members::new(url, access)?),
             secret: secret.clone(),
-            login: access.login(),
-            token: Mutex::new(None),
+            user: login::User::new(access),
         })
     }
 
@@ -78,36 +70,10 @@ impl Client {
         A: Message + Default + 'static,
     {
         let exchange = |channel: Channel| async move {
-            let answer =
-                self.call_as_user(&channel, method, request).await.map_err(grpc::failure)?;
+            let answer = self.user.call(&channel, method, request).await.map_err(grpc::failure)?;
             Ok((channel, answer))
         };
         self.failover.call(exchange).await
-    }
-
-    async fn call_as_user<Q, A>(
-        &self,
-        channel: &Channel,
-        method: &'static str,
-        request: &Q,
-    ) -> Result<A, Status>
-    where
-        Q: Message + Clone + 'static,
-        A: Message + Default + 'static,
-    {
-        let token = lock(&self.token).clone();
-        let outcome = grpc::call(channel, method, request.clone(), token).await;
-        // We log in only when turned away: that covers the first call, a token that has expired or
-        // predates a change of roles, and an etcd that has no users at all.
-        let turned_away = outcome.as_ref().is_err_and(|status| {
-            use Code::{InvalidArgument, PermissionDenied, Unauthenticated};
-            matches!(status.code(), InvalidArgument | PermissionDenied | Unauthenticated)
-        });
-        let Some(login) = self.login.clone().filter(|_| turned_away) else { return outcome };
-        let granted: AuthenticateResponse = grpc::call(channel, AUTHENTICATE, login, None).await?;
-        let token = granted.token.parse().ok();
-        lock(&self.token).clone_from(&token);
-        grpc::call(channel, method, request.clone(), token).await
     }
 }
 

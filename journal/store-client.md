@@ -1,0 +1,48 @@
+# A store client that fails over in time
+
+When etcd's leader and a worker die together, the job has 8 s to commit again. Timings here are from
+etcd 3.4.23 with default settings, three members on loopback, on a machine with other work on it.
+
+## The library
+
+`etcd-client` generates its messages at build time, and so needs `protoc`. We use three calls, so
+their messages are declared by hand on `tonic` and `prost`, and `cargo build` is all that it takes.
+
+## Late requests
+
+A silent member looks like a slow one, and a follower holds on to a write that it has passed to a
+dead leader. A short timeout would fail every call on an overloaded store, and a long one would use
+up the 8 s. So nothing is given up early: every 0.5 s a copy goes to the next member, and the first
+answer wins. From the fault to a finished read and swap, 10 trials each:
+
+| the leader is | median | worst |
+|---|---|---|
+| killed | 1.2 s | 2.4 s |
+| frozen | 1.5 s | 3.5 s |
+
+A swap that was sent twice can lose to its own first copy. Reporting that as "lost" is a lie, which
+the test with racing clients and dying leaders catches. So after a repeated swap the client reads the
+key, and answers "won" if it finds its own write there, and otherwise "unknown".
+
+1,000 clients that connect and read 50 kB at once are all served in 0.10 to 0.12 s by etcd without
+TLS, and in 0.18 to 0.27 s by the embedded coordinator, handshakes included (three runs each).
+
+## Versions are random
+
+etcd's revisions start again when it loses its disks, so a swap based on a read from before the loss
+could succeed on a different value. Instead each write carries a random version at the front of its
+value, and a swap asks etcd whether the value sorts between those bytes and their successor. The same
+version is how a client knows its own write. A signature from the job's secret covers key, version
+and value. It does not stop someone who can write to etcd from deleting a value or restoring an old one.
+
+## What failed
+
+**Copies swamped the password check.** In `2062dde` each copy of a request logged in by itself, and
+etcd checks passwords with bcrypt. 300 clients on 6 cores took 25.3 s to get in. With one login that
+all of a client's requests share, and that outlives them, they took 3.9 s (one run each). That cost
+still falls on a recovery whenever tokens have expired, so a large fleet should use client
+certificates rather than passwords.
+
+**A missing client certificate looked like an outage.** With tonic's own TLS the error was "broken
+pipe", since in TLS 1.3 the refusal comes after the handshake. The client now makes the TLS
+connection itself, and listens for etcd's first bytes before it writes (`0bcedff`).

@@ -96,16 +96,19 @@ impl Change {
     /// Whether to go to the store now. Usually one member does, and the rest hear of its record
     /// before their time comes. If it cannot, twice as many try, and so on.
     pub fn try_store(&mut self, now: Duration) -> bool {
-        let ahead = self.writers_ahead();
         let due = match (self.tried_store, self.complete_since) {
             (Some(at), _) if self.check_store => now >= at + HEAD_START,
             (None, _) if self.check_store => true,
             (_, None) => false,
-            (Some(at), _) => now >= at + HEAD_START + Duration::from_millis(20) * ahead,
+            (Some(at), _) => {
+                now >= at + HEAD_START + Duration::from_millis(20) * self.writers_ahead()
+            }
             (None, Some(since)) => {
                 let settle =
                     if self.tally.accusations.is_empty() { Duration::ZERO } else { SETTLE };
-                now >= since + settle + HEAD_START * (u32::BITS - ahead.leading_zeros())
+                now >= since
+                    + settle
+                    + HEAD_START * (u32::BITS - self.writers_ahead().leading_zeros())
             }
         };
         if due {
@@ -126,11 +129,15 @@ impl Change {
             || self.witnessed.is_some_and(|at| now >= at + 4 * HEAD_START)
     }
 
+    /// A writer never cuts itself off, so those at the end of most cuts write last.
     fn writers_ahead(&self) -> u32 {
-        let rank = |member| (!self.tally.sponsors.contains(member), member);
-        let reporters = self.tally.reporters();
-        let writers = reporters.iter().filter(|member| !self.tally.excused.contains_key(member));
-        writers.filter(|&member| rank(member) < rank(self.me)).count() as u32
+        let (tally, reporters) = (&self.tally, self.tally.reporters());
+        let willing = |member| reporters.contains(member) && !tally.excused.contains_key(&member);
+        let mut cuts = vec![0; self.members];
+        tally.cuts(willing).flatten().for_each(|end| cuts[end] += 1);
+        let rank = |member: usize| (cuts[member], !tally.sponsors.contains(member), member);
+        let ours = rank(self.me);
+        (0..self.members).filter(|&member| willing(member) && rank(member) < ours).count() as u32
     }
 
     /// When a job ends its members close one by one, and nobody needs a ring of those that remain.

@@ -5,12 +5,13 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
+use crate::predecessor::{Predecessor, witnesses_needed};
 use crate::record::{
     Absentee, Account, Incarnation, Position, Quorum, Reason, Record, RingId, Seat, Worker,
     WriteOff,
 };
 use crate::set::MemberSet;
-use crate::tally::{Fault, Progress, Tally};
+use crate::tally::{Accusation, Fault, Progress, Tally};
 
 const WRITE_OFFS_KEPT: usize = 1024;
 
@@ -45,6 +46,7 @@ pub enum Request {
 pub enum Blocked {
     TooFew { present: usize, needed: usize, missing: Vec<String> },
     NobodyLevel,
+    TooManySilent { silent: usize },
     StoreForgot { witnesses: usize, members: usize },
     StoreUnreachable(String),
 }
@@ -76,6 +78,12 @@ impl fmt::Display for Blocked {
             Self::NobodyLevel => f.write_str(
                 "every member that holds the latest step is out of reach; if they are gone for \
                  good, restart the job from a checkpoint",
+            ),
+            Self::TooManySilent { silent } => write!(
+                f,
+                "{silent} members have gone silent, which is enough to go on without us, so new \
+                 workers cannot take their places; mend the network or, if they are gone for \
+                 good, restart the job from a checkpoint"
             ),
             Self::StoreForgot { witnesses, members } => write!(
                 f,
@@ -109,22 +117,31 @@ impl Decision<'_> {
         let end = self.fate();
         let present = self.present(end)?;
         let candidates = self.candidates(&present);
-        let leaver = self.leaver(end);
+        if end.turn == record.start.turn {
+            self.check_predecessor()?;
+        }
 
-        let enough = |left_out: &BTreeMap<usize, Reason>| {
-            record.members.len() - left_out.len() + candidates.len() >= quorum.min_workers
+        let predecessor = Predecessor::new(record, |place| self.is_dead(place));
+        let seats = |left_out: &BTreeMap<usize, Reason>| {
+            record.members.len() - left_out.len() + candidates.len()
+        };
+        let supersedes = |left_out: &BTreeMap<usize, Reason>, leaver: Option<Incarnation>| {
+            let stay = (0..record.members.len()).filter(|place| !left_out.contains_key(place));
+            let stay = stay.map(|place| self.incarnation(place));
+            predecessor.check_superseded(stay.filter(|&worker| Some(worker) != leaver))
         };
         // A ring with a slow or doubtful member may yet commit, and no ring never does.
         let mut left_out = self.left_out(&present, end);
         for doubt in [Reason::Slow, Reason::Cut, Reason::Idle, Reason::Diverged] {
-            if !enough(&left_out) {
+            if seats(&left_out) < quorum.min_workers || supersedes(&left_out, None).is_err() {
                 left_out.retain(|_, reason| *reason != doubt);
             }
         }
-        if !enough(&left_out) {
-            let present = record.members.len() - left_out.len() + candidates.len();
-            return Err(Blocked::too_few(record, present, left_out.into_keys()));
+        // An empty store is restored even with a short ring, since witnesses heed nothing else.
+        if seats(&left_out) < quorum.min_workers && !self.restoring {
+            return Err(Blocked::too_few(record, seats(&left_out), left_out.into_keys()));
         }
+        supersedes(&left_out, None)?;
         let level = self.tally.reporters_where(|r| r.position.turn >= record.start.turn);
         let stays = |place: usize| !left_out.contains_key(&place);
         if !level.iter().any(stays) {
@@ -132,9 +149,14 @@ impl Decision<'_> {
         }
 
         let mut next = self.successor(end, &left_out);
-        if let Some(leaver) = leaver.filter(|_| stays(self.writer) && level.contains(self.writer)) {
-            next.hand_over(leaver, record.members[self.writer].worker.incarnation);
+        if let Some(leaver) = self.leaver(end)
+            && stays(self.writer)
+            && level.contains(self.writer)
+            && supersedes(&left_out, Some(leaver)).is_ok()
+        {
+            next.hand_over(leaver, self.incarnation(self.writer));
         }
+        next.predecessor = Some(predecessor);
         for candidate in candidates {
             next.admit(candidate);
         }
@@ -161,38 +183,49 @@ impl Decision<'_> {
 
     /// The members that may have a seat in the next ring.
     ///
-    /// A store that has lost our record may have lost a later one too. Any such ring had
-    /// `min_workers` workers. If it must include a witness it never committed anything, and never
-    /// will; what remains to be ruled out is that its record committed an attempt that we abort.
+    /// A store that has lost our record may have lost a later one too. Given enough witnesses, that
+    /// ring includes one, so it never committed anything and never will. What remains to be ruled
+    /// out is that its record committed an attempt that we abort.
     fn present(&self, end: Position) -> Result<MemberSet, Blocked> {
         if !self.restoring {
             return Ok(self.tally.reporters());
         }
-        let record = self.record;
         let witnesses = self.tally.witnesses.get(&self.version).cloned().unwrap_or_default();
-        let known = record.quorum.workers.max(record.members.len() + record.absent.len());
-        let ring_without = |these: usize| known - these >= record.quorum.min_workers;
+        let needed = witnesses_needed(self.record);
         let sent = self.tally.reporters_where(|r| r.progress == Progress::Sent);
         let unready = witnesses.iter().filter(|&place| sent.contains(place)).count();
-        let may_have_committed = !self.tally.dooms(end.turn) && ring_without(unready);
+        let may_have_committed = !self.tally.dooms(end.turn) && unready < needed;
 
-        let (count, members) = (witnesses.len(), record.members.len());
-        if count * 2 <= members || ring_without(count) || (may_have_committed && count < members) {
+        let (count, members) = (witnesses.len(), self.record.members.len());
+        if count < needed || (may_have_committed && count < members) {
             return Err(Blocked::StoreForgot { witnesses: count, members });
         }
         Ok(witnesses)
     }
 
+    /// A ring that has committed nothing must show that enough of the last ring ever heard of it.
+    fn check_predecessor(&self) -> Result<(), Blocked> {
+        let Some(predecessor) = &self.record.predecessor else { return Ok(()) };
+        let mut members = self.tally.reporters();
+        // Once the store has forgotten, the dead may have restored the last ring before they died.
+        if !self.restoring {
+            members.merge(&self.tally.accused_of(Fault::Gone));
+        }
+        let members = members.iter().map(|place| self.incarnation(place));
+        predecessor.check_superseded(members.chain(self.applicants().map(|c| c.worker.incarnation)))
+    }
+
+    fn applicants(&self) -> impl Iterator<Item = &Candidate> {
+        self.requests.iter().filter_map(|request| match request {
+            Request::Admit { candidate, ring } if *ring == self.record.ring => Some(candidate),
+            _ => None,
+        })
+    }
+
     /// Those that ask for a seat, less any whose name a present member still bears.
     fn candidates(&self, present: &MemberSet) -> Vec<&Candidate> {
         let mut by_name = BTreeMap::new();
-        for request in self.requests {
-            if let Request::Admit { candidate, ring } = request
-                && *ring == self.record.ring
-            {
-                by_name.insert(candidate.worker.name.as_str(), candidate);
-            }
-        }
+        by_name.extend(self.applicants().map(|c| (c.worker.name.as_str(), c)));
         for place in present.iter().filter(|&place| !self.has_closed(place)) {
             by_name.remove(self.record.name(place));
         }
@@ -201,6 +234,15 @@ impl Decision<'_> {
 
     fn has_closed(&self, place: usize) -> bool {
         self.tally.excused.get(&place) == Some(&Reason::Closed)
+    }
+
+    fn is_dead(&self, place: usize) -> bool {
+        let gone = |a: &Accusation| a.accused == place && a.fault == Fault::Gone;
+        self.has_closed(place) || self.tally.accusations.iter().any(gone)
+    }
+
+    fn incarnation(&self, place: usize) -> Incarnation {
+        self.record.members[place].worker.incarnation
     }
 
     /// The worker whose residual the writer holds, if that copy is the one that counts.
@@ -215,10 +257,9 @@ impl Decision<'_> {
 
     fn left_out(&self, present: &MemberSet, end: Position) -> BTreeMap<usize, Reason> {
         let mut left_out = self.tally.excused.clone();
-        let gone = self.tally.accused_of(Fault::Gone);
         for place in (0..self.record.members.len()).filter(|&place| !present.contains(place)) {
             if !self.has_closed(place) {
-                let reason = if gone.contains(place) { Reason::Died } else { Reason::Silent };
+                let reason = if self.is_dead(place) { Reason::Died } else { Reason::Silent };
                 left_out.insert(place, reason);
             }
         }
@@ -234,17 +275,15 @@ impl Decision<'_> {
 
         // Of two live members that cannot reach each other, one must go: first, whoever is at the
         // end of most cuts. Ties all break the same way, so that one side of a cut stays whole.
+        // The writer stays, or the new ring might have no member that can ever hear of it.
+        let mut cuts = Vec::from_iter(self.tally.cuts(|place| !left_out.contains_key(&place)));
         loop {
-            let mut cuts = BTreeMap::<usize, usize>::new();
-            for ends in self.tally.accusations.iter().map(|a| [a.accused, a.accuser]) {
-                if ends.iter().all(|end| !left_out.contains_key(end)) {
-                    ends.into_iter().for_each(|end| *cuts.entry(end).or_default() += 1);
-                }
-            }
-            match cuts.into_iter().max_by_key(|&(place, count)| (count, place)) {
-                Some((place, _)) => left_out.insert(place, Reason::Cut),
-                None => return left_out,
-            };
+            let mut counts = vec![0; self.record.members.len()];
+            cuts.iter().flatten().for_each(|&end| counts[end] += 1);
+            let ends = cuts.iter().flatten().copied().filter(|&end| end != self.writer);
+            let Some(worst) = ends.max_by_key(|&end| (counts[end], end)) else { return left_out };
+            left_out.insert(worst, Reason::Cut);
+            cuts.retain(|ends| !ends.contains(&worst));
         }
     }
 
@@ -308,6 +347,7 @@ pub fn found(
             members: Vec::new(),
             absent: Vec::new(),
             write_offs: Vec::new(),
+            predecessor: None,
         },
     };
     candidates.iter().for_each(|candidate| next.admit(candidate));
@@ -323,7 +363,7 @@ fn nonce(version: u64) -> u32 {
 impl Record {
     fn emptied(&self, version: u64, start: Position) -> Self {
         let ring = RingId { number: self.ring.number + 1, nonce: nonce(version) };
-        Self { ring, start, members: Vec::new(), ..self.clone() }
+        Self { ring, start, members: Vec::new(), predecessor: None, ..self.clone() }
     }
 
     fn hand_over(&mut self, leaver: Incarnation, heir: Incarnation) {

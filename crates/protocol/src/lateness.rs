@@ -29,12 +29,13 @@ pub struct Lateness {
     pub roll: Roll,
     pub since: Duration,
     /// The roll has news for our neighbours.
-    pub unsent: bool,
+    unsent: bool,
+    gossiped: Duration,
 }
 
 impl Lateness {
     pub fn new(turn: u64, now: Duration) -> Self {
-        Self { roll: Roll { turn, ..Roll::default() }, since: now, unsent: true }
+        Self { roll: Roll { turn, ..Roll::default() }, since: now, unsent: true, gossiped: now }
     }
 
     pub fn merge(&mut self, other: &Roll) {
@@ -47,6 +48,16 @@ impl Lateness {
         } else if self.roll.late.contains(me) {
             self.unsent |= self.roll.arrived.insert(me);
         }
+    }
+
+    /// Whether to send the roll to our neighbours now. It is repeated even without news, since they
+    /// may have gone on to another ring, and would no longer care that their answer was lost.
+    pub fn gossip(&mut self, now: Duration, repeat: Duration) -> bool {
+        let due = self.unsent || now >= self.gossiped + repeat;
+        if due {
+            (self.gossiped, self.unsent) = (now, false);
+        }
+        due
     }
 
     pub fn awaited(&self) -> impl Iterator<Item = usize> + '_ {

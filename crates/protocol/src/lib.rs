@@ -7,6 +7,7 @@
 //! - `ballot`: a healthy turn. Votes go up a tree, and the commit comes down.
 //! - `tally`: after a fault, members stop for good and gossip where they stood.
 //! - `decide`: from a tally to the next [`Record`], which one compare-and-swap makes true.
+//! - `predecessor`: why a store that forgets cannot bring an old ring back to life.
 //! - `change`: when to gossip, whom to probe, and whose turn it is to try the store.
 //! - `lateness`: who has yet to hand in a gradient.
 //! - [`Member`] joins these. Events go in, and [`Output`]s come out.
@@ -17,6 +18,7 @@ mod decide;
 mod lateness;
 mod member;
 mod message;
+mod predecessor;
 mod record;
 mod set;
 mod tally;

@@ -122,6 +122,12 @@ impl Tally {
         accounted.len() == members
     }
 
+    /// The pairs of `live` members that cannot reach each other.
+    pub fn cuts(&self, live: impl Fn(usize) -> bool) -> impl Iterator<Item = [usize; 2]> {
+        let pairs = self.accusations.iter().map(|a| [a.accused, a.accuser]);
+        pairs.filter(move |ends| ends.iter().all(|&end| live(end)))
+    }
+
     /// The furthest that any reporter has come.
     pub fn latest(&self) -> Option<Position> {
         self.reports.keys().map(|report| report.position).max()

@@ -297,6 +297,12 @@ impl Member {
             self.commit_if_passed(ended);
         }
 
+        // A hand-over must not take effect twice, though the leaver be back under the same account.
+        let gifts = |record: &Record| record.find(&self.me.name).map(|(_, account)| account.gifts);
+        if gifts(&record) != gifts(&self.record) {
+            self.requests.retain(|request| !matches!(request, Request::HandOver { .. }));
+        }
+        self.unsettled = self.in_doubt() && self.position.turn < record.start.turn;
         self.record = record.clone();
         self.progress = Progress::Partial;
         (self.lateness, self.store_forgot, self.asked_for_record) = (None, None, None);

@@ -2,7 +2,8 @@
 //!
 //! Whoever drives a [`Member`] feeds it events, calls [`Member::tick`] after each batch of them and
 //! at least every [`Member::tick_interval`], and carries out its [`Output`]s in order. Messages may
-//! be delayed, reordered or duplicated. If one is lost, one end must come to `suspect` the other.
+//! be delayed, reordered or duplicated. If one is lost, or a piece of a gradient is, its sender
+//! must come to `suspect` the recipient, who may still be in an earlier ring and so not care.
 
 mod changing;
 mod stepping;
@@ -92,6 +93,8 @@ pub struct Member {
     phase: Phase,
     position: Position,
     progress: Progress,
+    /// Our last attempt's turn has ended without us, and only its replay tells whether we counted.
+    unsettled: bool,
     /// Since when our caller has been waiting for this turn.
     handed_in: Option<Duration>,
     lateness: Option<Lateness>,
@@ -118,6 +121,7 @@ impl Member {
             phase: Phase::Outside,
             position: Position::default(),
             progress: Progress::Partial,
+            unsettled: false,
             handed_in: None,
             lateness: None,
             requests: Vec::new(),
@@ -162,6 +166,7 @@ impl Member {
     /// Whether our next turn may commit, or have committed, with what we have already sent.
     pub fn in_doubt(&self) -> bool {
         match &self.phase {
+            _ if self.unsettled => true,
             Phase::Stopped(change) if change.tally.dooms(self.position.turn) => false,
             _ => self.progress != Progress::Partial,
         }
@@ -202,7 +207,7 @@ impl Member {
             self.place().is_none() || position.turn <= self.record.start.turn,
             "a ring cannot have committed a turn without one of its members"
         );
-        (self.position, self.handed_in) = (position, None);
+        (self.position, self.handed_in, self.unsettled) = (position, None, false);
     }
 
     pub fn receive(&mut self, from: Incarnation, message: Message, now: Duration) {
@@ -215,7 +220,13 @@ impl Member {
             (Body::Record(record), _) => self.offer(record, now),
             (Body::WantRecord, _) => self.reply(from, Body::Record(self.record.clone())),
             _ if ring.number < self.record.ring.number => self.reply(from, Body::Announce),
-            _ if ring != self.record.ring => self.heard_of_ring(from, ring.number, now),
+            (body, _) if ring != self.record.ring => {
+                // Of two rings of one number, either may be the one that the store has lost.
+                if ring.number == self.record.ring.number && !matches!(body, Body::Announce) {
+                    self.reply(from, Body::Announce);
+                }
+                self.heard_of_ring(from, ring.number, now);
+            }
             (_, None) | (Body::Announce, _) => {}
             _ if self.place().is_none() => {}
             (Body::Vote { turn, vote, norm }, Some(sender)) => {

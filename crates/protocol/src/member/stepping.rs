@@ -127,7 +127,7 @@ impl Member {
         lateness.answer(self.place, handed_in);
         if !handed_in && now + roll_after >= lateness.since + self.timing.step_timeout {
             self.excuse(Reason::Idle, now);
-        } else if std::mem::take(&mut lateness.unsent) {
+        } else if lateness.gossip(now, roll_after) {
             let roll = Body::Waiting(lateness.roll.clone());
             self.gossip(&roll);
         }

@@ -26,7 +26,9 @@ impl Ring {
         self.withdraw(&mut node.state.lock());
         let mut patience = Patience::new(self);
         self.wait(caller, Model::Unknown, |state| {
-            match state.may_move_residual() && !state.member.in_doubt() {
+            // Once a record has passed our turn, it names the residual that counts.
+            let passed = state.member.position().turn < state.member.record().start.turn;
+            match state.may_move_residual() && (passed || !state.member.in_doubt()) {
                 true => {
                     state.refuses_gifts = true;
                     Some(Ok(()))

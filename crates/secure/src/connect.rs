@@ -46,7 +46,8 @@ async fn dial(address: SocketAddr, secret: &Secret) -> io::Result<Stream> {
     let socket = TcpStream::connect(address).await?;
     socket.set_nodelay(true)?;
     let connector = TlsConnector::from(secret.0.client.clone());
-    let mut stream = connector.connect(secret.0.name.clone().into(), socket).await?;
+    let mut stream =
+        connector.connect(secret.0.name.clone().into(), crate::buffered(socket)).await?;
     if stream.read_u8().await? != WELCOME {
         return Err(io::Error::new(ErrorKind::InvalidData, "the listener speaks another protocol"));
     }

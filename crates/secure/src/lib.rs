@@ -9,13 +9,25 @@ mod secret;
 mod tls;
 mod value;
 
+use tokio::io::BufReader;
+use tokio::net::TcpStream;
+
 pub use connect::{ConnectError, connect};
 pub use listener::{BindError, Listener};
 pub use secret::{SIGNATURE_LEN, Secret};
 pub use value::{read_value, write_value};
 
-/// An authenticated, encrypted connection with `TCP_NODELAY` set. `get_ref().0` is its socket.
-pub type Stream = tokio_rustls::TlsStream<tokio::net::TcpStream>;
+/// An authenticated, encrypted connection with `TCP_NODELAY` set. See also [`socket_of`].
+pub type Stream = tokio_rustls::TlsStream<BufReader<TcpStream>>;
+
+pub fn socket_of(stream: &Stream) -> &TcpStream {
+    stream.get_ref().0.get_ref()
+}
+
+/// rustls reads 4 KiB at a time, which must not each be a system call.
+fn buffered(socket: TcpStream) -> BufReader<TcpStream> {
+    BufReader::with_capacity(64 << 10, socket)
+}
 
 /// The listener's first byte. In TLS 1.3 a client finishes before the server has checked it, so
 /// only this tells the client that its connection was accepted.

@@ -150,7 +150,7 @@ async fn handshake(
     knows_name: Arc<AtomicBool>,
 ) -> io::Result<Stream> {
     socket.set_nodelay(true)?;
-    let hello = LazyConfigAcceptor::new(Acceptor::default(), socket).await?;
+    let hello = LazyConfigAcceptor::new(Acceptor::default(), crate::buffered(socket)).await?;
     let name_matches = hello.client_hello().server_name() == Some(secret.0.name.as_ref());
     knows_name.store(name_matches, Ordering::Relaxed);
     // Records that came with the hello, as a replay's do, would otherwise wait for the next read.

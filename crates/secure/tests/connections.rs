@@ -81,7 +81,7 @@ async fn only_loopback_may_listen_without_a_secret() {
         assert!(matches!(outcome, Err(BindError::NoSecret(_))));
         let mut listener = Listener::bind(LOOPBACK.parse().unwrap(), &none).unwrap();
         let (client, _) = tokio::join!(connect(listener.local_address(), &none), listener.accept());
-        assert!(client.unwrap().get_ref().0.nodelay().unwrap());
+        assert!(ringsum_secure::socket_of(&client.unwrap()).nodelay().unwrap());
     }
 }
 

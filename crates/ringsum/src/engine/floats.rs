@@ -3,36 +3,70 @@
 use std::fs::File;
 use std::io;
 use std::ops::Range;
+use std::os::fd::AsFd;
 
-use memmap2::{Advice, MmapOptions, MmapRaw};
+use rustix::fs::{FallocateFlags, fallocate};
+use rustix::mm::{Advice, MapFlags, ProtFlags, madvise, mmap, mmap_anonymous, munmap};
+
+/// With small pages the codec takes an eighth longer, in misses of the TLB.
+const HUGE_PAGE_BYTES: usize = 2 << 20;
+const READ_WRITE: ProtFlags = ProtFlags::READ.union(ProtFlags::WRITE);
 
 pub struct Floats {
-    map: MmapRaw,
+    /// The addresses that we own, which start at most a huge page before the floats do.
+    reserved: Range<usize>,
     len: usize,
 }
 
 impl Floats {
     pub(crate) fn zeroed(len: usize) -> io::Result<Self> {
-        let map = MmapOptions::new().len(4 * len.max(1)).map_anon()?;
-        _ = map.advise(Advice::HugePage);
-        Ok(Self::new(map.into(), len))
+        let floats = Self::reserve(len)?;
+        floats.advise(Advice::LinuxHugepage);
+        floats.advise(Advice::LinuxPopulateWrite);
+        Ok(floats)
     }
 
-    /// The file must be long enough, and nobody else may write to it.
+    /// Lengthens the file if need be. Nobody else may write to it.
     pub(crate) fn in_file(file: &File, len: usize) -> io::Result<Self> {
-        let map = MmapOptions::new().len(4 * len).map_raw(file)?;
-        _ = map.advise(Advice::HugePage);
-        Ok(Self::new(map, len))
+        let (floats, bytes) = (Self::reserve(len)?, 4 * len);
+        let (start, flags) = (floats.as_ptr().cast(), MapFlags::SHARED | MapFlags::FIXED);
+        // SAFETY: this replaces only addresses that we have just reserved.
+        unsafe { mmap(start, bytes, READ_WRITE, flags, file.as_fd(), 0) }?;
+
+        // Shared memory has huge pages only where it asks to have small ones merged. That is
+        // quick if each huge page is to be made from just one. A refusal only costs speed.
+        let allocate = |at: usize, bytes: usize| {
+            fallocate(file, FallocateFlags::empty(), at as u64, bytes as u64)
+        };
+        (0..bytes)
+            .step_by(HUGE_PAGE_BYTES)
+            .chain([bytes - 1])
+            .try_for_each(|at| allocate(at, 1))?;
+        // SAFETY: the range is our own, and this advice changes none of its contents.
+        unsafe { libc::madvise(start, bytes, libc::MADV_COLLAPSE) };
+        // A full disk must be an error now, and not a bus error in the middle of a step.
+        allocate(0, bytes)?;
+        floats.advise(Advice::LinuxPopulateWrite);
+        Ok(floats)
     }
 
-    fn new(map: MmapRaw, len: usize) -> Self {
-        // Takes the page faults now, and not in the first steps. An old kernel just takes them then.
-        _ = map.advise(Advice::PopulateWrite);
-        Self { map, len }
+    fn reserve(len: usize) -> io::Result<Self> {
+        let bytes = 4 * len + HUGE_PAGE_BYTES;
+        // SAFETY: the kernel chooses the address, so nothing is replaced.
+        let start =
+            unsafe { mmap_anonymous(std::ptr::null_mut(), bytes, READ_WRITE, MapFlags::PRIVATE) }?
+                as usize;
+        Ok(Self { reserved: start..start + bytes, len })
+    }
+
+    /// A kernel that does not know the advice costs speed, and nothing else.
+    fn advise(&self, advice: Advice) {
+        // SAFETY: the range is our own, and we give no advice that changes its contents.
+        _ = unsafe { madvise(self.as_ptr().cast(), 4 * self.len, advice) };
     }
 
     pub fn as_ptr(&self) -> *mut f32 {
-        self.map.as_mut_ptr().cast()
+        self.reserved.start.next_multiple_of(HUGE_PAGE_BYTES) as *mut f32
     }
 
     pub(crate) fn all_mut(&mut self) -> &mut [f32] {
@@ -55,5 +89,12 @@ impl Floats {
         assert!(part.start <= part.end && part.end <= self.len);
         // SAFETY: as in `slice`.
         unsafe { std::slice::from_raw_parts_mut(self.as_ptr().add(part.start), part.len()) }
+    }
+}
+
+impl Drop for Floats {
+    fn drop(&mut self) {
+        // SAFETY: the addresses are ours, and no slice of them outlives us.
+        _ = unsafe { munmap(self.reserved.start as *mut _, self.reserved.len()) };
     }
 }

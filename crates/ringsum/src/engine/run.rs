@@ -161,9 +161,9 @@ impl Run {
         self.decodes.push_back(index);
     }
 
-    /// Whether [`Run::next_job`] would give one.
-    pub fn has_job(&self, has_room: impl Fn(Incarnation) -> bool) -> bool {
-        !self.relays.is_empty() || !self.decodes.is_empty() || self.leaf_may_go(has_room)
+    /// How many jobs [`Run::next_job`] is sure to give.
+    pub fn jobs_due(&self, has_room: impl Fn(Incarnation) -> bool) -> usize {
+        self.relays.len() + self.decodes.len() + usize::from(self.leaf_may_go(has_room))
     }
 
     fn leaf_may_go(&self, has_room: impl Fn(Incarnation) -> bool) -> bool {

@@ -119,7 +119,8 @@ impl Link {
     pub(super) async fn carry(&self, stream: Stream, listener: &impl Listen) {
         self.open.store(true, Relaxed);
         // SAFETY: the halves of the stream keep the socket open until this function ends.
-        let socket = unsafe { BorrowedFd::borrow_raw(stream.get_ref().0.as_raw_fd()) };
+        let socket =
+            unsafe { BorrowedFd::borrow_raw(ringsum_secure::socket_of(&stream).as_raw_fd()) };
         let (reader, writer) = tokio::io::split(stream);
         let socket = SockRef::from(&socket);
         // BBR slows rings by a third or more. Each of these only tunes, so a refusal is no error.
@@ -156,7 +157,7 @@ impl Link {
     ) -> io::Result<()> {
         let (mut batch, mut priority) = (Vec::new(), None);
         loop {
-            let closing = self.take_batch(&mut batch, listener);
+            let (closing, made_room) = self.take_batch(&mut batch);
             if batch.is_empty() {
                 if closing {
                     writer.shutdown().await?;
@@ -185,11 +186,14 @@ impl Link {
                 self.spoke.store(true, Relaxed);
             }
             batch.clear();
+            if made_room {
+                listener.on_room();
+            }
         }
     }
 
-    /// Returns whether the link is closing.
-    fn take_batch(&self, batch: &mut Vec<Outgoing>, listener: &impl Listen) -> bool {
+    /// Returns whether the link is closing, and whether this gave it room that it did not have.
+    fn take_batch(&self, batch: &mut Vec<Outgoing>) -> (bool, bool) {
         let mut queue = self.queue.lock();
         batch.extend(queue.control.drain(..).map(Outgoing::Control));
         let mut taken = 0;
@@ -202,9 +206,6 @@ impl Link {
         let closing = queue.closing;
         drop(queue);
         let before = self.queued_bytes.fetch_sub(taken, Relaxed);
-        if before >= QUEUE_BYTES && before - taken < QUEUE_BYTES {
-            listener.on_room();
-        }
-        closing
+        (closing, before >= QUEUE_BYTES && before - taken < QUEUE_BYTES)
     }
 }

@@ -13,8 +13,14 @@ use crate::residual::Stamp;
 
 /// Up to this many values take less time to encode than a thread takes to wake.
 const INLINE_VALUES: usize = 1 << 16;
-/// One thread gets through this many values in a small part of any step.
-const VALUES_PER_THREAD: usize = 1 << 26;
+/// A network thread that takes this long over a chunk keeps no link waiting.
+const LIGHT_CHUNK_VALUES: usize = 1 << 17;
+/// It does no more jobs than this before it goes back to its links.
+const LIGHT_JOBS: usize = 4;
+/// Each thread that is awake should have this many values waiting, before another is woken.
+const BACKLOG_VALUES: usize = 1 << 19;
+/// A model smaller than this for each thread would never keep them busy.
+const VALUES_PER_THREAD: usize = 1 << 22;
 /// More than this gain nothing, since memory is by then the limit.
 const MOST_THREADS: usize = 8;
 
@@ -28,22 +34,50 @@ pub fn thread_count(config: &Config, layout: &Layout) -> usize {
     }
 }
 
-impl State {
-    pub(super) fn has_work(&self) -> bool {
-        matches!(self.settling, Settling::Due { .. })
-            || self.run.as_ref().is_some_and(|run| run.has_job(|peer| self.links.has_room(peer)))
-    }
-}
-
 impl Node {
+    /// Wakes a compute thread if there is work and none is awake, or if those that are fall behind.
+    pub(super) fn hand_out_work(&self, state: &mut MutexGuard<'_, State>) {
+        if self.compute_threads == 0 {
+            while self.compute_once(state) {}
+        } else {
+            self.wake_if_behind(state);
+        }
+    }
+
+    fn wake_if_behind(&self, state: &mut State) {
+        let jobs = usize::from(matches!(state.settling, Settling::Due { .. }))
+            + state.run.as_ref().map_or(0, |run| run.jobs_due(|peer| state.links.has_room(peer)));
+        let behind =
+            jobs > 0 && jobs * self.chunk_values(state) >= state.computing * BACKLOG_VALUES;
+        if behind && self.work.notify_one() {
+            state.computing += 1;
+        }
+    }
+
+    /// As [`Node::follow_up`], for a network thread. While the wire sets the pace, chunks come one
+    /// at a time, and to do a small one's work at once costs less than to wake a thread for it.
+    pub(super) fn pitch_in(&self, state: &mut MutexGuard<'_, State>) {
+        self.advance(state);
+        if state.computing == 0 && self.chunk_values(state) <= LIGHT_CHUNK_VALUES {
+            _ = (0..LIGHT_JOBS)
+                .all(|_| state.settling == Settling::Done && self.compute_once(state));
+        }
+        self.hand_out_work(state);
+    }
+
+    fn chunk_values(&self, state: &State) -> usize {
+        self.layout.buffer_len() / state.routing.as_ref().map_or(1, |routing| routing.chunks.len())
+    }
     pub(super) fn start_computing(&self) {
         for _ in 0..self.compute_threads {
             let node = self.this.upgrade().expect("we are being called through it");
             let work = move || {
                 let _alarm = Alarm(&node);
                 let mut state = node.state.lock();
+                state.computing += 1;
                 while state.failure.is_none() {
                     if !node.compute_once(&mut state) {
+                        state.computing -= 1;
                         node.work.wait(&mut state);
                     }
                 }
@@ -73,8 +107,8 @@ impl Node {
             let Some(job) = run.next_job(submission, |peer| links.has_room(peer)) else {
                 return false;
             };
-            if state.has_work() {
-                self.work.notify_one();
+            if state.computing > 0 {
+                self.wake_if_behind(state);
             }
             // Taken before the state is let go, so that no later attempt can slip in between.
             let workspace = self.workspace.read();

@@ -42,9 +42,6 @@ impl Node {
         }
         self.start_run(state, now);
         self.send_chunks(state);
-        if state.has_work() {
-            self.work.notify_one();
-        }
     }
 
     fn carry_out(&self, state: &mut State, output: Output) {
@@ -301,11 +298,13 @@ impl Listen for Node {
     }
 
     fn on_chunk(&self, from: Incarnation, frame: Frame) {
-        self.update(|state, now| self.take_chunk(state, from, frame, now));
+        let mut state = self.state.lock();
+        self.take_chunk(&mut state, from, frame, self.now());
+        self.pitch_in(&mut state);
     }
 
     fn on_room(&self) {
-        self.update(|_, _| {});
+        self.pitch_in(&mut self.state.lock());
     }
 
     fn on_sent(&self, bytes: usize) {

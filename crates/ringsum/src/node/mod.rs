@@ -70,6 +70,8 @@ pub struct State {
     pub settling: Settling,
     pub submission: Option<Submission>,
     pub run: Option<Run>,
+    /// How many compute threads are at work, or have been woken to it.
+    computing: usize,
     /// Frames of an attempt that we have yet to start.
     early: Vec<(Incarnation, Frame)>,
     early_bytes: usize,
@@ -150,6 +152,7 @@ impl Node {
                 settling: Settling::Unknown,
                 submission: None,
                 run: None,
+                computing: 0,
                 early: Vec::new(),
                 early_bytes: 0,
                 ready: None,
@@ -218,9 +221,7 @@ impl Node {
     /// As [`Node::update`], for a thread that already holds the lock. It may be let go meanwhile.
     pub fn follow_up(&self, state: &mut MutexGuard<'_, State>) {
         self.advance(state);
-        if self.compute_threads == 0 {
-            while self.compute_once(state) {}
-        }
+        self.hand_out_work(state);
     }
 
     pub fn say(&self, level: Level, line: String) {
@@ -243,7 +244,7 @@ impl Node {
         state.early.clear();
         state.history.clear();
         self.stop.cancel();
-        self.work.notify_all();
+        state.computing += self.work.notify_all();
         self.news.notify_all();
     }
 

@@ -57,9 +57,9 @@ impl Slot {
     /// Opens what an earlier life has left, or else makes an empty slot.
     pub fn open(home: &Home, suffix: &str, checksum: impl Fn(&[f32]) -> u64) -> io::Result<Self> {
         let len = home.values + SEAL_FLOATS;
-        let backing = home.path(suffix).map(|path| Backing::open(path, len * 4)).transpose()?;
+        let backing = home.path(suffix).map(Backing::open).transpose()?;
         let floats = match &backing {
-            Some(backing) => Floats::in_file(&backing.file, len)?,
+            Some(backing) => backing.map(len)?,
             None => Floats::zeroed(len)?,
         };
         let mut slot = Self { floats, home: home.clone(), backing, stamp: Mutex::new(None) };
@@ -138,7 +138,7 @@ impl Home {
 }
 
 impl Backing {
-    fn open(path: PathBuf, bytes: usize) -> io::Result<Self> {
+    fn open(path: PathBuf) -> io::Result<Self> {
         let open = |path: &Path| {
             File::options()
                 .read(true)
@@ -162,16 +162,16 @@ impl Backing {
                 io::copy(&mut held, &mut backing.file)?;
             }
         }
-        // Reserved now, because a full disk would otherwise be a bus error in the middle of a step.
-        let fresh = backing.file.metadata()?.len() == 0;
-        let flags = rustix::fs::FallocateFlags::empty();
-        if let Err(error) = rustix::fs::fallocate(&backing.file, flags, 0, bytes as u64) {
-            if fresh {
-                _ = fs::remove_file(&backing.path);
-            }
-            return Err(error.into());
-        }
         Ok(backing)
+    }
+
+    fn map(&self, len: usize) -> io::Result<Floats> {
+        let fresh = self.file.metadata()?.len() == 0;
+        Floats::in_file(&self.file, len).inspect_err(|_| {
+            if fresh && self.draft.is_none() {
+                _ = fs::remove_file(&self.path);
+            }
+        })
     }
 }
 

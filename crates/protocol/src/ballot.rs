@@ -6,6 +6,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use crate::record::Verdict;
+use crate::traffic::{Flow, Traffic};
 
 /// A hop costs more than a message, so the tree is wide: two levels reach 273 members.
 const FAN_OUT: usize = 16;
@@ -30,9 +31,14 @@ pub struct Summary {
     pub last_in: usize,
     pub shortest_wait_s: f32,
     pub longest_wait_s: f32,
+    pub traffic: Traffic,
 }
 
 impl Summary {
+    pub fn bottleneck(&self) -> Option<Flow> {
+        self.traffic.bottleneck(self.shortest_wait_s)
+    }
+
     fn add(self, other: Self) -> Self {
         let last = if other.shortest_wait_s < self.shortest_wait_s { other } else { self };
         Self {
@@ -40,6 +46,7 @@ impl Summary {
             residual_energy: self.residual_energy + other.residual_energy,
             keep_history: self.keep_history || other.keep_history,
             longest_wait_s: self.longest_wait_s.max(other.longest_wait_s),
+            traffic: self.traffic.add(other.traffic),
             ..last
         }
     }

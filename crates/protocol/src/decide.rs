@@ -59,7 +59,9 @@ impl Blocked {
     ) -> Self {
         let absent = record.absent.iter().map(|absentee| absentee.worker.name.as_str());
         let missing = missing.map(|place| record.name(place)).chain(absent).map(str::to_owned);
-        Self::TooFew { present, needed: record.quorum.min_workers, missing: missing.collect() }
+        let mut missing = Vec::from_iter(missing);
+        missing.sort();
+        Self::TooFew { present, needed: record.quorum.min_workers, missing }
     }
 }
 

@@ -1,7 +1,8 @@
 //! Finds out who a slow turn is waiting for.
 //!
 //! A member that has waited a while starts a roll call, which spreads by gossip. A hung trainer's
-//! native threads still answer it, so the culprit names itself, and in the end excuses itself.
+//! native threads still answer it, so the culprit names itself, and in the end excuses itself. A
+//! paused process cannot, so its neighbours name it.
 
 use std::time::Duration;
 
@@ -16,11 +17,15 @@ pub struct Roll {
     late: MemberSet,
     /// Those of them that have since.
     arrived: MemberSet,
+    /// Members that a neighbour has not heard from for a while.
+    silent: MemberSet,
+    /// Those of them that have spoken since.
+    woken: MemberSet,
 }
 
 impl Roll {
     pub fn fits(&self, members: usize) -> bool {
-        self.late.fits(members) && self.arrived.fits(members)
+        [&self.late, &self.arrived, &self.silent, &self.woken].iter().all(|set| set.fits(members))
     }
 }
 
@@ -40,9 +45,17 @@ impl Lateness {
 
     pub fn merge(&mut self, other: &Roll) {
         self.unsent |= self.roll.late.merge(&other.late) | self.roll.arrived.merge(&other.arrived);
+        self.unsent |= self.roll.silent.merge(&other.silent) | self.roll.woken.merge(&other.woken);
+    }
+
+    pub fn miss(&mut self, member: usize) {
+        self.unsent |= self.roll.silent.insert(member);
     }
 
     pub fn answer(&mut self, me: usize, handed_in: bool) {
+        if self.roll.silent.contains(me) {
+            self.unsent |= self.roll.woken.insert(me);
+        }
         if !handed_in {
             self.unsent |= self.roll.late.insert(me);
         } else if self.roll.late.contains(me) {
@@ -58,6 +71,10 @@ impl Lateness {
             (self.gossiped, self.unsent) = (now, false);
         }
         due
+    }
+
+    pub fn silent(&self) -> impl Iterator<Item = usize> + '_ {
+        self.roll.silent.iter().filter(|&member| !self.roll.woken.contains(member))
     }
 
     pub fn awaited(&self) -> impl Iterator<Item = usize> + '_ {

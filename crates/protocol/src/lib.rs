@@ -10,6 +10,7 @@
 //! - `predecessor`: why a store that forgets cannot bring an old ring back to life.
 //! - `change`: when to gossip, whom to probe, and whose turn it is to try the store.
 //! - `lateness`: who has yet to hand in a gradient.
+//! - `traffic`: which flow, if any, held a turn up.
 //! - [`Member`] joins these. Events go in, and [`Output`]s come out.
 
 mod ballot;
@@ -22,6 +23,7 @@ mod predecessor;
 mod record;
 mod set;
 mod tally;
+mod traffic;
 
 pub use ballot::{Summary, Vote};
 pub use decide::{Blocked, Candidate, Request, found};
@@ -32,3 +34,4 @@ pub use record::{
     Verdict, Worker, WriteOff,
 };
 pub use tally::Fault;
+pub use traffic::{Flow, Traffic};

@@ -3,6 +3,7 @@
 mod caller;
 mod config;
 mod coordinator;
+mod observer;
 mod ring;
 
 use pyo3::prelude::*;
@@ -14,6 +15,7 @@ fn _core(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_class::<config::Config>()?;
     module.add_class::<config::Log>()?;
     module.add_class::<coordinator::Coordinator>()?;
+    module.add_class::<observer::Observer>()?;
     module.add_class::<ring::Ring>()
 }
 

@@ -6,6 +6,7 @@
 //! - `engine` moves one attempt's chunks through the codec.
 //! - `net` is connections and what travels on them.
 //! - `residual` keeps the residual where it outlives the process.
+//! - `status` shows a job to an [`Observer`].
 
 mod config;
 mod engine;
@@ -19,6 +20,7 @@ mod node;
 mod registry;
 mod residual;
 mod ring;
+mod status;
 mod terms;
 
 pub use config::Config;
@@ -26,6 +28,7 @@ pub use engine::{Floats, Gradient, Refusal};
 pub use error::{CallerError, Error};
 pub use log::{Level, Log};
 pub use ring::{Caller, Checkpoint, Report, Ring, Step};
+pub use status::{Observer, Status};
 
 /// Workers of one job must run the same version.
 pub const VERSION: &str = env!("CARGO_PKG_VERSION");

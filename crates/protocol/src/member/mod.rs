@@ -185,6 +185,19 @@ impl Member {
         places.map(|place| self.record.name(place)).collect()
     }
 
+    /// The members that a slow turn has not heard from, though `patience` has not yet run out.
+    pub fn silent(&self) -> Vec<&str> {
+        let places = self.lateness.iter().flat_map(Lateness::silent);
+        places.map(|place| self.record.name(place)).collect()
+    }
+
+    /// `peer` has been quiet for a while. This only names it, in case a slow turn wonders why.
+    pub fn miss(&mut self, peer: Incarnation) {
+        if let Some((lateness, place)) = self.lateness.as_mut().zip(self.record.place_of(peer)) {
+            lateness.miss(place);
+        }
+    }
+
     /// Adds the members that we exchange gradients with to those that we watch and gossip with.
     /// Call it after each [`Output::Ring`].
     pub fn meet(&mut self, places: impl IntoIterator<Item = usize>) {

@@ -23,6 +23,7 @@ use crate::net::{Answer, Ask, DialError, Door, Phone, Purpose, Visitor, answer, 
 use crate::node::Parts;
 use crate::registry::Registry;
 use crate::residual::Stamp;
+use crate::status::LobbyView;
 use crate::terms::Terms;
 
 const ENROL_EVERY: Duration = Duration::from_secs(2);
@@ -123,6 +124,12 @@ impl Hall {
         );
         let given_up = self.quarrel.is_some() && self.arrival.elapsed() >= AFTER_QUARREL;
         Answer::Enrolled { present: self.guests.len(), quarrel: self.quarrel.clone(), given_up }
+    }
+
+    fn view(&self, workers: usize) -> Answer {
+        let present = self.guests.keys().cloned().collect();
+        let view = LobbyView { workers, present, quarrel: self.quarrel.clone() };
+        if self.hosting { Answer::Lobby(view) } else { Answer::Later }
     }
 
     fn refuse(&mut self, why: String) {
@@ -341,6 +348,7 @@ impl Lobby<'_> {
                         Ask::Enrol { holds, fingerprint, replaces } if hall.lock().hosting => {
                             hall.lock().enrol(&visitor.worker, holds, fingerprint, replaces)
                         }
+                        Ask::Status => hall.lock().view(workers),
                         _ => Answer::Later,
                     };
                     answer(&mut visitor.stream, &reply).await?;

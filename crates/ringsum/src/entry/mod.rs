@@ -38,7 +38,7 @@ pub fn shuffled<'a>(record: &'a Record, me: &Worker) -> Vec<&'a Worker> {
 }
 
 /// The first answer from any of `workers`. The next is called whenever the last fails or is slow.
-async fn first_answer<'a, T, F: Future<Output = Option<T>>>(
+pub async fn first_answer<'a, T, F: Future<Output = Option<T>>>(
     workers: Vec<&'a Worker>,
     call: impl Fn(&'a Worker) -> F,
 ) -> Option<T> {

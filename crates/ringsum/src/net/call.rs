@@ -16,6 +16,7 @@ use tokio::time::timeout;
 use super::door::{DialError, Identity, Purpose};
 use crate::history::Piece;
 use crate::residual::Stamp;
+use crate::status::{LobbyView, Pulse};
 use crate::terms::Terms;
 
 /// Anything large is moved in parts of this size, so that every wait can have a limit.
@@ -40,6 +41,8 @@ pub enum Ask {
     },
     Record,
     Standing,
+    /// From an observer, to a member or to the host of a lobby.
+    Status,
     /// One share of each of these turns' results.
     History {
         turns: Range<u64>,
@@ -81,6 +84,8 @@ pub enum Answer {
     OtherTerms(Box<Terms>),
     Record(Arc<Record>),
     Standing(Standing),
+    Pulse(Box<Pulse>),
+    Lobby(LobbyView),
     History {
         pieces: Vec<Piece>,
         next_turn: u64,

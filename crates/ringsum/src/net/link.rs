@@ -14,6 +14,7 @@ use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::sync::Notify;
 
 use super::frame::{self, Frame, Incoming, Pool};
+use super::meter::Meter;
 
 /// New chunks are started only while less than this is queued, and the kernel is left to hold no
 /// more unsent. The link stays busy, and a chunk that we relay never waits behind a long queue.
@@ -59,6 +60,7 @@ pub struct Link {
     queue: Mutex<Queue>,
     queued_bytes: AtomicUsize,
     wake: Notify,
+    pub(super) meter: Meter,
     pub(super) open: AtomicBool,
     pub(super) carries_chunks: AtomicBool,
     /// Set by traffic, and cleared by whoever watches the link. `spoke` counts only chunks, and
@@ -75,6 +77,7 @@ impl Link {
             queue: Mutex::default(),
             queued_bytes: AtomicUsize::new(0),
             wake: Notify::new(),
+            meter: Meter::default(),
             open: AtomicBool::new(false),
             carries_chunks: AtomicBool::new(carries_chunks),
             heard: AtomicBool::new(true),
@@ -121,14 +124,15 @@ impl Link {
         // SAFETY: the halves of the stream keep the socket open until this function ends.
         let socket =
             unsafe { BorrowedFd::borrow_raw(ringsum_secure::socket_of(&stream).as_raw_fd()) };
-        let (reader, writer) = tokio::io::split(stream);
+        let (mut reader, mut writer) = tokio::io::split(stream);
+        let _metered = self.meter.attach(socket);
         let socket = SockRef::from(&socket);
         // BBR slows rings by a third or more. Each of these only tunes, so a refusal is no error.
         _ = socket.set_tcp_congestion(b"cubic");
         _ = socket.set_tcp_notsent_lowat(QUEUE_BYTES as u32);
         tokio::select! {
-            _ = self.read_all(reader, listener) => {}
-            _ = self.write_all(writer, &socket, listener) => {}
+            _ = self.read_all(&mut reader, listener) => {}
+            _ = self.write_all(&mut writer, &socket, listener) => {}
         }
     }
 

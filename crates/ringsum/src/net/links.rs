@@ -13,11 +13,14 @@ use tokio::task::AbortHandle;
 use super::door::{DialError, Identity, Purpose};
 use super::frame::{self, Frame};
 use super::link::{Link, Listen};
+use super::meter::Reading;
 
 /// A link to a worker that is no longer a neighbour is closed once unused for this long.
 const LINGER: Duration = Duration::from_secs(5);
 /// How many times in each `patience` a link is looked at, and pinged if it is idle.
 const LOOKS_PER_PATIENCE: u32 = 10;
+/// However long the `patience`, a peer that is silent for twice this can then be named.
+const LONGEST_LOOK_INTERVAL: Duration = Duration::from_secs(1);
 
 struct Watched {
     link: Arc<Link>,
@@ -136,7 +139,21 @@ impl<L: Listen> Links<L> {
     }
 
     pub fn look_interval(&self) -> Duration {
-        self.patience / LOOKS_PER_PATIENCE
+        (self.patience / LOOKS_PER_PATIENCE).min(LONGEST_LOOK_INTERVAL)
+    }
+
+    /// The peers that have been quiet for longer than any pause between pings.
+    pub fn quiet(&self) -> impl Iterator<Item = Incarnation> {
+        let is_quiet = |watched: &Watched| watched.silent_for >= 2 * LONGEST_LOOK_INTERVAL;
+        self.peers
+            .iter()
+            .filter(move |(_, links)| links.iter().all(is_quiet))
+            .map(|(&peer, _)| peer)
+    }
+
+    /// What has been sent to each of our sinks since the last call.
+    pub fn readings(&self) -> impl Iterator<Item = (Incarnation, Reading)> {
+        self.sinks.iter().filter_map(|&peer| Some((peer, self.link(peer)?.meter.take()?)))
     }
 
     /// Pings idle links, closes those that are not needed, and returns the peers that went silent.

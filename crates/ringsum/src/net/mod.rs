@@ -9,6 +9,7 @@ mod door;
 mod frame;
 mod link;
 mod links;
+mod meter;
 
 pub use call::{Answer, Ask, BULK_BYTES, Phone, Snapshot, Standing, answer, next_ask};
 pub use door::{DialError, Door, Identity, Purpose, Visitor};

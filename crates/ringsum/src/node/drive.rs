@@ -240,6 +240,7 @@ impl Node {
             keep_history: state.donation.is_wanted(),
             shortest_wait_s: wait_s,
             longest_wait_s: wait_s,
+            traffic: self.traffic(state),
             ..Summary::default()
         };
         let (number, routing) = (state.member.position().turn, &finished.routing);
@@ -266,7 +267,8 @@ impl Node {
         } else {
             state.history.clear();
         }
-        state.outcome = Some(Outcome { turn, measures, summary });
+        let outcome = state.outcome.insert(Outcome { turn, measures, summary });
+        state.vitals.note(attempt.step, outcome, self.now());
         self.news.notify_all();
     }
 

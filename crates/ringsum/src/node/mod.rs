@@ -31,6 +31,7 @@ use crate::history::{History, Turn};
 use crate::log::Level;
 use crate::net::{Door, Frame, Links, Phone, Pool};
 use crate::registry::Registry;
+use crate::status::Vitals;
 
 pub struct Node {
     pub config: Config,
@@ -88,6 +89,7 @@ pub struct State {
     /// We are leaving, or are being handed a residual, and so take no other.
     pub refuses_gifts: bool,
     pub write_offs: VecDeque<WriteOff>,
+    pub vitals: Vitals,
     watch: Watch,
 }
 
@@ -163,6 +165,7 @@ impl Node {
                 history: History::new(result_bytes, config.history),
                 refuses_gifts: false,
                 write_offs: VecDeque::new(),
+                vitals: Vitals::default(),
                 watch: Watch::default(),
                 member,
             };

@@ -115,6 +115,7 @@ impl Node {
                 stopped: state.member.is_stopped(),
                 blocked: state.member.blocked().map(ToString::to_string),
             }),
+            Ask::Status => Answer::Pulse(Box::new(self.pulse(state, now))),
             Ask::History { turns, share } if share < state.history.shares.count => {
                 state.donation.wanted = Some(Instant::now());
                 Answer::History {

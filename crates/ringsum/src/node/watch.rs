@@ -53,6 +53,7 @@ impl Node {
                 for peer in silent {
                     self.suspect(state, peer, Fault::Silent, now);
                 }
+                state.links.quiet().for_each(|peer| state.member.miss(peer));
                 self.complain(state);
                 self.write_off_the_long_absent(state, now);
                 state.donation.expire();
@@ -70,8 +71,12 @@ impl Node {
 
     fn complain(&self, state: &mut State) {
         let (step, awaited) = (state.member.position().step, state.member.awaited());
+        let silent = state.member.silent();
         let complaint = match state.member.blocked() {
             Some(blocked) => format!("step {step} cannot go on: {blocked}"),
+            None if !silent.is_empty() => {
+                format!("step {step} is waiting for {}, which has gone silent", some_of(&silent))
+            }
             None if awaited.is_empty() => return state.watch.complained = None,
             None => format!("step {step} is waiting for the gradient of {}", some_of(&awaited)),
         };

@@ -1,0 +1,44 @@
+//! Looking at a job from outside.
+
+use pyo3::exceptions::{PyConnectionError, PyPermissionError};
+use pyo3::prelude::*;
+use ringsum_secure::Secret;
+use ringsum_store::StoreError;
+use tokio::runtime::{Builder, Runtime};
+
+use crate::config::invalid;
+
+#[pyclass(frozen)]
+pub struct Observer {
+    observer: ringsum::Observer,
+    runtime: Runtime,
+}
+
+#[pymethods]
+impl Observer {
+    #[new]
+    fn new(coordinator: &str, job: &str, secret: Option<&str>) -> PyResult<Self> {
+        let runtime = Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
+        let observer = ringsum::Observer::new(coordinator, job, Secret::new(secret));
+        Ok(Self { observer: observer.map_err(to_python)?, runtime })
+    }
+
+    fn local_ip(&self, py: Python<'_>) -> PyResult<String> {
+        let ip = py.detach(|| self.runtime.block_on(self.observer.local_ip()));
+        Ok(ip.map_err(to_python)?.to_string())
+    }
+
+    /// The status, as JSON.
+    fn look(&self, py: Python<'_>) -> PyResult<String> {
+        let status = py.detach(|| self.runtime.block_on(self.observer.look()));
+        serde_json::to_string(&status.map_err(to_python)?).map_err(invalid)
+    }
+}
+
+fn to_python(error: StoreError) -> PyErr {
+    match error {
+        StoreError::BadUrl(why) => invalid(why),
+        StoreError::Unreachable(why) => PyConnectionError::new_err(why),
+        StoreError::Denied(why) => PyPermissionError::new_err(why),
+    }
+}

@@ -1,0 +1,57 @@
+//! Reads the kernel's own account of a connection. It sends nothing, and costs a step one system call.
+
+use std::os::fd::{AsRawFd, BorrowedFd, RawFd};
+
+use linux_raw_sys::net::tcp_info;
+use parking_lot::Mutex;
+
+#[derive(Clone, Copy, Default)]
+pub struct Reading {
+    /// Those that the peer has acknowledged.
+    pub bytes: u64,
+    /// How long bytes were outstanding, less the time for which the peer was too slow to read them.
+    pub busy_us: u64,
+}
+
+#[derive(Default)]
+pub struct Meter(Mutex<Option<(RawFd, Reading)>>);
+
+/// The meter reads the socket for as long as this lives.
+pub struct Attached<'a>(&'a Meter);
+
+impl Meter {
+    pub fn attach<'a>(&'a self, socket: BorrowedFd<'a>) -> Attached<'a> {
+        *self.0.lock() = Some((socket.as_raw_fd(), Reading::default()));
+        Attached(self)
+    }
+
+    /// What has been sent since the last call.
+    pub fn take(&self) -> Option<Reading> {
+        let mut attached = self.0.lock();
+        let (socket, last) = attached.as_mut()?;
+        let now = read(*socket)?;
+        let before = std::mem::replace(last, now);
+        Some(Reading {
+            bytes: now.bytes.saturating_sub(before.bytes),
+            busy_us: now.busy_us.saturating_sub(before.busy_us),
+        })
+    }
+}
+
+impl Drop for Attached<'_> {
+    fn drop(&mut self) {
+        *self.0.0.lock() = None;
+    }
+}
+
+fn read(socket: RawFd) -> Option<Reading> {
+    let mut len = size_of::<tcp_info>() as libc::socklen_t;
+    // SAFETY: the structure is plain integers, and the kernel writes at most `len` bytes of it.
+    let (code, info) = unsafe {
+        let mut info: tcp_info = std::mem::zeroed();
+        let place = (&raw mut info).cast();
+        (libc::getsockopt(socket, libc::IPPROTO_TCP, libc::TCP_INFO, place, &mut len), info)
+    };
+    let busy_us = info.tcpi_busy_time.saturating_sub(info.tcpi_rwnd_limited);
+    (code == 0).then_some(Reading { bytes: info.tcpi_bytes_acked, busy_us })
+}

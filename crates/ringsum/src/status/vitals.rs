@@ -1,0 +1,105 @@
+//! A member's side of the status: its share of each turn's figures, and the ring's for recent steps.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use ringsum_protocol::{Flow, Summary, Traffic};
+
+use super::{Pulse, Sample};
+use crate::node::{Node, Outcome, State};
+
+const STEPS_KEPT: usize = 32;
+/// A step or a flow with fewer bytes than this takes the time of its hops, and says nothing of links.
+const METERED_BYTES: u64 = 16 << 10;
+
+#[derive(Default)]
+pub struct Vitals {
+    recent: VecDeque<Kept>,
+    last_commit: Duration,
+    /// Of `Node::bytes_sent`, those that earlier votes have told of.
+    bytes_told: u64,
+}
+
+/// Names are looked up only if someone asks.
+struct Kept {
+    step: u64,
+    period: Duration,
+    members: Arc<Vec<String>>,
+    summary: Summary,
+    sum_energy: f64,
+}
+
+impl Vitals {
+    pub fn note(&mut self, step: u64, outcome: &Outcome, now: Duration) {
+        let period = now - std::mem::replace(&mut self.last_commit, now);
+        let Some(summary) = outcome.summary.filter(|_| outcome.turn.refusal.is_none()) else {
+            return;
+        };
+        if self.recent.len() == STEPS_KEPT {
+            self.recent.pop_front();
+        }
+        let sum_energy = outcome.measures.iter().map(|measure| measure.sum_energy).sum();
+        let members = outcome.turn.members.clone();
+        self.recent.push_back(Kept { step, period, members, summary, sum_energy });
+    }
+}
+
+impl Kept {
+    fn sample(&self, values: usize) -> Sample {
+        let Self { summary, members, .. } = self;
+        let name = |place: usize| members.get(place).cloned().unwrap_or_default();
+        let float32_ring_bytes = 2 * (members.len() - 1) * size_of::<f32>() * values;
+        Sample {
+            step: self.step,
+            period_s: self.period.as_secs_f32(),
+            exposed_s: summary.shortest_wait_s,
+            compression: float32_ring_bytes as f32 / summary.traffic.sent_bytes as f32,
+            error: summary.error_energy / self.sum_energy,
+            residual: summary.residual_energy / self.sum_energy,
+            last_in: name(summary.last_in),
+            late_s: summary.longest_wait_s - summary.shortest_wait_s,
+            bottleneck: summary.bottleneck().map(|flow| (name(flow.from), name(flow.to))),
+        }
+    }
+}
+
+impl Node {
+    /// What we have sent since our last vote.
+    pub(crate) fn traffic(&self, state: &mut State) -> Traffic {
+        let total = self.bytes_sent.load(Relaxed);
+        let sent_bytes = total - std::mem::replace(&mut state.vitals.bytes_told, total);
+        let Some(from) = state.member.place().filter(|_| sent_bytes >= METERED_BYTES) else {
+            return Traffic::new(sent_bytes, []);
+        };
+        let readings = state.links.readings().filter(|(_, sent)| sent.bytes >= METERED_BYTES);
+        let flows = readings.filter_map(|(peer, sent)| {
+            let to = state.member.record().place_of(peer)?;
+            Some(Flow { from, to, bytes: sent.bytes, busy_s: sent.busy_us as f32 / 1e6 })
+        });
+        Traffic::new(sent_bytes, flows)
+    }
+
+    pub(crate) fn pulse(&self, state: &State, now: Duration) -> Pulse {
+        let (member, vitals) = (&state.member, &state.vitals);
+        let position = member.position().max(member.record().start);
+        let tensors = 0..self.layout.tensors().len();
+        let values = tensors.map(|tensor| self.layout.tensor_values(tensor).len()).sum();
+        let schedule = state.routing.as_ref().map_or(self.config.schedule, |r| r.schedule);
+        let owned = |names: Vec<&str>| names.into_iter().map(str::to_owned).collect();
+        Pulse {
+            ring: member.record().ring,
+            step: position.step,
+            refusals: position.turn - position.step,
+            seconds_since_commit: (now - vitals.last_commit).as_secs_f32(),
+            schedule: schedule.to_string(),
+            bits: self.config.codec.bits,
+            changing: member.is_stopped(),
+            blocked: member.blocked().map(ToString::to_string),
+            awaited: owned(member.awaited()),
+            silent: owned(member.silent()),
+            recent: vitals.recent.iter().map(|kept| kept.sample(values)).collect(),
+        }
+    }
+}

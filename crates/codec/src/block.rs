@@ -9,8 +9,8 @@ use crate::vectors::{self, ORDINARY_ENERGY, dot, load, mul, power_of_two};
 use crate::weights::Weights;
 use crate::{Codec, grid};
 
-/// A zoomed block with less energy is what a cancellation left over. It waits in the residual.
-const NEGLIGIBLE_ENERGY: f32 = power_of_two(-122) as f32;
+/// Less energy than this is what a cancellation left over. It waits in the residual.
+const NEGLIGIBLE_ENERGY: f32 = power_of_two(-110) as f32;
 
 /// At 32 bits, a block is its padded values and has no header.
 #[inline(always)]
@@ -60,10 +60,12 @@ impl<'a, const N: usize> BlockCodec<'a, N> {
         bits: u8,
         message: &mut [u8],
     ) -> Option<Expanded<V, N>> {
+        // A block of extreme size is zoomed to an energy near 1, by a power of two.
         let mut unzoom = 1.0;
         if !ORDINARY_ENERGY.contains(&rough_energy) && rough_energy != 0.0 {
             rarely();
-            unzoom = if rough_energy < 1.0 { power_of_two(-95) } else { power_of_two(90) };
+            let exponent = (rough_energy.to_bits() >> 52 & 0x7ff) as i64 - 1023;
+            unzoom = power_of_two(exponent / 2);
             values = vectors::scale(values, 1.0 / unzoom);
         }
         values = mul(values, &load(self.weights.inverse));

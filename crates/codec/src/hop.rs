@@ -54,11 +54,10 @@ impl<const N: usize> Kernel for Compressed<'_, N> {
         // The energies of ordinary blocks, by lane.
         let (mut errors, mut residuals) = (V::splat(0.0), V::splat(0.0));
 
-        // Either zeros, for all the blocks of a missing gradient, or the one short block.
-        let (gradients, rest) = gradient
-            .unwrap_or_default()
-            .split_at(gradient.map_or(0, |values| values.len() / (N * LANES) * N * LANES));
-        let (gradients, rest) = (blocks::<N>(gradients), padded::<N>(rest));
+        // After the whole blocks come zeros if the gradient is missing, or else one short block.
+        let gradient = gradient.unwrap_or_default();
+        let gradients = blocks::<N>(gradient);
+        let rest = padded::<N>(&gradient[gradients.len() * N * LANES..]);
         let messages = message.chunks_exact_mut(block::message_len(N, bits));
         let blocks = blocks::<N>(residual).iter().zip(blocks_mut::<N>(staged)).zip(messages);
 
@@ -117,6 +116,7 @@ impl<const N: usize> Kernel for Compressed<'_, N> {
     }
 }
 
+/// A core tracks 16 misses at a time, so the two calls for a block are kept apart.
 #[inline(always)]
 fn prefetch_ahead<const N: usize>(block: &Values<N>) {
     for i in 0..N {

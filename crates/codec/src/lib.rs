@@ -8,10 +8,10 @@
 //! staged  = residual + (input - decode(message))
 //! ```
 //!
-//! The last line is the whole of conservation. It holds whatever `compress` does, because sender
+//! That is `hop`. Its last line is the whole of conservation. It holds whatever `compress` does, because sender
 //! and receiver decode a message to the very same bits (see `docs/conservation.md`).
 //!
-//! To compress a block is to divide it by its row and column scales (`balance`), rotate it until
+//! To compress a block is to divide it by its row and column scales (`balance`, `weights`), rotate it until
 //! it looks Gaussian (`rotation`), round it to a uniform grid (`grid`), and send one scale with it
 //! that makes the result unbiased (`block`, `header`). All of that is written once, over the
 //! vectors of `simd`, and gives the same bits on every processor.
@@ -35,6 +35,8 @@ mod matrix;
 mod plain;
 mod random;
 mod rotation;
+#[cfg(test)]
+mod same_bits;
 mod settings;
 mod simd;
 mod tally;

@@ -1,16 +1,16 @@
 //! A random rotation that makes any block look Gaussian, so that one fixed grid suits them all.
 //!
 //! Picture the block as 16 vectors of 16 lanes. Adding two vectors is cheap and mixing lanes is
-//! not, so all the arithmetic runs down the lanes, in *stages* that pair the vectors off and map
-//! each pair `(a, b)` to `(a + t b, t a - b)`. Between stages, a *deal* gives one of each lane's
+//! not, so all the arithmetic runs down the lanes, and a *deal* in between gives one of each lane's
 //! values to every lane.
 //!
-//! 1. Four stages with `t = ±1` at random: a Hadamard transform with random signs.
-//! 2. A deal, and four stages with `t = 1`. Every value has now reached all 256 places.
-//! 3. A deal, and three *turns*: stages with `t = ±0.7` or so. Without them, a block with one
-//!    large value comes out as two spikes instead of a bell, and its small values are biased.
+//! 1. Random signs.
+//! 2. A Hadamard transform down each lane, a deal, and another: a 256-point Hadamard matrix.
+//! 3. A deal, and three *turns*, which map pairs `(a, b)` to `(a + t b, t a - b)` for `t = ±0.7` or
+//!    so. Without them, a block with one large value comes out as two spikes instead of a bell,
+//!    and its small values are biased.
 //!
-//! Every stage and deal is its own transpose. Nothing is normalised: see [`Rotation::gain`].
+//! Each of these is its own transpose. Nothing is normalised: see [`Rotation::gain`].
 
 use std::array::from_fn;
 
@@ -20,16 +20,17 @@ use crate::simd::{LANES, Line, Vector};
 /// The size of `t` in each turn. They differ so that few sums of their products coincide.
 const TURNS: [f32; 3] = [0.7, 0.8, 0.62];
 
-/// The bits of a block's key that say where in a table one stage finds its `t`.
-const SIGN_CHOICE_BITS: u32 = 6;
-const TURN_CHOICE_BITS: u32 = 4;
-const PAIRS: usize = LANES / 2;
+/// Each byte of a block's key picks a place in a table: four for the signs, then one a turn.
+const SIGN_PLACES: usize = 64;
+const TURN_PLACES: usize = 16;
 
-/// A job's random values of `t`, from which each block picks, so that it need draw only one word.
+type TurnTable = [Line; TURN_PLACES + LANES / 2];
+
+/// A job's random signs and values of `t`. They stay in the first-level cache.
 #[derive(Debug)]
 pub struct Tables {
-    signs: [Line; (1 << SIGN_CHOICE_BITS) + PAIRS],
-    turns: Option<[[Line; (1 << TURN_CHOICE_BITS) + PAIRS]; TURNS.len()]>,
+    signs: [Line; SIGN_PLACES + 4],
+    turns: Option<[TurnTable; TURNS.len()]>,
 }
 
 impl Tables {
@@ -48,16 +49,16 @@ impl Tables {
 #[derive(Clone, Copy)]
 pub struct Rotation<'a, const N: usize> {
     tables: &'a Tables,
-    choices: u64,
+    key: Key,
 }
 
 impl<'a, const N: usize> Rotation<'a, N> {
-    /// A short block has room for fewer stages, so it goes through them twice.
+    /// A short block has room for fewer sums down a lane, so it is rotated twice.
     const IS_SHORT: bool = N < LANES;
 
     #[inline(always)]
     pub fn new(tables: &'a Tables, key: Key) -> Self {
-        Self { tables, choices: key.0 }
+        Self { tables, key }
     }
 
     /// The factor by which `apply` multiplies a block's energy, and so does `undo`.
@@ -90,7 +91,7 @@ impl<'a, const N: usize> Rotation<'a, N> {
 
     #[inline(always)]
     fn second(self) -> Self {
-        Self::new(self.tables, Key(self.choices).child(0))
+        Self::new(self.tables, self.key.child(0))
     }
 
     #[inline(always)]
@@ -101,18 +102,18 @@ impl<'a, const N: usize> Rotation<'a, N> {
         hadamard(block);
         deal(block, LANES / N);
         if let Some(turns) = &self.tables.turns {
-            stage::<V, N, 1>(block, self.turn(turns, 0));
-            stage::<V, N, 2>(block, self.turn(turns, 1));
-            stage::<V, N, 4>(block, self.turn(turns, 2));
+            turn::<V, N, 1>(block, self.factors(turns, 0));
+            turn::<V, N, 2>(block, self.factors(turns, 1));
+            turn::<V, N, 4>(block, self.factors(turns, 2));
         }
     }
 
     #[inline(always)]
     fn backwards<V: Vector>(self, block: &mut [V; N]) {
         if let Some(turns) = &self.tables.turns {
-            stage::<V, N, 4>(block, self.turn(turns, 2));
-            stage::<V, N, 2>(block, self.turn(turns, 1));
-            stage::<V, N, 1>(block, self.turn(turns, 0));
+            turn::<V, N, 4>(block, self.factors(turns, 2));
+            turn::<V, N, 2>(block, self.factors(turns, 1));
+            turn::<V, N, 1>(block, self.factors(turns, 0));
         }
         deal(block, LANES / N);
         hadamard(block);
@@ -124,19 +125,19 @@ impl<'a, const N: usize> Rotation<'a, N> {
     #[inline(always)]
     fn flip<V: Vector>(self, block: &mut [V; N]) {
         for i in 0..N {
-            let signs = &self.tables.signs[self.choice(i / 4, SIGN_CHOICE_BITS) + i % 4];
+            let signs = &self.tables.signs[self.place(i / 4, SIGN_PLACES) + i % 4];
             block[i] = block[i].mul(V::load(&signs.0));
         }
     }
 
     #[inline(always)]
-    fn turn<const LEN: usize>(self, turns: &'a [[Line; LEN]; 3], turn: usize) -> &'a [Line] {
-        &turns[turn][self.choice(4 + turn, TURN_CHOICE_BITS)..]
+    fn factors(self, turns: &'a [TurnTable; 3], turn: usize) -> &'a [Line] {
+        &turns[turn][self.place(4 + turn, TURN_PLACES)..]
     }
 
     #[inline(always)]
-    fn choice(self, byte: usize, bits: u32) -> usize {
-        (self.choices >> (8 * byte)) as usize % (1 << bits)
+    fn place(self, byte: usize, places: usize) -> usize {
+        (self.key.0 >> (8 * byte)) as usize % places
     }
 }
 
@@ -147,7 +148,7 @@ fn first_of(pair: usize, span: usize) -> usize {
 }
 
 #[inline(always)]
-fn stage<V: Vector, const N: usize, const SPAN: usize>(block: &mut [V; N], factors: &[Line]) {
+fn turn<V: Vector, const N: usize, const SPAN: usize>(block: &mut [V; N], factors: &[Line]) {
     if SPAN < N {
         for pair in 0..N / 2 {
             let i = first_of(pair, SPAN);
@@ -158,7 +159,7 @@ fn stage<V: Vector, const N: usize, const SPAN: usize>(block: &mut [V; N], facto
 }
 
 #[inline(always)]
-fn plain_stage<V: Vector, const N: usize, const SPAN: usize>(block: &mut [V; N]) {
+fn butterflies<V: Vector, const N: usize, const SPAN: usize>(block: &mut [V; N]) {
     if SPAN < N {
         for pair in 0..N / 2 {
             let i = first_of(pair, SPAN);
@@ -170,12 +171,13 @@ fn plain_stage<V: Vector, const N: usize, const SPAN: usize>(block: &mut [V; N])
 
 #[inline(always)]
 fn hadamard<V: Vector, const N: usize>(block: &mut [V; N]) {
-    plain_stage::<V, N, 1>(block);
-    plain_stage::<V, N, 2>(block);
-    plain_stage::<V, N, 4>(block);
-    plain_stage::<V, N, 8>(block);
+    butterflies::<V, N, 1>(block);
+    butterflies::<V, N, 2>(block);
+    butterflies::<V, N, 4>(block);
+    butterflies::<V, N, 8>(block);
 }
 
+/// Vector `i` exchanges lanes `i * stride` apart.
 #[inline(always)]
 fn deal<V: Vector, const N: usize>(block: &mut [V; N], stride: usize) {
     for i in 1..N {

@@ -7,7 +7,7 @@ use std::ops::Range;
 use crate::simd::{LANES, Vector, rarely};
 
 /// Energies that float32 adds up accurately, with room for weights and a rotation's gain.
-pub const ORDINARY_ENERGY: Range<f64> = power_of_two(-100)..power_of_two(60);
+pub const ORDINARY_ENERGY: Range<f64> = power_of_two(-80)..power_of_two(60);
 const ORDINARY_FACTOR: Range<f64> = power_of_two(-120)..power_of_two(120);
 
 /// A block in memory.

@@ -1,15 +1,6 @@
 //! The bound of `docs/conservation.md`, checked as an outside checker would check it.
 
-use ringsum_codec::TensorSpec;
-
-use crate::simulation::{Ring, Tree, tensor, tuned};
-
-fn awkward_tensors() -> Vec<TensorSpec> {
-    let shapes: [&[usize]; 10] =
-        [&[], &[0], &[3], &[40], &[100], &[257], &[9, 31], &[8, 300], &[0, 4], &[12, 8, 8]];
-    let exact = TensorSpec { exact: true, ..tensor(&[300]) };
-    shapes.into_iter().map(tensor).chain([exact]).collect()
-}
+use crate::simulation::{Ring, Tree, awkward_tensors, tuned};
 
 fn assert_step_conserves(ring: &mut Ring, gradients: &[Vec<f32>]) {
     let before = ring.residuals.clone();

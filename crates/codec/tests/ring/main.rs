@@ -1,5 +1,10 @@
 //! What the codec promises of a whole ring.
 
+mod bad_values;
+mod bias;
+mod bytes;
 mod conservation;
 mod error;
+mod feedback;
+mod scales;
 mod simulation;

@@ -56,6 +56,13 @@ pub fn tensor(shape: &[usize]) -> TensorSpec {
     TensorSpec { name: format!("{shape:?}"), shape: shape.to_vec(), exact: false }
 }
 
+pub fn awkward_tensors() -> Vec<TensorSpec> {
+    let shapes: [&[usize]; 10] =
+        [&[], &[0], &[3], &[40], &[100], &[257], &[9, 31], &[8, 300], &[0, 4], &[12, 8, 8]];
+    let exact = TensorSpec { exact: true, ..tensor(&[300]) };
+    shapes.into_iter().map(tensor).chain([exact]).collect()
+}
+
 pub fn tuned(bits: u8, tuning: &[(&str, &str)]) -> Settings {
     let mut settings = Settings::new(bits).unwrap();
     tuning.iter().for_each(|(key, value)| settings.tune(key, value).unwrap());

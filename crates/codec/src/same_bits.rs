@@ -1,0 +1,132 @@
+//! Tests that nothing about a member's machine changes a single bit of what it computes.
+
+use std::ops::Range;
+use std::thread;
+
+use crate::random::Key;
+use crate::simd::Level;
+use crate::{Codec, Encode, Message, Settings, TensorSpec};
+
+/// The widths of a chain of hops. The job's own width follows them.
+const HOP_BITS: [u8; 9] = [1, 2, 3, 32, 4, 5, 6, 7, 8];
+/// The size of each step's gradients.
+const SIZES: [f32; 9] = [1.0, 1.0, 300.0, 0.0, 1.0, 1e-41, 1e30, 1e-20, 1.0];
+
+fn tensors() -> Vec<TensorSpec> {
+    let shapes: [&[usize]; 9] =
+        [&[], &[40], &[0], &[100], &[261], &[9, 31], &[8, 512], &[9, 300], &[600, 8]];
+    let spec =
+        |shape: &[usize], exact| TensorSpec { name: String::new(), shape: shape.into(), exact };
+    shapes.into_iter().map(|shape| spec(shape, false)).chain([spec(&[300], true)]).collect()
+}
+
+/// Built from bits, so that the thread's floating-point mode cannot touch it.
+fn gradient(key: Key, size: f32, len: usize) -> Vec<f32> {
+    let value = |bits: u64| size.to_bits().saturating_sub(bits as u32 >> 7) | (bits as u32) << 31;
+    (0..len as u64).map(|place| f32::from_bits(value(key.draw(place)))).collect()
+}
+
+/// Everything that a chain of workers sends, keeps and delivers, if they cut each step into chunks
+/// of this many blocks, and decode all of them at once.
+fn transcript(level: Level, bits: u8, chunk_blocks: usize) -> Vec<u8> {
+    let mut codec = Codec::new(tensors(), Settings::new(bits).unwrap(), 5);
+    codec.level = level;
+    let layout = codec.layout().clone();
+    let chunk = |start: usize| start..layout.block_count().min(start + chunk_blocks);
+    let chunks: Vec<_> = (0..layout.block_count()).step_by(chunk_blocks).map(chunk).collect();
+    let mut residuals = vec![vec![0.0; layout.buffer_len()]; HOP_BITS.len() + 1];
+    let mut transcript = Vec::new();
+
+    for (step, size) in (0..).zip(SIZES) {
+        codec.begin();
+        let mut received: Option<(u8, Vec<Vec<u8>>)> = None;
+        for (worker, bits) in HOP_BITS.into_iter().chain([bits]).enumerate() {
+            let gradient = gradient(Key(step).child(worker as u64), size, layout.buffer_len());
+            let mut staged = vec![f32::NAN; layout.buffer_len()];
+            let mut checksum = 0_u64;
+            let encode = |(chunk, blocks): (usize, &Range<usize>)| {
+                let tensors = layout.tensors_in(blocks.clone());
+                let gradients = tensors.map(|tensor| Some(&gradient[layout.tensor_values(tensor)]));
+                let child = received
+                    .as_ref()
+                    .map(|(bits, all)| Message { bits: *bits, bytes: &all[chunk] });
+                let mut message = vec![chunk as u8; layout.message_len(blocks.clone(), bits)];
+                let job = Encode {
+                    step,
+                    blocks: blocks.clone(),
+                    gradients: &gradients.collect::<Vec<_>>(),
+                    children: child.as_slice(),
+                    residual: &residuals[worker][layout.values(blocks.clone())],
+                    staged: &mut staged[layout.values(blocks.clone())],
+                    bits,
+                    message: &mut message,
+                };
+                checksum = checksum.wrapping_add(codec.encode(job).unwrap());
+                message
+            };
+            let messages: Vec<_> = chunks.iter().enumerate().map(encode).collect();
+            assert_eq!(checksum, codec.checksum(&staged));
+            transcript.extend(messages.concat());
+            transcript.extend(checksum.to_le_bytes());
+            transcript.extend(bytemuck::cast_slice::<f32, u8>(&staged));
+            (residuals[worker], received) = (staged, Some((bits, messages)));
+        }
+
+        let mut sums = vec![f32::NAN; layout.buffer_len()];
+        thread::scope(|scope| {
+            let mut rest = &mut sums[..];
+            for (blocks, result) in chunks.iter().zip(received.unwrap().1).rev() {
+                let sums = rest.split_off_mut(layout.values(blocks.clone()).start..).unwrap();
+                let codec = &codec;
+                scope.spawn(move || codec.decode(step, blocks.clone(), &result, sums));
+            }
+        });
+        codec.commit();
+        transcript.extend(bytemuck::cast_slice::<f32, u8>(&sums));
+        transcript.extend(codec.save_state());
+        transcript.extend(codec.state_digest().to_le_bytes());
+    }
+    transcript
+}
+
+const WHOLE: usize = 1000;
+
+#[test]
+fn every_instruction_set_gives_the_same_bits() {
+    let levels = Level::available();
+    let (portable, others) = levels.split_last().unwrap();
+    for bits in [1, 2, 3, 4, 8, 32] {
+        let expected = transcript(*portable, bits, WHOLE);
+        for &level in others {
+            assert!(transcript(level, bits, WHOLE) == expected, "{level:?} at {bits} bits");
+        }
+    }
+}
+
+#[test]
+fn chunks_and_threads_change_no_bits() {
+    for bits in [2, 32] {
+        let expected = transcript(Level::chosen(), bits, WHOLE);
+        for chunk_blocks in [1, 2, 7] {
+            let found = transcript(Level::chosen(), bits, chunk_blocks);
+            assert!(found == expected, "chunks of {chunk_blocks} at {bits} bits");
+        }
+    }
+}
+
+#[cfg(target_arch = "x86_64")]
+#[test]
+fn a_thread_that_flushes_subnormals_gives_the_same_bits_and_keeps_its_mode() {
+    use std::hint::black_box;
+
+    static FLUSH_SUBNORMALS: u32 = 0x1f80 | 1 << 15 | 1 << 6;
+    let expected = transcript(Level::chosen(), 2, WHOLE);
+    let flushing = thread::spawn(|| {
+        // SAFETY: the only arithmetic of this thread outside the codec is the check below.
+        unsafe { std::arch::asm!("ldmxcsr [{}]", in(reg) &raw const FLUSH_SUBNORMALS) };
+        let found = transcript(Level::chosen(), 2, WHOLE);
+        assert_eq!((black_box(f32::MIN_POSITIVE) / black_box(2.0)).to_bits(), 0);
+        found
+    });
+    assert!(flushing.join().unwrap() == expected);
+}

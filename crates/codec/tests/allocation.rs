@@ -1,0 +1,55 @@
+//! A steady step allocates nothing. This test has a process, and so an allocator, to itself.
+
+use std::alloc::{GlobalAlloc, Layout, System};
+use std::cell::Cell;
+
+use ringsum_codec::{Codec, Encode, Message, Settings, TensorSpec};
+
+thread_local!(static ALLOCATIONS: Cell<usize> = const { Cell::new(0) });
+
+struct Counting;
+
+// SAFETY: all the work is left to `System`.
+unsafe impl GlobalAlloc for Counting {
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        ALLOCATIONS.set(ALLOCATIONS.get() + 1);
+        // SAFETY: the caller's promises are passed on.
+        unsafe { System.alloc(layout) }
+    }
+
+    unsafe fn dealloc(&self, pointer: *mut u8, layout: Layout) {
+        // SAFETY: as above.
+        unsafe { System.dealloc(pointer, layout) }
+    }
+}
+
+#[global_allocator]
+static ALLOCATOR: Counting = Counting;
+
+#[test]
+fn a_step_allocates_nothing() {
+    let tensor = |exact| TensorSpec { name: "weight".into(), shape: vec![30, 100], exact };
+    let mut codec = Codec::new(vec![tensor(false), tensor(true)], Settings::new(2).unwrap(), 0);
+    let blocks = 0..codec.layout().block_count();
+    let gradient = vec![1.0; 3000];
+    let [residual, mut staged] = [(); 2].map(|()| vec![0.0; codec.layout().buffer_len()]);
+    let [child, mut message] =
+        [(); 2].map(|()| vec![0x40; codec.layout().message_len(blocks.clone(), 2)]);
+
+    let before = ALLOCATIONS.get();
+    codec.begin();
+    let job = Encode {
+        step: 0,
+        blocks: blocks.clone(),
+        gradients: &[Some(&gradient), None],
+        children: &[Message { bits: 2, bytes: &child }],
+        residual: &residual,
+        staged: &mut staged,
+        bits: 2,
+        message: &mut message,
+    };
+    codec.encode(job).unwrap();
+    codec.decode(0, blocks, &message, &mut staged);
+    codec.commit();
+    assert_eq!(ALLOCATIONS.get(), before);
+}

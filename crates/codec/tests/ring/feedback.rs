@@ -1,0 +1,73 @@
+//! Residuals stay bounded, drain, and get over a spike.
+
+use crate::simulation::{Ring, Tree, tensor, tuned};
+
+/// A ring in its steady state, and its usual error.
+fn settled(tree: Tree, bits: u8) -> (Ring, f64) {
+    let mut ring = Ring::new(tree, vec![tensor(&[8, 128])], tuned(bits, &[]));
+    let errors: Vec<_> = (0..100).map(|_| ring.gaussian_step(1.0)).collect();
+    (ring, errors[50..].iter().sum::<f64>() / 50.0)
+}
+
+fn rings_at_every_width() -> impl Iterator<Item = (Tree, u8)> {
+    let flat = [1, 2, 3, 4, 8].map(|bits| [1, 13].map(|workers| (Tree::flat(workers, bits), bits)));
+    let one_bit = Tree::rings(&[(4, 1), (4, 2), (4, 3)]);
+    flat.into_iter().flatten().chain([(one_bit, 1), (Tree::nested(), 2), (Tree::direct(), 2)])
+}
+
+#[test]
+fn residuals_stop_growing_at_every_width() {
+    for (tree, bits) in rings_at_every_width() {
+        let (mut ring, _) = settled(tree.clone(), bits);
+        let mut peak = || {
+            (0..300)
+                .map(|_| (ring.gaussian_step(1.0), ring.residual_energy()).1)
+                .fold(0.0, f64::max)
+        };
+        let (early, late) = (peak(), peak());
+        assert!(late < 1.3 * early, "{early} grew to {late}: {} at {bits} bits", tree.workers());
+    }
+}
+
+#[test]
+fn residuals_drain_to_a_hundredth_in_60_steps_of_zeros() {
+    for (tree, bits) in
+        rings_at_every_width().chain([(Tree::flat(64, 1), 1), (Tree::flat(256, 2), 2)])
+    {
+        let (mut ring, _) = settled(tree.clone(), bits);
+        let before = ring.residual_energy();
+        (0..60).for_each(|_| _ = ring.gaussian_step(0.0));
+        let left = (ring.residual_energy() / before).sqrt();
+        assert!(left < 0.01, "{left} is left: {} at {bits} bits", tree.workers());
+    }
+}
+
+#[test]
+fn idle_residuals_end_as_zeros_and_not_as_slow_subnormals() {
+    let (mut ring, _) = settled(Tree::flat(4, 2), 2);
+    (0..1500).for_each(|_| _ = ring.gaussian_step(0.0));
+    assert_eq!(ring.residual_energy(), 0.0);
+}
+
+#[test]
+fn a_spike_is_over_in_8_steps_and_its_residual_gone_in_300() {
+    for tree in [Tree::flat(1, 2), Tree::flat(4, 2), Tree::nested(), Tree::direct()] {
+        let (mut ring, usual_error) = settled(tree, 2);
+        let usual_residual = ring.residual_energy();
+        ring.gaussian_step(300.0);
+        for step in 1..=300 {
+            let error = ring.gaussian_step(1.0) / usual_error;
+            assert!(step < 8 || error < 2.0, "{error} times the usual error, {step} steps later");
+        }
+        assert!(ring.residual_energy() < 1.3 * usual_residual);
+    }
+}
+
+#[test]
+fn an_uncompressed_job_delivers_a_residual_that_it_was_handed() {
+    let mut ring = Ring::new(Tree::flat(2, 32), vec![tensor(&[3])], tuned(32, &[]));
+    ring.residuals[0][..3].copy_from_slice(&[1.0, 2.0, 3.0]);
+    let zeros = ring.gradients(|_, _| 0.0);
+    assert_eq!(ring.step(&zeros).unwrap()[..3], [1.0, 2.0, 3.0]);
+    assert_eq!(ring.residual_energy(), 0.0);
+}

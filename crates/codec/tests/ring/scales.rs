@@ -1,0 +1,81 @@
+//! Row and column scales, and the state that holds them.
+
+use ringsum_codec::StateError;
+
+use crate::simulation::{Ring, Tree, tensor, tuned};
+
+/// Every other row and every other column is a quarter of the size, and every fourth row is idle.
+fn size(place: usize, columns: usize) -> f32 {
+    [1.0, 0.25, 1.0, 0.0][place / columns % 4] * [1.0, 0.25][place % columns % 2]
+}
+
+fn ring(columns: usize, scales: &str) -> Ring {
+    let settings = tuned(2, &[("row_column_scales", scales)]);
+    Ring::new(Tree::flat(1, 2), vec![tensor(&[512, columns])], settings)
+}
+
+/// The mean over the values of each one's squared error, relative to its own usual size.
+fn relative_error_after(ring: &mut Ring, columns: usize, step_sizes: &[f32]) -> f32 {
+    let mut errors = Vec::new();
+    for step_size in step_sizes {
+        let gradients = ring.gradients(|_, place| step_size * size(place, columns));
+        errors = ring.errors(&gradients).iter().map(|error| error / step_size).collect();
+    }
+    let busy = || (0..512 * columns).filter(|&place| size(place, columns) > 0.0);
+    busy().map(|place| (errors[place] / size(place, columns)).powi(2)).sum::<f32>()
+        / busy().count() as f32
+}
+
+#[test]
+fn small_rows_and_columns_get_noise_of_their_own_size() {
+    for columns in [10, 64, 100, 256, 300] {
+        let [with, without] = ["on", "off"]
+            .map(|scales| relative_error_after(&mut ring(columns, scales), columns, &[1.0; 200]));
+        assert!(with < 0.2 && without > 0.6, "{with} and {without} at {columns} columns");
+    }
+}
+
+#[test]
+fn a_spike_or_a_new_loss_scale_does_not_upset_them() {
+    let mut ring = ring(64, "on");
+    relative_error_after(&mut ring, 64, &[1.0; 200]);
+    let spike = ring.gradients(|_, place| if place % 64 == 1 { 300.0 } else { 0.0 });
+    ring.step(&spike).unwrap();
+    assert!(relative_error_after(&mut ring, 64, &[1.0; 40]) < 0.3);
+    for loss_scale in [65536.0, 1e20, 0.5] {
+        assert!(relative_error_after(&mut ring, 64, &[loss_scale; 70]) < 0.25, "{loss_scale}");
+    }
+}
+
+#[test]
+fn a_joiner_that_loads_the_state_decodes_and_learns_the_same() {
+    let (mut member, mut joiner) = (ring(100, "on"), ring(100, "on"));
+    relative_error_after(&mut member, 100, &[1.0; 5]);
+    assert_ne!(joiner.codec.state_digest(), member.codec.state_digest());
+    joiner.codec.load_state(&member.codec.save_state()).unwrap();
+
+    // Whatever an aborted attempt decoded is forgotten.
+    let layout = member.codec.layout().clone();
+    let blocks = 0..layout.block_count();
+    let result = |byte| vec![byte; layout.message_len(blocks.clone(), 2)];
+    member.codec.decode(5, blocks.clone(), &result(0x41), &mut vec![0.0; layout.buffer_len()]);
+
+    let [first, second] = [member.codec, joiner.codec].map(|mut codec| {
+        let mut sums = vec![0.0; layout.buffer_len()];
+        codec.begin();
+        codec.decode(5, blocks.clone(), &result(0x3e), &mut sums);
+        codec.commit();
+        (sums, codec.state_digest())
+    });
+    assert!(first == second);
+}
+
+#[test]
+fn a_foreign_or_damaged_state_is_refused_and_changes_nothing() {
+    let mut codec = ring(64, "on").codec;
+    let state = codec.save_state();
+    let foreign = ring(100, "on").codec.save_state();
+    assert!(matches!(codec.load_state(&foreign), Err(StateError::Length { .. })));
+    assert_eq!(codec.load_state(&vec![0xff; state.len()]), Err(StateError::Damaged));
+    assert_eq!(codec.save_state(), state);
+}

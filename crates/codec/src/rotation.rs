@@ -20,16 +20,25 @@ use crate::simd::{LANES, Line, Vector};
 /// The size of `t` in each turn. They differ so that few sums of their products coincide.
 const TURNS: [f32; 3] = [0.7, 0.8, 0.62];
 
-/// Each byte of a block's key picks a place in a table: four for the signs, then one a turn.
-const SIGN_PLACES: usize = 64;
-const TURN_PLACES: usize = 16;
+/// For each of the two deals, the distance at which each vector exchanges its lanes. In the plain
+/// order 0, 1, 2... some pairs of values stay proportional through all the turns, and are biased.
+/// These came from a search for the least correlation between any two values.
+const DEALS: [[usize; LANES]; 2] = [
+    [0, 13, 12, 9, 8, 10, 6, 1, 3, 15, 4, 7, 5, 14, 2, 11],
+    [0, 2, 14, 6, 8, 13, 5, 4, 15, 7, 11, 3, 12, 1, 9, 10],
+];
 
-type TurnTable = [Line; TURN_PLACES + LANES / 2];
+/// A block's key picks a place in a table for each `GROUP` vectors of signs, and one for each turn.
+const GROUP: usize = 4;
+const SIGN_PLACE_BITS: usize = 10;
+const TURN_PLACE_BITS: usize = 4;
+
+type TurnTable = [Line; (1 << TURN_PLACE_BITS) + LANES / 2];
 
 /// A job's random signs and values of `t`. They stay in the first-level cache.
 #[derive(Debug)]
 pub struct Tables {
-    signs: [Line; SIGN_PLACES + 4],
+    signs: [Line; (1 << SIGN_PLACE_BITS) / LANES + GROUP],
     turns: Option<[TurnTable; TURNS.len()]>,
 }
 
@@ -98,9 +107,9 @@ impl<'a, const N: usize> Rotation<'a, N> {
     fn forwards<V: Vector>(self, block: &mut [V; N]) {
         self.flip(block);
         hadamard(block);
-        deal(block, 1);
+        deal(block, 0);
         hadamard(block);
-        deal(block, LANES / N);
+        deal(block, 1);
         if let Some(turns) = &self.tables.turns {
             turn::<V, N, 1>(block, self.factors(turns, 0));
             turn::<V, N, 2>(block, self.factors(turns, 1));
@@ -115,29 +124,31 @@ impl<'a, const N: usize> Rotation<'a, N> {
             turn::<V, N, 2>(block, self.factors(turns, 1));
             turn::<V, N, 1>(block, self.factors(turns, 0));
         }
-        deal(block, LANES / N);
-        hadamard(block);
         deal(block, 1);
+        hadamard(block);
+        deal(block, 0);
         hadamard(block);
         self.flip(block);
     }
 
     #[inline(always)]
     fn flip<V: Vector>(self, block: &mut [V; N]) {
+        let signs: &[f32] = bytemuck::cast_slice(&self.tables.signs);
         for i in 0..N {
-            let signs = &self.tables.signs[self.place(i / 4, SIGN_PLACES) + i % 4];
-            block[i] = block[i].mul(V::load(&signs.0));
+            let place = self.place(i / GROUP * SIGN_PLACE_BITS, SIGN_PLACE_BITS);
+            block[i] = block[i].mul(V::load(&signs[place..].as_chunks().0[i % GROUP]));
         }
     }
 
     #[inline(always)]
     fn factors(self, turns: &'a [TurnTable; 3], turn: usize) -> &'a [Line] {
-        &turns[turn][self.place(4 + turn, TURN_PLACES)..]
+        let first_bit = LANES / GROUP * SIGN_PLACE_BITS + turn * TURN_PLACE_BITS;
+        &turns[turn][self.place(first_bit, TURN_PLACE_BITS)..]
     }
 
     #[inline(always)]
-    fn place(self, byte: usize, places: usize) -> usize {
-        (self.key.0 >> (8 * byte)) as usize % places
+    fn place(self, first_bit: usize, bits: usize) -> usize {
+        (self.key.0 >> first_bit) as usize % (1 << bits)
     }
 }
 
@@ -177,10 +188,9 @@ fn hadamard<V: Vector, const N: usize>(block: &mut [V; N]) {
     butterflies::<V, N, 8>(block);
 }
 
-/// Vector `i` exchanges lanes `i * stride` apart.
 #[inline(always)]
-fn deal<V: Vector, const N: usize>(block: &mut [V; N], stride: usize) {
+fn deal<V: Vector, const N: usize>(block: &mut [V; N], deal: usize) {
     for i in 1..N {
-        block[i] = block[i].exchange(i * stride);
+        block[i] = block[i].exchange(DEALS[deal][i]);
     }
 }

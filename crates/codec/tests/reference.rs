@@ -5,6 +5,10 @@ use ringsum_codec::{Codec, Encode, Message, Settings, TensorSpec};
 const SEED: u64 = 11;
 const STEP: u64 = 3;
 const LANES: usize = 16;
+const DEALS: [[usize; LANES]; 2] = [
+    [0, 13, 12, 9, 8, 10, 6, 1, 3, 15, 4, 7, 5, 14, 2, 11],
+    [0, 2, 14, 6, 8, 13, 5, 4, 15, 7, 11, 3, 12, 1, 9, 10],
+];
 const SPACING: [f64; 8] = [1.596, 0.9957, 0.586, 0.3352, 0.1881, 0.1041, 0.0569, 0.0308];
 
 /// SplitMix64.
@@ -37,17 +41,17 @@ fn rotate(values: &[f64]) -> Vec<f64> {
     let vectors = block.len() / LANES;
     let key = draw(draw(draw(SEED, 1), STEP), 0);
     for key in if vectors == LANES { vec![key] } else { vec![key, draw(key, 0)] } {
-        let byte = |index: usize| usize::from(key.to_le_bytes()[index]);
+        let field = |first_bit: usize, bits: usize| (key >> first_bit) as usize % (1 << bits);
         for (i, value) in block.iter_mut().enumerate() {
-            let (vector, lane) = (i / LANES, i % LANES);
-            *value *= table_sign(0, byte(vector / 4) % 64 + vector % 4, lane);
+            let place = field(i / 64 * 10, 10) + i % 64;
+            *value *= table_sign(0, place / LANES, place % LANES);
         }
-        for stride in [1, LANES / vectors] {
+        for deal in DEALS {
             [1, 2, 4, 8].into_iter().for_each(|span| mix(&mut block, span, |_, _| 1.0));
-            block = (0..block.len()).map(|i| block[i ^ (i / LANES * stride)]).collect();
+            block = (0..block.len()).map(|i| block[i ^ deal[i / LANES]]).collect();
         }
         for (turn, size) in [0.7, 0.8, 0.62].into_iter().enumerate() {
-            let t = |pair, lane| size * table_sign(turn + 1, byte(4 + turn) % 16 + pair, lane);
+            let t = |pair, lane| size * table_sign(turn + 1, field(40 + 4 * turn, 4) + pair, lane);
             mix(&mut block, 1 << turn, t);
         }
     }

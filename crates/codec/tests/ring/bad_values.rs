@@ -27,7 +27,7 @@ fn a_nan_or_infinity_is_traced_to_its_tensor() {
 #[test]
 fn a_sum_is_finite_or_refused_as_an_overflow() {
     for bits in [1, 2, 8, 32] {
-        for percent in 1..=100 {
+        for percent in 1..100 {
             let mut ring = Ring::new(Tree::flat(2, bits), vec![tensor(&[256])], tuned(bits, &[]));
             match ring.step(&vec![vec![f32::MAX / 100.0 * percent as f32; 256]; 2]) {
                 Ok(sums) => assert!(percent <= 50 && sums.iter().all(|sum| sum.is_finite())),

@@ -10,7 +10,7 @@ SPEECH_PACKAGES := $(foreach language,en es fr it ru,asterisk-core-sounds-$(lang
 # A test starts several processes of its own. Below 4 cores this is 0: one test at a time.
 TEST_JOBS ?= $(shell echo $$(( $$(nproc) / 4 )))
 
-.PHONY: build demo test lint bench bench-codec wheel toolchain everything
+.PHONY: build demo test lint bench accuracy bench-codec wheel toolchain everything
 
 # A release build, in .venv.
 build: toolchain
@@ -40,6 +40,14 @@ bench: everything $(if $(ROWS),,bench-codec)
 bench-codec: toolchain
 	cargo run --release -p ringsum-codec --example speed -- threads=1
 	cargo run --release -p ringsum-codec --example speed -- threads=4
+
+# Takes hours, and resumes if stopped. `make accuracy STUDY=short` takes a minute.
+# BLAS gets one thread because the benchmark has its own.
+accuracy: STUDY ?= comparison
+accuracy: everything
+	scripts/install-debian $(SPEECH_PACKAGES)
+	OPENBLAS_NUM_THREADS=1 $(PYTHON) -m benchmarks.accuracy $(STUDY) \
+		build/accuracy/$$(git describe --always --dirty)/results.jsonl
 
 # One wheel for every supported Python, in dist/. Installing it needs no Rust.
 wheel: toolchain

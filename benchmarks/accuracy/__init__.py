@@ -1,0 +1,1 @@
+"""Does compression hurt training? Trains small transformers through real rings, and compares."""

@@ -35,6 +35,7 @@ class RawStep:
     attempts: int
     measures: NDArray[np.float64]
     summary: tuple[float, float, int, float] | None
+    tensors: list[tuple[int, list[float]]]
 
 class Ring:
     def __init__(

@@ -14,6 +14,7 @@ import numpy as np
 
 from ringsum import _core
 from ringsum.errors import BadInput, Error
+from ringsum.growth import GrowthWatch
 from ringsum.settings import Settings
 from ringsum.step import Array, Report, Step
 
@@ -43,6 +44,8 @@ class Ring:
         self._places = core.places()
         self._sums = self._split(core.sums())
         self._schedule = settings.schedule
+        self._measured: dict[str, list[float]] = {}
+        self._growth = GrowthWatch(self.name)
         self._pending: object | None = None
         self._calling = threading.Lock()
         self._pid = os.getpid()
@@ -193,7 +196,11 @@ class Ring:
             self._calling.release()
 
     def _step(self, raw: "_core.RawStep", began: float) -> Step:
-        report = Report(raw, self._tensors, time.perf_counter() - began)
+        measured = {self._tensors[number]: figures for number, figures in raw.tensors}
+        # A new dict, since earlier reports still look at the old one.
+        self._measured = self._measured | measured
+        report = Report(raw, self._measured, time.perf_counter() - began)
+        self._growth.note(report)
         return Step(raw.number, raw.members, dict(self._sums), report)
 
     def _split(self, buffer: Array) -> dict[str, Array]:

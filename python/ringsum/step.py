@@ -1,7 +1,8 @@
 """A committed step, and how much compression cost it."""
 
+import heapq
 import math
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
 from functools import cached_property
 from typing import TYPE_CHECKING, NamedTuple
@@ -18,7 +19,7 @@ _WORST_LISTED = 5
 
 
 class TensorReport(NamedTuple):
-    """`Report.error` and `Report.residual` for one tensor, estimated from this worker's part."""
+    """`Report.error` and `Report.residual` for one tensor."""
 
     tensor: str
     error: float
@@ -31,7 +32,9 @@ class Report:
     A step that this worker only replayed has NaN for those that it could not measure.
     """
 
-    def __init__(self, raw: "RawStep", tensors: Sequence[str], seconds: float) -> None:
+    def __init__(
+        self, raw: "RawStep", tensors: Mapping[str, Sequence[float]], seconds: float
+    ) -> None:
         self._raw = raw
         self._tensors = tensors
         self.seconds = seconds
@@ -57,16 +60,13 @@ class Report:
 
     @cached_property
     def worst(self) -> list[TensorReport]:
-        """The tensors with the largest relative error, the worst first."""
-        error, residual, energy = self._measures.T
-        with np.errstate(divide="ignore", invalid="ignore"):
-            error, residual = (part * len(self._raw.members) / energy for part in (error, residual))
-        ranked = np.argsort(-np.nan_to_num(error))[:_WORST_LISTED]
-        return [
-            TensorReport(self._tensors[i], float(error[i]), float(residual[i]))
-            for i in ranked
-            if error[i] > 0
-        ]
+        """The tensors with the largest relative error, the worst first.
+
+        Eight tensors are measured each step, in turn, and each is listed as it was last measured.
+        """
+        reports = (TensorReport(name, *figures) for name, figures in self._tensors.items())
+        harmed = (report for report in reports if report.error > 0)
+        return heapq.nlargest(_WORST_LISTED, harmed, key=lambda report: report.error)
 
     @property
     def _measures(self) -> NDArray[np.float64]:

@@ -1,5 +1,6 @@
 //! A healthy turn's commit: votes are gathered up a tree, and the outcome is announced down it.
 
+use std::array::from_fn;
 use std::collections::BTreeMap;
 use std::ops::Range;
 
@@ -25,6 +26,8 @@ pub fn children(member: usize, members: usize) -> Range<usize> {
 pub struct Summary {
     pub error_energy: f64,
     pub residual_energy: f64,
+    /// The same two for a few tensors, which take turns so that a vote stays small.
+    pub tensors: [[f32; 2]; 8],
     /// Someone is fetching a copy of the model, and will need the steps that follow it.
     pub keep_history: bool,
     /// The member that waited least for the result, and so was the last to hand in its gradient.
@@ -44,6 +47,7 @@ impl Summary {
         Self {
             error_energy: self.error_energy + other.error_energy,
             residual_energy: self.residual_energy + other.residual_energy,
+            tensors: from_fn(|slot| from_fn(|i| self.tensors[slot][i] + other.tensors[slot][i])),
             keep_history: self.keep_history || other.keep_history,
             longest_wait_s: self.longest_wait_s.max(other.longest_wait_s),
             traffic: self.traffic.add(other.traffic),

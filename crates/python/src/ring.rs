@@ -54,6 +54,8 @@ struct RawStep {
     measures: Py<PyArray1<f64>>,
     /// All members' error and residual energies, who was last to hand in, and by how many seconds.
     summary: Option<(f64, f64, usize, f32)>,
+    /// A few tensors' numbers, with their relative error and residual.
+    tensors: Vec<(usize, [f32; 2])>,
 }
 
 type Names = (Arc<Vec<String>>, Py<PyTuple>);
@@ -218,13 +220,13 @@ impl Ring {
         };
         *self.names.lock() = Some((members, tuple.clone_ref(py)));
 
-        let Report { measures, summary, attempts } = report;
+        let Report { measures, summary, tensors, attempts } = report;
         let measures =
             measures.iter().flat_map(|m| [m.error_energy, m.residual_energy, m.sum_energy]);
         let measures = PyArray1::from_iter(py, measures).unbind();
         let summary = summary.map(|s| {
             (s.error_energy, s.residual_energy, s.last_in, s.longest_wait_s - s.shortest_wait_s)
         });
-        Ok(RawStep { number, members: tuple, attempts, measures, summary })
+        Ok(RawStep { number, members: tuple, attempts, measures, summary, tensors })
     }
 }

@@ -18,6 +18,7 @@ mod log;
 mod net;
 mod node;
 mod registry;
+mod report;
 mod residual;
 mod ring;
 mod status;
@@ -27,7 +28,8 @@ pub use config::Config;
 pub use engine::{Floats, Gradient, Refusal};
 pub use error::{CallerError, Error};
 pub use log::{Level, Log};
-pub use ring::{Caller, Checkpoint, Report, Ring, Step};
+pub use report::Report;
+pub use ring::{Caller, Checkpoint, Ring, Step};
 pub use status::{Observer, Status};
 
 /// Workers of one job must run the same version.

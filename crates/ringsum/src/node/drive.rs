@@ -14,6 +14,7 @@ use crate::error::Error;
 use crate::failpoint;
 use crate::history::Turn;
 use crate::net::{Frame, Link, Listen, Pool};
+use crate::report;
 use crate::terms::digest;
 
 impl Node {
@@ -235,13 +236,11 @@ impl Node {
         let waited = state.submission.as_ref().and_then(|submission| submission.finished);
         let wait_s = waited.map_or(0.0, |since| since.elapsed().as_secs_f32());
         let summary = Summary {
-            error_energy: measures.iter().map(|measure| measure.error_energy).sum(),
-            residual_energy: measures.iter().map(|measure| measure.residual_energy).sum(),
             keep_history: state.donation.is_wanted(),
             shortest_wait_s: wait_s,
             longest_wait_s: wait_s,
             traffic: self.traffic(state),
-            ..Summary::default()
+            ..report::summarize(&measures, state.member.position().step)
         };
         let (number, routing) = (state.member.position().turn, &finished.routing);
         let (ring, members) = (routing.record.ring, routing.names.clone());

@@ -16,7 +16,7 @@ use ringsum_protocol::{Reason, WriteOff};
 use tokio::runtime::Runtime;
 
 pub use self::checkpoint::Checkpoint;
-pub use self::step::{Report, Step};
+pub use self::step::Step;
 use crate::engine::Floats;
 use crate::error::{CallerError, Error};
 use crate::node::{Node, State};

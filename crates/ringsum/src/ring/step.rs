@@ -7,13 +7,13 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::MutexGuard;
-use ringsum_codec::Measure;
-use ringsum_protocol::{Blocked, Summary};
+use ringsum_protocol::Blocked;
 
 use super::{Caller, Model, Ring};
 use crate::engine::{Gradient, Refusal, Submission};
 use crate::error::Error;
 use crate::node::{Outcome, State};
+use crate::report::Report;
 
 /// A call that has seen this many attempts fail, and has waited long, is refused.
 const HOPELESS_ATTEMPTS: u32 = 8;
@@ -23,14 +23,6 @@ pub struct Step {
     pub number: u64,
     pub members: Arc<Vec<String>>,
     pub report: Report,
-}
-
-pub struct Report {
-    /// This worker's own part, by tensor. Only the sums are measured in a step that was replayed.
-    pub measures: Vec<Measure>,
-    /// Over all members, unless the step was replayed or committed through a change of ring.
-    pub summary: Option<Summary>,
-    pub attempts: u32,
 }
 
 impl Ring {
@@ -124,7 +116,7 @@ impl Ring {
         assert_eq!(state.seen.turn, turn.number + 1, "the caller sees turns in order");
 
         let attempts = state.submission.as_ref().map_or(0, |submission| submission.attempts);
-        let report = Report { measures, summary, attempts };
+        let report = Report::new(measures, summary, number, attempts);
         Some(match turn.refusal {
             Some(refusal) => Err(Error::BadInput(refusal)),
             None => Ok(Step { number, members: turn.members, report }),

@@ -1,0 +1,55 @@
+"""A step's report tells the truth about its error, and harmful settings give a warning."""
+
+import time
+
+import numpy as np
+import pytest
+
+from benchmarks.accuracy.members import Members
+from benchmarks.accuracy.model import views
+
+
+def energy(values):
+    return float(np.square(values, dtype=np.float64).sum())
+
+
+@pytest.mark.parametrize("schedule", ["nested", "direct"])
+def test_the_report_matches_the_true_error_and_names_the_worst_tensor(schedule):
+    rng = np.random.default_rng(0)
+    shapes = {f"layer{number:02}": (16, 256) for number in range(20)}
+    with Members(shapes, 64, schedule=schedule) as members:
+        # Workers that disagree make much noise and a small sum.
+        quarrel = views(members.gradients, shapes)["layer13"]
+        for _ in range(20):
+            members.gradients[:] = rng.standard_normal(members.gradients.shape, np.float32)
+            quarrel -= 0.9 * quarrel.mean(axis=0)
+            sums = members.sum()
+        error = sums - members.gradients.sum(axis=0)
+        estimate = members.estimates[-1]
+        assert estimate.residual == pytest.approx(energy(members.residuals()) / energy(sums), 1e-3)
+    assert estimate.error == pytest.approx(energy(error) / energy(sums), rel=0.05)
+
+    errors, sums = views(error, shapes), views(sums, shapes)
+    assert estimate.worst[0].tensor == "layer13"
+    for name, reported, _ in estimate.worst:
+        assert reported == pytest.approx(energy(errors[name]) / energy(sums[name]), rel=0.15)
+
+
+@pytest.mark.parametrize(("tuning", "warns"), [({"feedback": 0}, True), ({}, False)])
+def test_a_residual_that_keeps_growing_gives_a_warning_and_a_spike_does_not(
+    job, caplog, tuning, warns
+):
+    rng = np.random.default_rng(0)
+    rings = job.found(4, {"weight": (8, 256)}, tuning=tuning)
+    for step in range(150):
+        size = 300 if step == 70 and not warns else 1
+        job.step(rings, [{"weight": size * rng.standard_normal((8, 256), "f4")} for _ in rings])
+    assert ("the residual keeps growing" in caplog.text) == warns
+
+
+@pytest.mark.timeout(60)
+def test_a_long_flat_ring_at_two_bits_gives_a_warning(job, caplog):
+    job.step(job.found(32, schedule="flat"))
+    # The line comes from a thread of its own.
+    while "the flat schedule rounds each value 32 times" not in caplog.text:
+        time.sleep(0.01)

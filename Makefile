@@ -20,7 +20,7 @@ demo: build
 	$(PYTHON) examples/demo.py
 
 test: everything
-	scripts/install-debian $(LAB_PACKAGES) $(SPEECH_PACKAGES) chromium
+	scripts/install-debian $(LAB_PACKAGES) $(SPEECH_PACKAGES) chromium etcd-client openssl
 	cargo test --workspace
 	$(PYTHON) -m pytest -n $(TEST_JOBS) -ra
 

@@ -41,17 +41,16 @@ def tail_over_floor(case: str) -> Callable[[Figure], float]:
     return value
 
 
-def with_peers(job: str, *peers: str, peer_steps: int = 3) -> dict[str, str]:
-    """Peers are slow and steady, so they take fewer steps."""
-    brief = f"--warmup 1 --steps {peer_steps}"
-    return {"ringsum": job} | {peer: f"{job} --backend {peer} {brief}" for peer in peers}
+def with_peers(job: str, *peers: str, pace: str = "--warmup 1 --steps 3") -> dict[str, str]:
+    """Peers are slow and steady, so by default they take fewer steps."""
+    return {"ringsum": job} | {peer: f"{job} --backend {peer} {pace}".strip() for peer in peers}
 
 
 # Scaled jobs: values and link rate shrink together, so each has a wire floor of about 0.48 s.
 AT_16 = "-n 16 --rate 1gbit --values 120e6"
 AT_256 = "-n 256 --rate 100mbit --values 12e6"
 AT_25_MBIT = "--rate 25mbit --values 3e6"
-FULL_SIZE = "-n 4 --rate 10gbit --values 1.2e9 --warmup 2 --steps 5"
+FULL_SIZE = "-n 4 --rate 10gbit --values 1.2e9"
 COMPUTE = "--forward 0.5 --backward 1.0"
 SCALING_WORKERS = [2, 4, 8, 16, 32, 64, 128, 256, 512, 1000]
 
@@ -112,7 +111,7 @@ ROWS = {
     "small-step": Row(
         "16 workers, 1 Gbit/s, 1,024 values",
         with_peers(
-            "-n 16 --rate 1gbit --values 1024 --mix one --steps 200", "gloo", "mpi", peer_steps=200
+            "-n 16 --rate 1gbit --values 1024 --mix one --steps 200", "gloo", "mpi", pace=""
         ),
         [Target("faster than Gloo", time_ratio("gloo", "ringsum"), at_least=3)],
     ),

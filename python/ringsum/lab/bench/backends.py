@@ -11,8 +11,6 @@ import ringsum
 from ringsum.lab.bench.gradients import Gradients, Tensors
 from ringsum.lab.bench.job import Backend, Job
 
-# With a thousand workers on a few cores, a healthy one may not be scheduled for seconds.
-_PATIENCE_SECONDS = 30.0
 _TCP_BUFFER_BYTES = 1 << 20
 
 
@@ -59,7 +57,6 @@ class Ringsum(Summer):
             workers=self.job.workers,
             # A step that left someone out would be another, smaller benchmark.
             min_workers=self.job.workers,
-            patience=_PATIENCE_SECONDS,
             bits=self.job.bits,
             schedule=self.job.schedule,
             threads=self.job.threads,

@@ -92,10 +92,15 @@ impl<'a, const N: usize> Rotation<'a, N> {
 
     #[inline(always)]
     pub fn undo<V: Vector>(self, block: &mut [V; N]) {
-        if Self::IS_SHORT {
-            self.second().backwards(block);
-        }
-        self.backwards(block);
+        V::call(
+            #[inline(always)]
+            || {
+                if Self::IS_SHORT {
+                    self.second().backwards(block);
+                }
+                self.backwards(block);
+            },
+        );
     }
 
     #[inline(always)]

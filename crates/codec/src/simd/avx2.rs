@@ -56,6 +56,16 @@ impl Avx2 {
 
 impl Vector for Avx2 {
     #[inline(always)]
+    fn call(work: impl FnOnce()) {
+        #[inline(never)]
+        #[target_feature(enable = "avx2,fma")]
+        fn call(work: impl FnOnce()) {
+            work()
+        }
+        avx2!(call(work))
+    }
+
+    #[inline(always)]
     fn splat(value: f32) -> Self {
         Self([avx2!(_mm256_set1_ps(value)); 2])
     }

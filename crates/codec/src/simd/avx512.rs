@@ -33,6 +33,11 @@ macro_rules! avx512 {
 
 impl Vector for Avx512 {
     #[inline(always)]
+    fn call(work: impl FnOnce()) {
+        work()
+    }
+
+    #[inline(always)]
     fn splat(value: f32) -> Self {
         Self(avx512!(_mm512_set1_ps(value)))
     }

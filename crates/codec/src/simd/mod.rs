@@ -25,6 +25,10 @@ pub struct Line(pub [f32; LANES]);
 /// Every arithmetic method rounds once, as IEEE 754 prescribes. The methods from `splat_bits` on
 /// treat each lane as a `u32`.
 pub trait Vector: Copy {
+    /// Runs long `work`, which must be `#[inline(always)]`, on a whole block. Where a block does not
+    /// fit in the registers anyway, this is a real call, so that a kernel fits the instruction cache.
+    fn call(work: impl FnOnce());
+
     fn splat(value: f32) -> Self;
     fn load(values: &[f32; LANES]) -> Self;
     fn to_array(self) -> [f32; LANES];

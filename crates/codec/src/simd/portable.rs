@@ -24,6 +24,11 @@ impl Portable {
 }
 
 impl Vector for Portable {
+    #[inline(never)]
+    fn call(work: impl FnOnce()) {
+        work()
+    }
+
     #[inline]
     fn splat(value: f32) -> Self {
         Self([value; LANES])

@@ -93,7 +93,7 @@ def resolve(
     workers = required("workers", int, size)
     return Settings(
         coordinator=coordinator,
-        job=setting("job", str, _launcher_job()),
+        job=setting("job", str, launcher_job()),
         name=required("name", str, None if rank is None else f"w{rank}"),
         workers=workers,
         rack=setting("rack", str, ""),
@@ -108,8 +108,8 @@ def resolve(
         write_off_after=setting("write_off_after", float, 600.0),
         history=setting("history", int, 128),
         secret=setting("secret", str),
-        listen=setting("listen", _socket_address),
-        advertise=setting("advertise", _socket_address),
+        listen=setting("listen", socket_address),
+        advertise=setting("advertise", socket_address),
         tuning=[(key, str(v).lower()) for key, v in tuning.items()],
         shares_model=shares_model,
         same_start=same_start,
@@ -123,12 +123,12 @@ def _launcher_rank() -> tuple[str | None, str | None]:
     return None, None
 
 
-def _launcher_job() -> str:
+def launcher_job() -> str:
     run_id = os.environ.get("TORCHELASTIC_RUN_ID", "none")
     return os.environ.get("SLURM_JOB_ID") or (run_id if run_id != "none" else "default")
 
 
-def _socket_address(text: str) -> str:
+def socket_address(text: str) -> str:
     """From `host` or `host:port` to `ip:port`. IPv6 addresses go in brackets."""
     host, colon, port = text.rpartition(":")
     if not colon or text.endswith("]"):

@@ -6,7 +6,7 @@ from types import FrameType
 
 import typer
 
-from ringsum.cli import bench, coordinator, lab, run
+from ringsum.cli import bench, coordinator, doctor, lab, run, status
 from ringsum.errors import Error
 
 # Options after the first word of a worker's command belong to that command.
@@ -21,6 +21,8 @@ app = typer.Typer(
 app.command(context_settings=_TAKES_A_COMMAND)(run.run)
 app.command(context_settings=_TAKES_A_COMMAND)(lab.lab)
 app.command()(coordinator.coordinator)
+app.command()(status.status)
+app.command()(doctor.doctor)
 app.command()(bench.bench)
 
 

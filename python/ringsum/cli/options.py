@@ -5,6 +5,8 @@ from typing import Annotated
 import typer
 
 from ringsum.lab import Queue, StoreKind, parse_rate
+from ringsum.settings import launcher_job
+from ringsum.watch import Observer
 
 _NETWORK = "The lab's network"
 
@@ -16,6 +18,22 @@ def _rate(text: str) -> float:
         raise typer.BadParameter(str(error)) from None
 
 
+def observer(coordinator: str, job: str | None) -> Observer:
+    try:
+        return Observer(coordinator, job or launcher_job())
+    except ValueError as error:
+        raise typer.BadParameter(str(error), param_hint="--coordinator") from None
+
+
+Coordinator = Annotated[
+    str,
+    typer.Option(
+        envvar="RINGSUM_COORDINATOR",
+        metavar="URL",
+        help="ringsum://host:port, or etcd://a:2379,...",
+    ),
+]
+Job = Annotated[str | None, typer.Option(envvar="RINGSUM_JOB", help="As its workers have it.")]
 Command = Annotated[list[str], typer.Argument(help="What each worker runs.", show_default=False)]
 Workers = Annotated[int, typer.Option("--workers", "-n", min=1, help="How many workers to start.")]
 Store = Annotated[

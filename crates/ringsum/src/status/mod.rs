@@ -8,7 +8,7 @@ mod vitals;
 
 use std::net::SocketAddr;
 
-use ringsum_protocol::{Reason, RingId};
+use ringsum_protocol::Reason;
 use serde::{Deserialize, Serialize};
 
 pub use self::observer::Observer;
@@ -63,6 +63,7 @@ struct WriteOffView {
 struct Unanswered {
     name: String,
     address: SocketAddr,
+    gone: bool,
     why: String,
 }
 
@@ -77,7 +78,6 @@ pub struct LobbyView {
 /// From one member.
 #[derive(Serialize, Deserialize)]
 pub struct Pulse {
-    ring: RingId,
     step: u64,
     refusals: u64,
     seconds_since_commit: f32,

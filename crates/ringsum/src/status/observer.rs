@@ -10,7 +10,7 @@ use ringsum_store::StoreError;
 
 use super::{AbsenteeView, MemberView, RingView, Status, Unanswered, WriteOffView};
 use crate::entry::{first_answer, random, shuffled};
-use crate::net::{Answer, Ask, Identity, Phone};
+use crate::net::{Answer, Ask, DialError, Identity, Phone};
 use crate::registry::Registry;
 
 const MEMBERS_TRIED: usize = 8;
@@ -69,7 +69,8 @@ impl Observer {
                 Ok(answer) => Some((worker, answer)),
                 Err(error) => {
                     let (name, address) = (worker.name.clone(), worker.address);
-                    unanswered.lock().push(Unanswered { name, address, why: error.to_string() });
+                    let (gone, why) = (matches!(error, DialError::Gone), error.to_string());
+                    unanswered.lock().push(Unanswered { name, address, gone, why });
                     None
                 }
             }

@@ -89,7 +89,6 @@ impl Node {
         let schedule = state.routing.as_ref().map_or(self.config.schedule, |r| r.schedule);
         let owned = |names: Vec<&str>| names.into_iter().map(str::to_owned).collect();
         Pulse {
-            ring: member.record().ring,
             step: position.step,
             refusals: position.turn - position.step,
             seconds_since_commit: (now - vitals.last_commit).as_secs_f32(),

@@ -1,0 +1,63 @@
+"""`ringsum doctor`: finds, before a job, what would stop it or slow it."""
+
+from typing import Annotated
+
+import typer
+from rich.console import Console
+from rich.table import Table
+from rich.text import Text
+
+from ringsum.cli import options
+from ringsum.doctor import Grade
+
+_STYLES = {
+    Grade.OK: "green",
+    Grade.UNCHECKED: "dim",
+    Grade.WARNING: "bold yellow",
+    Grade.FAILED: "bold reverse red",
+}
+
+
+def doctor(
+    coordinator: options.Coordinator,
+    job: options.Job = None,
+    workers: Annotated[
+        int, typer.Option(envvar=["RINGSUM_WORKERS", "WORLD_SIZE"], min=1, help="In the job.")
+    ] = 1,
+    values: Annotated[
+        float | None, typer.Option(min=1, help="The model's parameters, such as 1.2e9.")
+    ] = None,
+    rehearse: Annotated[
+        bool,
+        typer.Option(
+            "--rehearse", help="Meet the other doctors and measure the links. Launch it as the job."
+        ),
+    ] = False,
+) -> None:
+    """Check a worker's machine, in the environment that the worker will have.
+
+    The exit code is 1 if a check fails.
+    """
+    from ringsum.doctor import machine, network, rehearsal
+
+    observer = options.observer(coordinator, job)
+    count = None if values is None else int(values)
+    checks = [
+        *network.checks(observer, count),
+        machine.descriptors(workers),
+        machine.memory(count),
+        machine.residual_room(count),
+        machine.simd(),
+    ]
+    if rehearse and all(check.grade is not Grade.FAILED for check in checks):
+        checks = [check for check in checks if "--rehearse" not in check.fix]
+        checks += rehearsal.rehearse(coordinator, observer.job)
+
+    table = Table.grid(padding=(0, 2))
+    for check in checks:
+        grade = Text(check.grade.value, _STYLES[check.grade])
+        table.add_row(grade, Text(check.subject, "bold"), Text(check.found))
+        if check.fix:
+            table.add_row("", "", Text(check.fix, "italic"))
+    Console().print(table)
+    raise typer.Exit(int(any(check.grade is Grade.FAILED for check in checks)))

@@ -1,0 +1,110 @@
+"""Checks of the way to the job: the card and its address, the store, the secret and the peers."""
+
+import os
+import socket
+from collections.abc import Iterator
+from ipaddress import ip_address
+
+import psutil
+
+from ringsum.doctor.check import Check, Grade
+from ringsum.settings import socket_address
+from ringsum.watch import Cause, Observer, State, Status
+
+_SHORTEST_SECRET = 16
+_NEW_SECRET = "RINGSUM_SECRET=$(openssl rand -hex 32)"
+
+
+def checks(observer: Observer, values: int | None) -> Iterator[Check]:
+    is_local = False
+    try:
+        routed = observer.local_ip()
+        listen = _setting("LISTEN") or routed
+        advertised = _setting("ADVERTISE") or listen
+    except (OSError, ValueError) as error:
+        fix = "Check the host names in RINGSUM_COORDINATOR, RINGSUM_LISTEN and RINGSUM_ADVERTISE."
+        yield Check("address", Grade.FAILED, str(error), fix)
+    else:
+        is_local = ip_address(listen).is_loopback
+        yield _address(routed, listen, advertised)
+        yield _link(_card_of(advertised) or _card_of(routed), values)
+    status = observer.look()
+    yield _store(status)
+    yield _secret(status, is_local)
+    yield _peers(status)
+
+
+def _setting(key: str) -> str | None:
+    """The IP address that this variable names, unless it leaves that open."""
+    if not (text := os.environ.get(f"RINGSUM_{key}")):
+        return None
+    ip = socket_address(text).rpartition(":")[0].strip("[]")
+    return None if ip_address(ip).is_unspecified else ip
+
+
+def _card_of(ip: str) -> str | None:
+    if ip_address(ip).is_loopback:
+        return "lo"
+    cards = psutil.net_if_addrs()
+    return next((card for card in cards if any(a.address == ip for a in cards[card])), None)
+
+
+def _address(routed: str, listen: str, advertised: str) -> Check:
+    route = f"the route to the store is from {routed}, on {_card_of(routed)}"
+    if not _card_of(listen):
+        found = f"no card of this machine has {listen}; {route}"
+        return Check("address", Grade.FAILED, found, "Correct RINGSUM_LISTEN, or unset it.")
+    if ip_address(advertised).is_loopback and not ip_address(routed).is_loopback:
+        found = f"other machines cannot dial {advertised}; {route}"
+        return Check("address", Grade.FAILED, found, "Unset RINGSUM_LISTEN and RINGSUM_ADVERTISE.")
+    if not (card := _card_of(advertised)):
+        found = f"others will dial {advertised}, which no card of this machine has; {route}"
+        fix = "Unless that address is forwarded here, correct RINGSUM_ADVERTISE or unset it."
+        return Check("address", Grade.WARNING, found, fix)
+    reach = ", so all workers must be on this machine" if card == "lo" else ""
+    return Check("address", Grade.OK, f"{advertised}, on {card}{reach}")
+
+
+def _link(card: str | None, values: int | None) -> Check:
+    cards, addresses = psutil.net_if_stats(), psutil.net_if_addrs()
+    if card not in cards or not (mbit_s := cards[card].speed):
+        found = f"{card} does not state its rate"
+        return Check("link", Grade.UNCHECKED, found, "--rehearse measures it.")
+    found = f"{card} states {mbit_s} Mbit/s, with an MTU of {cards[card].mtu}"
+    if values:
+        found += f", so a step at 2 bits takes at least {4 * values / (mbit_s * 1e6):.2g} s"
+    for other, stats in cards.items():
+        ips = [a.address for a in addresses.get(other, []) if a.family == socket.AF_INET]
+        # Bridges and tunnels claim any rate, so only hardware counts.
+        is_hardware = os.path.exists(f"/sys/class/net/{other}/device")
+        if stats.isup and stats.speed > mbit_s and ips and is_hardware:
+            fix = f"{other} is faster, at {stats.speed} Mbit/s: try RINGSUM_LISTEN={ips[0]}."
+            return Check("link", Grade.WARNING, found, fix)
+    return Check("link", Grade.OK, found)
+
+
+def _store(status: Status) -> Check:
+    if finding := status.finding(Cause.STORE):
+        return Check("store", Grade.FAILED, finding.text, finding.fix)
+    return Check("store", Grade.OK, f"{status.coordinator} answers")
+
+
+def _secret(status: Status, is_local: bool) -> Check:
+    secret = os.environ.get("RINGSUM_SECRET", "")
+    if finding := status.finding(Cause.SECRET):
+        return Check("secret", Grade.FAILED, finding.text, finding.fix)
+    fix = f"Give every worker, and the coordinator, the same {_NEW_SECRET}."
+    if not secret and not is_local:
+        return Check("secret", Grade.FAILED, "none is set, and only loopback may do without", fix)
+    if secret and len(secret) < _SHORTEST_SECRET:
+        return Check("secret", Grade.WARNING, "it is short enough to be guessed", fix)
+    return Check("secret", Grade.OK, "set" if secret else "none, which will do on loopback")
+
+
+def _peers(status: Status) -> Check:
+    if status.pulse or status.lobby:
+        return Check("peers", Grade.OK, f"job '{status.job}' answers, and is {status.state.value}")
+    if status.state is State.UNREACHABLE and (finding := status.finding(Cause.JOB)):
+        return Check("peers", Grade.FAILED, finding.text, finding.fix)
+    fix = "Run this with --rehearse on all the workers at once."
+    return Check("peers", Grade.UNCHECKED, f"no worker of job '{status.job}' was found", fix)

@@ -1,0 +1,152 @@
+"""Turns what was seen of a job into sentences that name the culprit, and say what to do."""
+
+import re
+import statistics
+from collections.abc import Iterator, Mapping, Sequence
+
+from ringsum.watch.status import (
+    Absentee,
+    Cause,
+    Finding,
+    Lobby,
+    Pulse,
+    Ring,
+    State,
+    by_number,
+)
+
+_NAMES_SHOWN = 8
+# Someone is always last. It is late only if it costs this much of a step, in most recent steps.
+_LATE_SHARE = 0.2
+_LEAST_LATE_SECONDS = 0.05
+_LATE_STEPS = 5
+
+_MEND_LINK = "Check its cable, card and switch port."
+_FIX_FOR_REASON = {
+    "Died": "Start it again under the same name, and it gets its residual back.",
+    "Silent": "It is paused, cut off, or its machine is down. It returns by itself once it can.",
+    "Cut": "Check the routes and firewalls between it and the rest. It returns by itself.",
+    "Idle": "Its training loop hangs: look at its stack, with py-spy for one.",
+    "Slow": f"{_MEND_LINK} It returns by itself once probes show the link healthy.",
+    "Diverged": "Suspect its memory or its processor.",
+}
+
+
+def of_store(error: OSError) -> Finding:
+    if isinstance(error, PermissionError):
+        fix = "Set RINGSUM_SECRET here, and for etcd RINGSUM_ETCD_*, as the job's workers have it."
+        return Finding(Cause.SECRET, str(error), fix)
+    fix = "Check that address, and that the store runs. A ring that has formed steps without it."
+    return Finding(Cause.STORE, str(error), fix)
+
+
+def of_no_answer(job: str, unanswered: Sequence[Mapping[str, str]]) -> tuple[State, Finding]:
+    if not unanswered:
+        fix = "Start its workers, or give --job the name that they have as RINGSUM_JOB."
+        return State.NOT_RUNNING, Finding(Cause.JOB, f"the store knows no job '{job}'", fix)
+    alive = [worker for worker in unanswered if not worker["gone"]]
+    if not alive:
+        fix = "If it was not meant to, read its workers' logs."
+        return State.NOT_RUNNING, Finding(Cause.JOB, f"job '{job}' has ended", fix)
+    text = "no worker answers; {name}, at {address}: {why}".format(**alive[0])
+    fix = "Run this where that address can be reached. If it is wrong, set RINGSUM_ADVERTISE there."
+    return State.UNREACHABLE, Finding(Cause.JOB, text, fix)
+
+
+def of_lobby(lobby: Lobby) -> Finding:
+    missing = _missing(lobby)
+    text = f"{len(lobby.present)} of {lobby.workers} workers have arrived"
+    text = f"{some_of(missing)} missing: {text}" if missing else f"{text}: {some_of(lobby.present)}"
+    fix = "A worker with a wrong secret or address never gets this far: run `ringsum doctor` there."
+    return Finding(Cause.MISSING, text, lobby.quarrel or fix, missing)
+
+
+def _missing(lobby: Lobby) -> list[str]:
+    """Known only if the workers are named for their ranks, as they are by default."""
+    prefix = re.sub(r"\d+$", "", lobby.present[0]) if lobby.present else ""
+    expected = {f"{prefix}{rank}" for rank in range(lobby.workers)}
+    present = set(lobby.present)
+    return sorted(expected - present, key=by_number) if present <= expected else []
+
+
+def of_ring(ring: Ring, pulse: Pulse) -> list[Finding]:
+    found = [*_of_step(pulse), *_of_pace(ring, pulse), *_of_absent(ring), *_of_write_offs(ring)]
+    return sorted(found, key=lambda finding: list(Cause).index(finding.cause))
+
+
+def _of_step(pulse: Pulse) -> Iterator[Finding]:
+    step = f"step {pulse.step}"
+    if pulse.blocked:
+        text, _, fix = pulse.blocked.rpartition("; ")
+        yield Finding(Cause.JOB, f"{step} cannot go on: {text or fix}", _sentence(text and fix))
+    if pulse.silent:
+        text = f"{some_of(pulse.silent)} silent: {step} is waiting"
+        fix = "It is paused or cut off. After `patience` seconds the ring goes on without it."
+        yield Finding(Cause.SILENT, text, fix, pulse.silent)
+    if awaited := [name for name in pulse.awaited if name not in pulse.silent]:
+        text = f"{some_of(awaited)} still computing: {step} is waiting for the gradient"
+        fix = "The process lives and its link is well. Look at its training loop and data loader."
+        yield Finding(Cause.COMPUTE, text, fix, awaited)
+
+
+def _of_pace(ring: Ring, pulse: Pulse) -> Iterator[Finding]:
+    """A bottleneck makes members finish at different times, which is no evidence on compute."""
+    racks = {member.name: member.rack for member in ring.members}
+    flows = [sample.bottleneck for sample in pulse.recent[-_LATE_STEPS:]]
+    if slow := [member.name for member in ring.members if member.slow]:
+        text = f"{some_of(slow)} on a slow link, and kept only because min_workers needs it"
+        fix = f"{_MEND_LINK} Meanwhile it owns no stripe and relays nothing."
+        yield Finding(Cause.LINK, text, fix, slow)
+    elif len(flows) > 1 and flows[-2] and (flow := flows[-1]) and set(flow) <= racks.keys():
+        ends = [f"{name} (rack {racks[name]})" if racks[name] else name for name in flow]
+        text = f"the network holds steps up, most of all from {ends[0]} to {ends[1]}"
+        fix = "If neither is named for a slow link soon, suspect an uplink or switch between them."
+        yield Finding(Cause.NETWORK, text, fix)
+    elif not any(flows):
+        yield from _of_compute(ring, pulse)
+
+
+def _of_compute(ring: Ring, pulse: Pulse) -> Iterator[Finding]:
+    delays: dict[str, list[float]] = {}
+    for sample in pulse.recent[-_LATE_STEPS:]:
+        if sample.late_s >= max(_LEAST_LATE_SECONDS, _LATE_SHARE * sample.period_s):
+            delays.setdefault(sample.last_in, []).append(sample.late_s)
+    for member in ring.members:
+        if len(late := delays.get(member.name, [])) >= _LATE_STEPS - 1:
+            text = f"{member.name} computes slowly: {statistics.median(late):.2g} s late each step"
+            fix = "Its link is not to blame. Look at its accelerator, data loader and batch size."
+            yield Finding(Cause.COMPUTE, text, fix, [member.name])
+
+
+def _of_absent(ring: Ring) -> Iterator[Finding]:
+    groups: dict[tuple[str, bool], list[Absentee]] = {}
+    for absentee in ring.absent:
+        groups.setdefault((absentee.reason, absentee.ever_counted), []).append(absentee)
+    for (reason, ever_counted), group in groups.items():
+        first, names = min(group, key=lambda a: a.since_step), [a.name for a in group]
+        text = f"{some_of(names)} left out since step {first.since_step}: {first.why}"
+        fix = _FIX_FOR_REASON.get(reason, "")
+        if reason in ("Silent", "Cut") and not ever_counted:
+            fix = (
+                f"{first.name} has never counted, and tells the others to dial {first.address}. "
+                "If that is the wrong card, set RINGSUM_LISTEN or RINGSUM_ADVERTISE there."
+            )
+        yield Finding(Cause.LINK if reason == "Slow" else Cause.LEFT_OUT, text, fix, names)
+
+
+def _of_write_offs(ring: Ring) -> Iterator[Finding]:
+    if ring.write_offs:
+        last, others = ring.write_offs[-1], len(ring.write_offs) - 1
+        norm = "unknown" if last.norm is None else f"{last.norm:.3g}"
+        text = f"the residual of {last.worker} (norm {norm}) was written off at step {last.step}"
+        text += f", and {others} more before it" if others else ""
+        yield Finding(Cause.WRITE_OFF, text, "A state_dir that outlives the worker prevents this.")
+
+
+def some_of(names: Sequence[str]) -> str:
+    shown = ", ".join(sorted(names, key=by_number)[:_NAMES_SHOWN])
+    return shown if len(names) <= _NAMES_SHOWN else f"{shown} and {len(names) - _NAMES_SHOWN} more"
+
+
+def _sentence(clause: str) -> str:
+    return f"{clause[0].upper()}{clause[1:]}." if clause else ""

@@ -1,0 +1,69 @@
+"""Asks a job how it is: one read of the store and one call to a member, whatever its size."""
+
+import json
+import os
+from typing import Any
+
+from ringsum import _core
+from ringsum.watch import findings
+from ringsum.watch.status import (
+    Absentee,
+    Finding,
+    Lobby,
+    Member,
+    Pulse,
+    Ring,
+    Sample,
+    State,
+    Status,
+    WriteOff,
+)
+
+
+class Observer:
+    """The secret comes from `RINGSUM_SECRET`. Raises ValueError if the URL makes no sense."""
+
+    def __init__(self, coordinator: str, job: str) -> None:
+        self.coordinator = coordinator
+        self.job = job
+        self._core = _core.Observer(coordinator, job, os.environ.get("RINGSUM_SECRET") or None)
+
+    def local_ip(self) -> str:
+        """The address that routes to the store. Raises ConnectionError if there is none."""
+        return self._core.local_ip()
+
+    def look(self) -> Status:
+        try:
+            seen = json.loads(self._core.look())
+        except (ConnectionError, PermissionError) as error:
+            return self._status(State.UNREACHABLE, [findings.of_store(error)])
+        if seen["lobby"]:
+            lobby = Lobby(**seen["lobby"])
+            return self._status(State.FORMING, [findings.of_lobby(lobby)], lobby=lobby)
+        if not seen["pulse"]:
+            state, finding = findings.of_no_answer(self.job, seen["unanswered"])
+            return self._status(state, [finding])
+        ring, pulse = _ring(seen["ring"]), _pulse(seen["pulse"])
+        return self._status(_state(pulse), findings.of_ring(ring, pulse), ring=ring, pulse=pulse)
+
+    def _status(self, state: State, found: list[Finding], **parts: Any) -> Status:
+        return Status(self.job, self.coordinator, state, found, **parts)
+
+
+def _state(pulse: Pulse) -> State:
+    if pulse.blocked:
+        return State.BLOCKED
+    if pulse.changing:
+        return State.CHANGING
+    return State.WAITING if pulse.awaited or pulse.silent else State.STEPPING
+
+
+def _ring(fields: dict[str, Any]) -> Ring:
+    for key, kind in [("members", Member), ("absent", Absentee), ("write_offs", WriteOff)]:
+        fields[key] = [kind(**each) for each in fields[key]]
+    return Ring(**fields)
+
+
+def _pulse(fields: dict[str, Any]) -> Pulse:
+    fields["recent"] = [Sample(**each) for each in fields["recent"]]
+    return Pulse(**fields)

@@ -1,0 +1,151 @@
+"""What is known of a job at one moment. `ringsum status --json` prints just this."""
+
+from dataclasses import dataclass, field
+from enum import Enum
+
+
+class State(str, Enum):
+    STEPPING = "stepping"
+    WAITING = "waiting"  # For a worker that is named in the findings.
+    CHANGING = "changing"  # From one ring to the next.
+    BLOCKED = "blocked"
+    FORMING = "forming"
+    NOT_RUNNING = "not running"
+    UNREACHABLE = "unreachable"  # We can tell nothing of the job, which may be well.
+
+
+class Cause(str, Enum):
+    """What a finding blames. The gravest come first."""
+
+    STORE = "store"
+    SECRET = "secret"
+    JOB = "job"
+    MISSING = "missing"
+    SILENT = "silent"
+    LINK = "link"
+    COMPUTE = "compute"
+    LEFT_OUT = "left out"
+    NETWORK = "network"
+    WRITE_OFF = "write-off"
+
+
+@dataclass(frozen=True)
+class Finding:
+    cause: Cause
+    text: str
+    fix: str
+    workers: list[str] = field(default_factory=list)
+    """Those at fault, if any are."""
+
+
+@dataclass(frozen=True)
+class Worker:
+    name: str
+    rack: str
+    address: str
+
+
+@dataclass(frozen=True)
+class Member(Worker):
+    slow: bool = False
+    """Its link is slow but the ring needs it, so it owns no stripe and relays nothing."""
+
+
+@dataclass(frozen=True)
+class Absentee(Worker):
+    reason: str
+    why: str
+    since_step: int
+    ever_counted: bool
+
+
+@dataclass(frozen=True)
+class WriteOff:
+    worker: str
+    norm: float | None
+    step: int
+
+
+@dataclass(frozen=True)
+class Ring:
+    """The record in the store."""
+
+    number: int
+    workers: int
+    min_workers: int
+    members: list[Member]
+    absent: list[Absentee]
+    write_offs: list[WriteOff]
+
+
+@dataclass(frozen=True)
+class Sample:
+    """One step, over all its members."""
+
+    step: int
+    period_s: float
+    """Since the step before."""
+    exposed_s: float
+    """From when the last member handed in its gradient until it held the result."""
+    compression: float | None
+    error: float | None
+    """As in `Report`, and so is `residual`."""
+    residual: float | None
+    last_in: str
+    late_s: float
+    """How long after the first member `last_in` handed in its gradient."""
+    bottleneck: tuple[str, str] | None
+    """The ends of a flow that was busy while the others idled."""
+
+
+@dataclass(frozen=True)
+class Pulse:
+    """What one member knows."""
+
+    step: int
+    refusals: int
+    seconds_since_commit: float
+    schedule: str
+    bits: int
+    changing: bool
+    blocked: str | None
+    awaited: list[str]
+    """Live members that have not handed in their gradient, while others have long been waiting."""
+    silent: list[str]
+    recent: list[Sample]
+
+
+@dataclass(frozen=True)
+class Lobby:
+    workers: int
+    present: list[str]
+    quarrel: str | None
+
+
+@dataclass(frozen=True)
+class Status:
+    job: str
+    coordinator: str
+    state: State
+    findings: list[Finding]
+    """The gravest first. Empty if all is well."""
+    ring: Ring | None = None
+    pulse: Pulse | None = None
+    lobby: Lobby | None = None
+
+    def finding(self, cause: Cause) -> Finding | None:
+        return next((finding for finding in self.findings if finding.cause is cause), None)
+
+    def racks(self) -> dict[str, dict[str, Cause | None]]:
+        """Each rack's workers, absent ones too, with the gravest cause that each is blamed for."""
+        blamed = {name: f.cause for f in reversed(self.findings) for name in f.workers}
+        workers = [*self.ring.members, *self.ring.absent] if self.ring else []
+        racks: dict[str, dict[str, Cause | None]] = {}
+        for worker in sorted(workers, key=lambda w: (by_number(w.rack), by_number(w.name))):
+            racks.setdefault(worker.rack, {})[worker.name] = blamed.get(worker.name)
+        return racks
+
+
+def by_number(name: str) -> tuple[int, str]:
+    """A key that puts w2 before w10."""
+    return len(name), name

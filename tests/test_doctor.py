@@ -1,0 +1,77 @@
+"""`ringsum doctor` passes a sound machine, and gives the fix for each thing that is not."""
+
+import os
+import subprocess
+import sys
+
+import pytest
+import ringsum
+from ringsum.lab import Fleet, Topology
+from threaded_job import Job
+from watching import command
+
+needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="network namespaces need root")
+DOCTOR = [sys.executable, "-m", "ringsum", "doctor"]
+
+
+def grades(output: str) -> dict[str, str]:
+    rows = [line.split() for line in output.splitlines() if not line.startswith(" ")]
+    return {subject: grade for grade, subject, *_ in rows}
+
+
+def test_a_sound_machine_passes_and_finds_its_peers(job: Job) -> None:
+    job.found(2)
+    done = command("doctor", "--values=1e6", RINGSUM_COORDINATOR=job.coordinator.url)
+    assert done.returncode == 0
+    well = {subject for subject, grade in grades(done.stdout).items() if grade == "ok"}
+    assert well >= {"address", "store", "secret", "peers", "descriptors", "memory", "residual"}
+
+
+@pytest.mark.parametrize(
+    ("arguments", "env", "subject", "fix"),
+    [
+        ([], {"RINGSUM_SECRET": "another secret, long enough"}, "secret", "RINGSUM_SECRET"),
+        ([], {"RINGSUM_COORDINATOR": "ringsum://127.0.0.1:1"}, "store", "Check that address"),
+        ([], {"RINGSUM_LISTEN": "198.18.255.1"}, "address", "RINGSUM_LISTEN"),
+        (["--values=1e15"], {}, "memory", "limit"),
+        (["--workers=2000000000"], {}, "descriptors", "LimitNOFILE=4000000000"),
+        ([], {"RINGSUM_STATE_DIR": "/proc/self/fd/state"}, "residual", "RINGSUM_STATE_DIR"),
+    ],
+)
+def test_each_fault_fails_its_own_check(
+    arguments: list[str], env: dict[str, str], subject: str, fix: str
+) -> None:
+    with ringsum.Coordinator(secret="the job's own secret") as coordinator:
+        sound = {"RINGSUM_COORDINATOR": coordinator.url, "RINGSUM_SECRET": "the job's own secret"}
+        done = command("doctor", "--values=1e6", *arguments, **sound | env)
+    assert done.returncode == 1
+    assert [key for key, grade in grades(done.stdout).items() if grade == "failed"] == [subject]
+    assert fix in done.stdout
+
+
+@needs_root
+def test_a_rehearsal_measures_the_links() -> None:
+    lines: list[str] = []
+    with Fleet(
+        [*DOCTOR, "--rehearse"],
+        3,
+        topology=Topology(200e6),
+        env={"COLUMNS": "200"},
+        output=lambda _, line, __: lines.append(line),
+    ) as fleet:
+        fleet.start()
+        assert fleet.wait() == 0, lines
+    rates = [int(line.split()[-2]) for line in lines if "3 workers summed together" in line]
+    # The cards claim 10 Gbit/s.
+    assert len(rates) == 3 and max(rates) <= 220
+
+
+@needs_root
+def test_a_worker_that_others_cannot_dial_is_told_so() -> None:
+    with Fleet(["true"], 1, topology=Topology()) as fleet:
+        fleet.store.start()
+        with fleet.workers["w0"].on_its_host():
+            env = {**os.environ, **fleet.env, "RINGSUM_ADVERTISE": "localhost", "COLUMNS": "200"}
+            done = subprocess.run(DOCTOR, env=env, capture_output=True, text=True)
+    assert grades(done.stdout)["address"] == "failed"
+    assert "cannot dial 127.0.0.1" in done.stdout and "on eth0" in done.stdout

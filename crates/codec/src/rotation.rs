@@ -108,47 +108,65 @@ impl<'a, const N: usize> Rotation<'a, N> {
         Self::new(self.tables, self.key.child(0))
     }
 
+    /// Does as much as it can to one group of vectors before the next, since a group fits in the
+    /// registers of AVX2 and a block does not.
     #[inline(always)]
     fn forwards<V: Vector>(self, block: &mut [V; N]) {
-        self.flip(block);
-        hadamard(block);
-        deal(block, 0);
-        hadamard(block);
-        deal(block, 1);
-        if let Some(turns) = &self.tables.turns {
-            turn::<V, N, 1>(block, self.factors(turns, 0));
-            turn::<V, N, 2>(block, self.factors(turns, 1));
-            turn::<V, N, 4>(block, self.factors(turns, 2));
+        for group in 0..N / GROUP {
+            self.flip(block, group);
+            hadamard_within(block, group);
+        }
+        hadamard_deal_hadamard_across(block);
+        for group in 0..N / GROUP {
+            hadamard_within(block, group);
+            deal_within(block, group);
+            self.turn(block, 0, 2 * group);
+            self.turn(block, 1, 2 * group);
+        }
+        for group in 0..N / GROUP {
+            self.turn(block, 2, 2 * group);
         }
     }
 
     #[inline(always)]
     fn backwards<V: Vector>(self, block: &mut [V; N]) {
-        if let Some(turns) = &self.tables.turns {
-            turn::<V, N, 4>(block, self.factors(turns, 2));
-            turn::<V, N, 2>(block, self.factors(turns, 1));
-            turn::<V, N, 1>(block, self.factors(turns, 0));
+        for group in 0..N / GROUP {
+            self.turn(block, 2, 2 * group);
         }
-        deal(block, 1);
-        hadamard(block);
-        deal(block, 0);
-        hadamard(block);
-        self.flip(block);
-    }
-
-    #[inline(always)]
-    fn flip<V: Vector>(self, block: &mut [V; N]) {
-        let signs: &[f32] = bytemuck::cast_slice(&self.tables.signs);
-        for i in 0..N {
-            let place = self.place(i / GROUP * SIGN_PLACE_BITS, SIGN_PLACE_BITS);
-            block[i] = block[i].mul(V::load(&signs[place..].as_chunks().0[i % GROUP]));
+        for group in 0..N / GROUP {
+            self.turn(block, 1, 2 * group);
+            self.turn(block, 0, 2 * group);
+            deal_within(block, group);
+            hadamard_within(block, group);
+        }
+        hadamard_deal_hadamard_across(block);
+        for group in 0..N / GROUP {
+            hadamard_within(block, group);
+            self.flip(block, group);
         }
     }
 
     #[inline(always)]
-    fn factors(self, turns: &'a [TurnTable; 3], turn: usize) -> &'a [Line] {
+    fn flip<V: Vector>(self, block: &mut [V; N], group: usize) {
+        let place = self.place(group * SIGN_PLACE_BITS, SIGN_PLACE_BITS);
+        let signs = bytemuck::cast_slice::<_, f32>(&self.tables.signs)[place..].as_chunks().0;
+        for i in 0..GROUP {
+            block[group * GROUP + i] = block[group * GROUP + i].mul(V::load(&signs[i]));
+        }
+    }
+
+    /// Turns two of the pairs whose vectors are `2^turn` apart.
+    #[inline(always)]
+    fn turn<V: Vector>(self, block: &mut [V; N], turn: usize, first_pair: usize) {
+        let span = 1 << turn;
+        let Some(turns) = self.tables.turns.as_ref().filter(|_| span < N) else { return };
         let first_bit = LANES / GROUP * SIGN_PLACE_BITS + turn * TURN_PLACE_BITS;
-        &turns[turn][self.place(first_bit, TURN_PLACE_BITS)..]
+        let factors = &turns[turn][self.place(first_bit, TURN_PLACE_BITS)..];
+        for pair in first_pair..first_pair + 2 {
+            let i = pair / span * 2 * span + pair % span;
+            let (a, b, t) = (block[i], block[i + span], V::load(&factors[pair].0));
+            (block[i], block[i + span]) = (t.mul_add(b, a), t.mul_sub(a, b));
+        }
     }
 
     #[inline(always)]
@@ -157,45 +175,44 @@ impl<'a, const N: usize> Rotation<'a, N> {
     }
 }
 
-/// The first vector of a pair whose vectors are `span` apart.
 #[inline(always)]
-fn first_of(pair: usize, span: usize) -> usize {
-    pair / span * 2 * span + pair % span
+fn butterfly<V: Vector, const N: usize>(block: &mut [V; N], i: usize, j: usize) {
+    if j < N {
+        (block[i], block[j]) = (block[i].add(block[j]), block[i].sub(block[j]));
+    }
+}
+
+/// A Hadamard transform of up to four vectors, `span` apart.
+#[inline(always)]
+fn hadamard<V: Vector, const N: usize>(block: &mut [V; N], first: usize, span: usize) {
+    let [a, b, c, d] = [first, first + span, first + 2 * span, first + 3 * span];
+    butterfly(block, a, b);
+    butterfly(block, c, d);
+    butterfly(block, a, c);
+    butterfly(block, b, d);
+}
+
+/// Half of a transform down the lanes. The other half runs across the groups.
+#[inline(always)]
+fn hadamard_within<V: Vector, const N: usize>(block: &mut [V; N], group: usize) {
+    hadamard(block, group * GROUP, 1);
 }
 
 #[inline(always)]
-fn turn<V: Vector, const N: usize, const SPAN: usize>(block: &mut [V; N], factors: &[Line]) {
-    if SPAN < N {
-        for pair in 0..N / 2 {
-            let i = first_of(pair, SPAN);
-            let (a, b, t) = (block[i], block[i + SPAN], V::load(&factors[pair].0));
-            (block[i], block[i + SPAN]) = (t.mul_add(b, a), t.mul_sub(a, b));
+fn hadamard_deal_hadamard_across<V: Vector, const N: usize>(block: &mut [V; N]) {
+    for first in 0..GROUP {
+        hadamard(block, first, GROUP);
+        for group in 0..N / GROUP {
+            let i = group * GROUP + first;
+            block[i] = block[i].exchange(DEALS[0][i]);
         }
+        hadamard(block, first, GROUP);
     }
 }
 
 #[inline(always)]
-fn butterflies<V: Vector, const N: usize, const SPAN: usize>(block: &mut [V; N]) {
-    if SPAN < N {
-        for pair in 0..N / 2 {
-            let i = first_of(pair, SPAN);
-            let (a, b) = (block[i], block[i + SPAN]);
-            (block[i], block[i + SPAN]) = (a.add(b), a.sub(b));
-        }
-    }
-}
-
-#[inline(always)]
-fn hadamard<V: Vector, const N: usize>(block: &mut [V; N]) {
-    butterflies::<V, N, 1>(block);
-    butterflies::<V, N, 2>(block);
-    butterflies::<V, N, 4>(block);
-    butterflies::<V, N, 8>(block);
-}
-
-#[inline(always)]
-fn deal<V: Vector, const N: usize>(block: &mut [V; N], deal: usize) {
-    for i in 1..N {
-        block[i] = block[i].exchange(DEALS[deal][i]);
+fn deal_within<V: Vector, const N: usize>(block: &mut [V; N], group: usize) {
+    for i in group * GROUP..(group + 1) * GROUP {
+        block[i] = block[i].exchange(DEALS[1][i]);
     }
 }

@@ -8,16 +8,17 @@
 //! staged  = residual + (input - decode(message))
 //! ```
 //!
-//! That is `hop`. Its last line is the whole of conservation. It holds whatever `compress` does, because sender
-//! and receiver decode a message to the very same bits (see `docs/conservation.md`).
+//! That is `hop`. Its last line is the whole of conservation, which holds whatever `compress` does,
+//! because sender and receiver decode a message to the very same bits (`docs/conservation.md`).
 //!
-//! To compress a block is to divide it by its row and column scales (`balance`, `weights`), rotate it until
-//! it looks Gaussian (`rotation`), round it to a uniform grid (`grid`), and send one scale with it
-//! that makes the result unbiased (`block`, `header`). All of that is written once, over the
-//! vectors of `simd`, and gives the same bits on every processor.
+//! To compress a block is to divide it by its row and column scales (`weights`, which `tally` and
+//! `balance` learn from past sums), rotate it until it looks Gaussian (`rotation`), round it to a
+//! uniform grid (`grid`), and send one scale with it that makes the result unbiased (`block`,
+//! `header`). All of that is written once, over the vectors of `simd`, and gives the same bits on
+//! every processor.
 
-// A closure or an iterator adaptor that is not inlined loses its caller's instruction set, and
-// with it a factor of ten. The kernels therefore walk their vectors with plain indices.
+// A closure or an iterator adaptor that is not inlined loses its caller's instruction set. The
+// kernels therefore walk their vectors with plain indices.
 #![allow(clippy::needless_range_loop)]
 
 mod balance;

@@ -32,7 +32,8 @@ pub struct Change {
     probed: Duration,
     probes: usize,
     tried_store: Option<Duration>,
-    witnessed: Option<Duration>,
+    /// When we last saw that the store had forgotten, and its version then.
+    witnessed: Option<(Duration, u64)>,
 }
 
 impl Change {
@@ -90,7 +91,12 @@ impl Change {
         // Multiples of the golden ratio spread evenly, and in time reach every distance.
         let distance = (self.probes as f64 * 0.618_033_988_75).fract() * self.members as f64;
         let member = (self.me + distance as usize) % self.members;
-        (!self.tally.reporters().contains(member)).then_some(member)
+        // A witness needs more than a report, and whoever passed that on may have died since.
+        let heard = match self.witnessed {
+            Some((_, version)) => self.tally.witnesses[&version].contains(member),
+            None => self.tally.reporters().contains(member),
+        };
+        (!heard).then_some(member)
     }
 
     /// Whether to go to the store now. Usually one member does, and the rest hear of its record
@@ -123,10 +129,10 @@ impl Change {
         let reporters = self.tally.reporters();
         let witnesses = self.tally.witnesses.entry(version).or_default();
         if witnesses.insert(self.me) {
-            (self.unsent, self.witnessed) = (true, Some(now));
+            (self.unsent, self.witnessed) = (true, Some((now, version)));
         }
         witnesses.len() >= reporters.len()
-            || self.witnessed.is_some_and(|at| now >= at + 4 * HEAD_START)
+            || self.witnessed.is_some_and(|(at, _)| now >= at + 4 * HEAD_START)
     }
 
     /// A writer never cuts itself off, so those at the end of most cuts write last.

@@ -151,12 +151,12 @@ impl Decision<'_> {
         }
 
         let mut next = self.successor(end, &left_out);
-        if let Some(leaver) = self.leaver(end)
+        if let Some((leaver, account)) = self.leaver(end)
             && stays(self.writer)
             && level.contains(self.writer)
             && supersedes(&left_out, Some(leaver)).is_ok()
         {
-            next.hand_over(leaver, self.incarnation(self.writer));
+            next.hand_over(leaver, account, self.incarnation(self.writer));
         }
         next.predecessor = Some(predecessor);
         for candidate in candidates {
@@ -248,10 +248,10 @@ impl Decision<'_> {
     }
 
     /// The worker whose residual the writer holds, if that copy is the one that counts.
-    fn leaver(&self, end: Position) -> Option<Incarnation> {
+    fn leaver(&self, end: Position) -> Option<(Incarnation, Account)> {
         self.requests.iter().find_map(|request| match *request {
             Request::HandOver { from, account } => {
-                (account_of(self.record, from, end) == Some(account)).then_some(from)
+                (account_of(self.record, from, end) == Some(account)).then_some((from, account))
             }
             _ => None,
         })
@@ -317,7 +317,8 @@ pub fn account_of(record: &Record, worker: Incarnation, position: Position) -> O
 /// The first ring of a job, or of a job all of whose workers have restarted.
 ///
 /// If any candidate holds a residual of the `previous` record's run, that run goes on from the last
-/// sum that any of them committed. Otherwise this is a new one, called `run`.
+/// sum that any of them committed. Otherwise, or if `previous` is out of date, this is a new one,
+/// called `run`.
 pub fn found(
     candidates: &[Candidate],
     previous: Option<&Record>,
@@ -327,9 +328,12 @@ pub fn found(
 ) -> Record {
     let last_sum = candidates.iter().filter_map(|c| c.holds.first()?.counted).max();
     let mut next = match (previous, last_sum) {
-        (Some(previous), Some(sum)) => {
+        (Some(previous), Some(sum)) if sum.ring.number <= previous.ring.number => {
+            // An earlier restart, which its holder missed, may have undone a sum of an earlier ring.
             let (turn, step) = (sum.turn + 1, sum.step + 1);
-            let end = Position { turn, step, digest: 0, last_sum: Some(sum) }.max(previous.start);
+            let after = Position { turn, step, digest: 0, last_sum: Some(sum) };
+            let end =
+                if sum.ring == previous.ring { after.max(previous.start) } else { previous.start };
             let mut next = Record { quorum, ..previous.emptied(version, end) };
             next.absent.extend(previous.members.iter().enumerate().map(|(place, seat)| Absentee {
                 worker: seat.worker.clone(),
@@ -368,11 +372,11 @@ impl Record {
         Self { ring, start, members: Vec::new(), predecessor: None, ..self.clone() }
     }
 
-    fn hand_over(&mut self, leaver: Incarnation, heir: Incarnation) {
+    fn hand_over(&mut self, leaver: Incarnation, gift: Account, heir: Incarnation) {
         self.members.retain(|seat| seat.worker.incarnation != leaver);
         self.absent.retain(|absentee| absentee.worker.incarnation != leaver);
         let heir = self.place_of(heir).expect("the heir stays");
-        self.members[heir].account.gifts += 1;
+        self.members[heir].account = self.members[heir].account.with_gift(gift.tag(leaver));
     }
 
     fn admit(&mut self, candidate: &Candidate) {
@@ -400,3 +404,6 @@ impl Record {
         self
     }
 }
+
+#[cfg(test)]
+mod tests;

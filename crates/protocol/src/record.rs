@@ -75,8 +75,23 @@ impl Position {
 pub struct Account {
     /// The last committed sum that the worker was part of.
     pub counted: Option<Attempt>,
-    /// How many residuals of leaving workers it has taken over.
+    /// The sum of the tags of the leaving workers' residuals that it has taken over. With a mere
+    /// count, a gift that never took effect could pass for one that did.
     pub gifts: u32,
+}
+
+impl Account {
+    /// Names this version of the residual of `giver`, as a gift.
+    pub fn tag(self, giver: Incarnation) -> u32 {
+        let turn = self.counted.map_or(u64::MAX, |attempt| attempt.turn);
+        let mix = |hash: u64, word: u64| (hash ^ word).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+        let hash = [giver.0, turn, self.gifts.into()].into_iter().fold(0, mix);
+        (hash >> 32) as u32 | 1
+    }
+
+    pub fn with_gift(self, tag: u32) -> Self {
+        Self { gifts: self.gifts.wrapping_add(tag), ..self }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

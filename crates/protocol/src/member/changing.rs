@@ -47,10 +47,10 @@ impl Member {
         {
             return;
         }
-        // A leaving member hands in nothing, so there may be no end of turn to wait for.
-        let urgent = matches!(request, Request::HandOver { .. });
+        self.store_is_up &= !self.requests.is_empty();
         self.requests.push(request);
-        if urgent || self.handed_in.is_none() {
+        // A leaving member hands in nothing, so there may be no end of turn to wait for.
+        if self.awaits_hand_over() {
             self.stop(now);
         }
     }
@@ -96,6 +96,10 @@ impl Member {
     pub(super) fn hear_tally(&mut self, sender: usize, tally: &Tally, now: Duration) {
         if !tally.fits(self.record.members.len()) {
             return;
+        }
+        // We have kept the turn waiting just as long, and must not cost it a second `step_timeout`.
+        if tally.excused.values().any(|&reason| reason == Reason::Idle) && self.is_awaited() {
+            self.excuse(Reason::Idle, now);
         }
         let stranger = !self.neighbours.contains(&sender);
         let Some(change) = self.stop(now) else { return };
@@ -172,6 +176,7 @@ impl Member {
 
     pub fn store_read(&mut self, result: Result<Stored, String>, now: Duration) {
         let Some(StoreCall::Read(asked_in)) = self.store_call.take() else { return };
+        self.store_is_up = result.is_ok();
         let Stored { version, record } = match result {
             Ok(stored) => stored,
             Err(error) => return self.block(Blocked::StoreUnreachable(error)),

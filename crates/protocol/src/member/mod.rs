@@ -18,7 +18,7 @@ use crate::decide::{Blocked, Request};
 use crate::lateness::Lateness;
 use crate::message::{Body, Message};
 use crate::record::{Attempt, Incarnation, Position, Record, RingId, Worker};
-use crate::tally::Progress;
+use crate::tally::{Progress, Report};
 
 #[derive(Clone, Copy, Debug)]
 pub struct Timing {
@@ -103,6 +103,8 @@ pub struct Member {
     norms: BTreeMap<Incarnation, f64>,
     store_call: Option<StoreCall>,
     store_watched: Duration,
+    /// The store has answered since we took on our first request, so a change would not stall.
+    store_is_up: bool,
     /// The version at which the store was found to have lost our record, and our turn at the time.
     store_forgot: Option<(u64, u64)>,
     asked_for_record: Option<Duration>,
@@ -128,6 +130,7 @@ impl Member {
             norms: BTreeMap::new(),
             store_call: None,
             store_watched: now,
+            store_is_up: false,
             store_forgot: None,
             asked_for_record: None,
             outputs: VecDeque::new(),
@@ -221,6 +224,11 @@ impl Member {
             "a ring cannot have committed a turn without one of its members"
         );
         (self.position, self.handed_in, self.unsettled) = (position, None, false);
+        // The next ring needs a level member, and we may since have become the only one.
+        if let Phase::Stopped(change) = &mut self.phase {
+            let report = Report { position, progress: Progress::Partial };
+            change.unsent |= change.tally.reports.entry(report).or_default().insert(self.place);
+        }
     }
 
     pub fn receive(&mut self, from: Incarnation, message: Message, now: Duration) {

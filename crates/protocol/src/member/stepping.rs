@@ -12,6 +12,8 @@ use crate::tally::Progress;
 /// How many members look at the store while all is well, and how often, in case it has forgotten.
 const STORE_WATCHERS: usize = 2;
 const WATCH_STORE_EVERY: Duration = Duration::from_secs(2);
+/// How often a member that holds requests checks that the store is there to take them.
+const TRY_STORE_EVERY: Duration = Duration::from_millis(100);
 
 impl Member {
     /// Our caller has handed in its whole gradient, and waits.
@@ -78,8 +80,12 @@ impl Member {
             self.store_forgot = None;
             self.swap_store(version, self.record.clone());
         }
-        // Between two turns, a change of ring wastes no work.
-        if !self.requests.is_empty() {
+        self.stop_for_requests(now);
+    }
+
+    /// Between two turns, a change of ring wastes no work.
+    fn stop_for_requests(&mut self, now: Duration) {
+        if !self.requests.is_empty() && self.handed_in.is_none() && self.store_is_up {
             self.stop(now);
         }
     }
@@ -112,10 +118,17 @@ impl Member {
         self.lateness.get_or_insert_with(|| Lateness::new(roll.turn, now)).merge(roll);
     }
 
+    pub(super) fn is_awaited(&self) -> bool {
+        let mut awaited = self.lateness.iter().flat_map(Lateness::awaited);
+        !self.is_stopped() && self.handed_in.is_none() && awaited.any(|place| place == self.place)
+    }
+
     pub(super) fn tick_stepping(&mut self, now: Duration) {
-        if self.place < STORE_WATCHERS && now >= self.store_watched + WATCH_STORE_EVERY {
+        let watches = self.place < STORE_WATCHERS && now >= self.store_watched + WATCH_STORE_EVERY;
+        if watches || (!self.requests.is_empty() && now >= self.store_watched + TRY_STORE_EVERY) {
             self.read_store(now);
         }
+        self.stop_for_requests(now);
 
         let level = self.attempt().is_some();
         let roll_after = (self.timing.step_timeout / 4).min(Duration::from_secs(2));

@@ -198,12 +198,9 @@ impl Node {
         let mut slot = arriving.slot.take()?;
         let checksum = self.workspace.read().codec.checksum(slot.values_mut());
         self.update(|state, now| {
-            let (record, place) = (state.member.record(), state.member.place()?);
-            let gifts = record.members[place].account.gifts + 1;
-            slot.seal(
-                Stamp { run: record.run, account: Account { counted: None, gifts } },
-                checksum,
-            );
+            let run = state.member.place().map(|_| state.member.record().run)?;
+            let tagged = Account::default().with_gift(account.tag(from));
+            slot.seal(Stamp { run, account: tagged }, checksum);
             self.workspace.write().residual.hold_gift(Some(slot));
             state.member.request(Request::HandOver { from, account }, now);
             Some(())

@@ -26,7 +26,7 @@ pub struct Residual {
     slots: [Slot; 2],
     /// The slot that counts. `None` if neither does, which stands for zero.
     current: Option<usize>,
-    /// A leaving worker's residual, stamped with our count of gifts once it is added to ours.
+    /// A leaving worker's residual, stamped with its tag.
     gift: Option<Slot>,
 }
 
@@ -86,9 +86,8 @@ impl Residual {
     }
 
     fn with_gift(&self, Stamp { run, account }: Stamp) -> Option<Stamp> {
-        let (gift, gifts) = (self.gift.as_ref()?.stamp()?, account.gifts + 1);
-        let fits = gift.run == run && gift.account.gifts == gifts;
-        fits.then_some(Stamp { run, account: Account { gifts, ..account } })
+        let gift = self.gift.as_ref()?.stamp().filter(|gift| gift.run == run)?;
+        Some(Stamp { run, account: account.with_gift(gift.account.gifts) })
     }
 
     /// Makes the version that the record names the current one, if we have it.

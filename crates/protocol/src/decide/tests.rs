@@ -1,0 +1,227 @@
+use super::*;
+use crate::record::Verdict;
+
+const SUM: Verdict = Verdict { digest: 7, refused: false };
+const READY: Progress = Progress::Ready(SUM);
+const VERSION: u64 = 9;
+
+fn candidate(name: &str, incarnation: u64, holds: &[Account]) -> Candidate {
+    let (name, incarnation) = (name.to_owned(), Incarnation(incarnation));
+    let address = ([127, 0, 0, 1], 0).into();
+    let worker = Worker { name, rack: String::new(), address, incarnation };
+    Candidate { worker, holds: holds.to_vec() }
+}
+
+fn names(record: &Record) -> String {
+    record.members.iter().map(|seat| seat.worker.name.as_str()).collect()
+}
+
+/// A ring of members a, b, c, ... that has stopped. Member a writes the next record.
+struct Stopped {
+    record: Record,
+    position: Position,
+    tally: Tally,
+    requests: Vec<Request>,
+}
+
+impl Stopped {
+    /// It has committed one step.
+    fn new(workers: usize, min_workers: usize) -> Self {
+        let founders =
+            ('a'..).zip(0..workers as u64).map(|(n, i)| candidate(&n.to_string(), i, &[]));
+        let record = found(&Vec::from_iter(founders), None, Quorum { workers, min_workers }, 1, 0);
+        Self { position: record.start.after(record.ring, SUM), ..Self::at_start_of(record) }
+    }
+
+    fn at_start_of(record: Record) -> Self {
+        Self { position: record.start, record, tally: Tally::default(), requests: Vec::new() }
+    }
+
+    /// The first members report this progress. The rest are silent.
+    fn reporting(mut self, progress: &[Progress]) -> Self {
+        for (place, &progress) in progress.iter().enumerate() {
+            let report = crate::tally::Report { position: self.position, progress };
+            self.tally.reports.entry(report).or_default().insert(place);
+        }
+        self
+    }
+
+    fn accusing(mut self, accuser: usize, accused: usize, fault: Fault) -> Self {
+        self.tally.accusations.insert(Accusation { accused, accuser, fault });
+        self
+    }
+
+    fn admitting(mut self, candidate: Candidate) -> Self {
+        self.requests.push(Request::Admit { candidate, ring: self.record.ring });
+        self
+    }
+
+    fn account(&self) -> Account {
+        self.record.account_at(0, self.position)
+    }
+
+    fn decide(&self, restoring: bool) -> Result<Record, Blocked> {
+        let Self { record, tally, requests, .. } = self;
+        let (writer, version, typical_norm) = (0, VERSION, 1.0);
+        Decision { record, tally, requests, writer, version, restoring, typical_norm }.next_record()
+    }
+
+    fn next(&self) -> Record {
+        self.decide(false).unwrap()
+    }
+
+    fn restore(mut self) -> Result<Record, Blocked> {
+        self.tally.witnesses.insert(VERSION, self.tally.reporters());
+        self.decide(true)
+    }
+}
+
+#[test]
+fn an_attempt_commits_if_every_reporter_is_ready_and_counts_for_the_silent_too() {
+    let ring = Stopped::new(3, 2).reporting(&[READY, READY]);
+    let (next, attempt) = (ring.next(), ring.position.attempt(ring.record.ring));
+    assert_eq!((next.start.step, names(&next).as_str()), (2, "ab"));
+    assert_eq!(next.absentee("c").unwrap().account.counted, Some(attempt));
+}
+
+#[test]
+fn an_attempt_aborts_and_changes_no_account_if_one_reporter_is_not_ready() {
+    let ring = Stopped::new(3, 2).reporting(&[READY, READY, Progress::Sent]);
+    let next = ring.next();
+    assert_eq!(next.start, ring.position);
+    assert!(next.members.iter().all(|seat| seat.account == ring.account()));
+}
+
+#[test]
+fn a_step_that_one_reporter_committed_stands() {
+    let mut ring = Stopped::new(3, 2).reporting(&[READY, READY]);
+    let position = ring.position.after(ring.record.ring, SUM);
+    let report = crate::tally::Report { position, progress: Progress::Partial };
+    ring.tally.reports.entry(report).or_default().insert(2);
+    assert_eq!(ring.next().start, position);
+}
+
+#[test]
+fn a_committed_refusal_ends_the_turn_but_not_the_step() {
+    let refusing = Progress::Ready(Verdict { refused: true, ..SUM });
+    let ring = Stopped::new(2, 2).reporting(&[refusing, refusing]);
+    let next = ring.next();
+    assert_eq!((next.start.turn, next.start.step), (2, 1));
+    assert_eq!(next.members[0].account, ring.account());
+}
+
+#[test]
+fn a_minority_with_another_digest_is_left_out_and_the_attempt_aborts() {
+    let odd = Progress::Ready(Verdict { digest: 8, ..SUM });
+    let ring = Stopped::new(3, 2).reporting(&[READY, odd, READY]);
+    let next = ring.next();
+    assert_eq!((next.start, next.absentee("b").unwrap().reason), (ring.position, Reason::Diverged));
+}
+
+#[test]
+fn too_few_workers_are_refused_with_the_names_of_the_missing() {
+    let blocked = Stopped::new(3, 2).reporting(&[READY]).decide(false).unwrap_err();
+    let missing = vec!["b".to_owned(), "c".to_owned()];
+    assert_eq!(blocked, Blocked::TooFew { present: 1, needed: 2, missing });
+}
+
+#[test]
+fn the_member_at_the_end_of_most_cuts_goes() {
+    let ring = Stopped::new(4, 2).reporting(&[READY; 4]);
+    let ring = ring.accusing(2, 1, Fault::Silent).accusing(3, 1, Fault::Silent);
+    assert_eq!(names(&ring.next()), "acd");
+}
+
+#[test]
+fn the_writer_never_cuts_itself_off() {
+    let ring = Stopped::new(3, 1).reporting(&[READY; 3]);
+    let ring = ring.accusing(1, 0, Fault::Silent).accusing(2, 0, Fault::Silent);
+    assert_eq!(names(&ring.next()), "a");
+}
+
+#[test]
+fn both_ends_of_a_cut_stay_if_the_ring_needs_them() {
+    let ring = Stopped::new(3, 3).reporting(&[READY; 3]).accusing(1, 2, Fault::Silent);
+    assert_eq!(names(&ring.next()), "abc");
+}
+
+#[test]
+fn a_restarted_worker_keeps_its_residual_only_if_it_holds_the_version_that_counts() {
+    let ring = || Stopped::new(3, 2).reporting(&[Progress::Sent; 2]);
+    let account = ring().account();
+    let kept = ring().admitting(candidate("c", 10, &[Account::default(), account])).next();
+    assert_eq!((kept.members[2].account, kept.write_offs.len()), (account, 0));
+
+    let lost = ring().admitting(candidate("c", 10, &[Account::default()])).next();
+    assert_eq!(lost.members[2].account, Account::default());
+    assert_eq!(lost.write_offs[0].worker, "c");
+}
+
+#[test]
+fn a_candidate_cannot_displace_a_member_that_has_reported() {
+    let next = Stopped::new(2, 2).reporting(&[READY; 2]).admitting(candidate("b", 10, &[])).next();
+    assert_eq!(next.members[1].worker.incarnation, Incarnation(1));
+}
+
+#[test]
+fn a_hand_over_takes_effect_only_for_the_version_that_counts() {
+    let next = |progress| {
+        let mut ring = Stopped::new(3, 2).reporting(&[progress; 3]);
+        ring.requests.push(Request::HandOver { from: Incarnation(2), account: ring.account() });
+        ring.next()
+    };
+    let handed = next(Progress::Partial);
+    assert!(handed.find("c").is_none() && handed.members[0].account.gifts != 0);
+    let overtaken = next(READY);
+    assert!(overtaken.find("c").is_some() && overtaken.members[0].account.gifts == 0);
+}
+
+#[test]
+fn newcomers_may_replace_a_dead_majority_but_not_a_silent_one() {
+    let ring = Stopped::new(3, 2).reporting(&[READY]).admitting(candidate("x", 10, &[]));
+    assert_eq!(ring.decide(false), Err(Blocked::TooManySilent { silent: 2 }));
+    assert_eq!(names(&ring.accusing(0, 1, Fault::Gone).next()), "ax");
+}
+
+#[test]
+fn a_ring_that_most_of_the_last_never_heard_of_cannot_go_on_without_them() {
+    let grown = Stopped::new(3, 2).reporting(&[READY; 3]).admitting(candidate("ax", 10, &[]));
+    let ring = Stopped::at_start_of(grown.next()).reporting(&[Progress::Partial; 2]);
+    assert_eq!(ring.decide(false), Err(Blocked::TooManySilent { silent: 2 }));
+}
+
+#[test]
+fn an_empty_store_is_restored_by_a_majority_and_not_by_fewer() {
+    let restored = Stopped::new(5, 3).reporting(&[Progress::Partial; 3]).restore();
+    assert_eq!(names(&restored.unwrap()), "abc");
+    let refused = Stopped::new(5, 3).reporting(&[Progress::Partial; 2]).restore();
+    assert_eq!(refused, Err(Blocked::StoreForgot { witnesses: 2, members: 5 }));
+}
+
+#[test]
+fn an_empty_store_is_not_restored_with_an_abort_that_a_lost_record_may_have_committed() {
+    let refused = Stopped::new(3, 2).reporting(&[READY, Progress::Sent]).restore();
+    assert_eq!(refused, Err(Blocked::StoreForgot { witnesses: 2, members: 3 }));
+}
+
+#[test]
+fn all_members_together_can_always_restore_an_empty_store() {
+    let alone = Stopped::new(3, 1).reporting(&[READY]).next();
+    let restored = Stopped::at_start_of(alone).reporting(&[Progress::Sent]).restore();
+    assert_eq!(names(&restored.unwrap()), "a");
+}
+
+#[test]
+fn a_restarted_job_goes_on_from_the_last_sum_that_any_worker_committed() {
+    let ring = Stopped::new(3, 2);
+    let (counted, never) = (ring.account(), Account::default());
+    let founders = [
+        candidate("a", 10, &[counted, never]),
+        candidate("b", 11, &[never, counted]),
+        candidate("c", 12, &[]),
+    ];
+    let next = found(&founders, Some(&ring.record), ring.record.quorum, 2, VERSION);
+    assert_eq!((next.run, next.start.step), (ring.record.run, 1));
+    assert_eq!(Vec::from_iter(next.members.iter().map(|s| s.account)), [counted, counted, never]);
+    assert_eq!(Vec::from_iter(next.write_offs.iter().map(|lost| &lost.worker)), ["c"]);
+}

@@ -1,0 +1,84 @@
+//! Simulated time, and everything that is yet to happen.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use ringsum_protocol::{Fault, Incarnation, Record, Stored};
+
+use crate::checker::promise;
+use crate::process::Packet;
+use crate::store::Call;
+
+const MOST_PENDING: usize = 1 << 20;
+
+pub enum Event {
+    Process(Incarnation, Input),
+    Store(Incarnation, Call),
+    /// A supervisor starts this host's worker, unless it is running.
+    Start(usize),
+    /// An operator starts all workers afresh.
+    Found,
+    /// The fault of this number is due, unless something has already set it off.
+    Strike(usize),
+    Inspect,
+}
+
+#[derive(Debug)]
+pub enum Input {
+    Packet(Incarnation, Packet),
+    Suspect(Incarnation, Fault),
+    Read(Result<Stored, String>),
+    Swapped(Result<bool, String>),
+    LookedUp(Arc<Record>),
+    /// The gradient of this id is ready.
+    Computed(u64),
+    Order(Order),
+    /// Carries the time that it was set for, which tells it from those that it has replaced.
+    Tick(Duration),
+    Chores,
+}
+
+/// Something that a worker's caller or operator does.
+#[derive(Clone, Copy, Debug)]
+pub enum Order {
+    Hang(Duration),
+    BadGradient,
+    Diverge,
+    /// Takes the gradient back once it is known not to count.
+    Withdraw,
+    /// Takes it back at once.
+    Interrupt,
+    Close,
+    Leave,
+    WriteOff(Incarnation),
+}
+
+#[derive(Default)]
+pub struct Agenda {
+    now: Duration,
+    added: u64,
+    events: BTreeMap<(Duration, u64), Box<Event>>,
+}
+
+impl Agenda {
+    pub fn now(&self) -> Duration {
+        self.now
+    }
+
+    pub fn at(&mut self, time: Duration, event: Event) {
+        promise!("recovery", self.events.len() < MOST_PENDING, "messages multiply without end");
+        self.added += 1;
+        self.events.insert((time, self.added), Box::new(event));
+    }
+
+    pub fn after(&mut self, delay: Duration, event: Event) {
+        self.at(self.now + delay, event);
+    }
+
+    pub fn advance(&mut self) -> Event {
+        let ((time, _), event) = self.events.pop_first().expect("an inspection is always due");
+        self.now = time;
+        *event
+    }
+}

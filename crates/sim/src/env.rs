@@ -1,0 +1,172 @@
+//! Everything outside the workers' processes: hosts, links, the store, time and the checker.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::rc::Rc;
+use std::time::Duration;
+
+use ringsum_protocol::{Fault, Incarnation, Record, RingId};
+
+use crate::agenda::{Agenda, Event, Input};
+use crate::checker::Checker;
+use crate::network::{Fate, Network};
+use crate::process::{Packet, ResidualFile, Routes};
+use crate::rng::Rng;
+use crate::scenario::Scenario;
+use crate::stats::Stats;
+use crate::store::Store;
+use crate::tokens::Name;
+use crate::trace::Trace;
+
+/// An incarnation reads as its host and its life: 7002 is the second process on host 7.
+const LIVES: u64 = 1_000;
+
+pub fn host_of(incarnation: Incarnation) -> usize {
+    (incarnation.0 / LIVES) as usize
+}
+
+pub struct Host {
+    pub name: Name,
+    lives: u64,
+    pub running: Option<Incarnation>,
+    pub paused: Range<Duration>,
+    pub file: ResidualFile,
+    /// What a backup of the file would hold.
+    pub old_file: ResidualFile,
+    /// No supervisor restarts its worker.
+    pub retired: bool,
+}
+
+/// Points in the protocol that a fault may lie in wait for.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Moment {
+    Ready,
+    Commit,
+    Swap,
+    Ring,
+}
+
+pub struct Env {
+    pub scenario: Scenario,
+    pub rng: Rng,
+    pub agenda: Agenda,
+    pub network: Network,
+    pub store: Store,
+    pub hosts: Vec<Host>,
+    pub checker: Checker,
+    pub stats: Stats,
+    pub trace: Trace,
+    pub ambush: Option<(Moment, Event)>,
+    /// Who has yet to learn that its connection to whom has lost a message.
+    pub breaking: BTreeSet<(Incarnation, Incarnation)>,
+    gradients: u64,
+    routes: BTreeMap<RingId, Rc<Routes>>,
+}
+
+impl Env {
+    pub fn new(seed: u64, trace: Trace) -> Self {
+        let mut rng = Rng::new(seed);
+        let scenario = Scenario::draw(&mut rng);
+        Self {
+            network: Network::new(scenario.latency, scenario.timing.patience),
+            store: Store::empty(rng.bits()),
+            scenario,
+            rng,
+            agenda: Agenda::default(),
+            hosts: Vec::new(),
+            checker: Checker::default(),
+            stats: Stats { schedules: 1, ..Stats::default() },
+            trace,
+            ambush: None,
+            breaking: BTreeSet::new(),
+            gradients: 0,
+            routes: BTreeMap::new(),
+        }
+    }
+
+    pub fn now(&self) -> Duration {
+        self.agenda.now()
+    }
+
+    pub fn add_host(&mut self, name: Name) -> usize {
+        self.hosts.push(Host {
+            name,
+            lives: 0,
+            running: None,
+            paused: Range::default(),
+            file: ResidualFile::default(),
+            old_file: ResidualFile::default(),
+            retired: false,
+        });
+        self.hosts.len() - 1
+    }
+
+    pub fn new_incarnation(&mut self, host: usize) -> Incarnation {
+        self.hosts[host].lives += 1;
+        Incarnation(host as u64 * LIVES + self.hosts[host].lives)
+    }
+
+    pub fn new_gradient_id(&mut self) -> u64 {
+        self.gradients += 1;
+        self.gradients
+    }
+
+    pub fn is_alive(&self, worker: Incarnation) -> bool {
+        self.hosts[host_of(worker)].running == Some(worker)
+    }
+
+    /// Whether a call from `us` to `peer` would be answered now.
+    pub fn answers(&self, peer: Incarnation, us: Incarnation) -> bool {
+        self.is_alive(peer)
+            && !self.hosts[host_of(peer)].paused.contains(&self.now())
+            && self.network.connects(host_of(us), host_of(peer), self.now())
+    }
+
+    /// What heartbeats and redialling would tell `us` about `peer`.
+    pub fn diagnose(&self, peer: Incarnation, us: Incarnation) -> Option<Fault> {
+        let (now, theirs, ours) = (self.now(), host_of(peer), host_of(us));
+        if !self.is_alive(peer) && self.network.connects(ours, theirs, now) {
+            return Some(Fault::Gone);
+        }
+        let pause = Some(self.hosts[theirs].paused.clone()).filter(|pause| pause.contains(&now));
+        let mut silences = self.network.outage(theirs, ours, now).into_iter().chain(pause);
+        let patience = self.scenario.timing.patience;
+        silences.any(|silence| now >= silence.start + patience).then_some(Fault::Silent)
+    }
+
+    pub fn send(&mut self, from: Incarnation, to: Incarnation, packet: Packet) {
+        let delivery = |packet| Event::Process(to, Input::Packet(from, packet));
+        match self.network.carry(host_of(from), host_of(to), self.now(), &mut self.rng) {
+            Fate::Arrives(at) => self.agenda.at(at, delivery(packet)),
+            Fate::ArrivesTwice(first, second) => {
+                self.agenda.at(first, delivery(packet.clone()));
+                self.agenda.at(second, delivery(packet));
+            }
+            Fate::Lost => {
+                self.notice_break(from, to);
+                if self.rng.percent(50) {
+                    self.notice_break(to, from);
+                }
+            }
+        }
+    }
+
+    fn notice_break(&mut self, end: Incarnation, other: Incarnation) {
+        if self.breaking.insert((end, other)) {
+            let delay = self.rng.up_to(self.scenario.timing.patience);
+            self.agenda.after(delay, Event::Process(end, Input::Suspect(other, Fault::Broken)));
+        }
+    }
+
+    pub fn routes(&mut self, record: &Record) -> Rc<Routes> {
+        let plan = || Rc::new(Routes::new(record, self.scenario.schedule, self.scenario.blocks));
+        self.routes.entry(record.ring).or_insert_with(plan).clone()
+    }
+
+    pub fn reached(&mut self, moment: Moment) {
+        if let Some((_, strike)) = self.ambush.take_if(|(awaited, _)| *awaited == moment) {
+            let delay = self.rng.any_scale_up_to(self.scenario.latency * 4);
+            self.agenda.after(delay, strike);
+        }
+    }
+}

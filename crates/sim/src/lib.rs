@@ -1,0 +1,72 @@
+//! Runs the production protocol through seeded faults, and holds each run against the promises.
+//!
+//! A seed fixes a whole *schedule*: the job, every latency and every fault. A broken promise, or a
+//! failed assertion in the protocol itself, panics, and the same seed panics in the same way again.
+//!
+//! - `process`: a worker, as a [`ringsum_protocol::Member`] inside a model of the runtime.
+//! - `env`, `network`, `store`, `agenda`: what lies between workers.
+//! - `scenario`, `nemesis`: what goes wrong.
+//! - `checker`, `recovery`: what must hold all the same.
+
+mod agenda;
+mod checker;
+mod env;
+mod nemesis;
+mod network;
+mod process;
+mod recovery;
+mod rng;
+mod scenario;
+mod stats;
+mod store;
+mod tokens;
+mod trace;
+mod world;
+
+use std::ops::Range;
+use std::sync::Mutex;
+use std::{panic, thread};
+
+pub use nemesis::Harm;
+pub use stats::Stats;
+pub use trace::Trace;
+
+#[derive(Debug, PartialEq)]
+pub struct Failure {
+    pub seed: u64,
+    /// Starts with the name of the promise, if one was broken.
+    pub message: String,
+}
+
+pub fn simulate(seed: u64, trace: Trace) -> Result<Stats, Failure> {
+    panic::catch_unwind(|| world::World::run(seed, trace)).map_err(|panic| {
+        let text = panic.downcast_ref::<&str>().copied();
+        let message = panic.downcast_ref::<String>().map(String::as_str).or(text);
+        Failure { seed, message: message.unwrap_or_default().to_owned() }
+    })
+}
+
+/// Runs all `seeds`, or as many as it takes to collect `enough` failures, lowest seed first.
+pub fn sweep(seeds: Range<u64>, threads: usize, enough: usize) -> (Stats, Vec<Failure>) {
+    let shared = Mutex::new((seeds, Stats::default(), Vec::new()));
+    let lock = || shared.lock().expect("no run holds the lock");
+    let next_seed = || {
+        let (seeds, _, failures) = &mut *lock();
+        seeds.next().filter(|_| failures.len() < enough)
+    };
+    thread::scope(|scope| {
+        for _ in 0..threads {
+            scope.spawn(|| {
+                while let Some(seed) = next_seed() {
+                    match simulate(seed, Trace::Off) {
+                        Ok(stats) => lock().1.add(stats),
+                        Err(failure) => lock().2.push(failure),
+                    }
+                }
+            });
+        }
+    });
+    let (_, stats, mut failures) = shared.into_inner().expect("no run holds the lock");
+    failures.sort_by_key(|failure| failure.seed);
+    (stats, failures)
+}

@@ -1,0 +1,44 @@
+//! The command line: sweep many seeds, or replay one with its trace.
+
+use std::process::ExitCode;
+
+use clap::Parser;
+use ringsum_sim::{Failure, Trace, simulate, sweep};
+
+#[derive(Parser)]
+#[command(about)]
+enum Command {
+    /// Runs many schedules, and names the seeds that break a promise.
+    Sweep {
+        schedules: u64,
+        #[arg(long, default_value_t = 0)]
+        first_seed: u64,
+        #[arg(long, default_value_t = 8)]
+        threads: usize,
+        /// Stop after this many failures.
+        #[arg(long, default_value_t = 10)]
+        failures: usize,
+    },
+    /// Runs one schedule, and prints what happens in it.
+    Replay {
+        seed: u64,
+        #[arg(long, value_enum, default_value_t = Trace::Story)]
+        trace: Trace,
+    },
+}
+
+fn main() -> ExitCode {
+    match Command::parse() {
+        Command::Sweep { schedules, first_seed, threads, failures } => {
+            std::panic::set_hook(Box::new(|_| {}));
+            let (stats, failures) = sweep(first_seed..first_seed + schedules, threads, failures);
+            println!("{stats:#?}");
+            for Failure { seed, message } in &failures {
+                println!("seed {seed}: {}", message.lines().next().unwrap_or_default());
+            }
+            println!("{} passed, {} failed", stats.schedules, failures.len());
+            ExitCode::from(u8::from(!failures.is_empty()))
+        }
+        Command::Replay { seed, trace } => ExitCode::from(u8::from(simulate(seed, trace).is_err())),
+    }
+}

@@ -1,0 +1,263 @@
+//! The faults, and when they strike.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::time::Duration;
+
+use ringsum_protocol::{Fault, Incarnation};
+
+use crate::agenda::{Event, Input, Order};
+use crate::env::{Moment, host_of};
+use crate::network::{Cut, Network, STORE, Side, Storm};
+use crate::process::{Process, ResidualFile};
+use crate::store::Store;
+use crate::tokens::Name;
+use crate::trace::note;
+use crate::world::World;
+
+const LONGEST_GAP: Duration = Duration::from_secs(2);
+/// The most hosts that are doubled at once. Without a limit, their number grows exponentially.
+const RACK: usize = 16;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Harm {
+    /// A process dies between two of its next few effects.
+    Crash,
+    /// Processes die, and their hosts answer nobody.
+    PowerLoss,
+    /// A process dies, and its residual file is gone or comes from a backup.
+    LostFile,
+    OldFile,
+    /// Workers are started on fresh hosts, while their old processes live on, cut off.
+    Double,
+    Pause,
+    Storm,
+    PairCut,
+    Split,
+    Flap,
+    FalseSuspicion,
+    StoreOutage,
+    /// Some workers' calls reach the store, but its answers are lost.
+    StoreUnheard,
+    StoreForgets,
+    BadGradient,
+    Diverge,
+    Hang,
+    Withdraw,
+    Close,
+    Leave,
+    WriteOff,
+    Newcomer,
+    JobRestart,
+}
+
+impl Harm {
+    #[rustfmt::skip]
+    pub const ALL: [Self; 23] = [
+        Self::Crash, Self::PowerLoss, Self::LostFile, Self::OldFile, Self::Double, Self::Pause,
+        Self::Storm, Self::PairCut, Self::Split, Self::Flap, Self::FalseSuspicion,
+        Self::StoreOutage, Self::StoreUnheard, Self::StoreForgets, Self::BadGradient,
+        Self::Diverge, Self::Hang, Self::Withdraw, Self::Close, Self::Leave, Self::WriteOff,
+        Self::Newcomer, Self::JobRestart,
+    ];
+}
+
+#[derive(Default)]
+pub struct Nemesis {
+    struck: usize,
+    /// When the last effect of any fault so far will have passed.
+    calm_from: Duration,
+}
+
+impl World {
+    pub fn faults_are_over(&self) -> bool {
+        self.nemesis.struck == self.env.scenario.fault_count
+            && self.env.now() >= self.nemesis.calm_from
+    }
+
+    /// The next fault comes after a random gap, or lies in wait for a delicate moment.
+    pub fn plan_fault(&mut self) {
+        let (env, number) = (&mut self.env, self.nemesis.struck);
+        let moments = [Moment::Ready, Moment::Commit, Moment::Swap, Moment::Swap, Moment::Ring];
+        let (moment, ambush) = (env.rng.one_of(moments), env.rng.percent(50));
+        env.ambush = ambush.then_some((moment, Event::Strike(number)));
+        let gap = match (ambush, number) {
+            (true, _) => env.rng.up_to(LONGEST_GAP),
+            (false, 0) => env.rng.up_to(LONGEST_GAP / 2),
+            (false, _) => env.rng.any_scale_up_to(LONGEST_GAP),
+        };
+        env.agenda.after(gap, Event::Strike(number));
+    }
+
+    pub fn strike(&mut self, number: usize) {
+        if number != self.nemesis.struck || number == self.env.scenario.fault_count {
+            return;
+        }
+        let env = &mut self.env;
+        let harm = env.rng.pick(&env.scenario.harms).expect("a scenario has harms");
+        let scale = env.rng.one_of([1, 1, 4, 16]);
+        let during = env.now()..env.now() + env.rng.up_to(env.scenario.timing.patience * 4 / scale);
+        let victim = env.rng.within(0..=env.hosts.len() - 1);
+        note!(env, "FAULT {harm:?} at host {victim}, until {:?}", during.end);
+        *env.stats.faults.entry(harm).or_default() += 1;
+        self.disturb_until(during.end);
+        self.inflict(harm, victim, during);
+        self.nemesis.struck += 1;
+        self.plan_fault();
+    }
+
+    fn inflict(&mut self, harm: Harm, victim: usize, during: Range<Duration>) {
+        let env = &mut self.env;
+        let (name, other) = (env.hosts[victim].name, env.rng.within(0..=env.hosts.len() - 1));
+        let one_way = env.rng.percent(40);
+        match harm {
+            Harm::Crash => {
+                if let Some(process) = self.processes.get_mut(&victim) {
+                    process.fuse = env.rng.within(1..=12) as u64;
+                }
+            }
+            Harm::PowerLoss => {
+                let hosts = self.some_hosts(victim);
+                self.isolate(hosts.clone(), during, false);
+                hosts.into_iter().for_each(|host| self.kill(host));
+            }
+            Harm::LostFile | Harm::OldFile => {
+                let host = &mut env.hosts[victim];
+                let backup = (harm == Harm::OldFile).then(|| host.old_file.clone());
+                host.file = backup.unwrap_or_else(ResidualFile::default);
+                env.checker.forfeits(name);
+                self.kill(victim);
+            }
+            Harm::Double => {
+                let hosts = BTreeSet::from_iter(self.some_hosts(victim).into_iter().take(RACK));
+                self.isolate(hosts.clone(), during, false);
+                for host in hosts {
+                    let name = self.env.hosts[host].name;
+                    self.env.checker.doubles(name);
+                    self.env.hosts[host].retired = true;
+                    self.hire(name);
+                }
+            }
+            Harm::Pause if !env.hosts[victim].paused.contains(&during.start) => {
+                env.hosts[victim].paused = during;
+            }
+            Harm::Pause => {}
+            Harm::Storm => {
+                let [loss, delay, duplication] = [(); 3].map(|()| env.rng.one_of([0, 1, 5, 30]));
+                env.network.storm = Storm { until: during.end, loss, delay, duplication };
+                self.disturb_until(during.end + Network::LONGEST_DELAY);
+            }
+            Harm::PairCut => self.cut_pair(victim, other, during, one_way),
+            Harm::Split => {
+                let mut side = self.some_hosts(victim);
+                side.extend(self.env.rng.percent(50).then_some(STORE));
+                self.isolate(side, during, one_way);
+            }
+            Harm::Flap => {
+                let period = (during.end - during.start) / 4;
+                for start in (0..4).map(|flap| during.start + period * flap) {
+                    self.isolate(BTreeSet::from([victim]), start..start + period / 2, one_way);
+                }
+            }
+            Harm::FalseSuspicion => {
+                let fault = env.rng.one_of([Fault::Broken, Fault::Silent]);
+                if let Some(peer) = env.hosts[other].running.filter(|_| other != victim) {
+                    self.tell(victim, Input::Suspect(peer, fault));
+                }
+            }
+            Harm::StoreOutage => env.store.down_until = env.store.down_until.max(during.end),
+            Harm::StoreUnheard => {
+                let (from, to) = (Side::Only([STORE].into()), Side::Only(self.some_hosts(victim)));
+                self.env.network.cut(Cut { from, to, during }, true);
+            }
+            Harm::StoreForgets => {
+                let down_until = if env.rng.percent(50) { during.end } else { during.start };
+                env.store = Store { down_until, ..Store::empty(env.rng.bits()) };
+                if env.rng.percent(50) {
+                    note!(env, "      and moves to the other side of any split");
+                    env.network.move_store();
+                }
+            }
+            Harm::BadGradient => self.tell(victim, Input::Order(Order::BadGradient)),
+            Harm::Diverge => self.tell(victim, Input::Order(Order::Diverge)),
+            Harm::Hang => {
+                let until = during.end + env.rng.up_to(env.scenario.timing.step_timeout);
+                self.disturb_until(until);
+                self.tell(victim, Input::Order(Order::Hang(until)));
+            }
+            Harm::Withdraw => {
+                let order = env.rng.one_of([Order::Withdraw, Order::Interrupt]);
+                self.tell(victim, Input::Order(order));
+            }
+            Harm::Close => self.tell(victim, Input::Order(Order::Close)),
+            Harm::Leave => self.tell(victim, Input::Order(Order::Leave)),
+            Harm::WriteOff => {
+                let record = env.checker.newest_record().clone();
+                if let Some(absentee) = env.rng.pick(&record.absent) {
+                    self.tell(victim, Input::Order(Order::WriteOff(absentee.worker.incarnation)));
+                }
+            }
+            Harm::Newcomer => {
+                let fresh = Name(env.hosts.len());
+                self.hire(fresh);
+            }
+            Harm::JobRestart => {
+                let delay = env.rng.any_scale_up_to(LONGEST_GAP);
+                env.agenda.after(delay, Event::Found);
+                self.disturb_until(during.start + delay);
+            }
+        }
+    }
+
+    /// A supervisor restarts a dead worker sooner or later, or gives up on it.
+    pub fn after_death(&mut self, host: usize) {
+        let env = &mut self.env;
+        if self.nemesis.struck < env.scenario.fault_count && env.rng.percent(10) {
+            env.hosts[host].retired = true;
+        }
+        let delay = env.rng.any_scale_up_to(LONGEST_GAP);
+        env.agenda.after(delay, Event::Start(host));
+    }
+
+    fn disturb_until(&mut self, time: Duration) {
+        self.nemesis.calm_from = self.nemesis.calm_from.max(time);
+    }
+
+    fn hire(&mut self, name: Name) {
+        let host = self.env.add_host(name);
+        self.env.agenda.after(Duration::ZERO, Event::Start(host));
+    }
+
+    pub fn tell(&mut self, host: usize, input: Input) {
+        if let Some(worker) = self.env.hosts[host].running {
+            self.hand_to(worker, input);
+        }
+    }
+
+    fn some_hosts(&mut self, including: usize) -> BTreeSet<usize> {
+        let share = self.env.rng.one_of([0, 10, 30, 50]);
+        let hosts = (0..self.env.hosts.len()).filter(|_| self.env.rng.percent(share));
+        let hosts = hosts.chain([including]).collect();
+        note!(self.env, "      hosts {hosts:?}");
+        hosts
+    }
+
+    pub fn cut_pair(&mut self, a: usize, b: usize, during: Range<Duration>, one_way: bool) {
+        note!(self.env, "      host {a} from host {b}, one way: {one_way}");
+        let (from, to) = (Side::Only([a].into()), Side::Only([b].into()));
+        self.env.network.cut(Cut { from, to, during }, one_way);
+    }
+
+    pub fn isolate(&mut self, hosts: BTreeSet<usize>, during: Range<Duration>, one_way: bool) {
+        let (mut from, mut to) = (Side::Only(hosts.clone()), Side::AllBut(hosts));
+        if self.env.rng.percent(50) {
+            (from, to) = (to, from);
+        }
+        note!(self.env, "      {from:?} from {to:?}, one way: {one_way}");
+        self.env.network.cut(Cut { from, to, during }, one_way);
+    }
+
+    pub fn running(&self, worker: Incarnation) -> Option<&Process> {
+        self.processes.get(&host_of(worker)).map(Box::as_ref).filter(|p| p.id() == worker)
+    }
+}

@@ -1,0 +1,186 @@
+//! One attempt's flow of tokens, along the routes of the production plan.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::rc::Rc;
+
+use ringsum_plan::{Plan, Route, Schedule};
+use ringsum_protocol::{Account, Attempt, Record, Summary, Verdict, Vote};
+
+use super::residual::Residual;
+use super::{Packet, Process};
+use crate::env::{Env, Moment};
+use crate::rng::mix;
+use crate::tokens::{Contribution, Gradient, Outcome, Token};
+
+/// Only a few of a plan's chunks carry tokens in any one turn, which keeps runs cheap.
+const LANES: usize = 2;
+
+/// Every member's route for every chunk.
+pub struct Routes(Vec<Vec<Route>>);
+
+impl Routes {
+    pub fn new(record: &Record, schedule: Schedule, blocks: usize) -> Self {
+        let racks = Vec::from_iter(record.members.iter().map(|seat| seat.worker.rack.as_str()));
+        let result_len = |blocks: Range<usize>| blocks.len() * 3_000;
+        let plan = Plan::new(&racks, schedule, 2, blocks, &result_len);
+        Self((0..racks.len()).map(|member| plan.routes(member)).collect())
+    }
+
+    pub fn peers(&self, member: usize) -> BTreeSet<usize> {
+        let mut peers = BTreeSet::new();
+        for route in &self.0[member] {
+            peers.extend(route.children.iter().chain(&route.parent).map(|hop| hop.member));
+            peers.extend(route.result_to.iter().chain(&route.result_from));
+        }
+        peers
+    }
+
+    fn lane(&self, member: usize, turn: u64, lane: usize) -> &Route {
+        let routes = &self.0[member];
+        &routes[(turn as usize * LANES + lane) % routes.len()]
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Label {
+    Partial { lane: usize, from: usize },
+    Result { lane: usize },
+}
+
+/// `None` stands for bad input, which spoils every sum that it meets.
+pub type Piece = Option<Rc<[Token]>>;
+
+/// Pieces that have arrived, some of them for attempts that we have yet to begin.
+pub type Inbox = BTreeMap<(Attempt, Label), Piece>;
+
+pub struct Exchange {
+    pub attempt: Attempt,
+    gradient: Option<Gradient>,
+    reduced: [bool; LANES],
+    results: [Option<Piece>; LANES],
+    staged: Vec<Token>,
+    pub outcome: Option<Rc<Outcome>>,
+}
+
+impl Exchange {
+    fn new(attempt: Attempt) -> Self {
+        let (reduced, results) = Default::default();
+        Self { attempt, gradient: None, reduced, results, staged: Vec::new(), outcome: None }
+    }
+
+    pub fn has_sent(&self) -> bool {
+        self.reduced.contains(&true)
+    }
+}
+
+impl Process {
+    /// Does whatever the pieces at hand allow.
+    pub(super) fn exchange_pieces(&mut self, env: &mut Env) {
+        let (Some(attempt), Some(place)) = (self.member.attempt(), self.member.place()) else {
+            return;
+        };
+        let current = self.exchange.take().filter(|exchange| exchange.attempt == attempt);
+        let mut exchange = current.unwrap_or_else(|| Exchange::new(attempt));
+        let routes = env.routes(self.member.record());
+        for lane in 0..LANES {
+            let route = routes.lane(place, attempt.turn, lane);
+            self.reduce(&mut exchange, lane, route, env);
+            self.gather(&mut exchange, lane, route, env);
+        }
+        if exchange.outcome.is_none() && exchange.results.iter().all(Option::is_some) {
+            self.vote(&mut exchange, env);
+        }
+        self.exchange = Some(exchange);
+    }
+
+    fn reduce(&mut self, exchange: &mut Exchange, lane: usize, route: &Route, env: &mut Env) {
+        let attempt = exchange.attempt;
+        let Some(gradient) = self.trainer.gradient().filter(|_| !exchange.reduced[lane]) else {
+            return;
+        };
+        let from = |from| self.inbox.get(&(attempt, Label::Partial { lane, from }));
+        let children: Option<Vec<_>> = route.children.iter().map(|hop| from(hop.member)).collect();
+        let Some(children) = children else { return };
+
+        let residual = self.file.current.clone();
+        let gradient = *exchange.gradient.get_or_insert(gradient);
+        let own = gradient.tokens().into_iter().chain(residual.tokens.iter().copied());
+        let own = own.filter(|token| token.gradient() as usize % LANES == lane);
+        let theirs = children.iter().copied().flatten().flat_map(|piece| piece.iter().copied());
+        let mut sum = Vec::from_iter(own.chain(theirs));
+        let rounds_off =
+            |token: &mut Token| matches!(token, Token::Crumb(_)) && env.rng.percent(30);
+        exchange.staged.extend(sum.extract_if(.., rounds_off));
+        let good = !gradient.bad && children.iter().all(|piece| piece.is_some());
+
+        exchange.reduced[lane] = true;
+        let last = !exchange.reduced.contains(&false);
+        self.file.other = last.then(|| Residual {
+            account: Account { counted: Some(attempt), ..residual.account },
+            tokens: exchange.staged.as_slice().into(),
+        });
+        self.save_file(env);
+        if last {
+            let (residual_before, residual_after) =
+                (residual.tokens.to_vec(), exchange.staged.clone());
+            let contribution = Contribution { gradient, residual_before, residual_after };
+            if self.survives() {
+                env.checker.contributed(self.name, attempt, contribution);
+            }
+            self.member.contributed();
+            self.unsettled = Some(attempt);
+        }
+
+        let piece = good.then(|| sum.into());
+        match (route.parent, self.member.place()) {
+            (Some(parent), Some(from)) => {
+                self.send_piece(parent.member, attempt, Label::Partial { lane, from }, piece, env);
+            }
+            _ => _ = self.inbox.insert((attempt, Label::Result { lane }), piece),
+        }
+    }
+
+    fn gather(&mut self, exchange: &mut Exchange, lane: usize, route: &Route, env: &mut Env) {
+        let (attempt, label) = (exchange.attempt, Label::Result { lane });
+        if exchange.results[lane].is_none()
+            && let Some(piece) = self.inbox.get(&(attempt, label)).cloned()
+        {
+            for &place in &route.result_to {
+                self.send_piece(place, attempt, label, piece.clone(), env);
+            }
+            exchange.results[lane] = Some(piece);
+        }
+    }
+
+    fn vote(&mut self, exchange: &mut Exchange, env: &mut Env) {
+        let attempt = exchange.attempt;
+        let pieces: Option<Vec<_>> = exchange.results.iter().flatten().cloned().collect();
+        let mut sum = pieces.map(|pieces| pieces.concat());
+        sum.iter_mut().for_each(|sum| sum.sort_unstable());
+
+        // The last digest stands in for the state that decoding depends on.
+        let position = self.member.position();
+        let state = position.digest ^ u64::from(std::mem::take(&mut self.diverges));
+        let digest = sum.iter().flatten().fold(mix(state), |hash, t| mix(hash ^ t.gradient()));
+        let verdict = Verdict { digest, refused: sum.is_none() };
+        let after = position.after(attempt.ring, verdict);
+        exchange.outcome = Some(Rc::new(Outcome { attempt, sum, after }));
+
+        self.note(env, format_args!("is ready with turn {}", attempt.turn));
+        self.member.ready(Vote { verdict, summary: Summary::default() }, env.now());
+        env.reached(Moment::Ready);
+    }
+
+    fn send_piece(
+        &mut self,
+        to: usize,
+        attempt: Attempt,
+        label: Label,
+        piece: Piece,
+        env: &mut Env,
+    ) {
+        let to = self.member.record().members[to].worker.incarnation;
+        self.send(to, Packet::Piece(attempt, label, piece), env);
+    }
+}

@@ -1,0 +1,261 @@
+//! One life of a worker: the production [`Member`], inside a model of the runtime that drives it.
+
+mod exchange;
+mod rejoining;
+mod residual;
+mod trainer;
+
+use std::fmt;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use ringsum_protocol::{
+    Attempt, Candidate, Commit, Fault, Incarnation, Member, Message, Output, Reason, Record,
+    Request, RingId, Worker,
+};
+
+use crate::agenda::{Event, Input};
+use crate::env::{Env, Moment, host_of};
+use crate::store::Operation;
+use crate::tokens::{Name, Outcome};
+use crate::trace::{Trace, note};
+pub use exchange::Routes;
+use exchange::{Exchange, Inbox, Label, Piece};
+use rejoining::News;
+use residual::Residual;
+pub use residual::ResidualFile;
+use trainer::Trainer;
+
+const CHORES_EVERY: Duration = Duration::from_millis(300);
+
+#[derive(Clone, Debug)]
+pub enum Packet {
+    Protocol(Message),
+    Piece(Attempt, Label, Piece),
+    WantNews(u64),
+    News(News),
+    Admit(Candidate, RingId),
+    Gift(Residual),
+}
+
+pub struct Process {
+    me: Worker,
+    name: Name,
+    pub member: Member,
+    /// The number of effects on the world that it has left, so that it can die between any two.
+    pub fuse: u64,
+    trainer: Trainer,
+    file: ResidualFile,
+    inbox: Inbox,
+    exchange: Option<Exchange>,
+    /// An attempt that we contributed to, and whose fate our caller has not been told.
+    unsettled: Option<Attempt>,
+    history: Vec<Rc<Outcome>>,
+    /// Some record has listed this incarnation.
+    listed: bool,
+    wants_to_leave: bool,
+    diverges: bool,
+    next_tick: Duration,
+}
+
+impl Process {
+    pub fn start(me: Worker, record: Arc<Record>, env: &mut Env) -> Self {
+        let host = &mut env.hosts[host_of(me.incarnation)];
+        host.running = Some(me.incarnation);
+        let mut process = Self {
+            name: host.name,
+            file: host.file.open(record.run),
+            member: Member::new(me.clone(), env.scenario.timing, record, env.now()),
+            me,
+            fuse: u64::MAX,
+            trainer: Trainer::default(),
+            inbox: Inbox::new(),
+            exchange: None,
+            unsettled: None,
+            history: Vec::new(),
+            listed: false,
+            wants_to_leave: false,
+            diverges: false,
+            next_tick: Duration::MAX,
+        };
+        process.note(env, format_args!("starts"));
+        process.compute(env);
+        env.agenda.after(Duration::ZERO, Event::Process(process.id(), Input::Chores));
+        process.carry_out(env);
+        process
+    }
+
+    pub fn id(&self) -> Incarnation {
+        self.me.incarnation
+    }
+
+    fn host(&self) -> usize {
+        host_of(self.id())
+    }
+
+    pub fn is_dead(&self) -> bool {
+        self.fuse == 0
+    }
+
+    /// Whether no fault that was aimed at it has yet to take effect.
+    pub fn is_untroubled(&self) -> bool {
+        let doomed = self.fuse < u64::MAX / 2;
+        let ordered = self.wants_to_leave || self.diverges || self.trainer.spoils_next;
+        !(doomed || ordered || self.member.is_stopped())
+    }
+
+    pub fn handle(&mut self, input: Input, env: &mut Env) {
+        if env.trace == Trace::Everything {
+            self.note(env, format_args!("gets {input:?}"));
+        }
+        let now = env.now();
+        match input {
+            Input::Packet(from, packet) => self.receive(from, packet, env),
+            Input::Suspect(peer, fault) => self.suspect(peer, fault, env),
+            Input::Read(result) => self.member.store_read(result, now),
+            Input::Swapped(result) => self.member.store_swapped(result, now),
+            Input::LookedUp(record) => self.member.offer(record, now),
+            Input::Computed(id) => self.computed(id, env),
+            Input::Order(order) => self.obey(order, env),
+            Input::Tick(due) if due == self.next_tick => self.next_tick = Duration::MAX,
+            Input::Tick(_) => return,
+            Input::Chores => self.do_chores(env),
+        }
+        self.carry_out(env);
+        self.exchange_pieces(env);
+        self.carry_out(env);
+        self.settle_doubt(env);
+        self.member.tick(now);
+        self.carry_out(env);
+
+        let due = now + self.member.tick_interval();
+        if due < self.next_tick {
+            self.next_tick = due;
+            env.agenda.at(due, Event::Process(self.id(), Input::Tick(due)));
+        }
+    }
+
+    fn receive(&mut self, from: Incarnation, packet: Packet, env: &mut Env) {
+        match packet {
+            Packet::Protocol(message) => self.member.receive(from, message, env.now()),
+            Packet::Piece(attempt, label, piece) => _ = self.inbox.insert((attempt, label), piece),
+            Packet::WantNews(turn) => self.tell_news(from, turn, env),
+            Packet::News(news) => self.hear_news(news, env),
+            Packet::Admit(candidate, ring) => {
+                self.member.request(Request::Admit { candidate, ring }, env.now());
+            }
+            Packet::Gift(gift) => self.take_gift(from, gift, env),
+        }
+    }
+
+    fn suspect(&mut self, peer: Incarnation, fault: Fault, env: &mut Env) {
+        env.breaking.remove(&(self.id(), peer));
+        // Across a cut, an attempt to dial again only times out.
+        let within_reach = env.network.connects(self.host(), host_of(peer), env.now());
+        let fault = if within_reach { fault } else { Fault::Silent };
+        if self.member.is_stopped() || self.member.neighbours().any(|w| w.incarnation == peer) {
+            self.member.suspect(peer, fault, env.now());
+        }
+    }
+
+    fn do_chores(&mut self, env: &mut Env) {
+        let neighbours = Vec::from_iter(self.member.neighbours().map(|peer| peer.incarnation));
+        for peer in neighbours {
+            if let Some(fault) = env.diagnose(peer, self.id()) {
+                self.member.suspect(peer, fault, env.now());
+            }
+        }
+        self.ask_for_news(env);
+        self.offer_residual(env);
+        let delay = env.rng.up_to(CHORES_EVERY);
+        env.agenda.after(delay, Event::Process(self.id(), Input::Chores));
+    }
+
+    fn carry_out(&mut self, env: &mut Env) {
+        while let Some(output) = self.member.poll() {
+            match output {
+                Output::Send { to, message } => self.send(to, Packet::Protocol(message), env),
+                Output::Commit(commit) => self.commit(&commit, env),
+                Output::Ring(record) => self.enter(&record, env),
+                Output::ReadStore => self.call_store(Operation::Read, env),
+                Output::SwapStore { version, record } => {
+                    let parent = self.member.record().ring;
+                    self.call_store(Operation::Swap { version, record, parent }, env);
+                }
+                Output::StoreForgot => {
+                    self.call_store(Operation::Signpost(self.member.record().clone()), env);
+                }
+                Output::Replaced => self.exit(),
+            }
+        }
+    }
+
+    fn commit(&mut self, commit: &Commit, env: &mut Env) {
+        let exchange = self.exchange.take().filter(|exchange| exchange.attempt == commit.attempt);
+        let outcome = exchange.and_then(|exchange| exchange.outcome);
+        let outcome = outcome.expect("told to commit an attempt whose result we do not hold");
+        if outcome.sum.is_some() {
+            self.file.flip();
+            self.save_file(env);
+            if !self.is_dead() {
+                env.checker.recorded_commit(self.name, commit.attempt);
+            }
+        }
+        self.inbox.retain(|(attempt, _), _| attempt.turn > commit.attempt.turn);
+        env.stats.commits_after_stopping += u64::from(commit.summary.is_none());
+        self.deliver(outcome, env);
+        env.reached(Moment::Commit);
+    }
+
+    fn enter(&mut self, record: &Record, env: &mut Env) {
+        self.note(env, format_args!("enters ring {}.{:x}", record.ring.number, record.ring.nonce));
+        self.follow_account(record, env);
+        if let Some(place) = record.place_of(self.id()) {
+            self.member.meet(env.routes(record).peers(place));
+        }
+        let absentee = record.absentee(&self.me.name).filter(|a| a.worker == self.me);
+        if absentee.is_some_and(|absentee| absentee.reason == Reason::Diverged) {
+            self.exit();
+        }
+        env.reached(Moment::Ring);
+    }
+
+    /// Whether the process lives to have its next effect.
+    fn survives(&mut self) -> bool {
+        self.fuse = self.fuse.saturating_sub(1);
+        !self.is_dead()
+    }
+
+    fn exit(&mut self) {
+        self.fuse = 0;
+    }
+
+    fn send(&mut self, to: Incarnation, packet: Packet, env: &mut Env) {
+        if self.survives() {
+            env.send(self.id(), to, packet);
+        }
+    }
+
+    fn call_store(&mut self, operation: Operation, env: &mut Env) {
+        if self.survives() {
+            env.call_store(self.id(), operation);
+        }
+    }
+
+    fn save_file(&mut self, env: &mut Env) {
+        if self.survives() {
+            let host = &mut env.hosts[self.host()];
+            let replaced = std::mem::replace(&mut host.file, self.file.clone());
+            if env.rng.percent(20) {
+                host.old_file = replaced;
+            }
+        }
+    }
+
+    fn note(&self, env: &Env, what: fmt::Arguments<'_>) {
+        if !self.is_dead() {
+            note!(env, "{}/{} {what}", self.me.name, self.id().0);
+        }
+    }
+}

@@ -1,0 +1,132 @@
+//! The caller: it computes gradients, sees turns, and sometimes hangs, gives up or goes away.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use ringsum_protocol::{Reason, Request};
+
+use super::{Process, ResidualFile};
+use crate::agenda::{Event, Input, Order};
+use crate::env::{Env, host_of};
+use crate::tokens::{Gradient, Outcome};
+
+#[derive(Default)]
+pub struct Trainer {
+    state: State,
+    hung_until: Duration,
+    pub spoils_next: bool,
+    /// It takes its gradient back as soon as it is told that this is safe.
+    gives_up: bool,
+}
+
+#[derive(Default)]
+enum State {
+    Computing(u64),
+    Waiting(Gradient),
+    #[default]
+    Leaving,
+}
+
+impl Trainer {
+    pub fn gradient(&self) -> Option<Gradient> {
+        match self.state {
+            State::Waiting(gradient) => Some(gradient),
+            _ => None,
+        }
+    }
+
+    pub fn wants_seat(&self, now: Duration) -> bool {
+        !self.is_leaving() && now >= self.hung_until
+    }
+
+    pub fn is_leaving(&self) -> bool {
+        matches!(self.state, State::Leaving)
+    }
+}
+
+impl Process {
+    pub(super) fn compute(&mut self, env: &mut Env) {
+        if self.wants_to_leave {
+            self.trainer.state = State::Leaving;
+            return;
+        }
+        let id = env.new_gradient_id();
+        let done = env.now().max(self.trainer.hung_until) + env.rng.up_to(env.scenario.compute);
+        self.trainer.state = State::Computing(id);
+        env.agenda.at(done, Event::Process(self.id(), Input::Computed(id)));
+    }
+
+    pub(super) fn computed(&mut self, id: u64, env: &mut Env) {
+        if matches!(self.trainer.state, State::Computing(current) if current == id) {
+            let bad = std::mem::take(&mut self.trainer.spoils_next);
+            let turn = self.member.position().turn;
+            self.trainer.state = State::Waiting(Gradient { id, turn, bad });
+            self.member.hand_in(env.now());
+        }
+    }
+
+    pub(super) fn deliver(&mut self, outcome: Rc<Outcome>, env: &mut Env) {
+        self.note(env, format_args!("sees turn {}", outcome.attempt.turn));
+        if self.survives() {
+            env.checker.delivered(self.id(), &outcome);
+        }
+        self.history.push(outcome);
+        (self.unsettled, self.trainer.gives_up) = (None, false);
+        self.compute(env);
+    }
+
+    pub(super) fn obey(&mut self, order: Order, env: &mut Env) {
+        match order {
+            Order::Hang(until) => self.trainer.hung_until = until,
+            Order::BadGradient => self.trainer.spoils_next = true,
+            Order::Diverge => self.diverges = true,
+            Order::Withdraw => self.trainer.gives_up = self.trainer.gradient().is_some(),
+            Order::Interrupt => self.withdraw(env),
+            Order::Leave => self.wants_to_leave = true,
+            Order::WriteOff(of) => {
+                env.checker.forfeits(env.hosts[host_of(of)].name);
+                self.member.request(Request::WriteOff { of }, env.now());
+            }
+            Order::Close => {
+                env.checker.forfeits(self.name);
+                self.member.excuse(Reason::Closed, env.now());
+                self.carry_out(env);
+                self.exit_for_good(env);
+            }
+        }
+    }
+
+    /// Tells the caller, and the checker, when the protocol says that a gradient has not counted.
+    pub(super) fn settle_doubt(&mut self, env: &mut Env) {
+        if self.member.in_doubt() || self.is_dead() {
+            return;
+        }
+        if let Some(attempt) = self.unsettled.take() {
+            self.note(env, format_args!("is told that turn {} did not count", attempt.turn));
+            env.checker.disowned(self.name, attempt);
+        }
+        if std::mem::take(&mut self.trainer.gives_up) {
+            env.checker.withdrawn(self.trainer.gradient().expect("it was waiting"));
+            self.withdraw(env);
+        }
+    }
+
+    fn withdraw(&mut self, env: &mut Env) {
+        if self.trainer.gradient().is_some() {
+            self.note(env, format_args!("withdraws its gradient"));
+            let sent = self.exchange.as_ref().is_some_and(|exchange| {
+                exchange.has_sent() && self.member.attempt() == Some(exchange.attempt)
+            });
+            self.member.withdraw(sent, env.now());
+            self.trainer.gives_up = false;
+            self.compute(env);
+        }
+    }
+
+    pub(super) fn exit_for_good(&mut self, env: &mut Env) {
+        self.file = ResidualFile::default();
+        self.save_file(env);
+        env.hosts[self.host()].retired = true;
+        self.exit();
+    }
+}

@@ -1,0 +1,212 @@
+//! The promise of recovery. Once the faults have passed, all workers must sum together again within
+//! a bound. Then one more fault strikes and stays, and those that it spares must go on.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use ringsum_protocol::Seat;
+
+use crate::agenda::{Event, Input, Order};
+use crate::checker::promise;
+use crate::env::host_of;
+use crate::tokens::Name;
+use crate::trace::{Brief, note};
+use crate::world::World;
+
+const INSPECT_EVERY: Duration = Duration::from_millis(100);
+/// Each worker that was away may need a ring of its own, and a step in it.
+const HEALING_BOUND: Duration = Duration::from_secs(20);
+/// On top of twice `patience`, and `step_timeout` for a hung trainer. It covers the change of ring and two slow steps.
+const RECOVERY_BOUND: Duration = Duration::from_secs(5);
+
+pub enum Act {
+    Faults,
+    Healing(Watch),
+    LastingFault(Watch, Duration),
+    Over,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Lasting {
+    Death,
+    Hang,
+    PairCuts,
+    Pause,
+    Split,
+    StoreOutage,
+}
+
+/// Waits for a step that no attempt begun so far can have become.
+#[derive(Clone, Copy)]
+pub struct Watch {
+    since: Duration,
+    step: u64,
+}
+
+impl World {
+    pub fn inspect(&mut self) {
+        self.env.agenda.after(INSPECT_EVERY, Event::Inspect);
+        self.env.network.forget_mended_cuts(self.env.now());
+        match self.act {
+            Act::Faults if self.faults_are_over() => self.begin_healing(),
+            Act::Healing(watch) => self.inspect_healing(watch),
+            Act::LastingFault(watch, bound) => self.inspect_recovery(watch, bound),
+            Act::Faults | Act::Over => {}
+        }
+    }
+
+    fn watch(&self) -> Watch {
+        let step = self.env.checker.last_sum().map_or(0, |(sum, _)| sum.step + 1);
+        Watch { since: self.env.now(), step: step + 1 }
+    }
+
+    fn has_stepped(&self, watch: Watch) -> bool {
+        self.env.checker.last_sum().is_some_and(|(sum, _)| sum.step >= watch.step)
+    }
+
+    fn begin_healing(&mut self) {
+        note!(self.env, "THE FAULTS ARE OVER");
+        self.staff();
+        self.act = Act::Healing(self.watch());
+    }
+
+    fn inspect_healing(&mut self, watch: Watch) {
+        let staff = self.staff();
+        for &host in staff.iter().filter(|host| !self.processes.contains_key(host)) {
+            self.env.agenda.after(Duration::ZERO, Event::Start(host));
+        }
+        self.write_off_the_retired(&staff);
+
+        let waited = self.env.now() - watch.since;
+        if self.has_stepped(watch) && self.is_whole(&staff) {
+            self.env.stats.slowest_healing = self.env.stats.slowest_healing.max(waited);
+            self.inflict_lasting_fault(&staff);
+        } else if self.is_dead_end() {
+            self.env.stats.dead_ends += 1;
+            self.restart_job();
+        } else if waited > HEALING_BOUND / 4 && self.cannot_restore() {
+            self.env.stats.refused_restorations += 1;
+            self.restart_job();
+        } else {
+            promise!("recovery", waited <= HEALING_BOUND, "not healed\n{}", self.describe());
+        }
+    }
+
+    /// Plays the operator, who declares that the workers which nobody restarts are gone for good.
+    fn write_off_the_retired(&mut self, staff: &[usize]) {
+        let record = self.env.checker.newest_record().clone();
+        let names = BTreeSet::from_iter(staff.iter().map(|&host| self.env.hosts[host].name));
+        for gone in record.absent.iter().map(|absentee| absentee.worker.incarnation) {
+            if !names.contains(&self.env.hosts[host_of(gone)].name) {
+                let asked = host_of(record.members[0].worker.incarnation);
+                self.tell(asked, Input::Order(Order::WriteOff(gone)));
+            }
+        }
+    }
+
+    /// Whether the last sum was of all workers, so that the ledger has seen every residual.
+    fn is_whole(&self, staff: &[usize]) -> bool {
+        let Some((_, record)) = self.env.checker.last_sum() else { return false };
+        let settled = |seat: &Seat| {
+            self.running(seat.worker.incarnation).is_some_and(|process| process.is_untroubled())
+        };
+        self.env.store.record.as_ref().is_some_and(|stored| stored.ring == record.ring)
+            && record.absent.is_empty()
+            && record.members.len() == staff.len()
+            && record.members.iter().all(settled)
+    }
+
+    /// Nothing is promised once all members that hold the latest step are dead.
+    fn is_dead_end(&self) -> bool {
+        let record = self.env.checker.newest_record();
+        let mut living = record.members.iter().filter_map(|s| self.running(s.worker.incarnation));
+        !living.any(|process| {
+            process.member.record().ring != record.ring
+                || process.member.position().turn >= record.start.turn
+        })
+    }
+
+    /// Nor if the store has lost a record, and its members who are dead or never heard of it may
+    /// have gone on: to a ring of their own, or with a step whose fate the rest do not know.
+    fn cannot_restore(&self) -> bool {
+        let record = self.env.checker.newest_record();
+        let living = record.members.iter().filter_map(|s| self.running(s.worker.incarnation));
+        let present = Vec::from_iter(living.filter(|process| process.member.record() == record));
+        let (members, quorum) = (record.members.len(), record.quorum);
+        let others = quorum.workers.max(members + record.absent.len()) - present.len();
+
+        let outnumbered = present.len() * 2 <= members || others >= quorum.min_workers;
+        let untried = present.iter().all(|process| process.member.position() <= record.start);
+        let in_doubt = present.iter().any(|process| process.member.in_doubt());
+        self.env.store.record.is_none()
+            && present.len() < members
+            && (outnumbered || untried || in_doubt)
+    }
+
+    fn restart_job(&mut self) {
+        note!(self.env, "THE JOB IS RESTARTED\n{}", self.describe());
+        self.found();
+        self.act = Act::Healing(self.watch());
+    }
+
+    fn inflict_lasting_fault(&mut self, staff: &[usize]) {
+        use Lasting::{Death, Hang, PairCuts, Pause, Split, StoreOutage};
+        let spare = staff.len() - self.env.scenario.quorum.min_workers;
+        let (rng, timing) = (&mut self.env.rng, self.env.scenario.timing);
+        let fault = match spare {
+            0 => StoreOutage,
+            _ => rng.one_of([Death, Hang, PairCuts, Pause, Split, StoreOutage]),
+        };
+        let picks = (0..rng.within(1..=spare.max(1))).map(|_| rng.pick(staff));
+        let victims = BTreeSet::from_iter(picks.flatten());
+        let (one_way, forever) = (rng.percent(40), self.env.now()..Duration::MAX / 2);
+        note!(self.env, "A LASTING FAULT: {fault:?} at hosts {victims:?}");
+        let notice = if fault == Hang { timing.step_timeout } else { Duration::ZERO };
+        self.act = Act::LastingFault(self.watch(), notice + timing.patience * 2 + RECOVERY_BOUND);
+
+        match fault {
+            Death => victims.into_iter().for_each(|victim| {
+                self.env.hosts[victim].retired = true;
+                self.kill(victim);
+            }),
+            Hang => victims.into_iter().for_each(|victim| {
+                self.tell(victim, Input::Order(Order::Hang(forever.end)));
+            }),
+            PairCuts => victims.into_iter().for_each(|victim| {
+                let other = self.env.rng.pick(staff).expect("there are workers");
+                self.cut_pair(victim, other, forever.clone(), one_way);
+            }),
+            Pause => victims.into_iter().for_each(|v| self.env.hosts[v].paused = forever.clone()),
+            Split => self.isolate(victims, forever, one_way),
+            StoreOutage => {
+                self.env.store.down_until = forever.end;
+                // Not even a worker that asks for a seat may stop the ring now.
+                let host = self.env.add_host(Name(self.env.hosts.len()));
+                self.start_in(host, self.env.checker.newest_record().clone());
+            }
+        }
+    }
+
+    fn inspect_recovery(&mut self, watch: Watch, bound: Duration) {
+        let waited = self.env.now() - watch.since;
+        if self.has_stepped(watch) {
+            self.env.stats.slowest_recovery = self.env.stats.slowest_recovery.max(waited);
+            self.act = Act::Over;
+        } else {
+            promise!("recovery", waited <= bound, "no step after a fault\n{}", self.describe());
+        }
+    }
+
+    fn describe(&self) -> String {
+        let lines = self.processes.values().map(|process| {
+            let (id, member) = (process.id().0, &process.member);
+            let (turn, stopped, why) =
+                (member.position().turn, member.is_stopped(), member.blocked());
+            format!(
+                "  {id} at turn {turn}, stopped: {stopped}, {why:?}, in {}",
+                Brief(member.record())
+            )
+        });
+        Vec::from_iter(lines).join("\n")
+    }
+}

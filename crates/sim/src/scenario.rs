@@ -1,0 +1,59 @@
+//! What a seed fixes before its run begins: the job, the network, and which faults may strike.
+
+use std::time::Duration;
+
+use ringsum_plan::Schedule;
+use ringsum_protocol::{Quorum, Timing};
+
+use crate::nemesis::Harm;
+use crate::rng::Rng;
+
+#[derive(Debug)]
+pub struct Scenario {
+    pub quorum: Quorum,
+    pub racks: usize,
+    pub schedule: Schedule,
+    pub blocks: usize,
+    pub timing: Timing,
+    /// The longest that a healthy message, a gradient or a failing call to the store takes.
+    pub latency: Duration,
+    pub compute: Duration,
+    pub store_timeout: Duration,
+    /// Each run draws from a few kinds of harm, so that rare pairs of them meet often.
+    pub harms: Vec<Harm>,
+    pub fault_count: usize,
+}
+
+impl Scenario {
+    pub fn draw(rng: &mut Rng) -> Self {
+        // Most bugs need few workers, and small runs are cheap. The tree of votes gains a level at
+        // 18 members, and another at 274.
+        let workers = match rng.within(0..=9_999) {
+            0 => rng.within(300..=340),
+            1..300 => rng.within(18..=40),
+            300..1_000 => rng.within(8..=17),
+            1_000..1_200 => 1,
+            _ => rng.within(2..=7),
+        };
+        let min_workers = if rng.percent(70) { workers / 2 + 1 } else { rng.within(1..=workers) };
+        let mut harms = Vec::from_iter((0..rng.within(1..=6)).map(|_| rng.one_of(Harm::ALL)));
+        // The protocol's most delicate arguments are about a store that forgets.
+        harms.extend(rng.percent(20).then_some(Harm::StoreForgets));
+        let milliseconds = |rng: &mut Rng, range| Duration::from_millis(rng.within(range) as u64);
+        Self {
+            quorum: Quorum { workers, min_workers },
+            racks: rng.within(1..=4),
+            schedule: rng.one_of([Schedule::Flat, Schedule::Nested, Schedule::Direct]),
+            blocks: rng.one_of([1, 2, 5, 16]),
+            timing: Timing {
+                patience: milliseconds(rng, 300..=1_500),
+                step_timeout: milliseconds(rng, 2_000..=4_000),
+            },
+            latency: milliseconds(rng, 20..=200) / workers.max(4) as u32,
+            compute: milliseconds(rng, 50..=400),
+            store_timeout: milliseconds(rng, 50..=1_000),
+            harms,
+            fault_count: rng.within(1..=10),
+        }
+    }
+}

@@ -1,0 +1,52 @@
+//! What runs have exercised, so that a quiet result can be told from an empty one.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use crate::nemesis::Harm;
+
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Stats {
+    pub schedules: u64,
+    pub largest_ring: usize,
+    pub events: u64,
+    pub faults: BTreeMap<Harm, u64>,
+    pub turns: u64,
+    pub records: u64,
+    /// Counted once for each worker that sees the turn in this way.
+    pub commits_after_stopping: u64,
+    pub replays: u64,
+    pub hand_overs: u64,
+    pub write_offs: u64,
+    pub restorations: u64,
+    /// Runs that had to be restarted, since every member that held the latest step was dead.
+    pub dead_ends: u64,
+    /// Runs that had to be restarted, since the survivors could not restore an empty store.
+    pub refused_restorations: u64,
+    /// From the end of the last fault to a step of all workers.
+    pub slowest_healing: Duration,
+    /// From a fault that lasts to the next step of those that it spares.
+    pub slowest_recovery: Duration,
+}
+
+impl Stats {
+    pub fn add(&mut self, other: Self) {
+        self.schedules += other.schedules;
+        self.largest_ring = self.largest_ring.max(other.largest_ring);
+        self.events += other.events;
+        for (harm, count) in other.faults {
+            *self.faults.entry(harm).or_default() += count;
+        }
+        self.turns += other.turns;
+        self.records += other.records;
+        self.commits_after_stopping += other.commits_after_stopping;
+        self.replays += other.replays;
+        self.hand_overs += other.hand_overs;
+        self.write_offs += other.write_offs;
+        self.restorations += other.restorations;
+        self.dead_ends += other.dead_ends;
+        self.refused_restorations += other.refused_restorations;
+        self.slowest_healing = self.slowest_healing.max(other.slowest_healing);
+        self.slowest_recovery = self.slowest_recovery.max(other.slowest_recovery);
+    }
+}

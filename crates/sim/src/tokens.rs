@@ -1,0 +1,67 @@
+//! Gradients as indivisible tokens, so that conservation is checked exactly and not within a bound.
+
+use std::fmt;
+
+use ringsum_protocol::{Attempt, Position};
+
+/// A worker's number, which outlives its processes and its hosts.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Name(pub usize);
+
+impl Name {
+    pub fn parse(name: &str) -> Self {
+        Self(name[1..].parse().expect("a name made by the simulator"))
+    }
+}
+
+impl fmt::Debug for Name {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "w{}", self.0)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Token {
+    /// The part of a gradient that always gets through, and so shows who is in a sum.
+    Bulk(u64),
+    /// The part that any worker on its way may round off into its own residual.
+    Crumb(u64),
+}
+
+impl Token {
+    pub fn gradient(self) -> u64 {
+        let (Self::Bulk(gradient) | Self::Crumb(gradient)) = self;
+        gradient
+    }
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Gradient {
+    pub id: u64,
+    /// The turn whose weights it was computed on.
+    pub turn: u64,
+    pub bad: bool,
+}
+
+impl Gradient {
+    pub fn tokens(self) -> [Token; 2] {
+        [Token::Bulk(self.id), Token::Crumb(self.id)]
+    }
+}
+
+/// What one worker puts into one attempt.
+#[derive(Clone, Debug)]
+pub struct Contribution {
+    pub gradient: Gradient,
+    pub residual_before: Vec<Token>,
+    pub residual_after: Vec<Token>,
+}
+
+/// What a caller gets back from a turn.
+#[derive(Debug, PartialEq)]
+pub struct Outcome {
+    pub attempt: Attempt,
+    /// Sorted. `None` for a refusal.
+    pub sum: Option<Vec<Token>>,
+    pub after: Position,
+}

@@ -1,0 +1,166 @@
+//! One run: processes start and die, events are handled in order, and the job is founded.
+
+use std::collections::BTreeMap;
+use std::net::{Ipv4Addr, SocketAddr};
+use std::sync::Arc;
+use std::time::Duration;
+
+use ringsum_protocol::{Candidate, Fault, Incarnation, Record, Worker, found};
+
+use crate::agenda::{Event, Input};
+use crate::env::{Env, host_of};
+use crate::nemesis::Nemesis;
+use crate::process::Process;
+use crate::recovery::Act;
+use crate::stats::Stats;
+use crate::tokens::Name;
+use crate::trace::{Trace, note};
+
+const START_AGAIN: Duration = Duration::from_millis(200);
+
+pub struct World {
+    pub env: Env,
+    /// By host.
+    pub processes: BTreeMap<usize, Box<Process>>,
+    pub nemesis: Nemesis,
+    pub act: Act,
+}
+
+impl World {
+    pub fn run(seed: u64, trace: Trace) -> Stats {
+        let (env, nemesis) = (Env::new(seed, trace), Nemesis::default());
+        let mut world = Self { env, processes: BTreeMap::new(), nemesis, act: Act::Faults };
+        note!(world.env, "{:?}", world.env.scenario);
+        for name in 0..world.env.scenario.quorum.workers {
+            world.env.add_host(Name(name));
+        }
+        world.found();
+        world.plan_fault();
+        world.inspect();
+        while !matches!(world.act, Act::Over) {
+            world.env.stats.events += 1;
+            match world.env.agenda.advance() {
+                Event::Process(to, input) => world.hand_to(to, input),
+                Event::Store(caller, call) => world.env.serve(caller, call),
+                Event::Start(host) => world.start(host),
+                Event::Found => world.found(),
+                Event::Strike(number) => world.strike(number),
+                Event::Inspect => world.inspect(),
+            }
+        }
+        Stats {
+            largest_ring: world.env.scenario.quorum.workers,
+            turns: world.env.checker.turn_count(),
+            write_offs: world.env.checker.newest_record().write_offs.len() as u64,
+            ..world.env.stats
+        }
+    }
+
+    pub fn hand_to(&mut self, to: Incarnation, input: Input) {
+        let (env, host) = (&mut self.env, host_of(to));
+        let Some(process) = self.processes.get_mut(&host).filter(|process| process.id() == to)
+        else {
+            if let Input::Packet(from, _) = input {
+                self.notice_death(from, to, Fault::Gone);
+            }
+            return;
+        };
+        if env.hosts[host].paused.contains(&env.now()) {
+            return env.agenda.at(env.hosts[host].paused.end, Event::Process(to, input));
+        }
+        process.handle(input, env);
+        if process.is_dead() {
+            self.kill(host);
+        }
+    }
+
+    pub fn kill(&mut self, host: usize) {
+        let Some(process) = self.processes.remove(&host) else { return };
+        note!(self.env, "{:?}/{} is dead", self.env.hosts[host].name, process.id().0);
+        (self.env.hosts[host].running, self.env.hosts[host].paused) = Default::default();
+        for neighbour in process.member.neighbours() {
+            self.notice_death(neighbour.incarnation, process.id(), Fault::Broken);
+        }
+        self.after_death(host);
+    }
+
+    fn notice_death(&mut self, witness: Incarnation, dead: Incarnation, fault: Fault) {
+        let env = &mut self.env;
+        if env.network.connects(host_of(witness), host_of(dead), env.now()) {
+            let delay = env.rng.up_to(env.scenario.latency);
+            env.agenda.after(delay, Event::Process(witness, Input::Suspect(dead, fault)));
+        }
+    }
+
+    fn new_worker(&mut self, host: usize) -> Worker {
+        let name = self.env.hosts[host].name;
+        Worker {
+            name: format!("{name:?}"),
+            rack: format!("r{}", name.0 % self.env.scenario.racks),
+            address: SocketAddr::from((Ipv4Addr::LOCALHOST, host as u16)),
+            incarnation: self.env.new_incarnation(host),
+        }
+    }
+
+    fn start(&mut self, host: usize) {
+        if self.processes.contains_key(&host) || self.env.hosts[host].retired {
+            return;
+        }
+        match self.env.store.look_up().filter(|_| self.env.reaches_store(host)) {
+            Some(record) => self.start_in(host, record),
+            None => self.env.agenda.after(START_AGAIN, Event::Start(host)),
+        }
+    }
+
+    pub fn start_in(&mut self, host: usize, record: Arc<Record>) {
+        let process = Process::start(self.new_worker(host), record, &mut self.env);
+        self.processes.insert(host, Box::new(process));
+    }
+
+    /// Starts the job, or restarts all of it: one process for each name, with the file on its host.
+    pub fn found(&mut self) {
+        (0..self.env.hosts.len()).for_each(|host| self.kill(host));
+        let hosts = self.staff();
+        let previous = self.env.store.record.clone();
+        let run = previous.as_ref().map_or(0, |previous| previous.run);
+        let candidates = Vec::from_iter(hosts.into_iter().map(|host| Candidate {
+            holds: self.env.hosts[host].file.open(run).holds(),
+            worker: self.new_worker(host),
+        }));
+
+        let env = &mut self.env;
+        let (quorum, version) = (env.scenario.quorum, env.store.version);
+        let record =
+            Arc::new(found(&candidates, previous.as_deref(), quorum, env.rng.bits(), version));
+        env.write_record(record.clone());
+        env.checker.founded(&record);
+        for Candidate { worker, .. } in candidates {
+            let mut process = Process::start(worker, record.clone(), env);
+            process.load_model(record.start, env);
+            self.processes.insert(host_of(process.id()), Box::new(process));
+        }
+    }
+
+    /// Leaves one host for each name, brings back enough of the retired, and returns those in use.
+    pub fn staff(&mut self) -> Vec<usize> {
+        let hosts = self.env.hosts.iter().enumerate();
+        let newest = BTreeMap::from_iter(hosts.map(|(index, host)| (host.name, index)));
+        for host in 0..self.env.hosts.len() {
+            if newest[&self.env.hosts[host].name] != host {
+                self.env.hosts[host].retired = true;
+                self.kill(host);
+            }
+        }
+        let (mut staff, retired): (Vec<_>, Vec<_>) =
+            newest.into_values().partition(|&host| !self.env.hosts[host].retired);
+        for host in retired {
+            if staff.len() < self.env.scenario.quorum.min_workers {
+                self.env.hosts[host].retired = false;
+                staff.push(host);
+            } else {
+                self.env.checker.forfeits(self.env.hosts[host].name);
+            }
+        }
+        staff
+    }
+}

@@ -1,0 +1,20 @@
+//! A share of the schedules. `make simulate` runs a million.
+
+use ringsum_sim::{Harm, Trace, simulate, sweep};
+
+#[test]
+fn ten_thousand_schedules_reach_every_fault_and_break_no_promise() {
+    let (stats, failures) = sweep(0..10_000, 4, 1);
+    assert_eq!(failures, []);
+    assert!(stats.faults.keys().eq(&Harm::ALL));
+    let paths = [stats.commits_after_stopping, stats.replays, stats.hand_overs, stats.restorations];
+    assert!(paths.iter().all(|&count| count > 500), "{stats:?}");
+    assert!(stats.largest_ring >= 300);
+}
+
+#[test]
+fn a_seed_gives_the_same_run_whether_or_not_it_is_traced() {
+    for seed in 0..20 {
+        assert_eq!(simulate(seed, Trace::Off), simulate(seed, Trace::Story));
+    }
+}

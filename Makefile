@@ -11,6 +11,7 @@ SPEECH_PACKAGES := $(foreach language,en es fr it ru,asterisk-core-sounds-$(lang
 TEST_JOBS ?= $(shell echo $$(( $$(nproc) / 4 )))
 
 .PHONY: build demo test lint bench accuracy bench-codec wheel toolchain everything
+.PHONY: simulate planted-bugs fuzz
 
 # A release build, in .venv.
 build: toolchain
@@ -48,6 +49,18 @@ accuracy: everything
 	scripts/install-debian $(SPEECH_PACKAGES)
 	OPENBLAS_NUM_THREADS=1 $(PYTHON) -m benchmarks.accuracy $(STUDY) \
 		build/accuracy/$$(git describe --always --dirty)/results.jsonl
+
+# A failure names its seed: `cargo run --release -p ringsum-sim replay SEED` tells its story.
+simulate: toolchain
+	cargo run --release -p ringsum-sim sweep $(or $(SCHEDULES),1000000)
+
+# Shows that the simulator can fail: it must catch each bug that is planted in the protocol.
+planted-bugs: toolchain
+	scripts/plant-bugs
+
+# `make fuzz TARGETS=member DURATION=600` picks targets, and the seconds for each.
+fuzz: toolchain
+	scripts/fuzz $(or $(DURATION),60) $(TARGETS)
 
 # One wheel for every supported Python, in dist/. Installing it needs no Rust.
 wheel: toolchain

@@ -3,8 +3,8 @@
 use ringsum_sim::{Harm, Trace, simulate, sweep};
 
 #[test]
-fn ten_thousand_schedules_reach_every_fault_and_break_no_promise() {
-    let (stats, failures) = sweep(0..10_000, 4, 1);
+fn twenty_thousand_schedules_reach_every_fault_and_break_no_promise() {
+    let (stats, failures) = sweep(0..20_000, 4, 1);
     assert_eq!(failures, []);
     assert!(stats.faults.keys().eq(&Harm::ALL));
     let paths = [stats.commits_after_stopping, stats.replays, stats.hand_overs, stats.restorations];

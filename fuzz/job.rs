@@ -1,0 +1,85 @@
+//! A real coordinator and a real worker on loopback, for the targets that attack them.
+
+use std::net::SocketAddr;
+use std::path::Path;
+use std::sync::LazyLock;
+use std::time::Duration;
+
+use ringsum::{Caller, CallerError, Config, Log, Ring};
+use ringsum_codec::{Settings, TensorSpec};
+use ringsum_protocol::{Quorum, Timing};
+use ringsum_secure::{Secret, Stream};
+use ringsum_store::Coordinator;
+use tokio::io::{AsyncWriteExt, copy, sink};
+use tokio::runtime::Runtime;
+
+pub static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
+    let mut builder = tokio::runtime::Builder::new_multi_thread();
+    builder.worker_threads(1).enable_all().build().unwrap()
+});
+
+pub static SECRET: LazyLock<Secret> = LazyLock::new(|| Secret::new(Some("fuzz")));
+
+pub static COORDINATOR: LazyLock<SocketAddr> = LazyLock::new(|| {
+    let _inside = RUNTIME.enter();
+    let coordinator = Coordinator::bind(([127, 0, 0, 1], 0).into(), &SECRET).unwrap();
+    let address = coordinator.local_address();
+    RUNTIME.spawn(coordinator.serve());
+    address
+});
+
+pub fn coordinator_url() -> String {
+    format!("ringsum://{}", *COORDINATOR)
+}
+
+/// Founds a job whose only worker is named "w".
+pub fn join_alone(job: &str, state_dir: &Path) -> Ring {
+    let forever = Duration::from_secs(3_600);
+    let config = Config {
+        tensors: vec![TensorSpec { name: "weight".into(), shape: vec![4, 8], exact: false }],
+        codec: Settings::new(2).unwrap(),
+        schedule: Default::default(),
+        coordinator: coordinator_url(),
+        job: job.into(),
+        secret: SECRET.clone(),
+        quorum: Quorum { workers: 1, min_workers: 1 },
+        name: "w".into(),
+        rack: String::new(),
+        listen: None,
+        advertise: None,
+        timing: Timing { patience: Duration::from_secs(3), step_timeout: forever },
+        join_timeout: forever,
+        write_off_after: forever,
+        shares_model: false,
+        same_start: false,
+        history: 4,
+        state_dir: Some(state_dir.into()),
+        threads: None,
+        log: Log::channel().0,
+    };
+    Ring::join(&config, &mut NoModel).unwrap()
+}
+
+/// Sends `bytes`, and waits until the other end has dealt with them and hung up.
+pub async fn pour(mut stream: Stream, bytes: &[u8]) {
+    _ = stream.write_all(bytes).await;
+    stream.get_mut().1.send_close_notify();
+    _ = stream.flush().await;
+    _ = copy(&mut stream, &mut sink()).await;
+}
+
+pub struct NoModel;
+
+impl Caller for NoModel {
+    fn check_interrupt(&mut self) -> Result<(), CallerError> {
+        Ok(())
+    }
+
+    fn save_state(&mut self) -> Result<Vec<u8>, CallerError> {
+        Ok(Vec::new())
+    }
+
+    fn load_state(&mut self, _: &[u8]) -> Result<(), CallerError> {
+        Ok(())
+    }
+}

@@ -1,0 +1,49 @@
+//! The codec takes any saved state, and then any message, both as a result and as a child's sum.
+#![no_main]
+
+use libfuzzer_sys::fuzz_target;
+use ringsum_codec::{Codec, Encode, Message, Settings, TensorSpec};
+
+fuzz_target!(|input: (u8, u8, &[u8], &[u8])| {
+    let (bits, hop_bits, state, bytes) = input;
+    let bits = [1, 2, 3, 4, 8, 32][usize::from(bits) % 6];
+    let hop_bits = [1, 2, 3, 4, 5, 6, 7, 8, 32][usize::from(hop_bits) % 9];
+    let shapes = [(vec![9, 33], false), (vec![5], false), (vec![3], true)];
+    let tensors = shapes.map(|(shape, exact)| TensorSpec { name: String::new(), shape, exact });
+    let mut codec = Codec::new(tensors.into(), Settings::new(bits).unwrap(), 0);
+
+    // Laid over a true state, so that most inputs get past the check of its length.
+    let mut overlaid = codec.save_state();
+    overlaid.iter_mut().zip(state).for_each(|(byte, flip)| *byte ^= flip);
+    _ = codec.load_state(state);
+    _ = codec.load_state(&overlaid);
+
+    let layout = codec.layout();
+    let blocks = 0..layout.block_count();
+    let fill = |bits| {
+        let endless = bytes.iter().chain(&[0]).copied().cycle();
+        Vec::from_iter(endless.take(layout.message_len(blocks.clone(), bits)))
+    };
+    let (child, result) = (fill(hop_bits), fill(bits));
+    let residual = vec![0.0; layout.values(blocks.clone()).len()];
+    let (mut staged, mut sums, mut message) = (residual.clone(), residual.clone(), result.clone());
+
+    codec.begin();
+    let encoded = codec.encode(Encode {
+        step: 0,
+        blocks: blocks.clone(),
+        gradients: &[None; 3],
+        children: &[Message { bits: hop_bits, bytes: &child }],
+        residual: &residual,
+        staged: &mut staged,
+        bits,
+        message: &mut message,
+    });
+    if encoded.is_ok() {
+        codec.decode(0, blocks.clone(), &message, &mut sums);
+        assert!(sums.iter().chain(&staged).all(|value| value.is_finite()));
+    }
+    codec.begin();
+    codec.decode(0, blocks, &result, &mut sums);
+    codec.commit();
+});

@@ -1,0 +1,75 @@
+//! Any messages, records and faults, in any order, must leave a member standing, and must never make
+//! it commit an attempt whose result it does not hold.
+#![no_main]
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use libfuzzer_sys::fuzz_target;
+use ringsum_protocol::{
+    Candidate, Fault, Incarnation, Member, Message, Output, Quorum, Record, Request, Stored,
+    Timing, Vote, Worker, found,
+};
+
+#[derive(serde::Deserialize)]
+enum Event {
+    Wait { milliseconds: u16 },
+    Receive(Incarnation, Message),
+    Suspect(Incarnation, Fault),
+    Admit(Candidate),
+    StoreHoldsOurs,
+    StoreHolds(Option<Arc<Record>>),
+    Swapped(bool),
+    Ready(Vote),
+}
+
+fn founder(number: u64) -> Candidate {
+    let (name, address) = (format!("w{number}"), ([127, 0, 0, 1], 0).into());
+    let worker = Worker { name, rack: String::new(), address, incarnation: Incarnation(number) };
+    Candidate { worker, holds: Vec::new() }
+}
+
+fuzz_target!(|bytes: &[u8]| {
+    let Some((place, mut bytes)) = bytes.split_first() else { return };
+    let founders = [0, 1, 2].map(founder);
+    let record = found(&founders, None, Quorum { workers: 3, min_workers: 2 }, 0, 0);
+    let timing = Timing { patience: Duration::from_secs(1), step_timeout: Duration::from_secs(9) };
+    let (mut now, mut held) = (Duration::ZERO, None);
+    let me = founders[usize::from(place % 3)].worker.clone();
+    let mut member = Member::new(me, timing, Arc::new(record), now);
+    while member.poll().is_some() {}
+
+    while let Ok((event, rest)) = postcard::take_from_bytes(bytes) {
+        bytes = rest;
+        let (ours, version) = (member.record().clone(), 0);
+        match event {
+            Event::Wait { milliseconds } => now += Duration::from_millis(milliseconds.into()),
+            Event::Receive(from, message) => member.receive(from, message, now),
+            Event::Suspect(peer, fault) => member.suspect(peer, fault, now),
+            Event::Admit(candidate) => {
+                member.request(Request::Admit { candidate, ring: ours.ring }, now);
+            }
+            Event::StoreHoldsOurs => {
+                member.store_read(Ok(Stored { version, record: Some(ours) }), now);
+            }
+            Event::StoreHolds(record) => member.store_read(Ok(Stored { version, record }), now),
+            Event::Swapped(won) => member.store_swapped(Ok(won), now),
+            Event::Ready(vote) if held.is_none() && member.attempt().is_some() => {
+                held = member.attempt();
+                member.hand_in(now);
+                member.contributed();
+                member.ready(vote, now);
+            }
+            Event::Ready(_) => {}
+        }
+        member.tick(now);
+        while let Some(output) = member.poll() {
+            match output {
+                Output::Commit(commit) => assert_eq!(held.take(), Some(commit.attempt)),
+                Output::Ring(_) => held = None,
+                _ => {}
+            }
+        }
+        _ = (member.awaited(), member.blocked().map(ToString::to_string));
+    }
+});

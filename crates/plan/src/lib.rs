@@ -48,8 +48,22 @@ pub struct Route {
 enum Path {
     /// From each part to the next, always in the same direction.
     Ring,
+    /// From each part to a neighbour, the shorter way round. Every hop rounds all that came before
+    /// it, so two short chains make less noise than one long one, from the same bytes.
+    BothWays,
     /// Straight between the picked part and each of the others.
     Star,
+}
+
+impl Path {
+    /// The seat that a sum goes to next, on its way to seat 0.
+    fn next(self, seat: usize, size: usize) -> usize {
+        match self {
+            Self::BothWays if 2 * seat < size => seat - 1,
+            Self::BothWays | Self::Ring => (seat + 1) % size,
+            Self::Star => 0,
+        }
+    }
 }
 
 /// The routes of every member for every chunk of a step.
@@ -89,7 +103,7 @@ impl Plan {
         };
         let (tree, reduce, gather) = match schedule {
             Schedule::Flat => (Tree::flat(racks.len()), Path::Ring, Path::Ring),
-            Schedule::Nested | Schedule::Auto => (Tree::new(racks, 4), Path::Ring, Path::Ring),
+            Schedule::Nested | Schedule::Auto => (Tree::new(racks, 4), Path::BothWays, Path::Ring),
             Schedule::Direct if tiny => (Tree::new(racks, 16), Path::Star, Path::Star),
             Schedule::Direct => (Tree::new(racks, 16), Path::Star, Path::Ring),
         };
@@ -128,7 +142,11 @@ impl Plan {
         if let Some((group, place)) = self.tree.groups_above(member).next() {
             let lap = self.turns.lap(group.level);
             order.sort_by_cached_key(|&chunk| {
-                let way_to_go = group.distance(place, self.turns.pick(group, chunk));
+                let ahead = group.distance(place, self.turns.pick(group, chunk));
+                let way_to_go = match self.reduce {
+                    Path::BothWays => ahead.min(group.parts.len() - ahead),
+                    Path::Ring | Path::Star => ahead,
+                };
                 (chunk == 0, Reverse(chunk / lap), Reverse(way_to_go))
             });
         }
@@ -150,20 +168,18 @@ impl Plan {
             let seat = group.distance(picked, place);
             let at = |seat: usize| self.representative(group.parts[(picked + seat) % size], chunk);
 
-            let (senders, receiver) = match self.reduce {
-                Path::Ring if seat == 0 => (size - 1..size, 0),
-                Path::Ring => (seat.max(2) - 1..seat, seat + 1),
-                Path::Star if seat == 0 => (1..size, 0),
-                Path::Star => (0..0, 0),
-            };
             let (source, sinks) = match self.gather {
-                Path::Ring => (seat.saturating_sub(1), seat + 1..size.min(seat + 2)),
+                Path::Ring | Path::BothWays => {
+                    (seat.saturating_sub(1), seat + 1..size.min(seat + 2))
+                }
                 Path::Star if seat == 0 => (0, 1..size),
                 Path::Star => (0, 0..0),
             };
+            let senders = (1..size).filter(|&sender| self.reduce.next(sender, size) == seat);
             route.children.extend(senders.map(at));
             route.result_to.splice(0..0, sinks.map(|seat| at(seat).member));
             if seat != 0 {
+                let receiver = self.reduce.next(seat, size);
                 route.parent = Some(Hop { member: at(receiver).member, bits: at(seat).bits });
                 route.result_from = Some(at(source).member);
                 break;

@@ -37,7 +37,7 @@ fn any_number_of_members_is_balanced_with_few_sockets_and_hops() {
     for members in (2..50).chain((53..1000).step_by(59)).chain([251, 255, 512, 997, 1000]) {
         for racks in [vec![members], uneven_racks(members)] {
             // In a star, one chunk too many for a member is fifteen messages too many.
-            for (schedule, imbalance) in [(Nested, 1.08), (Direct, 1.25)] {
+            for (schedule, imbalance) in [(Nested, 1.11), (Direct, 1.25)] {
                 let cost = cost(&racks, schedule, VALUES);
                 assert!(cost.imbalance < imbalance, "{racks:?}");
                 assert!(cost.sockets <= 200 && cost.depth < 60, "{racks:?}");
@@ -74,7 +74,7 @@ fn a_rack_needs_less_than_half_of_an_uplink_oversubscribed_4_to_1() {
 
 #[test]
 fn error_is_small_at_256_members_and_grows_by_less_than_a_fifth_up_to_1000() {
-    for (schedule, limit) in [(Nested, 0.55), (Direct, 0.35)] {
+    for (schedule, limit) in [(Nested, 0.4), (Direct, 0.35)] {
         let at_256 = cost(&[16; 16], schedule, VALUES).error;
         assert!(at_256 < limit);
         for racks in [vec![1000], uneven_racks(1000)] {

@@ -153,6 +153,15 @@ impl Plan {
         order
     }
 
+    /// How far in its [`Plan::send_order`] a member may run ahead of the results that it has.
+    ///
+    /// A chunk takes up to two hops for each part of each group on its way, and the window holds
+    /// three times that. It also holds an eighth of the step, however fast the links are.
+    pub fn window(&self) -> usize {
+        let parts: usize = (0..self.tree.level_count()).map(|level| self.turns.lap(level)).sum();
+        (6 * parts.max(8)).max(self.chunk_count() / 8)
+    }
+
     /// Describes the harm, if these settings are known to hurt training.
     pub fn warning(&self) -> Option<String> {
         bits::warning(self.schedule, self.bits, self.tree.member_count())

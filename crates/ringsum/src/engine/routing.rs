@@ -27,6 +27,8 @@ pub struct Routing {
     pub schedule: Schedule,
     pub warning: Option<String>,
     pub chunks: Vec<Chunk>,
+    /// See [`Plan::window`].
+    pub window: usize,
     /// For each tensor, the chunks that need it.
     pub chunks_of: Vec<Vec<usize>>,
 }
@@ -64,6 +66,7 @@ impl Routing {
             names,
             schedule: plan.schedule(),
             warning: plan.warning(),
+            window: plan.window(),
             chunks,
             chunks_of,
         }

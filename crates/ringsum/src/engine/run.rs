@@ -1,8 +1,9 @@
 //! The state of one attempt: which chunks are waiting for what, and which job is due next.
 
 use std::cmp::Reverse;
-use std::collections::{BinaryHeap, VecDeque};
+use std::collections::{BTreeSet, BinaryHeap, VecDeque};
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use ringsum_protocol::{Attempt, Incarnation};
 
@@ -13,6 +14,9 @@ use crate::net::{Frame, Pass};
 /// This chunk is held back until the caller has finished. Nobody can then be ready before every
 /// caller has, and a caller can refuse its input up to the last.
 const SEAL: usize = 0;
+
+/// During the backward pass, chunks that have had no result for this long leave the window.
+const STALLED_AFTER: Duration = Duration::from_millis(50);
 
 /// A frame that a correct member would not have sent.
 #[derive(Debug)]
@@ -42,8 +46,12 @@ pub struct Run {
 
     /// Chunks that others are waiting for us to pass on.
     relays: VecDeque<usize>,
-    /// Chunks that start with us, by rank. Each waits for room on its link, which keeps queues short.
+    /// Chunks that start with us, by rank.
     leaves: BinaryHeap<Reverse<(usize, usize)>>,
+    /// The ranks of those that we have started, and whose results we are waiting for.
+    window: BTreeSet<usize>,
+    /// When the window last moved.
+    slid: Instant,
     decodes: VecDeque<usize>,
     /// Frames to send, and the places of the members to send them to.
     pub outgoing: Vec<(usize, Arc<Frame>)>,
@@ -69,6 +77,8 @@ impl Run {
             sealed: false,
             relays: VecDeque::new(),
             leaves: BinaryHeap::new(),
+            window: BTreeSet::new(),
+            slid: Instant::now(),
             decodes: VecDeque::new(),
             outgoing: Vec::new(),
             unencoded: routing.chunks.len(),
@@ -89,6 +99,11 @@ impl Run {
 
     /// The submission now has this tensor.
     pub fn supply(&mut self, tensor: usize) {
+        // Another member may have skipped those tensors, and so hold them back until it finishes.
+        if self.slid.elapsed() > STALLED_AFTER {
+            self.window.clear();
+            self.slid = Instant::now();
+        }
         if !std::mem::replace(&mut self.supplied[tensor], true) {
             self.routing.clone().chunks_of[tensor].iter().for_each(|&chunk| self.provide(chunk));
         }
@@ -159,29 +174,30 @@ impl Run {
         self.outgoing.extend(sinks.iter().map(|&place| (place, frame.clone())));
         self.chunks[index].result = Some(frame);
         self.decodes.push_back(index);
+        if self.window.remove(&self.routing.chunks[index].rank) {
+            self.slid = Instant::now();
+        }
     }
 
     /// How many jobs [`Run::next_job`] is sure to give.
-    pub fn jobs_due(&self, has_room: impl Fn(Incarnation) -> bool) -> usize {
-        self.relays.len() + self.decodes.len() + usize::from(self.leaf_may_go(has_room))
+    pub fn jobs_due(&self) -> usize {
+        self.relays.len() + self.decodes.len() + usize::from(self.leaf_may_go())
     }
 
-    fn leaf_may_go(&self, has_room: impl Fn(Incarnation) -> bool) -> bool {
-        self.leaves.peek().is_some_and(|&Reverse((_, chunk))| {
-            let parent = self.routing.chunks[chunk].route.parent;
-            parent.is_none_or(|parent| has_room(self.routing.incarnation(parent.member)))
-        })
+    /// A sliding window, from starting a chunk to getting its result, bounds every queue on the way.
+    /// It cannot deadlock: the first chunk that anyone lacks is near the front of everyone's order.
+    fn leaf_may_go(&self) -> bool {
+        let end = self.window.first().map_or(usize::MAX, |first| first + self.routing.window);
+        self.leaves.peek().is_some_and(|&Reverse((rank, _))| rank < end)
     }
 
     /// What others wait for comes first, then what keeps our link busy, then what only we need.
-    pub fn next_job(
-        &mut self,
-        submission: &Submission,
-        has_room: impl Fn(Incarnation) -> bool,
-    ) -> Option<Job> {
+    pub fn next_job(&mut self, submission: &Submission) -> Option<Job> {
         let mut encode = self.relays.pop_front();
-        if encode.is_none() && self.leaf_may_go(has_room) {
-            encode = self.leaves.pop().map(|Reverse((_, chunk))| chunk);
+        if encode.is_none() && self.leaf_may_go() {
+            let Reverse((rank, chunk)) = self.leaves.pop()?;
+            self.window.insert(rank);
+            encode = Some(chunk);
         }
         let (chunk, work) = match encode {
             Some(chunk) => {

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::io::{self, IoSlice};
 use std::os::fd::{AsRawFd, BorrowedFd};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 use ringsum_protocol::{Fault, Incarnation, Message};
@@ -16,9 +16,9 @@ use tokio::sync::Notify;
 use super::frame::{self, Frame, Incoming, Pool};
 use super::meter::Meter;
 
-/// New chunks are started only while less than this is queued, and the kernel is left to hold no
-/// more unsent. The link stays busy, and a chunk that we relay never waits behind a long queue.
-const QUEUE_BYTES: usize = 32 << 10;
+/// The kernel holds no more than this unsent. It keeps a link busy while we wait for a core, and is
+/// all that a vote or a failed attempt's leftovers can hold up.
+const UNSENT_BYTES: u32 = 1 << 20;
 /// The most that is handed to TLS at once.
 const BATCH_BYTES: usize = 64 << 10;
 /// What TLS 1.3 adds to each record, and the most that one holds.
@@ -35,8 +35,6 @@ pub trait Listen: Send + Sync + 'static {
     fn pool(&self) -> &Arc<Pool>;
     fn on_message(&self, from: Incarnation, message: Message);
     fn on_chunk(&self, from: Incarnation, frame: Frame);
-    /// A link that had no room has some again.
-    fn on_room(&self);
     fn on_sent(&self, bytes: usize);
     fn on_end(&self, link: &Arc<Link>, fault: Fault);
 }
@@ -58,7 +56,6 @@ struct Queue {
 pub struct Link {
     pub peer: Incarnation,
     queue: Mutex<Queue>,
-    queued_bytes: AtomicUsize,
     wake: Notify,
     pub(super) meter: Meter,
     pub(super) open: AtomicBool,
@@ -75,7 +72,6 @@ impl Link {
         Self {
             peer,
             queue: Mutex::default(),
-            queued_bytes: AtomicUsize::new(0),
             wake: Notify::new(),
             meter: Meter::default(),
             open: AtomicBool::new(false),
@@ -96,20 +92,13 @@ impl Link {
     }
 
     pub(super) fn send_chunk(&self, frame: Arc<Frame>) {
-        self.queued_bytes.fetch_add(frame.wire().len(), Relaxed);
         self.queue.lock().chunks.push_back(frame);
         self.wake.notify_one();
     }
 
-    pub(super) fn has_room(&self) -> bool {
-        self.queued_bytes.load(Relaxed) < QUEUE_BYTES
-    }
-
     /// Forgets the chunks of an attempt that has failed.
     pub(super) fn drop_chunks(&self) {
-        let dropped: usize =
-            self.queue.lock().chunks.drain(..).map(|frame| frame.wire().len()).sum();
-        self.queued_bytes.fetch_sub(dropped, Relaxed);
+        self.queue.lock().chunks.clear();
     }
 
     /// Sends what is queued, and then tells the peer that no more will come.
@@ -129,7 +118,7 @@ impl Link {
         let socket = SockRef::from(&socket);
         // BBR slows rings by a third or more. Each of these only tunes, so a refusal is no error.
         _ = socket.set_tcp_congestion(b"cubic");
-        _ = socket.set_tcp_notsent_lowat(QUEUE_BYTES as u32);
+        _ = socket.set_tcp_notsent_lowat(UNSENT_BYTES);
         tokio::select! {
             _ = self.read_all(&mut reader, listener) => {}
             _ = self.write_all(&mut writer, &socket, listener) => {}
@@ -161,7 +150,7 @@ impl Link {
     ) -> io::Result<()> {
         let (mut batch, mut priority) = (Vec::new(), None);
         loop {
-            let (closing, made_room) = self.take_batch(&mut batch);
+            let closing = self.take_batch(&mut batch);
             if batch.is_empty() {
                 if closing {
                     writer.shutdown().await?;
@@ -190,14 +179,11 @@ impl Link {
                 self.spoke.store(true, Relaxed);
             }
             batch.clear();
-            if made_room {
-                listener.on_room();
-            }
         }
     }
 
-    /// Returns whether the link is closing, and whether this gave it room that it did not have.
-    fn take_batch(&self, batch: &mut Vec<Outgoing>) -> (bool, bool) {
+    /// Returns whether the link is closing.
+    fn take_batch(&self, batch: &mut Vec<Outgoing>) -> bool {
         let mut queue = self.queue.lock();
         batch.extend(queue.control.drain(..).map(Outgoing::Control));
         let mut taken = 0;
@@ -207,9 +193,6 @@ impl Link {
             taken += frame.wire().len();
             batch.push(Outgoing::Chunk(frame));
         }
-        let closing = queue.closing;
-        drop(queue);
-        let before = self.queued_bytes.fetch_sub(taken, Relaxed);
-        (closing, before >= QUEUE_BYTES && before - taken < QUEUE_BYTES)
+        queue.closing
     }
 }

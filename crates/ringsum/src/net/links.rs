@@ -109,10 +109,6 @@ impl<L: Listen> Links<L> {
         }
     }
 
-    pub fn has_room(&self, peer: Incarnation) -> bool {
-        self.link(peer).is_none_or(Link::has_room)
-    }
-
     pub fn drop_chunks(&self) {
         self.peers.values().flatten().for_each(|watched| watched.link.drop_chunks());
     }

@@ -7,7 +7,7 @@ use ringsum_codec::Layout;
 
 use super::{Alarm, Node, Settling, State};
 use crate::config::Config;
-use crate::engine::Workspace;
+use crate::engine::{Run, Workspace};
 use crate::error::Error;
 use crate::residual::Stamp;
 
@@ -46,7 +46,7 @@ impl Node {
 
     fn wake_if_behind(&self, state: &mut State) {
         let jobs = usize::from(matches!(state.settling, Settling::Due { .. }))
-            + state.run.as_ref().map_or(0, |run| run.jobs_due(|peer| state.links.has_room(peer)));
+            + state.run.as_ref().map_or(0, Run::jobs_due);
         let behind =
             jobs > 0 && jobs * self.chunk_values(state) >= state.computing * BACKLOG_VALUES;
         if behind && self.work.notify_one() {
@@ -100,11 +100,10 @@ impl Node {
         if let Settling::Due { forget } = state.settling {
             self.settle(state, forget);
         } else {
-            let State { run: Some(run), submission: Some(submission), links, .. } = &mut **state
-            else {
+            let State { run: Some(run), submission: Some(submission), .. } = &mut **state else {
                 return false;
             };
-            let Some(job) = run.next_job(submission, |peer| links.has_room(peer)) else {
+            let Some(job) = run.next_job(submission) else {
                 return false;
             };
             if state.computing > 0 {

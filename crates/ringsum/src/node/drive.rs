@@ -304,10 +304,6 @@ impl Listen for Node {
         self.pitch_in(&mut state);
     }
 
-    fn on_room(&self) {
-        self.pitch_in(&mut self.state.lock());
-    }
-
     fn on_sent(&self, bytes: usize) {
         self.bytes_sent.fetch_add(bytes as u64, Relaxed);
     }

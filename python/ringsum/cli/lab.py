@@ -1,14 +1,20 @@
-"""`ringsum lab`: a whole job on a shaped network of namespaces."""
+"""`ringsum lab`: a whole job on a shaped network of namespaces, with faults if asked."""
+
+from pathlib import Path
+from typing import Annotated
 
 import typer
 
 from ringsum.cli import options
+from ringsum.cli.check import check
 from ringsum.lab import Fleet, StoreKind, Topology
+
+_FAULTS = "Faults, under a load of the lab's own that takes the place of COMMAND"
 
 
 def lab(
-    command: options.Command,
     workers: options.Workers,
+    command: Annotated[list[str] | None, typer.Argument(help="What each worker runs.")] = None,
     store: options.Store = StoreKind.COORDINATOR,
     restarts: options.Restarts = 0,
     rate: options.Rate = None,
@@ -16,9 +22,43 @@ def lab(
     oversubscription: options.Oversubscription = Topology.oversubscription,
     queue: options.HostQueue = Topology.queue,
     mtu: options.Mtu = Topology.mtu,
+    record: Annotated[
+        Path | None,
+        typer.Option(help="Where to record what every caller saw.", rich_help_panel=_FAULTS),
+    ] = None,
+    faults: Annotated[
+        str,
+        typer.Option(help="In order, such as kill,split,kill-at-voted.", rich_help_panel=_FAULTS),
+    ] = "",
+    random_faults: Annotated[
+        int, typer.Option(min=0, help="How many to draw after those.", rich_help_panel=_FAULTS)
+    ] = 0,
+    seed: Annotated[
+        int, typer.Option(help="Decides kinds, victims and delays.", rich_help_panel=_FAULTS)
+    ] = 0,
+    schedule: Annotated[
+        str, typer.Option(help="auto, flat, nested or direct.", rich_help_panel=_FAULTS)
+    ] = "auto",
+    values: Annotated[
+        float, typer.Option(min=1, help="In each gradient.", rich_help_panel=_FAULTS)
+    ] = 1e5,
+    compute: Annotated[
+        float, typer.Option(min=0, help="Mean seconds between steps.", rich_help_panel=_FAULTS)
+    ] = 0.02,
 ) -> None:
     """Like `run`, with each worker on a host of its own, in racks, on shaped links. Needs root."""
     topology = Topology(rate, rack_size, oversubscription, queue, mtu)
+    if record and not command:
+        from ringsum.lab.faults import nemesis
+        from ringsum.lab.faults.scene import Job
+
+        job = Job(workers, store, topology, schedule, int(values), compute)
+        kinds = [*filter(None, faults.split(",")), *nemesis.draw(job, random_faults, seed)]
+        nemesis.run(job, kinds, record, seed, lambda line: typer.echo(line, err=True))
+        return check(record)
+    if not command or record or faults or random_faults:
+        raise typer.BadParameter("give either a COMMAND, or --record and any faults")
+
     with Fleet(command, workers, store=store, topology=topology) as fleet:
         store_host = fleet.network.hosts[store.hosts[0]]
         typer.echo(

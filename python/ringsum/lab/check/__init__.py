@@ -1,0 +1,40 @@
+"""Holds the record of a job against each promise of docs/guarantees.md.
+
+It knows only what callers submitted and got back, and nothing of how ringsum works.
+"""
+
+from dataclasses import dataclass
+from pathlib import Path
+
+from ringsum.lab.check import conservation, recovery, steps
+from ringsum.lab.check.history import History
+
+
+@dataclass(frozen=True)
+class Verdict:
+    history: History
+    broken: dict[str, list[str]]
+    """For every promise, how it was broken."""
+    ledger: conservation.Ledger
+    recoveries: list[recovery.Recovery]
+
+    @property
+    def violations(self) -> list[str]:
+        return [f"{promise}: {how}" for promise, found in self.broken.items() for how in found]
+
+
+def check(folder: Path) -> Verdict:
+    history = History.read(folder)
+    ledger = conservation.Ledger(history)
+    found = {
+        "agreement": steps.agreement(history),
+        "no gaps": steps.no_gaps(history),
+        "exactly once": steps.exactly_once(history),
+        "nothing stale or refused counts": steps.only_sound_gradients(history),
+        "at most one side commits": steps.quorum(history),
+        "conservation": ledger.violations,
+        "write-offs are told to all": conservation.write_offs_are_told(history),
+        "recovery": recovery.violations(history),
+    }
+    broken = {promise: list(violations) for promise, violations in found.items()}
+    return Verdict(history, broken, ledger, recovery.recoveries(history))

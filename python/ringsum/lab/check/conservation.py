@@ -1,0 +1,166 @@
+"""Follows every residual through the record, and balances the books of every step.
+
+A worker's residual has one *version* from each step that counts it to the next. Within a version it
+may change in three ways only: it is written off aloud, its owner leaves, or it takes in the residual
+of a worker that left. The last may show at any time, even in the first sight of a version.
+"""
+
+import itertools
+import math
+from bisect import bisect_right
+from collections import defaultdict
+from collections.abc import Iterator
+from dataclasses import dataclass
+
+import numpy as np
+from numpy.typing import NDArray
+
+from ringsum.lab.check.history import History, Step
+from ringsum.lab.faults.record import Entry, unpack
+
+Values = NDArray[np.float64]
+
+_BEFORE_ANY_STEP = -1
+_EPSILON = 2.0**-23
+# A write-off gives the norm "as last heard", which may be a step old, or from before a hand-over.
+_NORM_SLACK = 4.0
+_MOST_GIFTS_AT_ONCE = 8
+
+
+@dataclass(eq=False)
+class _Gift:
+    """The residual of a worker that left, until it turns up in another's."""
+
+    giver: str
+    step: int
+    values: Values
+
+
+class Ledger:
+    def __init__(self, history: History) -> None:
+        self.violations: list[str] = []
+        self.balanced_steps = 0
+        """The rest counted a worker whose residual was lost before anyone saw it."""
+        self.worst_share_of_bound = 0.0
+        self.hand_overs = 0
+        self._history = history
+        self._gifts: list[_Gift] = []
+        self._counted_in: dict[str, list[int]] = defaultdict(list)
+        self._sights: dict[tuple[str, int], list[Entry]] = defaultdict(list)
+        self._lost_at: dict[str, list[int]] = defaultdict(list)
+        for worker, step in history.write_offs:
+            self._lost_at[worker].append(step)
+        for worker in history.runs:
+            self._sort_sights(worker)
+
+        carried = {worker: self._follow(worker, _BEFORE_ANY_STEP) for worker in history.runs}
+        for number, step in history.steps.items():
+            self._balance(number, step, carried)
+            carried |= {worker: self._follow(worker, number) for worker in step.counted}
+        for gift in self._gifts:
+            # Its heir's residual may have been lost with the gift inside.
+            if not any(step >= gift.step for _, step in history.write_offs):
+                self.violations.append(f"{gift.giver} left after step {gift.step}, to no heir")
+
+    def _sort_sights(self, worker: str) -> None:
+        version = _BEFORE_ANY_STEP
+        for entry in itertools.chain.from_iterable(self._history.runs[worker]):
+            if entry["kind"] == "submit":
+                step = self._history.steps.get(entry["step"])
+                if step and step.counted.get(worker) is entry:
+                    version = entry["step"]
+                    self._counted_in[worker].append(version)
+            elif entry["kind"] == "residual":
+                self._sights[worker, version].append(entry)
+            elif entry["kind"] == "left":
+                sights = self._sights[worker, version]
+                self._gifts.append(_Gift(worker, version, unpack(sights[-1]["values"])))
+                self.hand_overs += 1
+                sights.append(entry)
+
+    def _next_count(self, worker: str, version: int) -> float:
+        counts = self._counted_in[worker]
+        later = bisect_right(counts, version)
+        return counts[later] if later < len(counts) else math.inf
+
+    def _write_off(self, worker: str, version: int) -> int | None:
+        end = self._next_count(worker, version)
+        return next((step for step in self._lost_at[worker] if version < step <= end), None)
+
+    def _balance(self, number: int, step: Step, carried: dict[str, Values | None]) -> None:
+        """Asserts the bound of docs/conservation.md, for each sampled value."""
+        drift, sizes = unpack(step.entry["sums"]), np.zeros(1)
+        for worker, submission in step.counted.items():
+            sights = self._sights[worker, number]
+            if not sights or (sights[0]["norm"] == 0 and self._write_off(worker, number)):
+                return
+            gradient, after = unpack(submission["gradient"]), unpack(sights[0]["values"])
+            before = carried[worker] if carried[worker] is not None else np.zeros_like(after)
+            assert before is not None
+            drift = drift + after - before - gradient
+            sizes = sizes + abs(gradient) + abs(before) + abs(after)
+        self.balanced_steps += 1
+        if not self._is_explained(drift, sizes, len(step.members) + 1, number):
+            self.violations.append(f"step {number} is off by up to {abs(drift).max():.3g}")
+
+    def _is_explained(self, drift: Values, sizes: Values, roundings: int, step: float) -> bool:
+        """Whether rounding explains the drift, once some gifts, now spent, are taken off it."""
+        pending = [gift for gift in self._gifts if gift.step <= step][-_MOST_GIFTS_AT_ONCE:]
+        for count in range(len(pending) + 1):
+            for gifts in itertools.combinations(pending, count):
+                rest = abs(drift - sum(gift.values for gift in gifts))
+                all_sizes = sizes + sum(abs(gift.values) for gift in gifts)
+                bound = (roundings + count) * _EPSILON * all_sizes
+                if (rest <= bound).all():
+                    self._gifts = [gift for gift in self._gifts if gift not in gifts]
+                    share = np.divide(rest, bound, out=np.zeros_like(rest), where=bound > 0).max()
+                    self.worst_share_of_bound = max(self.worst_share_of_bound, float(share))
+                    return True
+        return False
+
+    def _follow(self, worker: str, version: int) -> Values | None:
+        """Returns what the worker carries into its next step. None is zero."""
+        sights, lost_at = self._sights[worker, version], self._write_off(worker, version)
+        where = f"the residual of {worker} after step {version}"
+        if lost_at is not None:
+            told, seen = self._history.write_offs[worker, lost_at], sights[0]["norm"] if sights else 0
+            if seen and (told > seen * _NORM_SLACK or told < seen / _NORM_SLACK):
+                self.violations.append(f"{where} had norm {seen:.3g}, written off as {told:.3g}")
+
+        last = sights[0] if sights and version != _BEFORE_ANY_STEP else None
+        may_vanish = lost_at is not None
+        for sight in sights:
+            if sight["kind"] == "left":
+                last = None
+            elif sight["norm"] == 0 and (may_vanish or last is None):
+                last, may_vanish = None, False
+            elif last is None or sight["digest"] != last["digest"]:
+                if not self._took_gifts(last, sight, self._next_count(worker, version)):
+                    self.violations.append(f"{where} changed, and no step counted it")
+                last = sight
+        # What was written off and then counts after all will show in the next step's drift.
+        return None if last is None or may_vanish else unpack(last["values"])
+
+    def _took_gifts(self, earlier: Entry | None, later: Entry, step: float) -> bool:
+        after = unpack(later["values"])
+        before = unpack(earlier["values"]) if earlier else np.zeros_like(after)
+        pending = len(self._gifts)
+        explained = self._is_explained(after - before, abs(after) + abs(before), 1, step)
+        return explained and len(self._gifts) < pending
+
+
+def write_offs_are_told(history: History) -> Iterator[str]:
+    """A member must know of a write-off by the time that it is given the first step after it."""
+    for worker, run in history.all_runs():
+        told_at = {
+            (name, step): entry["time"]
+            for entry in run
+            if entry["kind"] == "told"
+            for name, _, step in entry["write_offs"]
+        }
+        submitted = {entry["step"]: entry["time"] for entry in run if entry["kind"] == "submit"}
+        for name, number in history.write_offs:
+            step, next_call = history.steps.get(number), submitted.get(number + 1)
+            was_member = step and worker in step.received and number in submitted
+            if was_member and next_call and told_at.get((name, number), math.inf) > next_call:
+                yield f"{worker} was not told of the write-off of {name} at step {number}"

@@ -1,0 +1,84 @@
+"""The promises about faults: the job goes on, and removes nobody that it need not."""
+
+import itertools
+import math
+from collections.abc import Iterator
+from dataclasses import dataclass
+
+from ringsum.lab.check.history import History, Step
+from ringsum.lab.faults.catalogue import Promise
+from ringsum.lab.faults.record import Entry
+
+
+@dataclass(frozen=True)
+class Recovery:
+    fault: str
+    promise: Promise
+    seconds: float
+    """From the fault until every member that stays has a step that was made in spite of it."""
+    within: float | None
+    longest_wait: float
+    """Between two steps, from the fault until the job is whole again."""
+    removed: frozenset[str]
+    victims: frozenset[str]
+
+    @property
+    def is_late(self) -> bool:
+        return self.within is not None and self.seconds > self.within
+
+
+def violations(history: History) -> Iterator[str]:
+    last_fault = "the start"
+    for entry in history.faults:
+        last_fault = entry.get("fault", last_fault)
+        if entry["kind"] == "stuck":
+            yield f"after {last_fault}: {entry['why']}"
+    for worker, runs in history.runs.items():
+        next_starts = [run[0]["time"] for run in runs[1:]] + [math.inf]
+        for (*_, last), next_start in zip(runs, next_starts, strict=True):
+            # A worker whose name another has taken is right to give up.
+            if last["kind"] == "failed" and last["time"] < next_start:
+                yield f"{worker} failed: {last['error']}"
+    for recovery in recoveries(history):
+        if recovery.promise is Promise.REMOVES_NOBODY and recovery.removed:
+            yield f"{recovery.fault} removed {sorted(recovery.removed)}"
+
+
+def recoveries(history: History) -> list[Recovery]:
+    steps = list(history.steps.values())
+    committed = [(_committed(step, after), step) for step, after in itertools.pairwise(steps)]
+    found, latest = [], {}
+    for entry in history.faults:
+        latest[entry["kind"]] = entry
+        if entry["kind"] == "whole":
+            found.append(_recovery(latest, committed, frozenset(history.runs)))
+    return found
+
+
+def _committed(step: Step, after: Step) -> float:
+    staying = [time for worker, time in step.received.items() if worker in after.received]
+    return max(staying, default=step.entry["time"])
+
+
+def _recovery(
+    events: dict[str, Entry], committed: list[tuple[float, Step]], everyone: frozenset[str]
+) -> Recovery:
+    begin, struck, since = events["begin"], events["struck"], events["struck"]["since"]
+    during = [(time, step) for time, step in committed if since <= time <= events["whole"]["time"]]
+
+    def shows_recovery(step: Step) -> bool:
+        # A step that was nearly done when the fault came may commit, and says nothing.
+        last_in = max((entry["time"] for entry in step.counted.values()), default=0)
+        return len(step.members) < len(everyone) or last_in > struck["time"]
+
+    recovered = (time for time, step in committed if time >= since and shows_recovery(step))
+    times = [since, *(time for time, _ in during)]
+    return Recovery(
+        fault=begin["fault"],
+        promise=Promise(begin["promise"]),
+        seconds=next(recovered, math.inf) - since,
+        within=begin["within"],
+        longest_wait=max((b - a for a, b in itertools.pairwise(times)), default=0.0),
+        removed=frozenset().union(*(everyone.difference(step.members) for _, step in during)),
+        victims=frozenset(struck["victims"]),
+    )

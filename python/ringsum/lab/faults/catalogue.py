@@ -1,0 +1,256 @@
+"""Every fault that the lab can inject. None mends what it broke: the nemesis does that."""
+
+import time
+from collections.abc import Callable
+from dataclasses import dataclass
+from enum import Enum
+from functools import partial
+from pathlib import Path
+
+from ringsum.lab.faults.intruder import pester
+from ringsum.lab.faults.scene import Job, Scene
+from ringsum.lab.faults.workload import Order
+from ringsum.lab.stores import EtcdStore, StoreKind
+
+STAGES = ("staged", "sent", "ready", "voted", "decided", "committed", "reported", "swapped")
+_STAGES_OF_A_CHANGE = ("reported", "swapped")
+
+
+class Promise(str, Enum):
+    """What the job must do while a fault lasts. Once it is mended, the job must always be whole."""
+
+    GOES_ON = "goes on"
+    REMOVES_NOBODY = "removes nobody"
+    MAY_STALL = "may stall"
+
+
+@dataclass(frozen=True)
+class Fault:
+    inject: Callable[[Scene], None]
+    promise: Promise = Promise.GOES_ON
+    within: float | None = None
+    """Seconds to the next committed step, with the default patience on an idle machine."""
+    needs_lab: bool = False
+    needs_etcd: bool = False
+
+    def suits(self, job: Job) -> bool:
+        has_etcd = job.store is StoreKind.ETCD
+        return (has_etcd or not self.needs_etcd) and bool(job.topology or not self.needs_lab)
+
+
+def kill(scene: Scene) -> None:
+    scene.pick_worker().kill()
+
+
+def kill_several(scene: Scene) -> None:
+    for _ in range(scene.random.randint(1, scene.spare)):
+        kill(scene)
+        scene.linger(0.03)
+
+
+def kill_majority(scene: Scene) -> None:
+    for _ in range(scene.random.randint(scene.spare + 1, scene.job.workers - 1)):
+        kill(scene)
+    scene.linger(2 * scene.job.patience)
+
+
+def kill_at(stage: str, scene: Scene) -> None:
+    # The first member of the ring is the one that writes the next record.
+    (name,) = scene.pick(among=["w0"] if stage == "swapped" else [])
+    worker, began = scene.fleet.workers[name], scene.step + 2
+    worker.restart({"RINGSUM_FAILPOINT": f"{stage}@{scene.step + scene.random.randrange(40)}"})
+    while stage in _STAGES_OF_A_CHANGE and worker.running:
+        scene.until(lambda: scene.is_whole_since(began) or not worker.running, f"{name} to return")  # noqa: B023
+        other = scene.fleet.workers[scene.random.choice(scene.others([name]))]
+        other.restart()
+        began = scene.step + 2
+    scene.until(lambda: not worker.running, f"{name} to reach the stage '{stage}'")
+    scene.struck = time.time()
+
+
+def kill_and_spoil(spoil: Callable[[Path, bytes], object], scene: Scene) -> None:
+    """`spoil` is given each of the victim's files, and what it held a few steps earlier."""
+    worker = scene.pick_worker()
+    state = Path(scene.fleet.env["RINGSUM_STATE_DIR"])
+    earlier = {path: path.read_bytes() for path in state.glob(f"*.{worker.name}.*[01]")}
+    assert earlier, f"{worker.name} keeps no residual in {state}"
+    scene.until_steps()
+    scene.struck = time.time()
+    worker.kill()
+    for path, old in earlier.items():
+        spoil(path, old)
+
+
+def _tear(path: Path, old: bytes) -> None:
+    middle = len(old) // 2
+    path.write_bytes(path.read_bytes()[:middle] + old[middle:])
+
+
+def pause(scene: Scene) -> None:
+    scene.pick_worker().pause()
+
+
+def pause_briefly(scene: Scene) -> None:
+    worker = scene.pick_worker()
+    worker.pause()
+    time.sleep(scene.job.patience * 2 / 3)
+    worker.resume()
+
+
+def hang(scene: Scene) -> None:
+    scene.order(Order.HANG, scene.pick()[0])
+
+
+def compute_slowly(scene: Scene) -> None:
+    hang(scene)
+    time.sleep(scene.job.step_timeout / 2)
+
+
+def leave(scene: Scene) -> None:
+    leavers = [scene.pick_worker() for _ in range(scene.random.randint(1, min(3, scene.spare)))]
+    for worker in leavers:
+        scene.order(Order.LEAVE, worker.name)
+    scene.until(lambda: not any(worker.running for worker in leavers), "workers to leave")
+
+
+def replace(scene: Scene) -> None:
+    """A second worker takes the name of one that is frozen, and which wakes when it is too late."""
+    old = scene.pick_worker()
+    old.pause()
+    scene.twins.append(old)
+    new = scene.fleet.site.process(old.name, old.command, old.env, scene.hear)
+    scene.fleet.workers[old.name] = new
+    new.start()
+    scene.until_whole()
+
+
+def silence_host(scene: Scene) -> None:
+    scene.fleet.network.isolate(scene.pick())
+
+
+def silence_rack(scene: Scene) -> None:
+    rack = scene.random.choice(list(scene.fleet.network.racks.values()))
+    scene.fleet.network.isolate(scene.pick(min(len(rack), scene.spare), among=rack))
+
+
+def cut_one_way(scene: Scene) -> None:
+    """One host can only speak, or only listen."""
+    victims = scene.pick()
+    sides = [victims, [name for name in scene.fleet.network.hosts if name not in victims]]
+    scene.random.shuffle(sides)
+    scene.fleet.network.cut(*sides, one_way=True)
+
+
+def cut_pair(scene: Scene) -> None:
+    # Workers that are next to each other in a rack are the likeliest to have a link.
+    racks = [sorted(rack) for rack in scene.fleet.network.racks.values() if len(rack) > 1]
+    rack = scene.random.choice(racks)
+    first = scene.random.randrange(len(rack) - 1)
+    scene.victims += rack[first : first + 2]
+    scene.fleet.network.cut([rack[first]], [rack[first + 1]], one_way=scene.random.random() < 0.5)
+
+
+def flap(scene: Scene) -> None:
+    victims = scene.pick()
+    for _ in range(3):
+        scene.fleet.network.isolate(victims)
+        scene.linger(1.5 * scene.job.patience)
+        scene.fleet.network.heal()
+        scene.linger(1.0)
+
+
+def split(scene: Scene) -> None:
+    """Both sides still reach the store."""
+    minority = scene.pick(scene.random.randint(1, scene.spare))
+    scene.fleet.network.cut(minority, scene.others(minority))
+
+
+def split_three_ways(scene: Scene) -> None:
+    """No side is large enough. It lasts until callers have been refused, or nearly."""
+    for _ in range(2):
+        side = scene.pick(scene.job.workers // 3)
+        scene.fleet.network.cut(side, scene.others(side))
+    time.sleep(scene.random.uniform(1, 6) * scene.job.patience)
+
+
+def split_from_store(scene: Scene) -> None:
+    """Only the smaller side reaches the store."""
+    scene.fleet.network.isolate(scene.others(scene.pick(scene.spare)))
+    time.sleep(scene.random.uniform(1, 3) * scene.job.patience)
+
+
+def kill_store(scene: Scene) -> None:
+    for member in scene.fleet.store.members.values():
+        member.kill()
+
+
+def store_outage(scene: Scene) -> None:
+    kill_store(scene)
+    time.sleep(scene.job.outage)
+    scene.until_steps()
+
+
+def kill_in_outage(scene: Scene) -> None:
+    """The embedded coordinator comes back empty, to a ring that has already stopped."""
+    kill_store(scene)
+    scene.linger(0.5)
+    kill(scene)
+    scene.linger(scene.job.outage)
+
+
+def kill_with_leader(scene: Scene) -> None:
+    store = scene.fleet.store
+    assert isinstance(store, EtcdStore)
+    while (leader := store.leader()) is None:
+        scene.until_steps()
+    scene.struck = time.time()
+    leader.kill()
+    kill(scene)
+
+
+def intrude(scene: Scene) -> None:
+    with pester(scene.pick_worker(), scene.random):
+        scene.until_steps(10)
+
+
+def storm(scene: Scene) -> None:
+    """Further faults, and early returns, while the job is recovering from the first."""
+    blows = [kill, kill, pause, hang]
+    if scene.job.topology:
+        blows += [silence_host, cut_one_way]
+    for _ in range(min(4, scene.spare)):
+        scene.random.choice(blows)(scene)
+        scene.linger(scene.random.choice([0.05, 0.5, 1.5 * scene.job.patience]))
+        if scene.random.random() < 0.3:
+            scene.mend()
+            scene.linger(1.0)
+
+
+FAULTS = {
+    "kill": Fault(kill, within=1.5),
+    "kill-several": Fault(kill_several),
+    "kill-majority": Fault(kill_majority, Promise.MAY_STALL),
+    **{f"kill-at-{stage}": Fault(partial(kill_at, stage)) for stage in STAGES},
+    "old-state": Fault(partial(kill_and_spoil, Path.write_bytes)),
+    "torn-state": Fault(partial(kill_and_spoil, _tear)),
+    "lost-state": Fault(partial(kill_and_spoil, lambda path, _: path.unlink())),
+    "pause": Fault(pause, within=5),
+    "brief-pause": Fault(pause_briefly, Promise.REMOVES_NOBODY),
+    "slow-compute": Fault(compute_slowly, Promise.REMOVES_NOBODY),
+    "hang": Fault(hang),
+    "leave": Fault(leave),
+    "replace": Fault(replace),
+    "silent-host": Fault(silence_host, within=5, needs_lab=True),
+    "silent-rack": Fault(silence_rack, within=5, needs_lab=True),
+    "one-way-cut": Fault(cut_one_way, within=5, needs_lab=True),
+    "pair-cut": Fault(cut_pair, within=5, needs_lab=True),
+    "flap": Fault(flap, needs_lab=True),
+    "split": Fault(split, within=5, needs_lab=True),
+    "three-way-split": Fault(split_three_ways, Promise.MAY_STALL, needs_lab=True),
+    "split-from-store": Fault(split_from_store, Promise.MAY_STALL, needs_lab=True),
+    "store-outage": Fault(store_outage, Promise.REMOVES_NOBODY),
+    "kill-in-outage": Fault(kill_in_outage, Promise.MAY_STALL),
+    "kill-with-leader": Fault(kill_with_leader, within=8, needs_etcd=True),
+    "intruder": Fault(intrude, Promise.REMOVES_NOBODY),
+    "storm": Fault(storm),
+}

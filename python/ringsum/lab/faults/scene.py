@@ -1,0 +1,173 @@
+"""A recording job in the lab: how far it has come, whom to strike, and how to mend everything."""
+
+import random
+import signal
+import sys
+import time
+from collections.abc import Callable, Sequence
+from contextlib import ExitStack
+from dataclasses import dataclass, field
+from pathlib import Path
+
+from ringsum.lab.errors import LabError
+from ringsum.lab.faults import record, workload
+from ringsum.lab.faults.workload import Order
+from ringsum.lab.fleet import Fleet
+from ringsum.lab.process import Process
+from ringsum.lab.stores import StoreKind
+from ringsum.lab.topology import Topology
+
+# Far above every bound on recovery, so that a busy machine alone never reaches it.
+_STUCK_AFTER_SECONDS = 120.0
+_POLL_SECONDS = 0.02
+
+
+class Stuck(LabError):
+    """The job did not get as far as it should have."""
+
+
+@dataclass(frozen=True)
+class Job:
+    workers: int
+    store: StoreKind = StoreKind.COORDINATOR
+    topology: Topology | None = field(default_factory=Topology)
+    """None runs the job on loopback, where no link can be cut."""
+    schedule: str = "auto"
+    values: int = 100_000
+    compute: float = 0.02
+    bad_input: float = 0.02
+    patience: float = 3.0
+    step_timeout: float = 10.0
+    outage: float = 5.0
+    """Seconds for which a fault of the store lasts."""
+
+
+class Scene:
+    def __init__(self, job: Job, folder: Path, seed: int) -> None:
+        if any(folder.glob(record.RUNS)):
+            raise LabError(f"{folder} already holds a record; remove it, or choose another folder")
+        folder.mkdir(parents=True, exist_ok=True)
+        self.job, self.folder = job, folder
+        self.random = random.Random(seed)
+        self.step = 0
+        """The latest that any worker has committed."""
+        self.struck = 0.0
+        """When the current fault began. One that needs preparing sets it afresh."""
+        self.victims: list[str] = []
+        self.twins: list[Process] = []
+        self._last_whole_step: dict[str, int] = {}
+
+        command = [sys.executable, "-m", workload.__name__, str(folder), "--progress"]
+        command += [f"--values={job.values}", f"--compute={job.compute}"]
+        command += [f"--bad-input={job.bad_input}"]
+        env = {
+            "RINGSUM_SCHEDULE": job.schedule,
+            "RINGSUM_PATIENCE": str(job.patience),
+            "RINGSUM_STEP_TIMEOUT": str(job.step_timeout),
+            "OMP_NUM_THREADS": "1",
+        }
+        with ExitStack() as stack:
+            self._log = stack.enter_context((folder / record.LOG).open("w", buffering=1))
+            fleet = Fleet(
+                command,
+                job.workers,
+                store=job.store,
+                topology=job.topology,
+                env=env,
+                output=self.hear,
+            )
+            self.fleet = stack.enter_context(fleet)
+            self._cleanup = stack.pop_all()
+
+    def __enter__(self) -> "Scene":
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self._cleanup.close()
+
+    def hear(self, name: str, line: str, is_error: bool) -> None:
+        if is_error:
+            self._log.write(f"{time.time():.3f} [{name}] {line}\n")
+            return
+        step, members = map(int, line.split())
+        self.step = max(self.step, step)
+        if members == self.job.workers:
+            self._last_whole_step[name] = step
+
+    @property
+    def spare(self) -> int:
+        """How many workers the job can do without."""
+        return (self.job.workers - 1) // 2
+
+    def pick(self, count: int = 1, among: Sequence[str] = ()) -> list[str]:
+        """Chooses victims, other than those that the current fault already has."""
+        names = [name for name in among or self.fleet.workers if name not in self.victims]
+        chosen = self.random.sample(names, count)
+        self.victims += chosen
+        return chosen
+
+    def pick_worker(self) -> Process:
+        return self.fleet.workers[self.pick()[0]]
+
+    def others(self, names: Sequence[str]) -> list[str]:
+        return [name for name in self.fleet.workers if name not in names]
+
+    def order(self, order: Order, name: str) -> None:
+        order.path(self.folder, name).touch()
+
+    def linger(self, up_to: float) -> None:
+        time.sleep(self.random.uniform(0, up_to))
+
+    def until(self, condition: Callable[[], object], what: str) -> None:
+        deadline = time.monotonic() + _STUCK_AFTER_SECONDS
+        while not condition():
+            self._check_exits()
+            if time.monotonic() > deadline:
+                raise Stuck(f"waited {_STUCK_AFTER_SECONDS:.0f} s at step {self.step} for {what}")
+            time.sleep(_POLL_SECONDS)
+
+    def until_steps(self, count: int = 3) -> None:
+        target = self.step + count
+        self.until(lambda: self.step >= target, "the job to go on")
+
+    def is_whole_since(self, step: int) -> bool:
+        return all(self._last_whole_step.get(name, -1) > step for name in self.fleet.workers)
+
+    def until_whole(self) -> None:
+        # A step or two may have committed that we have yet to hear of.
+        step = self.step + 2
+        self.until(lambda: self.is_whole_since(step), "every worker to be a member")
+
+    def mend(self) -> None:
+        """Ends every fault, and starts whatever is down."""
+        self._check_exits()
+        if self.job.topology:
+            self.fleet.network.heal()
+        self._withdraw_orders()
+        for process in [*self.fleet.store.members.values(), *self.fleet.workers.values()]:
+            process.resume()
+        self.fleet.store.start()
+        while self.twins:
+            twin = self.twins.pop()
+            twin.resume()
+            self.until(lambda twin=twin: not twin.running, "a replaced worker to end")  # type: ignore[misc]
+        for worker in self.fleet.workers.values():
+            if not worker.running:
+                worker.start()
+
+    def finish(self) -> None:
+        self.order(Order.STOP, "w0")
+        workers = self.fleet.workers.values()
+        self.until(lambda: not any(worker.running for worker in workers), "the workers to end")
+        self._check_exits()
+        self._withdraw_orders()
+
+    def _withdraw_orders(self) -> None:
+        for order in Order:
+            for name in self.fleet.workers:
+                order.path(self.folder, name).unlink(missing_ok=True)
+
+    def _check_exits(self) -> None:
+        for worker in self.fleet.workers.values():
+            if worker.returncode not in (None, 0, -signal.SIGKILL):
+                raise Stuck(f"{worker.name} ended with code {worker.returncode}; see {record.LOG}")

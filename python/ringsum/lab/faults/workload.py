@@ -1,0 +1,244 @@
+"""A worker that trains a make-believe model, and records all that it submits and gets back.
+
+    python -m ringsum.lab.faults.workload RECORD --steps 1000
+
+It needs only NumPy, and finds its job through the usual `RINGSUM_*` variables. So it can be one
+worker of a real fleet: gather the workers' folders into one, and run `ringsum check` on that.
+"""
+
+import argparse
+import hashlib
+import logging
+import math
+import os
+import time
+from collections.abc import Mapping
+from enum import Enum
+from pathlib import Path
+
+import numpy as np
+
+import ringsum
+from ringsum.lab.bench.gradients import Gradients
+from ringsum.lab.bench.mixes import SPARSE_TENSOR, Shapes
+from ringsum.lab.faults import record
+from ringsum.step import Array
+
+# Each submission carries random whole numbers, whose sums over 4,096 workers float32 holds exactly.
+# The sums of these tickets show which submissions a step counted, and how often.
+_TICKETS, _TICKET_LIMIT = 4, 4096
+_SAMPLES_PER_TENSOR = 4
+_WIDTH = 250
+
+
+class Order(str, Enum):
+    """What a worker does while a file of this name is in the record's folder."""
+
+    HANG = "hang"
+    LEAVE = "leave"
+    STOP = "stop"
+
+    def path(self, folder: Path, worker: str) -> Path:
+        return folder / f"{worker}.{self.value}"
+
+
+class Model:
+    """A digest of every step and refusal so far. It is right only if it saw each once, in order."""
+
+    def __init__(self) -> None:
+        self.step, self.digest = 0, "start"
+
+    def apply(self, outcome: str) -> None:
+        self.digest = hashlib.sha1(f"{self.digest} {outcome}".encode()).hexdigest()[:12]
+
+
+class Trainer:
+    def __init__(self, options: argparse.Namespace, name: str) -> None:
+        self.options, self.name = options, name
+        self.random = np.random.default_rng()
+        self.model = Model()
+        shapes = _shapes(int(options.values))
+        self.gradients = Gradients(shapes, int(self.random.integers(1 << 32)))
+        self.samples = {
+            key: np.linspace(0, math.prod(shape) - 1, _SAMPLES_PER_TENSOR).astype(int)
+            for key, shape in shapes.items()
+        }
+        self.shapes = {**shapes, "tickets": (_TICKETS,), "stop": ()}
+        self.members: tuple[str, ...] = ()
+        self.told: set[tuple[str, int]] = set()
+        self.done = False
+        self.began = time.monotonic()
+        self.note = record.Writer(record.run_path(options.record, name)).write
+
+    def run(self) -> None:
+        majority = int(os.environ["RINGSUM_WORKERS"]) // 2 + 1
+        min_workers = int(os.environ.get("RINGSUM_MIN_WORKERS", majority))
+        self.note("start", worker=self.name, min_workers=min_workers)
+        try:
+            self.ring = ringsum.join(
+                self.shapes, exact=["tickets", "stop"], save_state=self.save, load_state=self.load
+            )
+            self.observe()
+            self.catch_up()
+            while not self.done:
+                self.turn()
+        except Exception as error:
+            self.note("failed", error=repr(error))
+            raise
+        self.note("done")
+
+    def turn(self) -> None:
+        while self.is_ordered(Order.HANG):
+            time.sleep(0.02)
+        if self.is_ordered(Order.LEAVE):
+            self.leave()
+        # The other half of the time, a worker that is behind submits a gradient that is stale.
+        elif self.random.random() < 0.5 or not self.ring.behind:
+            time.sleep(self.options.compute * self.random.uniform(0.5, 1.5))
+            self.submit()
+        else:
+            self.catch_up()
+
+    def submit(self) -> None:
+        self.gradients.refresh()
+        tickets = self.random.integers(1, _TICKET_LIMIT, _TICKETS)
+        stop = self.is_ordered(Order.STOP) or self.model.step + 1 >= self.options.steps
+        stop |= time.monotonic() - self.began > self.options.seconds
+        tensors = dict(self.gradients.tensors)
+        tensors |= {"tickets": tickets.astype(np.float32), "stop": np.array(stop, np.float32)}
+        bad = self.random.random() * len(self.ring.members) < self.options.bad_input
+        self.note(
+            "submit",
+            step=self.model.step,
+            model=self.model.digest,
+            tickets=tickets.tolist(),
+            gradient=self.sample(tensors),
+            bad=bad,
+        )
+        if bad:
+            spoilt = [np.full(self.shapes["bias"], np.nan, np.float32), np.zeros(3, np.float32)]
+            tensors["bias"] = spoilt[self.random.integers(len(spoilt))]
+        while True:
+            try:
+                self.apply(self.call(tensors))
+            except ringsum.BadInput as refusal:
+                self.apply(refusal)
+            except ringsum.OutcomeUnknown:
+                self.note("unknown")
+                continue
+            except ringsum.StepAborted as error:
+                self.note("aborted", why=str(error))
+            except ringsum.StaleGradient:
+                self.note("stale")
+            return self.observe()
+
+    def call(self, tensors: Mapping[str, Array]) -> ringsum.Step:
+        if self.random.random() < 0.5:
+            return self.ring.allreduce(tensors)
+        pending = self.ring.begin()
+        for key in self.random.permutation(list(tensors)).tolist():
+            pending.add(key, tensors[key])
+        return pending.finish()
+
+    def catch_up(self) -> None:
+        while not self.done:
+            try:
+                for outcome in self.ring.catch_up(refusals=True):
+                    self.apply(outcome)
+                    if self.done:
+                        break
+                return self.observe()
+            except (ringsum.StepAborted, ringsum.OutcomeUnknown) as error:
+                logging.warning("%s: still catching up: %s", self.name, error)
+
+    def leave(self) -> None:
+        self.note("leaving")
+        try:
+            self.ring.leave()
+        except (ringsum.StepAborted, ringsum.OutcomeUnknown) as error:
+            logging.warning("%s: still leaving: %s", self.name, error)
+        else:
+            self.note("left")
+            self.done = True
+
+    def apply(self, outcome: ringsum.Step | ringsum.BadInput) -> None:
+        if isinstance(outcome, ringsum.BadInput):
+            self.model.apply(f"{outcome.worker} {outcome.tensor}")
+            return self.note("refusal", step=self.model.step, worker=outcome.worker)
+        digest = _digest(outcome.sums, " ".join(outcome.members))
+        self.model.step += 1
+        self.model.apply(digest)
+        self.note(
+            "step",
+            number=outcome.number,
+            digest=digest,
+            model=self.model.digest,
+            tickets=outcome.sums["tickets"].tolist(),
+            sums=self.sample(outcome.sums),
+            **({} if outcome.members == self.members else {"members": outcome.members}),
+        )
+        self.members = outcome.members
+        self.done = bool(outcome.sums["stop"])
+        if self.options.progress and self.name in outcome.members:
+            print(outcome.number, len(outcome.members), flush=True)
+
+    def observe(self) -> None:
+        residuals = self.ring.residuals()
+        norm = math.hypot(*(float(np.linalg.norm(values)) for values in residuals.values()))
+        self.note("residual", digest=_digest(residuals), norm=norm, values=self.sample(residuals))
+        if news := [w for w in self.ring.write_offs if (w.worker, w.step) not in self.told]:
+            self.told |= {(w.worker, w.step) for w in news}
+            self.note("told", write_offs=news)
+
+    def save(self) -> bytes:
+        # As large as a real model, so that a copy takes time and faults can hit it.
+        return f"{self.model.step} {self.model.digest}".encode().ljust(self.gradients.flat.size)
+
+    def load(self, state: bytes) -> None:
+        step, self.model.digest = state.decode().split()
+        self.model.step = int(step)
+        self.note("loaded", step=self.model.step, model=self.model.digest)
+
+    def is_ordered(self, order: Order) -> bool:
+        return order.path(self.options.record, self.name).exists()
+
+    def sample(self, tensors: Mapping[str, Array]) -> str:
+        picks = [tensors[key].reshape(-1)[places] for key, places in self.samples.items()]
+        return record.pack(np.concatenate(picks))
+
+
+def _shapes(values: int) -> Shapes:
+    rows = max(1, values // (4 * _WIDTH))
+    return {
+        "first": (2 * rows, _WIDTH),
+        "second": (_WIDTH, rows),
+        SPARSE_TENSOR: (rows, _WIDTH),
+        "bias": (_WIDTH,),
+    }
+
+
+def _digest(tensors: Mapping[str, Array], prefix: str = "") -> str:
+    digest = hashlib.sha1(prefix.encode())
+    for values in tensors.values():
+        digest.update(values.data)
+    return digest.hexdigest()[:12]
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
+    )
+    add = parser.add_argument
+    add("record", type=Path, help="the folder to write to")
+    add("--values", type=float, default=1e5, help="about how many a gradient has")
+    add("--steps", type=int, default=math.inf, help="the job ends after this many")
+    add("--seconds", type=float, default=math.inf, help="the job ends after this long")
+    add("--compute", type=float, default=0.0, help="mean seconds of sleep before each step")
+    add("--bad-input", type=float, default=0.02, help="the share of steps that someone spoils")
+    add("--progress", action="store_true", help="print each step's number and size")
+    logging.basicConfig(level=logging.INFO, format="%(message)s")
+    Trainer(parser.parse_args(), os.environ["RINGSUM_NAME"]).run()
+
+
+if __name__ == "__main__":
+    main()

@@ -190,6 +190,22 @@ def test_a_worker_too_far_behind_is_given_a_copy_of_the_model(job: Job) -> None:
     assert len(set(job.each(range(3), work))) == 1
 
 
+def test_a_worker_whose_missed_steps_died_with_their_keepers_is_given_a_copy(job: Job) -> None:
+    shapes, loaded = {"weight": (40_000, 100)}, []
+    callbacks = {"save_state": lambda: b"model", "load_state": loaded.append}
+    survivor, *keepers, hung = job.found(7, shapes, step_timeout=4, min_workers=2, **callbacks)
+    tensors = gradient(shapes, 0)
+    for _ in range(17):
+        job.each([survivor, *keepers], lambda ring: ring.allreduce(tensors))
+    job.each(keepers, crash)
+    with pytest.raises(ringsum.StepAborted, match="min_workers is 2"):
+        survivor.allreduce(tensors)
+    waiting = job.start(survivor.allreduce, tensors)
+    list(hung.catch_up())
+    assert loaded == [b"model"]
+    assert hung.allreduce(tensors).members == waiting.result().members == ("w0", "w6")
+
+
 def test_a_worker_too_far_behind_with_no_model_to_load_says_so(job: Job) -> None:
     *others, hung = job.found(3, step_timeout=1, history=0)
     job.step(others)

@@ -161,7 +161,8 @@ impl Chase<'_> {
         }
         self.ask_for_seat(&record, &standing).await;
         if room && next_turn < standing.position.turn {
-            return self.fetch_turns(&record, next_turn..standing.position.turn).await;
+            let needed = standing.blocked.is_some();
+            return self.fetch_turns(&record, next_turn..standing.position.turn, needed).await;
         }
         Ok(false)
     }
@@ -234,10 +235,12 @@ impl Chase<'_> {
         }
     }
 
+    /// `needed`: the ring cannot go on as it is, and so will not drop the keepers that are silent.
     async fn fetch_turns(
         &mut self,
         record: &Record,
         turns: std::ops::Range<u64>,
+        needed: bool,
     ) -> Result<bool, Error> {
         let node = self.node;
         let result_bytes =
@@ -249,7 +252,7 @@ impl Chase<'_> {
         };
         let fetched = tokio::select! {
             fetched = fetch::turns(&node.phone, record, Shares::new(result_bytes), turns.clone()) => fetched,
-            () = ring_changed => Err(Lacking::ForNow),
+            () = ring_changed => return Ok(false),
         };
         let mut state = node.state.lock();
         match fetched {
@@ -258,10 +261,10 @@ impl Chase<'_> {
                 node.news.notify_all();
                 Ok(true)
             }
-            Err(Lacking::ForNow) => Ok(false),
+            Err(Lacking::ForNow) if !(needed && node.config.shares_model) => Ok(false),
             // What has been fetched is replayed first, since the caller may be in the middle of it.
-            Err(Lacking::Forgotten) if !state.catch_up.missed.is_empty() => Ok(false),
-            Err(Lacking::Forgotten) => {
+            Err(_) if !state.catch_up.missed.is_empty() => Ok(false),
+            Err(_) => {
                 state.fall_back_on_snapshot(node, "the members no longer hold").map(|()| true)
             }
         }

@@ -7,7 +7,7 @@ use futures_util::stream::{self, StreamExt, TryStreamExt};
 use ringsum_protocol::{Position, Record, Worker};
 
 use crate::history::{Piece, Shares};
-use crate::net::{Answer, Ask, Phone};
+use crate::net::{Answer, Ask, DialError, Phone};
 
 /// How many shares are fetched at once.
 const AT_ONCE: usize = 8;
@@ -18,7 +18,7 @@ const DONOR_TRIES: usize = 200;
 const ASK_DONOR_EVERY: Duration = Duration::from_millis(25);
 
 pub enum Lacking {
-    /// Those that would hold it say that they do not.
+    /// Those that would hold it say that they do not, or are dead.
     Forgotten,
     /// One of them may, but did not answer or was not that far yet.
     ForNow,
@@ -68,6 +68,7 @@ async fn share(
         match phone.ask(keeper, &Ask::History { turns: turns.clone(), share }).await {
             Ok(Answer::History { pieces, .. }) if !pieces.is_empty() => return Ok(pieces),
             Ok(Answer::History { next_turn, .. }) if next_turn > turns.start => {}
+            Err(DialError::Gone) => {}
             _ => lacking = Lacking::ForNow,
         }
     }

@@ -134,7 +134,11 @@ impl Node {
                     return Answer::Later;
                 };
                 let rest = copy.bytes.get(offset..).unwrap_or_default();
-                (copy.fetched, donation.wanted) = (Instant::now(), Some(Instant::now()));
+                copy.fetched = Instant::now();
+                // Without a model, a newcomer starts at the ring's next turn and replays nothing.
+                if self.config.shares_model {
+                    donation.wanted = Some(Instant::now());
+                }
                 donation.given += usize::from(rest.len() <= BULK_BYTES);
                 self.news.notify_all();
                 Answer::Bytes(ByteBuf::from(&rest[..rest.len().min(BULK_BYTES)]))

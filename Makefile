@@ -11,7 +11,7 @@ SPEECH_PACKAGES := $(foreach language,en es fr it ru,asterisk-core-sounds-$(lang
 TEST_JOBS ?= $(shell echo $$(( $$(nproc) / 4 )))
 
 .PHONY: build demo test lint bench accuracy bench-codec wheel toolchain everything
-.PHONY: simulate planted-bugs fuzz
+.PHONY: simulate planted-bugs fuzz faults recovery
 
 # A release build, in .venv.
 build: toolchain
@@ -61,6 +61,17 @@ planted-bugs: toolchain
 # `make fuzz TARGETS=member DURATION=600` picks targets, and the seconds for each.
 fuzz: toolchain
 	scripts/fuzz $(or $(DURATION),60) $(TARGETS)
+
+# Needs root, and about 10 minutes on 16 cores. On fewer: `make faults FAULTS="--labs 4"`.
+faults: build
+	scripts/install-debian $(LAB_PACKAGES)
+	$(PYTHON) -m benchmarks.planted
+	$(PYTHON) -m benchmarks.faults $(FAULTS)
+
+# Needs root, and an idle machine. `make recovery ROWS="kill split"` picks rows.
+recovery: build
+	scripts/install-debian $(LAB_PACKAGES)
+	$(PYTHON) -m benchmarks.recovery $(ROWS)
 
 # One wheel for every supported Python, in dist/. Installing it needs no Rust.
 wheel: toolchain

@@ -62,6 +62,9 @@ class Job:
         self._rings.append(ring)
         return ring
 
+    def forget(self, ring: ringsum.Ring) -> None:
+        self._rings.remove(ring)
+
     def found(self, workers: int, shapes: Any = SHAPES, **settings: Any) -> list[ringsum.Ring]:
         return self.each(
             range(workers), lambda i: self.join(f"w{i}", shapes, workers=workers, **settings)

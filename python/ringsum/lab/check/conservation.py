@@ -1,8 +1,8 @@
 """Follows every residual through the record, and balances the books of every step.
 
 A worker's residual has one *version* from each step that counts it to the next. Within a version it
-may change in three ways only: it is written off aloud, its owner leaves, or it takes in the residual
-of a worker that left. The last may show at any time, even in the first sight of a version.
+may change in three ways only: it is written off aloud, its owner leaves, or it takes in that of a
+worker that left. The last may show at any time, even in the first sight of a version.
 """
 
 import itertools
@@ -21,6 +21,7 @@ from ringsum.lab.faults.record import Entry, unpack
 Values = NDArray[np.float64]
 
 _BEFORE_ANY_STEP = -1
+_ZERO = np.zeros(1)
 _EPSILON = 2.0**-23
 # A write-off gives the norm "as last heard", which may be a step old, or from before a hand-over.
 _NORM_SLACK = 4.0
@@ -48,8 +49,8 @@ class Ledger:
         self._counted_in: dict[str, list[int]] = defaultdict(list)
         self._sights: dict[tuple[str, int], list[Entry]] = defaultdict(list)
         self._lost_at: dict[str, list[int]] = defaultdict(list)
-        for worker, step in history.write_offs:
-            self._lost_at[worker].append(step)
+        for worker, number in history.write_offs:
+            self._lost_at[worker].append(number)
         for worker in history.runs:
             self._sort_sights(worker)
 
@@ -87,16 +88,15 @@ class Ledger:
         end = self._next_count(worker, version)
         return next((step for step in self._lost_at[worker] if version < step <= end), None)
 
-    def _balance(self, number: int, step: Step, carried: dict[str, Values | None]) -> None:
+    def _balance(self, number: int, step: Step, carried: dict[str, Values]) -> None:
         """Asserts the bound of docs/conservation.md, for each sampled value."""
-        drift, sizes = unpack(step.entry["sums"]), np.zeros(1)
+        drift, sizes = unpack(step.entry["sums"]), _ZERO
         for worker, submission in step.counted.items():
             sights = self._sights[worker, number]
             if not sights or (sights[0]["norm"] == 0 and self._write_off(worker, number)):
                 return
             gradient, after = unpack(submission["gradient"]), unpack(sights[0]["values"])
-            before = carried[worker] if carried[worker] is not None else np.zeros_like(after)
-            assert before is not None
+            before = carried[worker]
             drift = drift + after - before - gradient
             sizes = sizes + abs(gradient) + abs(before) + abs(after)
         self.balanced_steps += 1
@@ -118,12 +118,15 @@ class Ledger:
                     return True
         return False
 
-    def _follow(self, worker: str, version: int) -> Values | None:
-        """Returns what the worker carries into its next step. None is zero."""
+    def _follow(self, worker: str, version: int) -> Values:
+        """Returns what the worker carries into its next step."""
         sights, lost_at = self._sights[worker, version], self._write_off(worker, version)
         where = f"the residual of {worker} after step {version}"
         if lost_at is not None:
-            told, seen = self._history.write_offs[worker, lost_at], sights[0]["norm"] if sights else 0
+            told, seen = (
+                self._history.write_offs[worker, lost_at],
+                sights[0]["norm"] if sights else 0,
+            )
             if seen and (told > seen * _NORM_SLACK or told < seen / _NORM_SLACK):
                 self.violations.append(f"{where} had norm {seen:.3g}, written off as {told:.3g}")
 
@@ -139,11 +142,11 @@ class Ledger:
                     self.violations.append(f"{where} changed, and no step counted it")
                 last = sight
         # What was written off and then counts after all will show in the next step's drift.
-        return None if last is None or may_vanish else unpack(last["values"])
+        return _ZERO if last is None or may_vanish else unpack(last["values"])
 
     def _took_gifts(self, earlier: Entry | None, later: Entry, step: float) -> bool:
         after = unpack(later["values"])
-        before = unpack(earlier["values"]) if earlier else np.zeros_like(after)
+        before = unpack(earlier["values"]) if earlier else _ZERO
         pending = len(self._gifts)
         explained = self._is_explained(after - before, abs(after) + abs(before), 1, step)
         return explained and len(self._gifts) < pending

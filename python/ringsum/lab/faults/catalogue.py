@@ -57,14 +57,13 @@ def kill_majority(scene: Scene) -> None:
 def kill_at(stage: str, scene: Scene) -> None:
     # The first member of the ring is the one that writes the next record.
     (name,) = scene.pick(among=["w0"] if stage == "swapped" else [])
-    worker, began = scene.fleet.workers[name], scene.step + 2
+    worker = scene.fleet.workers[name]
     worker.restart({"RINGSUM_FAILPOINT": f"{stage}@{scene.step + scene.random.randrange(40)}"})
     while stage in _STAGES_OF_A_CHANGE and worker.running:
-        scene.until(lambda: scene.is_whole_since(began) or not worker.running, f"{name} to return")  # noqa: B023
-        other = scene.fleet.workers[scene.random.choice(scene.others([name]))]
-        other.restart()
-        began = scene.step + 2
-    scene.until(lambda: not worker.running, f"{name} to reach the stage '{stage}'")
+        scene.until_whole(unless=lambda: not worker.running)
+        scene.victims += [scene.random.choice(scene.others([name]))]
+        scene.fleet.workers[scene.victims[-1]].restart()
+    scene.until_ended([worker], f"{name} to reach the stage '{stage}'")
     scene.struck = time.time()
 
 
@@ -110,7 +109,7 @@ def leave(scene: Scene) -> None:
     leavers = [scene.pick_worker() for _ in range(scene.random.randint(1, min(3, scene.spare)))]
     for worker in leavers:
         scene.order(Order.LEAVE, worker.name)
-    scene.until(lambda: not any(worker.running for worker in leavers), "workers to leave")
+    scene.until_ended(leavers, "workers to leave")
 
 
 def replace(scene: Scene) -> None:
@@ -191,10 +190,18 @@ def store_outage(scene: Scene) -> None:
 
 
 def kill_in_outage(scene: Scene) -> None:
-    """The embedded coordinator comes back empty, to a ring that has already stopped."""
+    """The embedded coordinator comes back empty, to a ring that has already stopped.
+
+    If the victim died just as a step was about to commit, that ring must refuse to go on, which
+    would end the run (docs/guarantees.md). So with that store the victim dies while it computes.
+    """
     kill_store(scene)
     scene.linger(0.5)
-    kill(scene)
+    victim = scene.pick_worker()
+    if scene.job.store is StoreKind.COORDINATOR:
+        scene.order(Order.HANG, victim.name)
+        scene.until(lambda: victim.name in scene.hung, f"{victim.name} to stop computing")
+    victim.kill()
     scene.linger(scene.job.outage)
 
 

@@ -54,6 +54,7 @@ class Scene:
         self.struck = 0.0
         """When the current fault began. One that needs preparing sets it afresh."""
         self.victims: list[str] = []
+        self.hung: set[str] = set()
         self.twins: list[Process] = []
         self._last_whole_step: dict[str, int] = {}
 
@@ -89,6 +90,8 @@ class Scene:
         if is_error:
             self._log.write(f"{time.time():.3f} [{name}] {line}\n")
             return
+        if line == Order.HANG:
+            return self.hung.add(name)
         step, members = map(int, line.split())
         self.step = max(self.step, step)
         if members == self.job.workers:
@@ -130,13 +133,16 @@ class Scene:
         target = self.step + count
         self.until(lambda: self.step >= target, "the job to go on")
 
-    def is_whole_since(self, step: int) -> bool:
+    def until_ended(self, processes: Sequence[Process], what: str) -> None:
+        self.until(lambda: not any(process.running for process in processes), what)
+
+    def _is_whole_since(self, step: int) -> bool:
         return all(self._last_whole_step.get(name, -1) > step for name in self.fleet.workers)
 
-    def until_whole(self) -> None:
+    def until_whole(self, unless: Callable[[], bool] = lambda: False) -> None:
         # A step or two may have committed that we have yet to hear of.
         step = self.step + 2
-        self.until(lambda: self.is_whole_since(step), "every worker to be a member")
+        self.until(lambda: unless() or self._is_whole_since(step), "every worker to be a member")
 
     def mend(self) -> None:
         """Ends every fault, and starts whatever is down."""
@@ -144,21 +150,21 @@ class Scene:
         if self.job.topology:
             self.fleet.network.heal()
         self._withdraw_orders()
+        self.hung.clear()
         for process in [*self.fleet.store.members.values(), *self.fleet.workers.values()]:
             process.resume()
         self.fleet.store.start()
         while self.twins:
             twin = self.twins.pop()
             twin.resume()
-            self.until(lambda twin=twin: not twin.running, "a replaced worker to end")  # type: ignore[misc]
+            self.until_ended([twin], "a replaced worker to end")
         for worker in self.fleet.workers.values():
             if not worker.running:
                 worker.start()
 
     def finish(self) -> None:
         self.order(Order.STOP, "w0")
-        workers = self.fleet.workers.values()
-        self.until(lambda: not any(worker.running for worker in workers), "the workers to end")
+        self.until_ended(list(self.fleet.workers.values()), "the workers to end")
         self._check_exits()
         self._withdraw_orders()
 

@@ -11,6 +11,7 @@ import hashlib
 import logging
 import math
 import os
+import sys
 import time
 from collections.abc import Mapping
 from enum import Enum
@@ -88,6 +89,8 @@ class Trainer:
         self.note("done")
 
     def turn(self) -> None:
+        if self.is_ordered(Order.HANG):
+            _tell_lab(Order.HANG.value)
         while self.is_ordered(Order.HANG):
             time.sleep(0.02)
         if self.is_ordered(Order.LEAVE):
@@ -180,7 +183,7 @@ class Trainer:
         self.members = outcome.members
         self.done = bool(outcome.sums["stop"])
         if self.options.progress and self.name in outcome.members:
-            print(outcome.number, len(outcome.members), flush=True)
+            _tell_lab(f"{outcome.number} {len(outcome.members)}")
 
     def observe(self) -> None:
         residuals = self.ring.residuals()
@@ -205,6 +208,11 @@ class Trainer:
     def sample(self, tensors: Mapping[str, Array]) -> str:
         picks = [tensors[key].reshape(-1)[places] for key, places in self.samples.items()]
         return record.pack(np.concatenate(picks))
+
+
+def _tell_lab(line: str) -> None:
+    """In one write, which a kill cannot tear."""
+    os.write(sys.stdout.fileno(), f"{line}\n".encode())
 
 
 def _shapes(values: int) -> Shapes:

@@ -1,0 +1,61 @@
+"""`make faults`: a thousand real faults, in several labs at once, each checked afterwards."""
+
+import argparse
+import itertools
+import shutil
+import sys
+from concurrent.futures import ProcessPoolExecutor
+from pathlib import Path
+
+from ringsum.lab import StoreKind, Topology
+from ringsum.lab.check import check, report
+from ringsum.lab.check.recovery import Recovery
+from ringsum.lab.faults import nemesis
+from ringsum.lab.faults.scene import Job
+
+# Small gradients are encoded on the caller's thread and kept whole by every member. Large ones have
+# threads of their own, and are replayed in shares. Their links are slow, so faults hit them midway.
+SIZES = [
+    {"workers": 7, "values": 20_000, "topology": Topology(rack_size=3), "compute": 0.04},
+    {"workers": 13, "values": 200_000, "topology": Topology(10e6, rack_size=4), "compute": 0.02},
+    {"workers": 5, "values": 2_400_000, "topology": Topology(50e6, rack_size=2), "compute": 0.02},
+]
+JOBS = [
+    Job(store=store, schedule=schedule, bad_input=0.05, **size)
+    for size, schedule, store in itertools.product(SIZES, ["flat", "nested", "direct"], StoreKind)
+]
+
+
+def run_lab(job: Job, count: int, seed: int, records: Path) -> tuple[bool, list[Recovery]]:
+    folder = records / f"{job.workers}-{job.schedule}-{job.store.value}"
+    shutil.rmtree(folder, ignore_errors=True)
+    nemesis.run(job, nemesis.draw(job, count, seed), folder, seed)
+    verdict = check(folder)
+    lines = [line for line in report.summary(verdict) if not line.startswith("kept")]
+    print(f"{folder} (seed {seed})", *lines, sep="\n  ", flush=True)
+    return not verdict.violations, verdict.recoveries
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--faults", type=int, default=1000)
+    parser.add_argument("--seed", type=int, default=0)
+    parser.add_argument("--labs", type=int, default=len(JOBS), help="at once; each needs a core")
+    parser.add_argument("--records", type=Path, default=Path("target/faults"))
+    options = parser.parse_args()
+
+    count = -(-options.faults // len(JOBS))
+    with ProcessPoolExecutor(options.labs) as pool:
+        labs = [
+            pool.submit(run_lab, job, count, options.seed * len(JOBS) + index, options.records)
+            for index, job in enumerate(JOBS)
+        ]
+        kept, recoveries = zip(*(lab.result() for lab in labs), strict=True)
+    trials = list(itertools.chain(*recoveries))
+    print(*report.recovery_table(trials), sep="\n")
+    print(f"{len(trials)} faults; {kept.count(False)} of {len(kept)} labs saw a promise broken")
+    sys.exit(not all(kept))
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,155 @@
+"""`ringsum check` passes a true record, and names the promise that a doctored one breaks."""
+
+import json
+import shutil
+import subprocess
+import sys
+from collections.abc import Callable
+from pathlib import Path
+
+import numpy as np
+import pytest
+from ringsum.lab.check import check
+from ringsum.lab.faults import nemesis, record
+from ringsum.lab.faults.record import Entry, pack, unpack
+from ringsum.lab.faults.scene import Job
+
+
+@pytest.fixture(scope="module")
+def true_record(tmp_path_factory: pytest.TempPathFactory) -> Path:
+    folder = tmp_path_factory.mktemp("record")
+    job = Job(workers=3, topology=None, values=4000, bad_input=0.3)
+    nemesis.run(job, ["intruder", "leave", "kill", "lost-state"], folder)
+    return folder
+
+
+class Forgery:
+    def __init__(self, folder: Path) -> None:
+        self.files = {path: list(record.read(path)) for path in sorted(folder.glob("*.jsonl"))}
+
+    def all(self, kind: str, worker: str = "", **fields: object) -> list[Entry]:
+        runs = [run for path, run in self.files.items() if path.name.startswith(worker)]
+        entries = [entry for run in runs for entry in run if entry["kind"] == kind]
+        return [entry for entry in entries if fields.items() <= entry.items()]
+
+    def counted(self, worker: str) -> Entry:
+        """What the worker submitted for step 3, which comes before any fault."""
+        return self.all("submit", worker, step=3)[-1]
+
+    def after(self, entry: Entry) -> list[Entry]:
+        run = next(run for run in self.files.values() if entry in run)
+        return run[run.index(entry) + 1 :]
+
+    def remove(self, entries: list[Entry]) -> None:
+        for path, run in self.files.items():
+            self.files[path] = [entry for entry in run if entry not in entries]
+
+    def save(self) -> None:
+        for path, run in self.files.items():
+            path.write_text("".join(json.dumps(entry) + "\n" for entry in run))
+
+
+def one_worker_gets_other_bits(forgery: Forgery) -> None:
+    forgery.all("step", "w1", number=3)[0]["digest"] = "other"
+
+
+def one_worker_misses_a_refusal(forgery: Forgery) -> None:
+    forgery.all("step", "w1", number=3)[0]["model"] = "other"
+
+
+def a_step_is_skipped(forgery: Forgery) -> None:
+    forgery.remove(forgery.all("step", "w1", number=3))
+
+
+def a_gradient_counts_twice(forgery: Forgery) -> None:
+    for step in forgery.all("step", number=3):
+        step["tickets"] = np.add(step["tickets"], forgery.counted("w1")["tickets"]).tolist()
+
+
+def an_aborted_call_counts(forgery: Forgery) -> None:
+    answer, *_ = rest = forgery.after(forgery.counted("w1"))
+    run = next(run for run in forgery.files.values() if answer in run)
+    run.insert(len(run) - len(rest), {"kind": "aborted", "time": answer["time"]})
+
+
+def a_stale_gradient_counts(forgery: Forgery) -> None:
+    forgery.counted("w1")["model"] = "older"
+
+
+def bad_input_counts(forgery: Forgery) -> None:
+    forgery.counted("w1")["bad"] = True
+
+
+def a_minority_commits(forgery: Forgery) -> None:
+    for start in forgery.all("start"):
+        start["min_workers"] = 3
+
+
+def a_sum_is_off_by_a_thousandth(forgery: Forgery) -> None:
+    for step in forgery.all("step", number=3):
+        step["sums"] = pack(unpack(step["sums"]) * 1.001)
+
+
+def a_refusal_changes_a_residual(forgery: Forgery) -> None:
+    refusal = next(entry for entry in forgery.all("refusal", "w1") if entry["step"] > 0)
+    next(e for e in forgery.after(refusal) if e["kind"] == "residual")["digest"] = "other"
+
+
+def a_residual_is_lost_in_silence(forgery: Forgery) -> None:
+    forgery.remove(forgery.all("told"))
+
+
+def one_member_is_not_told_of_a_write_off(forgery: Forgery) -> None:
+    lost = forgery.all("told")[0]["write_offs"][0][0]
+    forgery.remove(forgery.all("told", "w0" if lost != "w0" else "w1"))
+
+
+def a_residual_appears_though_nobody_left(forgery: Forgery) -> None:
+    forgery.remove(forgery.all("left"))
+
+
+def a_harmless_fault_removes_a_worker(forgery: Forgery) -> None:
+    forgery.all("begin", fault="kill")[0]["promise"] = "removes nobody"
+
+
+def the_job_never_recovers(forgery: Forgery) -> None:
+    forgery.all("whole")[-1].update(kind="stuck", why="waited for ever")
+
+
+@pytest.mark.parametrize(
+    ("doctor", "promise"),
+    [
+        (one_worker_gets_other_bits, "agreement"),
+        (one_worker_misses_a_refusal, "agreement"),
+        (a_step_is_skipped, "no gaps"),
+        (a_gradient_counts_twice, "exactly once"),
+        (an_aborted_call_counts, "exactly once"),
+        (a_stale_gradient_counts, "nothing stale or refused counts"),
+        (bad_input_counts, "nothing stale or refused counts"),
+        (a_minority_commits, "at most one side commits"),
+        (a_sum_is_off_by_a_thousandth, "conservation"),
+        (a_refusal_changes_a_residual, "conservation"),
+        (a_residual_is_lost_in_silence, "conservation"),
+        (a_residual_appears_though_nobody_left, "conservation"),
+        (one_member_is_not_told_of_a_write_off, "write-offs are told to all"),
+        (a_harmless_fault_removes_a_worker, "recovery"),
+        (the_job_never_recovers, "recovery"),
+    ],
+)
+def test_a_doctored_record_is_caught(
+    doctor: Callable[[Forgery], None], promise: str, true_record: Path, tmp_path: Path
+) -> None:
+    shutil.copytree(true_record, tmp_path, dirs_exist_ok=True)
+    forgery = Forgery(tmp_path)
+    doctor(forgery)
+    forgery.save()
+    assert check(tmp_path).broken[promise]
+
+
+def test_a_true_record_passes_even_with_a_torn_last_line(true_record: Path, tmp_path: Path) -> None:
+    shutil.copytree(true_record, tmp_path, dirs_exist_ok=True)
+    with next(tmp_path.glob(record.RUNS)).open("a") as run:
+        run.write('{"kind":"st')
+    command = [sys.executable, "-m", "ringsum", "check", str(tmp_path)]
+    checked = subprocess.run(command, capture_output=True, text=True)
+    assert checked.returncode == 0 and "kept    conservation" in checked.stdout

@@ -1,0 +1,146 @@
+"""Real processes under real faults keep every promise. How fast is for `make recovery` to say."""
+
+import os
+from dataclasses import replace
+from pathlib import Path
+
+import pytest
+from ringsum.lab import StoreKind, Topology
+from ringsum.lab.check import Verdict, check
+from ringsum.lab.check.history import History
+from ringsum.lab.faults import nemesis
+from ringsum.lab.faults.catalogue import STAGES, kill_store
+from ringsum.lab.faults.scene import Job, Scene
+
+needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="network namespaces need root")
+
+LOOPBACK = Job(workers=5, topology=None, bad_input=0.1)
+LAB = Job(workers=7, topology=Topology(20e6, rack_size=3), bad_input=0.1)
+SCHEDULES = ["flat", "nested", "direct"]
+
+
+def survive(job: Job, faults: list[str], folder: Path) -> Verdict:
+    nemesis.run(job, faults, folder)
+    verdict = check(folder)
+    assert verdict.violations == [], f"the record and the workers' log are in {folder}"
+    assert len(verdict.recoveries) == len(faults)
+    return verdict
+
+
+@pytest.mark.parametrize("schedule", SCHEDULES)
+def test_a_kill_at_any_stage_of_the_commit_loses_nothing(schedule: str, tmp_path: Path) -> None:
+    faults = [*(f"kill-at-{stage}" for stage in STAGES), "kill", "kill-several"]
+    verdict = survive(replace(LOOPBACK, schedule=schedule), faults, tmp_path)
+    assert verdict.history.write_offs == {}
+    assert verdict.ledger.balanced_steps == len(verdict.history.steps)
+
+
+def test_old_torn_and_missing_residuals_are_written_off_and_never_count(tmp_path: Path) -> None:
+    verdict = survive(LOOPBACK, ["old-state", "torn-state", "lost-state"], tmp_path)
+    assert len(verdict.history.write_offs) == 3
+
+
+def test_leaving_workers_hand_over_their_residuals_under_load(tmp_path: Path) -> None:
+    verdict = survive(LOOPBACK, ["leave"] * 3, tmp_path)
+    assert verdict.ledger.hand_overs >= 3 and verdict.history.write_offs == {}
+
+
+def test_a_brief_pause_or_slow_compute_removes_nobody(tmp_path: Path) -> None:
+    survive(LOOPBACK, ["brief-pause", "slow-compute"], tmp_path)
+
+
+def test_garbage_and_idle_connections_stop_no_worker(tmp_path: Path) -> None:
+    survive(LOOPBACK, ["intruder"] * 2, tmp_path)
+
+
+def test_a_hung_trainer_is_named_and_left_out_after_step_timeout(tmp_path: Path) -> None:
+    (hang,) = survive(LOOPBACK, ["hang"], tmp_path).recoveries
+    (hung,) = hang.victims
+    assert hang.removed == {hung} and hang.longest_wait > 0.9 * LOOPBACK.step_timeout
+    assert f"waiting for the gradient of {hung}" in (tmp_path / "log.txt").read_text()
+
+
+def test_a_frozen_worker_returns_with_its_residual(tmp_path: Path) -> None:
+    verdict = survive(LOOPBACK, ["pause"], tmp_path)
+    assert verdict.recoveries[0].removed and verdict.history.write_offs == {}
+
+
+def test_a_worker_whose_name_was_taken_never_counts_again(tmp_path: Path) -> None:
+    ((_, failure),) = survive(LOOPBACK, ["replace"], tmp_path).history.entries("failed")
+    assert "has taken this one's place" in failure["error"]
+
+
+def test_a_job_that_lost_its_majority_goes_on_when_they_restart(tmp_path: Path) -> None:
+    assert survive(LOOPBACK, ["kill-majority"] * 2, tmp_path).history.write_offs == {}
+
+
+@pytest.mark.parametrize("store", StoreKind)
+def test_steps_and_refusals_go_on_while_the_store_is_down(store: StoreKind, tmp_path: Path) -> None:
+    job = replace(LOOPBACK, store=store, outage=30, bad_input=0.3)
+    history = survive(job, ["store-outage", "kill"], tmp_path).history
+    began, _, mending = (entry["time"] for entry in history.faults[:3])
+    for kind in ("step", "refusal"):
+        assert any(began + 5 < entry["time"] < mending for _, entry in history.entries(kind))
+
+
+@pytest.mark.parametrize("store", StoreKind)
+def test_a_kill_while_the_store_is_down_is_dealt_with_once_it_is_back(
+    store: StoreKind, tmp_path: Path
+) -> None:
+    survive(replace(LOOPBACK, store=store, outage=1), ["kill-in-outage"] * 2, tmp_path)
+
+
+def test_an_empty_coordinator_is_refused_if_it_may_have_decided_a_step(tmp_path: Path) -> None:
+    def refused() -> bool:
+        return "cannot rule out a later one" in (tmp_path / "log.txt").read_text()
+
+    def told() -> bool:
+        return bool(History.read(tmp_path).entries("unknown"))
+
+    with Scene(replace(LOOPBACK, bad_input=0), tmp_path, seed=0) as scene:
+        scene.fleet.start()
+        scene.until_whole()
+        # The root of the votes dies once all are ready. If its commit gets out, the job goes on.
+        root = scene.fleet.workers["w0"]
+        while not (refused() and told()):
+            root.restart({"RINGSUM_FAILPOINT": f"decided@{scene.step + 100}"})
+            scene.until_whole(unless=lambda: not root.running)
+            kill_store(scene)
+            scene.until_ended([root], "w0 to die")
+            scene.mend()
+            scene.until_whole(unless=lambda: refused() and told())
+    assert check(tmp_path).violations == []
+
+
+def test_the_job_survives_etcds_leader_and_a_worker_dying_together(tmp_path: Path) -> None:
+    survive(replace(LOOPBACK, store=StoreKind.ETCD), ["kill-with-leader"] * 2, tmp_path)
+
+
+@needs_root
+@pytest.mark.parametrize(
+    ("fault", "schedule"),
+    [
+        ("silent-host", "flat"),
+        ("silent-rack", "nested"),
+        ("one-way-cut", "direct"),
+        ("pair-cut", "flat"),
+        ("split", "direct"),
+    ],
+)
+def test_after_a_cut_the_majority_goes_on_and_the_rest_return_with_their_residuals(
+    fault: str, schedule: str, tmp_path: Path
+) -> None:
+    verdict = survive(replace(LAB, schedule=schedule), [fault], tmp_path)
+    assert verdict.recoveries[0].removed and verdict.history.write_offs == {}
+
+
+@needs_root
+@pytest.mark.parametrize("fault", ["three-way-split", "split-from-store"])
+def test_where_no_side_may_go_on_the_job_resumes_after_the_heal(fault: str, tmp_path: Path) -> None:
+    survive(replace(LAB, store=StoreKind.ETCD), [fault], tmp_path)
+
+
+@needs_root
+@pytest.mark.parametrize("fault", ["flap", "storm"])
+def test_faults_during_a_recovery_break_no_promise(fault: str, tmp_path: Path) -> None:
+    survive(LAB, [fault] * 2, tmp_path)

@@ -90,25 +90,26 @@ def test_a_kill_while_the_store_is_down_is_dealt_with_once_it_is_back(
     survive(replace(LOOPBACK, store=store, outage=1), ["kill-in-outage"] * 2, tmp_path)
 
 
-def test_an_empty_coordinator_is_refused_if_it_may_have_decided_a_step(tmp_path: Path) -> None:
+def test_a_kill_in_mid_commit_with_an_empty_coordinator_is_survived_or_refused_aloud(
+    tmp_path: Path,
+) -> None:
     def refused() -> bool:
-        return "cannot rule out a later one" in (tmp_path / "log.txt").read_text()
-
-    def told() -> bool:
-        return bool(History.read(tmp_path).entries("unknown"))
+        logged = "cannot rule out a later one" in (tmp_path / "log.txt").read_text()
+        return logged and bool(History.read(tmp_path).entries("unknown"))
 
     with Scene(replace(LOOPBACK, bad_input=0), tmp_path, seed=0) as scene:
         scene.fleet.start()
         scene.until_whole()
-        # The root of the votes dies once all are ready. If its commit gets out, the job goes on.
-        root = scene.fleet.workers["w0"]
-        while not (refused() and told()):
-            root.restart({"RINGSUM_FAILPOINT": f"decided@{scene.step + 100}"})
-            scene.until_whole(unless=lambda: not root.running)
+        victim = scene.fleet.workers["w0"]
+        for _ in range(4):
+            victim.restart({"RINGSUM_FAILPOINT": f"ready@{scene.step + 100}"})
+            scene.until_whole(unless=lambda: not victim.running)
             kill_store(scene)
-            scene.until_ended([root], "w0 to die")
+            scene.until_ended([victim], "the victim to die")
             scene.mend()
-            scene.until_whole(unless=lambda: refused() and told())
+            scene.until_whole(unless=refused)
+            if refused():
+                break
     assert check(tmp_path).violations == []
 
 

@@ -1,5 +1,6 @@
 """Workers that come and go, and what becomes of their residuals."""
 
+import contextlib
 import logging
 import time
 from collections.abc import Callable
@@ -204,6 +205,31 @@ def test_a_worker_whose_missed_steps_died_with_their_keepers_is_given_a_copy(job
     list(hung.catch_up())
     assert loaded == [b"model"]
     assert hung.allreduce(tensors).members == waiting.result().members == ("w0", "w6")
+
+
+def test_restarted_workers_that_the_ring_needs_get_in_although_their_copy_is_old(job: Job) -> None:
+    callbacks = {"save_state": lambda: b"model", "load_state": lambda state: None}
+    settings = {"workers": 3, **callbacks}
+    donor, first, second = job.found(**settings)
+
+    def step_with(members: int, ring: ringsum.Ring) -> None:
+        while True:
+            with contextlib.suppress(ringsum.StepAborted):
+                if len(ring.allreduce(gradient(SHAPES, 0)).members) == members:
+                    return
+
+    # Only the donor is in a call, so the copy is its own, and it keeps that for a few seconds.
+    crash(second)
+    until(lambda: len(donor.members) == 2)
+    waiting = job.start(step_with, 3, donor)
+    second = job.join("w2", **settings)
+    job.each([first, second], lambda ring: step_with(3, ring))
+    waiting.result()
+
+    job.each([first, second], crash)
+    waiting = job.start(step_with, 2, donor)
+    step_with(2, job.join("w1", join_timeout=30, **settings))
+    waiting.result()
 
 
 def test_a_worker_too_far_behind_with_no_model_to_load_says_so(job: Job) -> None:

@@ -17,7 +17,7 @@ use crate::error::Error;
 use crate::history::{Piece, Shares};
 use crate::log::Level;
 use crate::net::{Answer, Ask, BULK_BYTES, Standing};
-use crate::node::{Node, State};
+use crate::node::{Node, Settling, State};
 
 const POLL_EVERY: Duration = Duration::from_millis(100);
 const MEMBERS_TRIED: usize = 8;
@@ -83,6 +83,12 @@ impl CatchUp {
         std::mem::replace(&mut self.listed, listed)
     }
 
+    /// Gives up replaying, for a copy of a member's state as of `turn` or later.
+    fn start_over(&mut self, turn: u64) {
+        self.missed.clear();
+        (self.needs_snapshot, self.useless_before) = (true, turn);
+    }
+
     pub fn lost_touch(&mut self, peer: Incarnation, fault: Fault) {
         if fault != Fault::Broken {
             self.unreachable.insert(peer);
@@ -141,7 +147,13 @@ impl Chase<'_> {
         let (wants_snapshot, next_turn, room) = {
             let mut state = node.state.lock();
             let (seated, position) = (state.member.place().is_some(), state.member.position());
+            let joining = state.settling == Settling::Unknown;
             let catch_up = &mut state.catch_up;
+            // Until the ring drops our earlier life, `join` does not return and nothing is replayed.
+            // If the ring cannot do that without us, only a fresher copy can bring us level.
+            if joining && standing.blocked.is_some() && position.turn < standing.position.turn {
+                catch_up.start_over(standing.position.turn);
+            }
             catch_up.target = catch_up.target.max(standing.position);
             catch_up.trouble.clone_from(&standing.blocked);
             // Without a model to load, a newcomer needs only the codec's state at its first step.
@@ -336,9 +348,7 @@ impl State {
             )));
         }
         node.say(Level::Warning, format!("fetching a copy of the model, since {why}"));
-        self.catch_up.missed.clear();
-        self.catch_up.useless_before = self.member.position().turn + 1;
-        self.catch_up.needs_snapshot = true;
+        self.catch_up.start_over(self.member.position().turn + 1);
         Ok(())
     }
 }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use pyo3::prelude::*;
 use pyo3::pybacked::PyBackedBytes;
 use pyo3::types::PyBytes;
+use pyo3::{PyTraverseError, PyVisit};
 use ringsum::{Caller, CallerError, Error};
 
 mod exceptions {
@@ -22,6 +23,11 @@ mod exceptions {
 pub struct Callbacks(Py<PyAny>, Py<PyAny>);
 
 impl Callbacks {
+    pub fn traverse(&self, visit: &PyVisit<'_>) -> Result<(), PyTraverseError> {
+        visit.call(&self.0)?;
+        visit.call(&self.1)
+    }
+
     /// Makes a call with the GIL released.
     pub fn block<T: Send>(
         &self,

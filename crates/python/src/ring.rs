@@ -8,6 +8,7 @@ use numpy::{PyArray1, PyArrayDyn, PyArrayMethods, PyUntypedArrayMethods};
 use parking_lot::Mutex;
 use pyo3::prelude::*;
 use pyo3::types::{PyBytes, PyTuple};
+use pyo3::{PyTraverseError, PyVisit};
 use ringsum::{Floats, Gradient, Report, Step};
 
 use crate::caller::Callbacks;
@@ -74,6 +75,12 @@ impl Ring {
     fn new(py: Python<'_>, config: &Config, callbacks: Callbacks) -> PyResult<Self> {
         let ring = callbacks.block(py, |caller| ringsum::Ring::join(&config.0, caller))?;
         Ok(Self { ring, callbacks, names: Mutex::new(None) })
+    }
+
+    /// The callbacks are often methods of a trainer that holds this ring. Unless the collector sees
+    /// that cycle, the trainer's model is never freed.
+    fn __traverse__(&self, visit: PyVisit<'_>) -> Result<(), PyTraverseError> {
+        self.callbacks.traverse(&visit)
     }
 
     /// Where each tensor starts and ends in the sums, or in a residual.

@@ -1,0 +1,12 @@
+"""Data-parallel PyTorch training on ringsum. docs/pytorch.md is the guide.
+
+`DataParallel` replaces DistributedDataParallel, and survives the loss of workers. `ddp_hook` only
+compresses, inside a DistributedDataParallel that is already there.
+"""
+
+from ringsum.torch.hook import HookState, ddp_hook
+from ringsum.torch.parallel import DataParallel
+from ringsum.torch.replica import Diverged
+from ringsum.torch.support import Unsupported
+
+__all__ = ["DataParallel", "Diverged", "HookState", "Unsupported", "ddp_hook"]

@@ -1,0 +1,55 @@
+"""Finds the script's schedulers and loss scaler, which an optimizer holds no reference to.
+
+A script that forgot to name them would run well until its first restart or change of scale. So we
+look among the live objects, once, when training starts.
+"""
+
+import gc
+from collections.abc import Sequence
+from typing import Any
+
+from torch.amp.grad_scaler import GradScaler
+from torch.optim import Optimizer
+from torch.optim.lr_scheduler import LRScheduler
+
+from ringsum.torch.support import Unsupported
+
+
+def find_scaler() -> GradScaler | None:
+    scalers = [scaler for scaler in _live(GradScaler) if scaler.is_enabled()]
+    if len(scalers) > 1:
+        raise Unsupported("this process has several GradScalers; name this model's with scaler=")
+    return scalers[0] if scalers else None
+
+
+def find_schedulers(optimizers: Sequence[Optimizer]) -> list[LRScheduler]:
+    """In an order that is the same in every process."""
+    live = _live(LRScheduler)
+    # SequentialLR and ChainedScheduler save and load their parts themselves.
+    parts = [part for scheduler in live for part in getattr(scheduler, "_schedulers", ())]
+    found = []
+    for optimizer in optimizers:
+        ours = [s for s in live if getattr(s, "optimizer", None) is optimizer and s not in parts]
+        by_kind = {type(scheduler).__name__: scheduler for scheduler in ours}
+        if len(by_kind) < len(ours):
+            raise Unsupported("an optimizer has two schedulers of a kind; list all with scheduler=")
+        found += [by_kind[kind] for kind in sorted(by_kind)]
+    return found
+
+
+def _live(kind: type) -> list[Any]:
+    """Instances refer to their class. `gc.get_objects` would also get hold of tuples that other
+    threads are half way through building, and make those threads fail."""
+    kinds = _with_subclasses(kind)
+
+    def instances() -> list[Any]:
+        return [thing for thing in gc.get_referrers(*kinds) if type(thing) in kinds]
+
+    if not instances():
+        return []
+    gc.collect()  # An earlier run in this process may have left its own behind.
+    return instances()
+
+
+def _with_subclasses(kind: type) -> set[type]:
+    return {kind}.union(*map(_with_subclasses, kind.__subclasses__()))

@@ -1,0 +1,116 @@
+"""A communication hook that compresses the gradients of an existing DistributedDataParallel."""
+
+import os
+from collections.abc import Mapping
+from functools import cached_property
+from typing import Any
+
+import torch
+import torch.distributed as dist
+from torch import Tensor
+from torch._C._distributed_c10d import GradBucket
+from torch.amp.grad_scaler import GradScaler
+from torch.futures import Future
+from torch.nn.parallel import DistributedDataParallel
+
+from ringsum.step import Step
+from ringsum.torch.companions import find_scaler
+from ringsum.torch.exchange import Exchange
+from ringsum.torch.support import Unsupported
+
+
+class HookState:
+    """Joins the job: `model.register_comm_hook(HookState(model), ddp_hook)`.
+
+    DDP cannot go on without a rank, so neither does this ring. `scaler`, `quorum_timeout` and the
+    settings for `ringsum.join` are as for `DataParallel`, and so are `ring` and `last_step`.
+    """
+
+    def __init__(
+        self,
+        model: DistributedDataParallel,
+        *,
+        scaler: GradScaler | None = None,
+        quorum_timeout: float = 300.0,
+        **settings: Any,
+    ) -> None:
+        if not isinstance(model, DistributedDataParallel):
+            raise Unsupported(f"HookState needs a DistributedDataParallel, not {type(model)}")
+        if getattr(model, "skip_all_reduce_unused_params", False):
+            raise Unsupported("skip_all_reduce_unused_params hides a step's last bucket from hooks")
+        workers = dist.get_world_size(model.process_group)
+        if workers != dist.get_world_size() and "job" not in settings:
+            raise Unsupported("this DDP spans only some ranks; give each group a job= of its own")
+        if settings.setdefault("min_workers", workers) != workers:
+            raise Unsupported("DDP needs every rank; to lose some, use ringsum.torch.DataParallel")
+        settings.setdefault("name", os.environ.get("RINGSUM_NAME") or f"w{dist.get_rank()}")
+        settings |= {"workers": workers, "history": 0}
+
+        parameters = {
+            name: parameter
+            for name, parameter in model.module.named_parameters()
+            if parameter.requires_grad and name not in model.parameters_to_ignore
+        }
+        self._exchange = Exchange(model.module, parameters, {}, quorum_timeout, settings)
+        self._given_scaler = scaler
+        self._loss_scale = 1.0
+        self._gradients: dict[Tensor, Tensor] = {}
+        self._buckets: list[tuple[Tensor, Tensor, Future[Tensor]]] = []
+        """Each one's first parameter, its buffer, and DDP's wait for it."""
+        self.ring = self._exchange.ring
+        self.last_step: Step | None = None
+
+    def state_dict(self) -> dict[str, Any]:
+        """This rank's residuals, by parameter, and the codec's state."""
+        return self._exchange.state_dict()
+
+    def load_state_dict(self, state: Mapping[str, Any]) -> None:
+        """Every rank calls it, between the same two steps."""
+        self._exchange.load_state_dict(state)
+
+    @cached_property
+    def _scaler(self) -> GradScaler | None:
+        scaler = self._given_scaler or find_scaler()
+        return scaler if scaler is not None and scaler.is_enabled() else None
+
+    def _add(self, bucket: GradBucket) -> Future[Tensor]:
+        if bucket.index() == 0:
+            self._gradients, self._buckets = {}, []
+            self._loss_scale = 1.0 if self._scaler is None else self._scaler.get_scale()
+            self._exchange.begin(1.0, self._loss_scale)
+        buffer, parameters = bucket.buffer(), bucket.parameters()
+        # A sparse gradient has a bucket to itself.
+        gradients = [buffer] if buffer.is_sparse else bucket.gradients()
+        for parameter, gradient in zip(parameters, gradients, strict=True):
+            self._gradients[parameter] = gradient
+            self._exchange.add(parameter, gradient)
+        future: Future[Tensor] = Future(devices=[buffer.device] if buffer.is_cuda else None)
+        self._buckets.append((parameters[0], buffer, future))
+        # A step commits whole or not at all, so no bucket is done before the last.
+        if bucket.is_last():
+            self._finish()
+        return future
+
+    @torch.no_grad()
+    def _finish(self) -> None:
+        outcome = self._exchange.finish()
+        self.last_step = outcome if isinstance(outcome, Step) else None
+        if isinstance(outcome, Step):
+            averages = self._exchange.averages(outcome, self._loss_scale, self._gradients)
+            for first, buffer, future in self._buckets:
+                future.set_result(averages[first] if buffer.is_sparse else buffer)
+        elif self._scaler is not None:
+            for first, buffer, future in self._buckets:
+                is_sparse = buffer.is_sparse
+                future.set_result(
+                    self._exchange.overflowed(first) if is_sparse else buffer.fill_(torch.inf)
+                )
+        else:
+            raise outcome
+
+
+def ddp_hook(state: HookState, bucket: GradBucket) -> Future[Tensor]:
+    """Averages a bucket over all ranks. Residuals belong to parameters, whatever their bucket."""
+    if not isinstance(state, HookState):
+        raise Unsupported("ddp_hook's state must be ringsum.torch.HookState(model)")
+    return state._add(bucket)

@@ -1,0 +1,270 @@
+"""`DataParallel`: makes each backward pass of an ordinary training loop one step of the ring.
+
+The rule that everything rests on: a synchronized `backward()` ends with the job's next outcome in
+`.grad`, whether this worker took part in that step or missed it. The rest of the loop cannot tell
+which, so its own clipping, schedule and scaler do to this replica what they did to the others.
+"""
+
+import logging
+import math
+from collections.abc import Iterable, Iterator, Sequence
+from contextlib import contextmanager
+from typing import Any, NoReturn
+
+import torch
+from torch import Tensor, nn
+from torch.amp.grad_scaler import GradScaler
+from torch.optim import Optimizer
+
+from ringsum.errors import BadInput
+from ringsum.step import Step
+from ringsum.torch import backward
+from ringsum.torch.buffers import Buffers
+from ringsum.torch.exchange import Exchange, Notes, Outcome
+from ringsum.torch.replica import FINGERPRINT_BITS, Replica, Stateful
+from ringsum.torch.support import Unsupported, check_layers, check_optimizers, check_parameters
+
+logger = logging.getLogger("ringsum")
+
+
+class DataParallel(nn.Module):
+    """Joins the job, and returns once `module` and `optimizer` are the same as on the others.
+
+    After `backward()`, each `.grad` is the average over the step's members, bit for bit the same
+    everywhere. A NaN or infinity on any worker makes every GradScaler skip the step. Without a
+    scaler, `backward()` raises `ringsum.BadInput` on all, and leaves every `.grad` None.
+
+    Args:
+        optimizer: One, or several.
+        scheduler: One, or several. By default, those that the optimizers have when training starts.
+        scaler: By default, the process's only GradScaler, if it has one when training starts.
+        also: More for a joiner to copy, such as an average of the weights. Each has a `state_dict`.
+        shared_buffers: Buffers that the forward pass changes, besides running statistics.
+        check_replicas: Raise `Diverged` on a worker whose weights differ from the majority's.
+        quorum_timeout: Seconds for which a step waits while too few workers are within reach.
+        settings: For `ringsum.join`.
+
+    Attributes:
+        module: The model that was wrapped.
+        ring: For its `name`, `members` and `leave()`.
+        last_step: The latest step, for its `members` and `report`. None if that was refused.
+    """
+
+    def __init__(
+        self,
+        module: nn.Module,
+        optimizer: Optimizer | Sequence[Optimizer],
+        *,
+        scheduler: Stateful | Sequence[Stateful] = (),
+        scaler: GradScaler | None = None,
+        also: Sequence[Stateful] = (),
+        shared_buffers: Iterable[str] = (),
+        check_replicas: bool = True,
+        quorum_timeout: float = 300.0,
+        **settings: Any,
+    ) -> None:
+        super().__init__()
+        optimizers = optimizer if isinstance(optimizer, Sequence) else [optimizer]
+        schedulers = scheduler if isinstance(scheduler, Sequence) else [scheduler]
+        parameters = {name: p for name, p in module.named_parameters() if p.requires_grad}
+        self._summed = list(parameters.values())
+        check_layers(module)
+        check_parameters(parameters)
+        check_optimizers(optimizers, set(self._summed))
+
+        self.module = module
+        self.require_backward_grad_sync = True  # DDP's name, since scripts set it directly.
+        self.last_step: Step | None = None
+        self._replica = Replica(module, optimizers, schedulers, scaler, also)
+        self._shared_buffers = Buffers(module, shared_buffers)
+        self._checks_replicas = check_replicas
+
+        self._weight = 1.0
+        self._forward_syncs = True
+        self._in_step = False
+        self._missed: Outcome | None = None
+        """The next outcome, if the others reached it without us."""
+        self._is_stale = False
+        """The model was replaced since the last outcome, so `.grad` may hold anything."""
+        self._unfit: Exception | None = None
+        """Why an optimizer must not use `.grad`."""
+
+        notes = {"(buffers)": self._shared_buffers.float_count, "(fingerprint)": FINGERPRINT_BITS}
+        settings |= {"save_state": self._replica.save, "load_state": self._load, "same_start": True}
+        self._exchange = Exchange(module, parameters, notes, quorum_timeout, settings)
+        self.ring = self._exchange.ring
+        self._hooks = [
+            *(p.register_post_accumulate_grad_hook(self._on_gradient) for p in self._summed),
+            *(each.register_step_pre_hook(self._before_update) for each in optimizers),
+        ]
+
+    @property
+    def step(self) -> int:
+        """The job's synchronized backward passes so far, those that overflowed too."""
+        self._start()
+        return self._replica.step
+
+    def steps(self, total: int) -> Iterator[int]:
+        """`range(total)`, except that a worker that joins or resumes starts where the job is."""
+        while self.step < total:
+            yield self.step
+
+    def forward(self, *args: Any, **kwargs: Any) -> Any:
+        marks = self._before_forward()
+        outputs = self.module(*args, **kwargs)
+        return self._after_forward(outputs, (args, kwargs), marks)
+
+    @contextmanager
+    def no_sync(self) -> Iterator[None]:
+        """Backward passes in here only accumulate. The first one outside sums it all."""
+        before, self.require_backward_grad_sync = self.require_backward_grad_sync, False
+        try:
+            yield
+        finally:
+            self.require_backward_grad_sync = before
+
+    def weigh(self, weight: float) -> None:
+        """Gives this worker's next gradient that much weight in the average, instead of 1.
+
+        With a loss that is a mean over frames, give their number. Every frame then counts alike.
+        """
+        if not 0 <= float(weight) < math.inf:
+            raise ValueError(f"a weight must be finite and not negative, and this is {weight}")
+        self._weight = float(weight)
+
+    def replay(self) -> bool:
+        """If this worker is behind, fills `.grad` as `backward()` would have, and returns True.
+
+        Optional: a loop that then skips its forward and backward pass catches up faster.
+        """
+        self._start()
+        outcome = self._missed or self._exchange.next_missed()
+        if outcome is not None:
+            self._deliver(outcome)
+        return outcome is not None
+
+    def close(self) -> None:
+        """Ends this worker, and leaves `module` an ordinary model. Exiting does it too."""
+        for hook in self._hooks:
+            hook.remove()
+        self.ring.close()
+
+    def get_extra_state(self) -> dict[str, Any]:
+        """What `state_dict()` holds besides the weights. Each worker's is its own."""
+        if self._missed is not None:
+            raise Unsupported("this worker is replaying a step; save after optimizer.step()")
+        return {"step": self._replica.step, **self._exchange.state_dict()}
+
+    def set_extra_state(self, state: dict[str, Any]) -> None:
+        if self._replica.joined_late:
+            logger.warning("%s: the job is running, so it overrides the checkpoint", self.ring.name)
+            return
+        self._exchange.load_state_dict(state)
+        self._replica.step = state["step"]
+
+    def __getstate__(self) -> NoReturn:
+        raise Unsupported("a worker cannot be copied or pickled; use its .module or state_dict()")
+
+    def _start(self) -> None:
+        if not self._replica.started:
+            self._is_stale = self._replica.joined_late
+            self._replica.start()
+
+    def _load(self, data: bytes) -> None:
+        self._replica.load(data)
+        if self._replica.started:
+            self._is_stale = True
+            self._exchange.discard()
+
+    @torch.compiler.disable
+    def _before_forward(self) -> dict[str, tuple[int, int]]:
+        self._start()
+        if torch.is_grad_enabled() and not backward.is_running():
+            self._in_step = False  # The last backward pass may have raised half way.
+            self._forward_syncs = self.require_backward_grad_sync
+            self._missed = self._missed or self._exchange.next_missed()
+        return self._shared_buffers.marks()
+
+    @torch.compiler.disable
+    def _after_forward(self, outputs: Any, inputs: Any, marks: dict[str, tuple[int, int]]) -> Any:
+        self._shared_buffers.check_unchanged(marks)
+        if self._missed is None:
+            return outputs
+        return backward.cut_off(outputs, inputs, self._on_gradient)
+
+    @torch.compiler.disable
+    def _on_gradient(self, leaf: Tensor) -> None:
+        if not (self._forward_syncs and self.require_backward_grad_sync):
+            self._unfit = Unsupported("the last backward pass before a step was inside no_sync()")
+            return
+        if not self._in_step:
+            self._begin()
+        if self._missed is None:
+            assert leaf.grad is not None
+            self._exchange.add(leaf, leaf.grad)
+
+    def _begin(self) -> None:
+        self._start()
+        self._in_step = True
+        self._unfit = Unsupported("the last backward pass raised, so its gradients were not summed")
+        backward.call_at_end(self._finish)
+        if self._missed is None:
+            self._exchange.begin(0 if self._is_stale else self._weight, self._replica.loss_scale())
+
+    @torch.compiler.disable
+    def _finish(self) -> None:
+        self._in_step = False
+        if self._missed is not None:
+            self._deliver(self._missed)
+            return
+        for parameter in self._summed:
+            # It was used only in an earlier pass, inside no_sync().
+            if parameter.grad is not None and not self._exchange.has(parameter):
+                self._exchange.add(parameter, parameter.grad)
+        self._deliver(self._exchange.finish(self._notes))
+
+    def _notes(self) -> Notes:
+        notes = {"(fingerprint)": self._replica.fingerprint()}
+        if self.ring.members[0] == self.ring.name:
+            notes["(buffers)"] = self._shared_buffers.encode()
+        return notes
+
+    @torch.no_grad()
+    def _deliver(self, outcome: Outcome) -> None:
+        gradients: dict[Tensor, Tensor] = {}
+        if isinstance(outcome, Step):
+            if self._checks_replicas:
+                self._replica.check(outcome.sums["(fingerprint)"], len(outcome.members))
+            self._shared_buffers.adopt(outcome.sums["(buffers)"])
+            scale = self._replica.loss_scale()
+            gradients = self._exchange.averages(outcome, scale, _reusable_gradients(self._summed))
+        elif self._replica.scaler is not None:
+            gradients = {p: self._exchange.overflowed(p) for p in self._summed}
+        for parameter in self._summed:
+            parameter.grad = gradients.get(parameter)
+
+        self._replica.step += 1
+        self._weight, self._missed, self._is_stale = 1.0, None, False
+        self.last_step = outcome if isinstance(outcome, Step) else None
+        self._unfit = outcome if isinstance(outcome, BadInput) else None
+        if self._unfit is not None and self._replica.scaler is None:
+            refusal, self._unfit = self._unfit, None
+            raise refusal
+
+    @torch.compiler.disable
+    def _before_update(self, optimizer: Optimizer, *_: object) -> None:
+        check_optimizers([optimizer], set(self._summed))
+        # A scaler calls a fused optimizer even after an overflow, and tells it so.
+        is_skipping = isinstance(self._unfit, BadInput) and hasattr(optimizer, "found_inf")
+        if self._unfit and not is_skipping and any(p.grad is not None for p in self._summed):
+            raise self._unfit
+
+
+def _reusable_gradients(parameters: Sequence[nn.Parameter]) -> dict[Tensor, Tensor]:
+    """Autograd may give two parameters the same memory, and then only one can keep it."""
+    owners = {
+        p.grad.untyped_storage().data_ptr(): (p, p.grad.detach())
+        for p in parameters
+        if p.grad is not None and not p.grad.is_sparse
+    }
+    return dict(owners.values())

@@ -1,0 +1,67 @@
+"""What cannot be trained correctly, and so is refused."""
+
+from collections.abc import Mapping, Sequence
+
+import torch
+from torch import nn
+from torch.nn.parallel import DistributedDataParallel
+from torch.optim import LBFGS, Optimizer
+
+from ringsum.errors import Error
+
+_DTYPES = (torch.float32, torch.bfloat16, torch.float16)
+
+
+class Unsupported(Error):
+    """The script does something that would train on wrong gradients. The message says what."""
+
+
+def check_parameters(parameters: Mapping[str, nn.Parameter]) -> torch.device:
+    """Returns the device that they are all on."""
+    if not parameters:
+        raise Unsupported("the model has no parameter that requires a gradient")
+    for name, parameter in parameters.items():
+        if nn.parameter.is_lazy(parameter):
+            raise Unsupported(f"parameter {name} has no shape yet; run one forward pass first")
+        if type(parameter.data) is not torch.Tensor or parameter.layout != torch.strided:
+            raise Unsupported(
+                f"parameter {name} is sharded, quantized or sparse; every worker must hold the "
+                "whole model in plain tensors"
+            )
+        if parameter.dtype not in _DTYPES:
+            raise Unsupported(
+                f"parameter {name} is {parameter.dtype}; sums are float32, so use that, bfloat16 "
+                "or float16"
+            )
+    device, *others = {parameter.device for parameter in parameters.values()}
+    if others or device.type not in ("cpu", "cuda"):
+        places = " and ".join(sorted(map(str, [device, *others])))
+        raise Unsupported(f"the model is on {places}; put it on the CPU or on one CUDA device")
+    return device
+
+
+def check_layers(module: nn.Module) -> None:
+    for name, layer in module.named_modules():
+        if isinstance(layer, DistributedDataParallel | nn.DataParallel):
+            raise Unsupported(
+                f"the model is already in a {type(layer).__name__}; wrap the bare model, or use "
+                "ringsum.torch.ddp_hook"
+            )
+        if isinstance(layer, nn.SyncBatchNorm):
+            raise Unsupported(
+                f"layer {name} is a SyncBatchNorm, which needs a process group that outlives no "
+                "failure; use BatchNorm, or ringsum.torch.ddp_hook"
+            )
+
+
+def check_optimizers(optimizers: Sequence[Optimizer], summed: set[nn.Parameter]) -> None:
+    for optimizer in optimizers:
+        if isinstance(optimizer, LBFGS):
+            raise Unsupported("LBFGS steers by each worker's own loss, so replicas would diverge")
+        for group in optimizer.param_groups:
+            if strays := [p for p in group["params"] if p.requires_grad and p not in summed]:
+                raise Unsupported(
+                    f"the optimizer holds a parameter of shape {tuple(strays[0].shape)} whose "
+                    "gradient is not summed, since it was frozen or outside the model when that "
+                    "was wrapped; wrap first, and freeze afterwards"
+                )

@@ -1,0 +1,73 @@
+"""Under DDP and the hook at 2 bits: checks conservation, a resumed run and refusals."""
+
+import copy
+
+import pytest
+import ringsum
+import torch
+import torch.distributed as dist
+from ringsum.torch import HookState, Unsupported, ddp_hook
+from torch import nn
+from torch.nn.parallel import DistributedDataParallel
+
+
+def hooked(module, job):
+    model = DistributedDataParallel(copy.deepcopy(module), bucket_cap_mb=0.01)
+    state, bucket_counts = HookState(model, job=job), []
+
+    def counting_hook(state, bucket):
+        if bucket.is_last():
+            bucket_counts.append(bucket.index() + 1)
+        return ddp_hook(state, bucket)
+
+    model.register_comm_hook(state, counting_hook)
+    return model, state, bucket_counts
+
+
+def gradients(model, step, factor=1.0):
+    generator = torch.Generator().manual_seed(10 * step + dist.get_rank())
+    model.zero_grad()
+    (model(torch.randn(8, 64, generator=generator)).square().mean() * factor).backward()
+    return nn.utils.parameters_to_vector(p.grad for p in model.parameters())
+
+
+def regrouping_buckets_loses_no_residual(module):
+    model, state, bucket_counts = hooked(module, "regrouped")
+    owed = sum(gradients(module, step) - gradients(model, step) for step in range(4))
+    residual = nn.utils.parameters_to_vector(state.state_dict()["residuals"].values())
+    assert bucket_counts[0] != bucket_counts[-1]
+    lost = owed - residual
+    dist.all_reduce(lost)
+    assert lost.norm() < 1e-4 * residual.norm()
+
+
+def a_resumed_run_continues_bit_for_bit(module):
+    model, state, _ = hooked(module, "first")
+    for step in range(3):
+        gradients(model, step)
+    resumed, resumed_state, _ = hooked(module, "second")
+    resumed_state.load_state_dict(state.state_dict())
+    for step in range(3, 6):
+        assert torch.equal(gradients(resumed, step), gradients(model, step))
+
+
+def a_nan_without_a_scaler_raises_on_every_rank(module):
+    model, *_ = hooked(module, "nan")
+    with pytest.raises(ringsum.BadInput, match="w1"):
+        gradients(model, 0, [1.0, torch.nan][dist.get_rank()])
+
+
+def going_on_without_a_rank_is_refused(module):
+    with pytest.raises(Unsupported, match="every rank"):
+        HookState(DistributedDataParallel(module), min_workers=1)
+
+
+if __name__ == "__main__":
+    dist.init_process_group("gloo")
+    torch.manual_seed(0)
+    layers = nn.Sequential(*(nn.Linear(64, 64) for _ in range(4)))
+    regrouping_buckets_loses_no_residual(layers)
+    a_resumed_run_continues_bit_for_bit(layers)
+    a_nan_without_a_scaler_raises_on_every_rank(layers)
+    going_on_without_a_rank_is_refused(layers)
+    dist.destroy_process_group()

@@ -1,0 +1,30 @@
+"""Starts the training scripts that lie beside this file, as real processes."""
+
+import sys
+from pathlib import Path
+
+import pytest
+import torch
+from ringsum.lab import Fleet
+
+# The models are tiny, and PyTorch's idle threads would spin against the other tests' processes.
+torch.set_num_threads(1)
+
+HERE = Path(__file__).parent
+NEEDS_GPU = pytest.mark.skipif(not torch.cuda.is_available(), reason="there is no CUDA device")
+DEVICES = ["cpu", pytest.param("cuda", marks=NEEDS_GPU)]
+
+
+def command(script, *arguments):
+    return [sys.executable, str(HERE / script), *map(str, arguments)]
+
+
+def run(workers, script, *arguments):
+    with Fleet(command(script, *arguments), workers, env={"OMP_NUM_THREADS": "1"}) as fleet:
+        fleet.start()
+        assert fleet.wait() == 0
+
+
+def assert_identical(replicas):
+    for replica in replicas[1:]:
+        torch.testing.assert_close(replica, replicas[0], rtol=0, atol=0)

@@ -1,0 +1,323 @@
+"""The wrapper's own promises, with workers that are threads of this process."""
+
+import copy
+import gc
+import io
+import weakref
+
+import pytest
+import ringsum
+import torch
+from launching import DEVICES, assert_identical
+from ringsum.torch import DataParallel, Diverged, Unsupported
+from torch import nn
+from torch.optim.lr_scheduler import StepLR
+from torch.utils.checkpoint import checkpoint
+
+WIDTH = 48
+
+
+@pytest.fixture
+def wrap(job):
+    models = []
+
+    def wrap(module, optimizer=None, rank=0, workers=1, **settings):
+        optimizer = optimizer or torch.optim.SGD(module.parameters(), lr=0.1)
+        place = {"coordinator": job.coordinator.url, "state_dir": job.state_dir}
+        model = DataParallel(
+            module, optimizer, name=f"w{rank}", workers=workers, **place, **settings
+        )
+        models.append(weakref.ref(model))
+        return model, optimizer
+
+    yield wrap
+    job.each(filter(None, (model() for model in models)), DataParallel.close)
+
+
+def network():
+    return nn.Sequential(nn.Linear(WIDTH, WIDTH), nn.BatchNorm1d(WIDTH), nn.Linear(WIDTH, WIDTH))
+
+
+def batch(rank=0, step=0):
+    return torch.randn(8, WIDTH, generator=torch.Generator().manual_seed(100 * step + rank))
+
+
+def loss(model, rank=0, step=0):
+    x = batch(rank, step).to(next(model.parameters()).device)
+    return (model(x) - x.flip(1)).square().mean()
+
+
+@pytest.mark.parametrize("device", DEVICES)
+def test_a_resumed_run_continues_bit_for_bit(job, wrap, device):
+    start = network()
+
+    def train(name, last_step, saved=None):
+        def worker(rank):
+            module = copy.deepcopy(start).to(device)
+            optimizer = torch.optim.AdamW(module.parameters(), lr=0.01)
+            model, _ = wrap(module, optimizer, rank, 2, job=name)
+            parts = {"model": model, "optimizer": optimizer, "schedule": StepLR(optimizer, 2, 0.9)}
+            for key, state in saved[rank].items() if saved else ():
+                parts[key].load_state_dict(state)
+            states = {}
+            for step in model.steps(last_step):
+                loss(model, rank, step).backward()
+                optimizer.step()
+                parts["schedule"].step()
+                optimizer.zero_grad()
+                torch.save(
+                    {k: part.state_dict() for k, part in parts.items()}, file := io.BytesIO()
+                )
+                states[model.step] = torch.load(io.BytesIO(file.getvalue()))
+            return states
+
+        # Backward passes on a GPU share one thread, where a worker that waits would block the rest.
+        return job.each(range(2), torch.autograd.set_multithreading_enabled(False)(worker))
+
+    def tensors(state):
+        weights = dict(state["model"])
+        extra = weights.pop("_extra_state")
+        return weights, extra["residuals"], extra["codec"]
+
+    straight = train("first", 6)
+    resumed = train("second", 6, [states[3] for states in straight])
+    for ours, theirs in zip(resumed, straight, strict=True):
+        assert list(ours) == [4, 5, 6]
+        assert_identical([tensors(ours[6]), tensors(theirs[6])])
+        assert tensors(ours[6])[1]["0.weight"].any()
+
+
+def test_another_workers_checkpoint_does_not_multiply_its_residual(job, wrap, caplog):
+    models = job.each(range(2), lambda rank: wrap(network(), rank=rank, workers=2)[0])
+    job.each(models, lambda model: loss(model).backward())
+    saved = models[0].state_dict()
+    job.each(models, lambda model: model.load_state_dict(saved))
+    residuals = [model.get_extra_state()["residuals"]["0.weight"] for model in models]
+    assert [bool(residual.any()) for residual in residuals] == [True, False]
+    assert "the checkpoint is w0's" in caplog.text
+
+
+def test_a_changing_loss_scale_changes_no_bit_of_the_residuals_or_weights(wrap):
+    start = network()
+
+    def train(scaler, job):
+        model, optimizer = wrap(copy.deepcopy(start), scaler=scaler, job=job)
+        model.load_state_dict(first.setdefault("state", copy.deepcopy(model.state_dict())))
+        for step in model.steps(6):
+            scaler.scale(loss(model, step=step)).backward()
+            scaler.step(optimizer)
+            scaler.update()
+            optimizer.zero_grad()
+        return model.module.state_dict(), model.get_extra_state()["residuals"]
+
+    first = {}  # Both jobs take one codec state, and so the same rotations.
+    growing = torch.amp.GradScaler("cpu", growth_interval=1)
+    assert_identical([train(growing, "a"), train(torch.amp.GradScaler("cpu", enabled=False), "b")])
+    assert growing.get_scale() == 2**22
+
+
+def test_gradients_are_handed_in_during_backward_and_not_copied(wrap, monkeypatch):
+    model, _ = wrap(network())
+    handed_in, add = {}, ringsum.Pending.add
+
+    def watch(pending, name, values):
+        handed_in[name.partition(":")[2]] = (
+            values.ctypes.data,
+            model.module[0].weight.grad is None,
+        )
+        add(pending, name, values)
+
+    monkeypatch.setattr(ringsum.Pending, "add", watch)
+    loss(model).backward()
+    assert handed_in["2.weight"] == (model.module[2].weight.grad.data_ptr(), True)
+
+
+def test_parameters_whose_gradients_share_memory_each_get_their_own_average(wrap):
+    class Pair(nn.Module):
+        def __init__(self):
+            super().__init__()
+            self.left, self.right = (nn.Parameter(torch.zeros(8 * WIDTH)) for _ in range(2))
+
+        def forward(self, x):
+            return self.left.view_as(x) + self.right.view_as(x)
+
+    model, _ = wrap(Pair())
+    loss(model).backward()
+    assert not torch.equal(model.module.left.grad, model.module.right.grad)
+
+
+def test_a_nan_without_a_scaler_raises_on_all_and_training_can_go_on(job, wrap):
+    models = job.each(range(2), lambda rank: wrap(network(), rank=rank, workers=2)[0])
+    errors = job.errors(range(2), lambda r: (loss(models[r]) * [1, torch.nan][r]).backward())
+    assert [(type(error), error.worker) for error in errors] == [(ringsum.BadInput, "w1")] * 2
+    assert all(p.grad is None for model in models for p in model.parameters())
+    job.each(range(2), lambda rank: loss(models[rank], rank).backward())
+    assert_identical([[p.grad for p in model.parameters()] for model in models])
+
+
+def test_an_overflow_never_reaches_an_optimizer_that_the_scaler_does_not_guard(wrap):
+    model, optimizer = wrap(network(), scaler=torch.amp.GradScaler("cpu"))
+    (loss(model) * torch.nan).backward()
+    with pytest.raises(ringsum.BadInput):
+        optimizer.step()
+
+
+def test_a_worker_whose_own_loop_changes_its_weights_is_stopped_alone(job, wrap):
+    def train(rank):
+        model, optimizer = wrap(network(), rank=rank, workers=3)
+        optimizer.param_groups[0]["lr"] = 0.2 if rank == 1 else 0.1
+        for step in model.steps(2):
+            loss(model, rank, step).backward()
+            optimizer.step()
+
+    assert [type(error) for error in job.errors(range(3), train)] == [
+        type(None),
+        Diverged,
+        type(None),
+    ]
+
+
+def test_a_joiner_copies_what_also_names(job, wrap):
+    average = nn.Linear(2, 2)
+    first, _ = wrap(network(), also=[average])
+
+    def step_until_joined():
+        while not first.last_step or len(first.last_step.members) < 2:
+            first.zero_grad()
+            loss(first).backward()
+
+    stepping = job.start(step_until_joined)
+    while first.last_step is None:
+        assert not stepping.done()
+    copied = nn.Linear(2, 2)
+    second, _ = wrap(network(), rank=1, also=[copied])
+    while not second.last_step or len(second.last_step.members) < 2:
+        second.zero_grad()
+        loss(second).backward()
+    stepping.result()
+    assert_identical([average.state_dict(), copied.state_dict()])
+    assert first.step == second.step
+
+
+def test_sparse_and_dense_optimizers_keep_compressed_replicas_identical(job, wrap):
+    def train(rank):
+        module = nn.Sequential(nn.Embedding(50, WIDTH, sparse=True), nn.Linear(WIDTH, 1))
+        optimizers = [
+            torch.optim.SparseAdam([module[0].weight]),
+            torch.optim.Adam(module[1].parameters()),
+        ]
+        model, _ = wrap(module, optimizers, rank, 2)
+        before = module[0].weight.detach().clone()
+        for step in model.steps(3):
+            model(torch.tensor([step, 10 + rank])).sum().backward()
+            for optimizer in optimizers:
+                optimizer.step()
+                optimizer.zero_grad()
+        assert (module[0].weight != before).any(1).nonzero()[:, 0].tolist() == [0, 1, 2, 10, 11]
+        return module.state_dict()
+
+    assert_identical(job.each(range(2), train))
+
+
+def test_a_closed_worker_lets_its_model_be_freed(wrap):
+    model = wrap(network())[0]
+    loss(model).backward()
+    module = weakref.ref(model.module)
+    model.close()
+    del model
+    gc.collect()
+    assert module() is None
+
+
+class Counting(nn.Linear):
+    def __init__(self):
+        super().__init__(WIDTH, WIDTH)
+        self.register_buffer("total", torch.tensor([-torch.inf, 0.0], dtype=torch.float64))
+
+    def forward(self, x):
+        self.total = self.total + x.sum()
+        return super().forward(x)
+
+
+def test_a_buffer_that_changes_is_refused_unless_it_is_shared(job, wrap):
+    with pytest.raises(Unsupported, match="shared_buffers"):
+        loss(wrap(Counting(), job="unshared")[0])
+
+    def total(rank):
+        model, _ = wrap(Counting(), rank=rank, workers=2, shared_buffers=["total"])
+        loss(model, rank).backward()
+        return model.module.total.tolist()
+
+    assert job.each(range(2), total) == [[-torch.inf, float(batch(0).sum())]] * 2
+
+
+@pytest.mark.parametrize(
+    ("module", "message"),
+    [
+        (nn.Linear(2, 2).double(), "float64"),
+        (nn.Linear(2, 2, device="meta"), "on meta"),
+        (nn.LazyLinear(2), "no shape yet"),
+        (nn.SyncBatchNorm(2), "SyncBatchNorm"),
+        (nn.Linear(2, 2).requires_grad_(False), "no parameter"),
+    ],
+)
+def test_a_model_that_cannot_be_trained_is_refused_before_joining(module, message):
+    with pytest.raises(Unsupported, match=message):
+        DataParallel(module, torch.optim.SGD(module.parameters(), lr=0.1))
+
+
+def test_an_optimizer_that_would_diverge_is_refused_before_joining():
+    module = network()
+    with pytest.raises(Unsupported, match="LBFGS"):
+        DataParallel(module, torch.optim.LBFGS(module.parameters()))
+    with pytest.raises(Unsupported, match="not summed"):
+        DataParallel(module[0], torch.optim.SGD(module.parameters(), lr=0.1))
+
+
+def test_a_parameter_that_was_frozen_when_wrapped_cannot_be_trained_later(wrap):
+    module = network()
+    module[0].requires_grad_(False)
+    model, optimizer = wrap(module)
+    module[0].requires_grad_(True)
+    loss(model).backward()
+    with pytest.raises(Unsupported, match="not summed"):
+        optimizer.step()
+
+
+def test_an_optimizer_cannot_step_on_gradients_that_were_never_summed(wrap):
+    model, optimizer = wrap(network())
+    with model.no_sync():
+        loss(model).backward()
+    with pytest.raises(Unsupported, match="no_sync"):
+        optimizer.step()
+
+
+def test_a_backward_pass_that_raises_half_way_leaves_no_trace(wrap):
+    model, optimizer = wrap(network(), bits=32)
+    failing = model.module[0].weight.register_hook(lambda _: 1 / 0)
+    with pytest.raises(ZeroDivisionError):
+        loss(model, step=1).backward()
+    with pytest.raises(Unsupported, match="raised"):
+        optimizer.step()
+    failing.remove()
+    optimizer.zero_grad()
+    loss(model).backward()
+    expected = torch.autograd.grad(loss(model), list(model.parameters()))
+    assert_identical([[p.grad for p in model.parameters()], list(expected)])
+    assert model.step == 1
+
+
+def test_a_parameter_that_reentrant_checkpoints_visit_twice_is_refused(wrap):
+    class Twice(nn.Linear):
+        def forward(self, x):
+            once = checkpoint(super().forward, x.requires_grad_(), use_reentrant=True)
+            return checkpoint(super().forward, once, use_reentrant=True)
+
+    with pytest.raises(Unsupported, match="use_reentrant=False"):
+        loss(wrap(Twice(WIDTH, WIDTH))[0]).backward()
+
+
+def test_a_scaler_that_could_be_another_models_is_not_guessed(wrap):
+    scalers = [torch.amp.GradScaler("cpu") for _ in range(2)]
+    with pytest.raises(Unsupported, match="scaler="):
+        scalers[0].scale(loss(wrap(network())[0]))

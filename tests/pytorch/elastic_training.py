@@ -15,7 +15,7 @@ import torch
 from torch import nn
 
 WORKERS, WIDTH, MICRO_BATCHES = 3, 32, 2
-FAULT_STEP, OVERFLOW_STEP, RETURN_STEP = 5, 9, 20
+FAULT_STEP, OVERFLOW_STEP = 5, 9
 
 
 class Trainer:
@@ -27,7 +27,7 @@ class Trainer:
         self.optimizer = torch.optim.SGD(self.module.parameters(), lr=0.05, momentum=0.8)
 
     def finish_setting_up(self):
-        self.scheduler = torch.optim.lr_scheduler.StepLR(self.optimizer, step_size=4, gamma=0.8)
+        self.scheduler = torch.optim.lr_scheduler.CosineAnnealingWarmRestarts(self.optimizer, 7)
         self.scaler = torch.amp.GradScaler(self.device, init_scale=64, growth_interval=6)
 
     def loss(self, model, rank, step, micro):
@@ -53,7 +53,7 @@ class Trainer:
         }
 
 
-def main(directory, device, fault, loop, ballast):
+def main(directory, device, fault, loop, ballast, return_step):
     rank = int(os.environ["RANK"])
     trainer = Trainer(rank, device)
     if int(ballast):
@@ -84,9 +84,9 @@ def main(directory, device, fault, loop, ballast):
 
         weights = int(model.last_step.sums["(weight)"][0]) if model.last_step else 0
         counted[model.step - 1] = [worker for worker in range(WORKERS) if weights >> worker & 1]
-        if model.step > RETURN_STEP and weights == 2**WORKERS - 1:
+        if model.step > int(return_step) and weights == 2**WORKERS - 1:
             break
-        if rank != 2 and model.step > RETURN_STEP:
+        if rank != 2 and model.step > int(return_step):
             time.sleep(0.1)  # Keeps the run short, however long the return takes.
     torch.save(
         {"state": trainer.state(), "counted": counted, **passes}, Path(directory, f"{rank}.pt")

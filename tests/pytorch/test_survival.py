@@ -4,22 +4,24 @@ import threading
 
 import pytest
 import torch
-from elastic_training import FAULT_STEP, MICRO_BATCHES, OVERFLOW_STEP, RETURN_STEP, WORKERS, Trainer
+from elastic_training import FAULT_STEP, MICRO_BATCHES, OVERFLOW_STEP, WORKERS, Trainer
 from launching import DEVICES, assert_identical, command
 from ringsum.lab import Fleet
 
+RETURN_STEP = 20
 
-def train(directory, fault, loop="plain", device="cpu", ballast=0, **settings):
-    """Brings worker 2 back when the others reach RETURN_STEP, and returns what each saved."""
+
+def train(directory, fault, loop="plain", device="cpu", ballast=0, back_at=RETURN_STEP, **settings):
+    """Brings worker 2 back when the others reach `back_at`, and returns what each saved."""
     due = threading.Event()
 
     def watch(worker, line, _):
         print(worker, line)
-        if line == f"step {RETURN_STEP}":
+        if line == f"step {back_at}":
             due.set()
 
     env = {f"RINGSUM_{key.upper()}": str(value) for key, value in settings.items()}
-    script = command("elastic_training.py", directory, device, fault, loop, ballast)
+    script = command("elastic_training.py", directory, device, fault, loop, ballast, back_at)
     with Fleet(script, WORKERS, env={"OMP_NUM_THREADS": "1", **env}, output=watch) as fleet:
         fleet.start()
         while not due.wait(0.1):
@@ -30,7 +32,7 @@ def train(directory, fault, loop="plain", device="cpu", ballast=0, **settings):
     results = [torch.load(directory / f"{rank}.pt", "cpu") for rank in range(WORKERS)]
     assert_identical([result["state"] for result in results])
     assert results[0]["counted"][OVERFLOW_STEP] == []
-    assert results[0]["counted"][RETURN_STEP - 1] == [0, 1]
+    assert results[0]["counted"][back_at - 1] == [0, 1]
     return results
 
 
@@ -66,8 +68,8 @@ def test_a_loop_that_calls_replay_skips_forward_passes_too(tmp_path):
 
 
 def test_a_worker_too_far_behind_takes_a_copy_in_the_middle_of_its_step(tmp_path):
-    # Members keep 128 MiB of steps whatever `history` says, so the steps must be large.
-    survivor, _, paused = train(tmp_path, "SIGSTOP", bits=32, history=2, ballast=1 << 22)
+    # Members keep 128 steps, and more while they fit in 128 MiB.
+    survivor, _, paused = train(tmp_path, "SIGSTOP", bits=32, ballast=1 << 19, back_at=150)
     assert_only_fresh_gradients_counted(survivor)
     assert OVERFLOW_STEP not in paused["counted"]
 

@@ -10,7 +10,7 @@ import numpy as np
 import torch
 from torch import Tensor, nn
 
-from ringsum.errors import BadInput, OutcomeUnknown, StaleGradient, StepAborted
+from ringsum.errors import BadInput, Error, OutcomeUnknown, StaleGradient, StepAborted
 from ringsum.joining import join
 from ringsum.ring import Pending
 from ringsum.step import Array, Step
@@ -71,6 +71,8 @@ class Exchange:
 
     def begin(self, weight: float, loss_scale: float) -> None:
         """Gradients are unscaled on the way in, so that a residual outlives a change of scale."""
+        if loss_scale == 0:
+            raise Error("the loss scale has fallen to zero: no scale made the gradients finite")
         self._bridge.flush()
         self.discard()
         self._weight, self._factor = weight, weight / loss_scale

@@ -239,7 +239,10 @@ class DataParallel(nn.Module):
             scale = self._replica.loss_scale()
             gradients = self._exchange.averages(outcome, scale, _reusable_gradients(self._summed))
         elif self._replica.scaler is not None:
-            gradients = {p: self._exchange.overflowed(p) for p in self._summed}
+            # Only where an optimizer will zero it, or the next step would overflow too.
+            groups = (group for each in self._replica.optimizers for group in each.param_groups)
+            updated = {parameter for group in groups for parameter in group["params"]}
+            gradients = {p: self._exchange.overflowed(p) for p in self._summed if p in updated}
         for parameter in self._summed:
             parameter.grad = gradients.get(parameter)
 

@@ -12,6 +12,7 @@ TEST_JOBS ?= $(shell echo $$(( $$(nproc) / 4 )))
 
 .PHONY: build demo test lint bench accuracy bench-codec wheel toolchain everything
 .PHONY: simulate planted-bugs fuzz faults recovery
+.PHONY: bench-pytorch speech
 
 # A release build, in .venv.
 build: toolchain
@@ -41,6 +42,15 @@ bench: everything $(if $(ROWS),,bench-codec)
 bench-codec: toolchain
 	cargo run --release -p ringsum-codec --example speed -- threads=1
 	cargo run --release -p ringsum-codec --example speed -- threads=4
+
+# PyTorch on shaped links: ringsum against Gloo, its float16 hook and PowerSGD. Needs root.
+bench-pytorch: everything
+	scripts/install-debian $(LAB_PACKAGES) $(SPEECH_PACKAGES)
+	$(PYTHON) -m benchmarks.pytorch
+
+speech: everything
+	scripts/install-debian $(SPEECH_PACKAGES)
+	.venv/bin/ringsum run -n 8 --restarts 1 -- $(PYTHON) examples/speech/train.py
 
 # Takes hours, and resumes if stopped. `make accuracy STUDY=short` takes a minute.
 # BLAS gets one thread because the benchmark has its own.

@@ -1,0 +1,1 @@
+"""What PyTorch training gains on slow links, and what it pays for copies on a GPU."""

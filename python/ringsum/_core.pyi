@@ -11,6 +11,18 @@ VERSION: str
 
 def simd_level() -> str: ...
 
+class PlanCost:
+    schedule: str
+    chunks: int
+    hops: int
+    sockets: int
+    compression: float
+    mean_bytes: float
+    busiest_bytes: float
+    uplink_bytes: float
+
+def plan_cost(racks: Sequence[int], schedule: str, bits: int, values: int) -> PlanCost: ...
+
 class Log:
     def read(self) -> tuple[int, str] | None: ...
 

@@ -10,6 +10,7 @@
 
 mod bits;
 mod chunks;
+pub mod model;
 mod schedule;
 mod tree;
 mod turns;
@@ -18,6 +19,7 @@ use std::cmp::Reverse;
 use std::ops::Range;
 
 pub use schedule::{Schedule, UnknownSchedule};
+pub use tree::Site;
 use tree::{Group, Tree};
 use turns::Turns;
 
@@ -80,20 +82,21 @@ pub struct Plan {
 }
 
 impl Plan {
-    /// Plans a step for one member per entry of `racks`, which is sorted by rack.
+    /// Plans a step for one member per entry of `sites`, which is sorted by rack and machine.
     ///
     /// `bits` is the width of the result, and `result_len` its bytes for a range of blocks.
     ///
     /// # Panics
     /// If there are no members.
-    pub fn new(
-        racks: &[&str],
+    pub fn new<'a>(
+        sites: &[impl Into<Site<'a>> + Copy],
         schedule: Schedule,
         bits: u8,
         block_count: usize,
         result_len: &dyn Fn(Range<usize>) -> usize,
     ) -> Self {
-        assert!(!racks.is_empty(), "a ring has at least one member");
+        let sites = &Vec::from_iter(sites.iter().map(|&site| site.into()));
+        assert!(!sites.is_empty(), "a ring has at least one member");
         // A tiny step costs the latency of its hops, not the time of its bytes.
         let tiny = chunks::is_tiny(result_len(0..block_count));
         let schedule = match schedule {
@@ -102,10 +105,10 @@ impl Plan {
             chosen => chosen,
         };
         let (tree, reduce, gather) = match schedule {
-            Schedule::Flat => (Tree::flat(racks.len()), Path::Ring, Path::Ring),
-            Schedule::Nested | Schedule::Auto => (Tree::new(racks, 4), Path::BothWays, Path::Ring),
-            Schedule::Direct if tiny => (Tree::new(racks, 16), Path::Star, Path::Star),
-            Schedule::Direct => (Tree::new(racks, 16), Path::Star, Path::Ring),
+            Schedule::Flat => (Tree::flat(sites.len()), Path::Ring, Path::Ring),
+            Schedule::Nested | Schedule::Auto => (Tree::new(sites, 4), Path::BothWays, Path::Ring),
+            Schedule::Direct if tiny => (Tree::new(sites, 16), Path::Star, Path::Star),
+            Schedule::Direct => (Tree::new(sites, 16), Path::Star, Path::Ring),
         };
         let turns = Turns::new(&tree);
         let bounds = chunks::cut(block_count, result_len, turns.periods());

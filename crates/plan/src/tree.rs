@@ -1,11 +1,28 @@
-//! The tree of groups over the members. Each rack is a subtree, so little traffic leaves it.
+//! The tree of groups over the members. Each machine and each rack is a subtree, so that little
+//! traffic leaves it.
 
 use std::iter;
+use std::net::IpAddr;
 use std::ops::Range;
 
 /// Beside racks three times its size, a rack with fewer members than this joins a neighbour.
 /// Alone, its members would each need a connection to many members of every other rack.
 const SMALLEST_RACK: usize = 12;
+
+/// Where a member is.
+#[derive(Clone, Copy, Debug)]
+pub struct Site<'a> {
+    /// Empty if none is given.
+    pub rack: &'a str,
+    /// `None` for a member that has a machine to itself.
+    pub machine: Option<IpAddr>,
+}
+
+impl<'a> From<&'a str> for Site<'a> {
+    fn from(rack: &'a str) -> Self {
+        Self { rack, machine: None }
+    }
+}
 
 /// Two or more members, or groups, that sum among themselves.
 #[derive(Debug)]
@@ -40,10 +57,20 @@ impl Tree {
         tree
     }
 
-    /// Groups of about `arity` parts: first inside each rack, then across racks.
-    pub fn new(racks: &[&str], arity: usize) -> Self {
-        let mut tree = Self::ungrouped(racks.len());
-        let roots = merged_racks(racks).into_iter().map(|rack| tree.join(rack.collect(), arity, 0));
+    /// Groups of about `arity` parts: inside each machine, then inside each rack, then across racks.
+    pub fn new(sites: &[Site], arity: usize) -> Self {
+        let mut tree = Self::ungrouped(sites.len());
+        let same_machine = |&a: &usize, &b: &usize| {
+            sites[a].machine.is_some() && sites[a].machine == sites[b].machine
+        };
+        let racks = Vec::from_iter(merged_racks(sites).into_iter().map(|rack| {
+            let members = Vec::from_iter(rack);
+            Vec::from_iter(
+                members.chunk_by(same_machine).map(|machine| tree.join(machine.to_vec(), arity, 0)),
+            )
+        }));
+        let level = tree.level_count();
+        let roots = racks.into_iter().map(|machines| tree.join(machines, arity, level));
         let roots = roots.collect();
         tree.join(roots, arity, tree.level_count());
         tree
@@ -101,8 +128,8 @@ impl Tree {
 }
 
 /// The members of each rack, after those that are too small have joined a neighbour.
-fn merged_racks(racks: &[&str]) -> Vec<Range<usize>> {
-    let sizes = || racks.chunk_by(|a, b| a == b).map(<[_]>::len);
+fn merged_racks(sites: &[Site]) -> Vec<Range<usize>> {
+    let sizes = || sites.chunk_by(|a, b| a.rack == b.rack).map(<[_]>::len);
     let smallest = (sizes().max().unwrap_or(0) / 3).min(SMALLEST_RACK);
     let mut merged: Vec<Range<usize>> = Vec::new();
     let (mut start, mut end) = (0, 0);

@@ -396,8 +396,15 @@ impl Record {
     }
 
     fn put_in_order(mut self) -> Self {
-        self.members
-            .sort_by_cached_key(|seat| (seat.worker.rack.clone(), seat.worker.name.clone()));
+        // A machine goes where its first member's name does, so the order owes nothing to addresses.
+        self.members.sort_by(|a, b| a.worker.name.cmp(&b.worker.name));
+        let mut machines = BTreeMap::new();
+        for (index, seat) in self.members.iter().enumerate() {
+            machines.entry(seat.worker.address.ip()).or_insert(index);
+        }
+        self.members.sort_by_cached_key(|Seat { worker, .. }| {
+            (worker.rack.clone(), machines[&worker.address.ip()])
+        });
         let surplus = self.write_offs.len().saturating_sub(WRITE_OFFS_KEPT);
         let old = self.write_offs.iter().take_while(|lost| lost.ring != self.ring.number).count();
         self.write_offs.drain(..surplus.min(old));

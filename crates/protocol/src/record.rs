@@ -171,7 +171,7 @@ pub struct Record {
     pub quorum: Quorum,
     /// Where this ring starts, and so the fate of the last ring's attempt in flight.
     pub start: Position,
-    /// In ring order: by rack, then by name.
+    /// In ring order: by rack, then by machine, then by name.
     pub members: Vec<Seat>,
     pub absent: Vec<Absentee>,
     /// The most recent, oldest first.

@@ -4,6 +4,7 @@ mod caller;
 mod config;
 mod coordinator;
 mod observer;
+mod plan;
 mod ring;
 
 use pyo3::prelude::*;
@@ -12,6 +13,7 @@ use pyo3::prelude::*;
 fn _core(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add("VERSION", ringsum::VERSION)?;
     module.add_function(wrap_pyfunction!(simd_level, module)?)?;
+    module.add_function(wrap_pyfunction!(plan::plan_cost, module)?)?;
     module.add_class::<config::Config>()?;
     module.add_class::<config::Log>()?;
     module.add_class::<coordinator::Coordinator>()?;

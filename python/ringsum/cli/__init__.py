@@ -6,7 +6,7 @@ from types import FrameType
 
 import typer
 
-from ringsum.cli import bench, check, coordinator, doctor, lab, run, status
+from ringsum.cli import bench, check, coordinator, doctor, lab, plan, run, status
 from ringsum.errors import Error
 
 # Options after the first word of a worker's command belong to that command.
@@ -24,6 +24,7 @@ app.command()(coordinator.coordinator)
 app.command()(status.status)
 app.command()(doctor.doctor)
 app.command()(bench.bench)
+app.command()(plan.plan)
 app.command()(check.check)
 
 

@@ -3,9 +3,10 @@
 //! `cargo test -p ringsum-plan budgets -- --nocapture` prints the figures.
 
 use ringsum_plan::Schedule::{self, Auto, Direct, Flat, Nested};
+use ringsum_plan::model::Cost;
+use ringsum_plan::{Plan, Site};
 
-use crate::cost::Cost;
-use crate::step::{Step, uneven_racks};
+use crate::step::{Step, message_len, uneven_racks};
 
 const VALUES: usize = 12_000_000;
 
@@ -87,4 +88,19 @@ fn error_is_small_at_256_members_and_grows_by_less_than_a_fifth_up_to_1000() {
 fn a_tiny_step_takes_one_hop_each_way_for_each_level() {
     assert_eq!(cost(&[16], Auto, 1024).depth, 2);
     assert_eq!(cost(&[16; 16], Auto, 1024).depth, 4);
+}
+
+#[test]
+fn eight_members_of_a_machine_load_its_link_little_more_than_one_would() {
+    let site =
+        |member: usize| Site { rack: "", machine: Some([10, 0, 0, member as u8 / 8].into()) };
+    let sites = Vec::from_iter((0..8 * 13).map(site));
+    let plan = Plan::new(&sites, Auto, 2, 50_000, &|blocks| message_len(blocks, 2));
+    let mut bits = 0;
+    for route in (0..8).flat_map(|member| plan.routes(member)) {
+        bits += route.parent.filter(|hop| hop.member >= 8).map_or(0, |hop| hop.bits.into());
+        bits += 2 * route.result_to.iter().filter(|&&to| to >= 8).count();
+    }
+    let alone = 2.0 * 2.0 * 12.0 / 13.0;
+    assert!((bits as f64) < 1.5 * alone * plan.chunk_count() as f64);
 }

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use ringsum_codec::Layout;
-use ringsum_plan::{Plan, Route, Schedule};
+use ringsum_plan::{Plan, Route, Schedule, Site};
 use ringsum_protocol::{Incarnation, Record};
 
 pub struct Chunk {
@@ -41,9 +41,11 @@ impl Routing {
         bits: u8,
         layout: &Layout,
     ) -> Self {
-        let racks = Vec::from_iter(record.members.iter().map(|seat| seat.worker.rack.as_str()));
+        let workers = record.members.iter().map(|seat| &seat.worker);
+        let sites =
+            Vec::from_iter(workers.map(|w| Site { rack: &w.rack, machine: Some(w.address.ip()) }));
         let result_len = |blocks| layout.message_len(blocks, bits);
-        let plan = Plan::new(&racks, schedule, bits, layout.block_count(), &result_len);
+        let plan = Plan::new(&sites, schedule, bits, layout.block_count(), &result_len);
 
         let mut chunks = Vec::new();
         let mut chunks_of = vec![Vec::new(); layout.tensors().len()];

@@ -1,8 +1,17 @@
-//! What a plan costs, worked out from its routes alone.
+//! What a step would cost a whole fleet, worked out from its routes alone.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
-use crate::step::{Step, message_len};
+use crate::{Plan, Route, Schedule};
+
+const BLOCK_VALUES: usize = 256;
+const SCALE_BYTES: usize = 2;
+
+/// As the codec has it for a large tensor.
+pub fn message_len(blocks: Range<usize>, bits: u8) -> usize {
+    blocks.len() * (BLOCK_VALUES * usize::from(bits) / 8 + SCALE_BYTES)
+}
 
 /// A message's header and its TLS record.
 const FRAMING_BYTES: usize = 35;
@@ -11,6 +20,8 @@ const FRAMING_BYTES: usize = 35;
 pub struct Cost {
     /// A float32 ring's bytes over ours.
     pub compression: f64,
+    /// The mean of the bytes that members send.
+    pub mean_bytes: f64,
     /// The most bytes that a member sends or receives, over the mean.
     pub imbalance: f64,
     /// The most bytes that enter or leave a rack, in members' mean loads.
@@ -23,7 +34,32 @@ pub struct Cost {
     pub error: f64,
 }
 
+/// Every member's routes for one step.
+pub struct Step {
+    pub plan: Plan,
+    /// By member, then by chunk.
+    pub routes: Vec<Vec<Route>>,
+    pub rack_of: Vec<usize>,
+    pub values: usize,
+    pub bits: u8,
+}
+
 impl Step {
+    pub fn new(rack_sizes: &[usize], schedule: Schedule, bits: u8, values: usize) -> Self {
+        let racks = rack_sizes.iter().enumerate();
+        let rack_of: Vec<usize> = racks.flat_map(|(rack, &size)| vec![rack; size]).collect();
+        let names: Vec<String> = rack_of.iter().map(|rack| format!("r{rack:04}")).collect();
+        let names: Vec<&str> = names.iter().map(String::as_str).collect();
+        let block_count = values.div_ceil(BLOCK_VALUES);
+        let plan = Plan::new(&names, schedule, bits, block_count, &|b| message_len(b, bits));
+        let routes = (0..names.len()).map(|member| plan.routes(member)).collect();
+        Self { plan, routes, rack_of, values, bits }
+    }
+
+    pub fn owner(&self, chunk: usize) -> usize {
+        self.routes.iter().position(|routes| routes[chunk].parent.is_none()).unwrap()
+    }
+
     pub fn cost(&self) -> Cost {
         let members = self.routes.len();
         // Each of these holds what goes out, and what comes in.
@@ -48,6 +84,7 @@ impl Step {
         let energy: f64 = owners().map(|(owner, chunk)| self.energy(owner, chunk)).sum();
         Cost {
             compression: (2 * (members - 1) * 4 * self.values) as f64 / total,
+            mean_bytes: total / members as f64,
             imbalance: worst(&loads),
             uplink_load: worst(&uplinks),
             sockets: peers.iter().map(BTreeSet::len).max().unwrap(),

@@ -1,0 +1,63 @@
+"""`ringsum plan`: what to expect from a fleet, before running on it."""
+
+import json
+from typing import Annotated
+
+import typer
+
+from ringsum.cli import options
+from ringsum.forecast import Fleet, forecast
+
+
+def plan(
+    workers: Annotated[int, typer.Option("--workers", "-n", min=2)],
+    values: Annotated[float, typer.Option(min=1, help="In a gradient.")],
+    rate: options.Rate,
+    rack_size: options.RackSize = Fleet.rack_size,
+    oversubscription: options.Oversubscription = Fleet.oversubscription,
+    cores: Annotated[float, typer.Option(min=0.01, help="For each worker's sum.")] = Fleet.cores,
+    nanoseconds: Annotated[
+        float, typer.Option(min=0, help="For one core to encode and decode a value.")
+    ] = Fleet.seconds_per_value * 1e9,
+    round_trip_ms: Annotated[float, typer.Option(min=0)] = Fleet.round_trip * 1e3,
+    backward: Annotated[float, typer.Option(min=0, help="Seconds that the sum can overlap.")] = 0,
+    bits: int = Fleet.bits,
+    schedule: str = Fleet.schedule,
+    as_json: Annotated[bool, typer.Option("--json")] = False,
+) -> None:
+    """Predict the time of a step, and say what limits it."""
+    assert rate is not None
+    fleet = Fleet(
+        workers=workers,
+        values=int(values),
+        rate=rate,
+        rack_size=rack_size,
+        oversubscription=oversubscription,
+        cores=cores,
+        seconds_per_value=nanoseconds * 1e-9,
+        round_trip=round_trip_ms * 1e-3,
+        bits=bits,
+        schedule=schedule,
+    )
+    try:
+        step = forecast(fleet)
+    except ValueError as error:
+        raise typer.BadParameter(str(error)) from None
+    cost, exposed = step.cost, step.exposed(backward)
+    if as_json:
+        figures = {"seconds": step.seconds, "exposed_seconds": exposed, "floor_seconds": step.floor}
+        typer.echo(json.dumps(figures | {"limited_by": step.limited_by, "hops": cost.hops}))
+        return
+
+    limits = ", ".join(f"{name} {seconds:.3g} s" for name, seconds in step.limits.items())
+    lines = {
+        "schedule": f"{cost.schedule}: {cost.compression:.1f}x compression, {cost.hops} hops",
+        "blocking call": f"{step.seconds:.3g} s, {step.seconds / step.floor:.2f}x the wire floor",
+        "limited by": f"{step.limited_by} ({limits})",
+        "exposed": f"{exposed:.3g} s, after {backward:g} s of backward pass",
+        "a float32 ring": f"{step.floor * 32 / bits:.3g} s at best",
+        "each worker": f"{step.core_seconds:.2g} core-seconds a step, {cost.sockets} connections, "
+        f"{3.2 * 4 * values / 1e9:.3g} GB beside its gradient",
+    }
+    for name, text in lines.items():
+        typer.echo(f"{name:>14}  {text}")

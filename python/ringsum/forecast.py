@@ -1,0 +1,83 @@
+"""Predicts a step's time from its plan and the fleet. docs/benchmarks.md checks it against runs.
+
+A step is a pipeline. It runs at the pace of its slowest resource (the busiest link, the busiest
+uplink, or the cores), and takes longer than that by the time that its last chunk is on its way.
+"""
+
+import math
+from dataclasses import dataclass
+
+from ringsum import _core
+
+# A full Ethernet frame, and the TCP payload that it carries.
+_FRAME_OVER_PAYLOAD = 1514 / 1448
+# The CPU for a byte's TLS and TCP, at both ends together, and the same for a message.
+_SECONDS_PER_BYTE = 1.5e-9
+_SECONDS_PER_MESSAGE = 40e-6
+_VOTE_FAN_OUT = 16
+
+
+@dataclass(frozen=True)
+class Fleet:
+    workers: int
+    values: int
+    rate: float
+    """Bits a second on each worker's link."""
+    rack_size: int = 16
+    oversubscription: float = 1.0
+    cores: float = 8.0
+    """That each worker can spare."""
+    seconds_per_value: float = 2e-9
+    """For one core to encode and decode."""
+    round_trip: float = 200e-6
+    bits: int = 2
+    schedule: str = "auto"
+
+
+@dataclass(frozen=True)
+class Forecast:
+    cost: "_core.PlanCost"
+    floor: float
+    limits: dict[str, float]
+    """The seconds that each resource would need by itself."""
+    latency: float
+    core_seconds: float
+
+    @property
+    def limited_by(self) -> str:
+        return max(self.limits, key=self.limits.__getitem__)
+
+    @property
+    def seconds(self) -> float:
+        """Of a blocking call."""
+        return self.limits[self.limited_by] + self.latency
+
+    def exposed(self, backward: float) -> float:
+        """What is left after a backward pass of this length, if its tensors come evenly."""
+        return max(self.seconds - backward, self.latency)
+
+
+def forecast(fleet: Fleet) -> Forecast:
+    full, rest = divmod(fleet.workers, fleet.rack_size)
+    racks = [fleet.rack_size] * full + [rest] * (rest > 0)
+    cost = _core.plan_cost(racks, fleet.schedule, fleet.bits, fleet.values)
+
+    seconds_per_byte = 8 * _FRAME_OVER_PAYLOAD / fleet.rate
+    messages = 2 * cost.chunks * (fleet.workers - 1) / fleet.workers
+    core_seconds = (
+        fleet.values * fleet.seconds_per_value
+        + cost.mean_bytes * _SECONDS_PER_BYTE
+        + messages * _SECONDS_PER_MESSAGE
+    )
+    uplink_links = fleet.rack_size / fleet.oversubscription
+    limits = {
+        "links": cost.busiest_bytes * seconds_per_byte,
+        "uplinks": cost.uplink_bytes * seconds_per_byte / uplink_links,
+        "cores": core_seconds / fleet.cores,
+    }
+
+    vote_hops = 2 * math.ceil(math.log(fleet.workers, _VOTE_FAN_OUT))
+    hop = cost.mean_bytes / messages * seconds_per_byte + core_seconds / cost.chunks / 2
+    latency = cost.hops * hop + (cost.hops + vote_hops) * fleet.round_trip / 2
+    floor = 2 * (fleet.workers - 1) / fleet.workers * fleet.bits * fleet.values / fleet.rate
+    return Forecast(cost, floor, limits, latency, core_seconds)

@@ -225,3 +225,13 @@ fn a_restarted_job_goes_on_from_the_last_sum_that_any_worker_committed() {
     assert_eq!(Vec::from_iter(next.members.iter().map(|s| s.account)), [counted, counted, never]);
     assert_eq!(Vec::from_iter(next.write_offs.iter().map(|lost| &lost.worker)), ["c"]);
 }
+
+#[test]
+fn a_second_restart_does_not_revive_a_sum_that_the_first_undid() {
+    let ring = Stopped::new(2, 1);
+    let (quorum, first) = (ring.record.quorum, ring.account());
+    let second = ring.record.account_at(1, ring.position.after(ring.record.ring, SUM));
+    let without_b = found(&[candidate("a", 10, &[first])], Some(&ring.record), quorum, 2, VERSION);
+    let founders = [candidate("a", 20, &[first]), candidate("b", 21, &[second])];
+    assert_eq!(found(&founders, Some(&without_b), quorum, 3, VERSION).start.step, 1);
+}

@@ -164,7 +164,9 @@ impl Member {
 
     pub(super) fn read_store(&mut self, now: Duration) {
         if self.store_call.is_none() {
-            (self.store_call, self.store_watched) = (Some(StoreCall::Read(self.record.ring)), now);
+            let (asked_in, held_requests) = (self.record.ring, !self.requests.is_empty());
+            self.store_call = Some(StoreCall::Read { asked_in, held_requests });
+            self.store_watched = now;
             self.outputs.push_back(Output::ReadStore);
         }
     }
@@ -175,8 +177,10 @@ impl Member {
     }
 
     pub fn store_read(&mut self, result: Result<Stored, String>, now: Duration) {
-        let Some(StoreCall::Read(asked_in)) = self.store_call.take() else { return };
-        self.store_is_up = result.is_ok();
+        let Some(StoreCall::Read { asked_in, held_requests }) = self.store_call.take() else {
+            return;
+        };
+        self.store_is_up = held_requests && result.is_ok();
         let Stored { version, record } = match result {
             Ok(stored) => stored,
             Err(error) => return self.block(Blocked::StoreUnreachable(error)),

@@ -76,8 +76,7 @@ enum Phase {
 
 #[derive(Clone, Debug)]
 enum StoreCall {
-    /// Made while we were in this ring.
-    Read(RingId),
+    Read { asked_in: RingId, held_requests: bool },
     Swap(Arc<Record>),
 }
 

@@ -1,4 +1,4 @@
-"""Every snippet in the README and the PyTorch guide runs.
+"""Every snippet in the README and the guides runs.
 
 A `python` block is a whole script. It is saved as train.py and run on two workers. A `sh` block is
 run by bash beside the last such script. A block that needs other machines, or would install or
@@ -14,7 +14,7 @@ from pathlib import Path
 import pytest
 
 ROOT = Path(__file__).parents[1]
-DOCUMENTS = ["README.md", "docs/pytorch.md"]
+DOCUMENTS = ["README.md", "docs/interface.md", "docs/pytorch.md"]
 BLOCK = re.compile(r"^(<!-- not run: .+? -->\n+)?```(\w*)\n((?s:.*?))^```$", re.MULTILINE)
 NOT_CODE = {"text", "mermaid"}
 

@@ -10,6 +10,8 @@ use rustix::mm::{Advice, MapFlags, ProtFlags, madvise, mmap, mmap_anonymous, mun
 
 /// With small pages the codec takes an eighth longer, in misses of the TLB.
 const HUGE_PAGE_BYTES: usize = 2 << 20;
+/// Asking for them interrupts every core, which a buffer that fits the TLB anyway is not worth.
+const COLLAPSE_FROM_BYTES: usize = 32 << 20;
 const READ_WRITE: ProtFlags = ProtFlags::READ.union(ProtFlags::WRITE);
 
 pub struct Floats {
@@ -33,17 +35,19 @@ impl Floats {
         // SAFETY: this replaces only addresses that we have just reserved.
         unsafe { mmap(start, bytes, READ_WRITE, flags, file.as_fd(), 0) }?;
 
-        // Shared memory has huge pages only where it asks to have small ones merged. That is
-        // quick if each huge page is to be made from just one. A refusal only costs speed.
         let allocate = |at: usize, bytes: usize| {
             fallocate(file, FallocateFlags::empty(), at as u64, bytes as u64)
         };
-        (0..bytes)
-            .step_by(HUGE_PAGE_BYTES)
-            .chain([bytes - 1])
-            .try_for_each(|at| allocate(at, 1))?;
-        // SAFETY: the range is our own, and this advice changes none of its contents.
-        unsafe { libc::madvise(start, bytes, libc::MADV_COLLAPSE) };
+        // Shared memory has huge pages only where it asks to have small ones merged. That is
+        // quick if each huge page is to be made from just one. A refusal only costs speed.
+        if bytes >= COLLAPSE_FROM_BYTES {
+            (0..bytes)
+                .step_by(HUGE_PAGE_BYTES)
+                .chain([bytes - 1])
+                .try_for_each(|at| allocate(at, 1))?;
+            // SAFETY: the range is our own, and this advice changes none of its contents.
+            unsafe { libc::madvise(start, bytes, libc::MADV_COLLAPSE) };
+        }
         // A full disk must be an error now, and not a bus error in the middle of a step.
         allocate(0, bytes)?;
         floats.advise(Advice::LinuxPopulateWrite);

@@ -11,12 +11,12 @@ from ringsum.lab.check import check, report
 from ringsum.lab.faults import nemesis
 from ringsum.lab.faults.scene import Job
 
-# The reference job over 400: its wire floor is still 0.47 s.
+# The reference job over 1,000: its wire floor is still 0.47 s.
 SCALED = Job(
     workers=64,
     store=StoreKind.ETCD,
-    topology=Topology(25e6),
-    values=3_000_000,
+    topology=Topology(10e6),
+    values=1_200_000,
     compute=0,
     bad_input=0,
 )

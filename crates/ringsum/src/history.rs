@@ -73,6 +73,15 @@ impl Shares {
         places.sort_by_cached_key(|&place| xxh3_64_with_seed(record.name(place).as_bytes(), seed));
         places
     }
+
+    /// As [`Shares::keepers`], with those that keep it in a random order. A whole rack that returns
+    /// wants the same shares at the same time, and one member's link would hold up the ring.
+    pub fn sources(self, record: &Record, turn: u64, share: usize) -> Vec<usize> {
+        let mut places = self.keepers(record, turn, share);
+        let keeping = if self.count == 1 { places.len() } else { COPIES.min(places.len()) };
+        fastrand::Rng::with_seed(crate::entry::random()).shuffle(&mut places[..keeping]);
+        places
+    }
 }
 
 /// A share is parts of the very frames that carried the result, so keeping it copies nothing.

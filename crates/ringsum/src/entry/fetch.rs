@@ -59,7 +59,7 @@ async fn share(
 ) -> Result<Vec<Piece>, Lacking> {
     let mut lacking = Lacking::Forgotten;
     let keepers = shares
-        .keepers(record, turns.start, share)
+        .sources(record, turns.start, share)
         .into_iter()
         .map(|place| &record.members[place].worker);
     let keepers =

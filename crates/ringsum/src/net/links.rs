@@ -124,6 +124,13 @@ impl<L: Listen> Links<L> {
         self.sinks = sinks;
     }
 
+    /// Lets go of the links to these peers that have missed a ping. After a cut has healed, TCP may
+    /// take seconds to try again, and that silence would be held against a healthy member.
+    pub fn drop_lagging(&mut self, peers: impl Fn(Incarnation) -> bool) {
+        let limit = 2 * self.look_interval();
+        self.retain(|watched| watched.silent_for < limit || !peers(watched.link.peer));
+    }
+
     /// Forgets a link that has ended. Returns whether it was still one of ours.
     pub fn remove(&mut self, link: &Arc<Link>) -> bool {
         let mut found = false;

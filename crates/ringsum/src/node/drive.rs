@@ -110,6 +110,9 @@ impl Node {
         state.early.retain(|(_, frame)| frame.label.ring.number >= record.ring.number);
         state.early_bytes = state.early.iter().map(|(_, frame)| frame.footprint()).sum();
 
+        let last = state.routing.as_ref().map(|routing| &routing.record);
+        state.links.drop_lagging(|peer| last.is_none_or(|last| last.place_of(peer).is_none()));
+
         let (schedule, bits) = (self.config.schedule, self.config.codec.bits);
         let place = record.place_of(me.incarnation);
         state.routing = place.map(|place| {

@@ -105,7 +105,7 @@ def one_member_is_not_told_of_a_write_off(forgery: Forgery) -> None:
 
 
 def a_residual_appears_though_nobody_left(forgery: Forgery) -> None:
-    forgery.remove(forgery.all("left"))
+    forgery.remove(forgery.all("leaving") + forgery.all("left"))
 
 
 def a_harmless_fault_removes_a_worker(forgery: Forgery) -> None:

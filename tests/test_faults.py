@@ -45,6 +45,10 @@ def test_leaving_workers_hand_over_their_residuals_under_load(tmp_path: Path) ->
     assert verdict.ledger.hand_overs >= 3 and verdict.history.write_offs == {}
 
 
+def test_a_kill_during_a_hand_over_neither_loses_nor_doubles_the_residual(tmp_path: Path) -> None:
+    assert survive(LOOPBACK, ["kill-in-hand-over"] * 6, tmp_path).history.write_offs == {}
+
+
 def test_a_brief_pause_or_slow_compute_removes_nobody(tmp_path: Path) -> None:
     survive(LOOPBACK, ["brief-pause", "slow-compute"], tmp_path)
 

@@ -64,8 +64,16 @@ class Ledger:
                 self.violations.append(f"{gift.giver} left after step {gift.step}, to no heir")
 
     def _sort_sights(self, worker: str) -> None:
-        version = _BEFORE_ANY_STEP
+        version, leaving = _BEFORE_ANY_STEP, False
         for entry in itertools.chain.from_iterable(self._history.runs[worker]):
+            # A worker that was killed while leaving has left if it comes back with nothing.
+            if entry["kind"] == "left" or (leaving and entry.get("norm") == 0):
+                sights = self._sights[worker, version]
+                self._gifts.append(_Gift(worker, version, unpack(sights[-1]["values"])))
+                self.hand_overs += 1
+                sights.append({"kind": "left"})
+            if entry["kind"] in ("leaving", "left", "residual"):
+                leaving = entry["kind"] == "leaving"
             if entry["kind"] == "submit":
                 step = self._history.steps.get(entry["step"])
                 if step and step.counted.get(worker) is entry:
@@ -73,11 +81,6 @@ class Ledger:
                     self._counted_in[worker].append(version)
             elif entry["kind"] == "residual":
                 self._sights[worker, version].append(entry)
-            elif entry["kind"] == "left":
-                sights = self._sights[worker, version]
-                self._gifts.append(_Gift(worker, version, unpack(sights[-1]["values"])))
-                self.hand_overs += 1
-                sights.append(entry)
 
     def _next_count(self, worker: str, version: int) -> float:
         counts = self._counted_in[worker]

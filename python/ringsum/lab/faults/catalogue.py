@@ -112,6 +112,18 @@ def leave(scene: Scene) -> None:
     scene.until_ended(leavers, "workers to leave")
 
 
+def kill_in_hand_over(scene: Scene) -> None:
+    """Of the leaver, or of a worker that may be its heir."""
+    leaver = scene.pick_worker()
+    scene.order(Order.LEAVE, leaver.name)
+    scene.until(lambda: (leaver.name, Order.LEAVE) in scene.obeyed, f"{leaver.name} to leave")
+    rate = scene.job.topology and scene.job.topology.rate
+    time.sleep(32 * scene.job.values / rate if rate else 0)
+    scene.linger(scene.random.choice([0.01, 0.1]))
+    scene.random.choice([leaver.kill, lambda: kill(scene)])()
+    scene.until_ended([leaver], f"{leaver.name} to leave")
+
+
 def replace(scene: Scene) -> None:
     """A second worker takes the name of one that is frozen, and which wakes when it is too late."""
     old = scene.pick_worker()
@@ -200,7 +212,7 @@ def kill_in_outage(scene: Scene) -> None:
     victim = scene.pick_worker()
     if scene.job.store is StoreKind.COORDINATOR:
         scene.order(Order.HANG, victim.name)
-        scene.until(lambda: victim.name in scene.hung, f"{victim.name} to stop computing")
+        scene.until(lambda: (victim.name, Order.HANG) in scene.obeyed, f"{victim.name} to hang")
     victim.kill()
     scene.linger(scene.job.outage)
 
@@ -246,6 +258,7 @@ FAULTS = {
     "slow-compute": Fault(compute_slowly, Promise.REMOVES_NOBODY),
     "hang": Fault(hang),
     "leave": Fault(leave),
+    "kill-in-hand-over": Fault(kill_in_hand_over),
     "replace": Fault(replace),
     "silent-host": Fault(silence_host, within=5, needs_lab=True),
     "silent-rack": Fault(silence_rack, within=5, needs_lab=True),

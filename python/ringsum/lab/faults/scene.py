@@ -54,7 +54,7 @@ class Scene:
         self.struck = 0.0
         """When the current fault began. One that needs preparing sets it afresh."""
         self.victims: list[str] = []
-        self.hung: set[str] = set()
+        self.obeyed: set[tuple[str, Order]] = set()
         self.twins: list[Process] = []
         self._last_whole_step: dict[str, int] = {}
 
@@ -90,8 +90,8 @@ class Scene:
         if is_error:
             self._log.write(f"{time.time():.3f} [{name}] {line}\n")
             return
-        if line == Order.HANG:
-            return self.hung.add(name)
+        if line.isalpha():
+            return self.obeyed.add((name, Order(line)))
         step, members = map(int, line.split())
         self.step = max(self.step, step)
         if members == self.job.workers:
@@ -150,7 +150,7 @@ class Scene:
         if self.job.topology:
             self.fleet.network.heal()
         self._withdraw_orders()
-        self.hung.clear()
+        self.obeyed.clear()
         for process in [*self.fleet.store.members.values(), *self.fleet.workers.values()]:
             process.resume()
         self.fleet.store.start()

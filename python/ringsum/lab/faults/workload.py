@@ -156,6 +156,7 @@ class Trainer:
 
     def leave(self) -> None:
         self.note("leaving")
+        _tell_lab(Order.LEAVE.value)
         try:
             self.ring.leave()
         except (ringsum.StepAborted, ringsum.OutcomeUnknown) as error:

@@ -120,7 +120,8 @@ def kill_in_hand_over(scene: Scene) -> None:
     rate = scene.job.topology and scene.job.topology.rate
     time.sleep(32 * scene.job.values / rate if rate else 0)
     scene.linger(scene.random.choice([0.01, 0.1]))
-    scene.random.choice([leaver.kill, lambda: kill(scene)])()
+    victim = leaver if scene.random.random() < 0.5 else scene.pick_worker()
+    victim.kill()
     scene.until_ended([leaver], f"{leaver.name} to leave")
 
 

@@ -1,13 +1,14 @@
 //! Compresses one block, and expands it again.
 
+use crate::Codec;
+use crate::grid::{self, Codes, with_constant_width};
 use crate::header::{self, Header};
 use crate::random::Key;
 use crate::rotation::Rotation;
 use crate::settings::{PLAIN_BITS, Scale};
 use crate::simd::{LANES, Vector, rarely};
-use crate::vectors::{self, ORDINARY_ENERGY, dot, load, mul, power_of_two};
+use crate::vectors::{self, Dot, ORDINARY_ENERGY, Values, power_of_two, store, zeros};
 use crate::weights::Weights;
-use crate::{Codec, grid};
 
 /// Less energy than this is what a cancellation left over. It waits in the residual.
 const NEGLIGIBLE_ENERGY: f32 = power_of_two(-110) as f32;
@@ -19,24 +20,54 @@ pub fn message_len(vectors: usize, bits: u8) -> usize {
 }
 
 /// What every member knows of one block at one step.
+#[derive(Clone, Copy)]
 pub struct BlockCodec<'a, const N: usize> {
     key: Key,
     rotation: Rotation<'a, N>,
     weights: Weights<'a, N>,
+}
+
+/// What is the same for all blocks of `N` vectors that a hop compresses.
+pub struct Compressor<const N: usize> {
+    bits: u8,
     scale: Scale,
+    gain: f32,
+    /// The grid's spacing after the rotation, for a block whose energy was 1 before it.
+    spacing: f32,
 }
 
-/// A block as its receiver sees it.
-pub struct Expanded<V, const N: usize> {
-    /// Of ordinary size, whatever the size of the block.
-    pub shape: [V; N],
-    pub scale: f64,
+impl<const N: usize> Compressor<N> {
+    pub fn new(codec: &Codec, bits: u8) -> Self {
+        let gain = codec.tables.gain::<N>();
+        let spacing = (gain / (N * LANES) as f32).sqrt() * grid::spacing(bits.min(8));
+        Self { bits, scale: codec.settings.scale, gain, spacing }
+    }
 }
 
-impl<V: Vector, const N: usize> Expanded<V, N> {
+/// What a block sends: `input + fraction * residual`.
+#[derive(Clone, Copy)]
+pub struct Load<'a, const N: usize> {
+    pub input: &'a Values<N>,
+    pub residual: &'a Values<N>,
+    pub fraction: f32,
+    /// May be above the true energy, but not far below it.
+    pub rough_energy: f64,
+    pub stale: bool,
+}
+
+impl<const N: usize> Load<'_, N> {
     #[inline(always)]
-    pub fn values(&self) -> [V; N] {
-        vectors::scale(self.shape, self.scale)
+    fn vector<V: Vector>(&self, i: usize) -> V {
+        V::load(&self.residual[i]).mul_add(V::splat(self.fraction), V::load(&self.input[i]))
+    }
+
+    #[inline(always)]
+    fn times<V: Vector>(self, factor: f64) -> Values<N> {
+        let mut block = zeros::<V, N>();
+        for i in 0..N {
+            block[i] = self.vector(i);
+        }
+        store(&vectors::scale(block, factor))
     }
 }
 
@@ -44,73 +75,167 @@ impl<'a, const N: usize> BlockCodec<'a, N> {
     #[inline(always)]
     pub fn new(codec: &'a Codec, key: Key, weights: Weights<'a, N>) -> Self {
         let rotation = Rotation::new(&codec.tables, key);
-        Self { key, rotation, weights, scale: codec.settings.scale }
+        Self { key, rotation, weights }
     }
 
-    /// Writes `message`, and returns what `expand` will make of it, bit for bit.
-    ///
-    /// `rough_energy` may be above that of `values`, but not far below it. Values that are not
-    /// finite give a message of zeros.
+    /// Values that are not finite give a message of zeros.
     #[inline(always)]
     pub fn compress<V: Vector>(
-        &self,
-        mut values: [V; N],
-        rough_energy: f64,
-        stale: bool,
-        bits: u8,
+        self,
+        &Compressor { bits, scale, gain, spacing }: &Compressor<N>,
+        load: Load<'_, N>,
         message: &mut [u8],
-    ) -> Option<Expanded<V, N>> {
+        scratch: &mut [V; N],
+    ) {
         // A block of extreme size is zoomed to an energy near 1, by a power of two.
-        let mut unzoom = 1.0;
-        if !ORDINARY_ENERGY.contains(&rough_energy) && rough_energy != 0.0 {
+        let (mut load, mut unzoom, zoomed) = (load, 1.0, &mut None);
+        if !ORDINARY_ENERGY.contains(&load.rough_energy) && load.rough_energy != 0.0 {
             rarely();
-            let exponent = (rough_energy.to_bits() >> 52 & 0x7ff) as i64 - 1023;
+            let exponent = (load.rough_energy.to_bits() >> 52 & 0x7ff) as i64 - 1023;
             unzoom = power_of_two(exponent / 2);
-            values = vectors::scale(values, 1.0 / unzoom);
+            let zoomed = zoomed.insert(V::call(
+                #[inline(always)]
+                move || load.times::<V>(1.0 / unzoom),
+            ));
+            load = Load { input: zoomed, residual: zoomed, fraction: 0.0, ..load };
         }
-        values = mul(values, &load(self.weights.inverse));
-        let energy = dot(&values, &values);
+
+        let mut energy = Dot::new();
+        self.rotation.first_pass(
+            scratch,
+            #[inline(always)]
+            |i| {
+                let weighed = load.vector::<V>(i).mul(V::load(&self.weights.inverse[i]));
+                energy.add(weighed, weighed);
+                weighed
+            },
+        );
+        let energy = energy.total();
         if !(NEGLIGIBLE_ENERGY..f32::INFINITY).contains(&energy) {
-            message.fill(0);
-            return None;
+            return message.fill(0);
         }
 
         // Start the root and the division now, so that the rotation hides their latency.
-        let gain = self.rotation.gain();
-        let spacing = (gain / (N * LANES) as f32).sqrt() * grid::spacing(bits);
         let factor = std::hint::black_box(1.0 / spacing / energy.sqrt());
-        self.rotation.apply(&mut values);
-        let levels = grid::round(&values, factor, bits, &mut message[header::LEN..]);
+        self.rotation.middle_pass(scratch);
+        let packed = &mut message[header::LEN..];
+        let overlap =
+            with_constant_width!(const BITS = bits; self.round::<V, BITS>(scratch, factor, packed));
 
-        // Drawing by the energy keeps the roundings of a block's hops independent.
-        let dither = self.key.draw(energy.to_bits().into());
-        let overlap = dot(&values, &levels);
         // A stale block has no signal to be late, and the unbiased scale would let its noise grow
         // from hop to hop: a flat ring would take hundreds of steps to drain.
-        let scale = if stale || self.scale == Scale::LeastError {
+        let scale = if load.stale || scale == Scale::LeastError {
             rarely();
-            overlap / (gain * dot(&levels, &levels))
+            let levels = V::call(
+                #[inline(always)]
+                move || with_constant_width!(const BITS = bits; Codes::<V, N, BITS>::read(packed).energy()),
+            );
+            overlap / (gain * levels)
         } else {
             energy / overlap
         };
-        let header = Header::new(f64::from(scale) * unzoom, stale, dither);
-        header.write(message);
-        Some(self.rotate_back(levels, header))
+        // Drawing by the energy keeps the roundings of a block's hops independent.
+        let dither = self.key.draw(energy.to_bits().into());
+        Header::new(f64::from(scale) * unzoom, load.stale, dither).write(message);
     }
 
-    /// `None` stands for a block of zeros.
+    /// Ends the rotation, and gives the dot product of the rotated block with its levels.
     #[inline(always)]
-    pub fn expand<V: Vector>(&self, message: &[u8], bits: u8) -> Option<Expanded<V, N>> {
-        let header = Header::read(message);
-        if header.is_zero() {
-            return None;
-        }
-        Some(self.rotate_back(grid::levels(&message[header::LEN..], bits), header))
+    fn round<V: Vector, const BITS: u32>(
+        self,
+        block: &[V; N],
+        factor: f32,
+        packed: &mut [u8],
+    ) -> f32 {
+        let packed = &mut packed[..grid::packed_len(N, BITS as u8)];
+        let mut codes = Codes::<V, N, BITS>::new();
+        let mut overlap = V::splat(0.0);
+        self.rotation.last_pass(
+            block,
+            #[inline(always)]
+            |i, rotated| {
+                overlap = codes.round(i, rotated, V::splat(factor)).mul_add(rotated, overlap).pin();
+            },
+        );
+        codes.write(packed);
+        overlap.sum()
     }
 
+    /// Gives `sink` each vector of the block's *shape*, in order: its index, the vector, and signs
+    /// to multiply it by. A shape is of ordinary size, and times the header's scale it is the block.
     #[inline(always)]
-    fn rotate_back<V: Vector>(&self, mut levels: [V; N], header: Header) -> Expanded<V, N> {
-        self.rotation.undo(&mut levels);
-        Expanded { shape: mul(levels, &load(self.weights.direct)), scale: header.scale() }
+    pub fn expand<V: Vector>(
+        self,
+        message: &[u8],
+        bits: u8,
+        scratch: &mut [V; N],
+        mut sink: impl FnMut(usize, V, V),
+    ) {
+        unpack(self.rotation, &message[header::LEN..], bits, scratch);
+        self.rotation.undo_first_pass(
+            scratch,
+            #[inline(always)]
+            |i, vector, signs| {
+                sink(i, vector.mul(V::load(&self.weights.direct[i])), signs);
+            },
+        );
+    }
+
+    /// The block's values, whatever its scale. The slow way.
+    #[inline(always)]
+    pub fn values<V: Vector>(self, message: &[u8], bits: u8) -> [V; N] {
+        V::call(
+            #[inline(always)]
+            move || {
+                let header = Header::read(message);
+                let mut shape = zeros::<V, N>();
+                if header.is_zero() {
+                    return shape;
+                }
+                self.expand(
+                    message,
+                    bits,
+                    &mut zeros(),
+                    #[inline(always)]
+                    |i, vector: V, signs| shape[i] = vector.mul(signs),
+                );
+                vectors::scale(shape, header.scale())
+            },
+        )
+    }
+}
+
+/// Reads the levels, and undoes all but the first pass of their rotation.
+#[inline(always)]
+fn unpack<V: Vector, const N: usize>(
+    rotation: Rotation<'_, N>,
+    packed: &[u8],
+    bits: u8,
+    block: &mut [V; N],
+) {
+    shared(
+        block,
+        #[inline(always)]
+        move |block| {
+            with_constant_width!(const BITS = bits; {
+                let codes = Codes::<V, N, BITS>::read(packed);
+                rotation.undo_last_pass(block, #[inline(always)] |i| codes.levels(i));
+            });
+            rotation.undo_middle_pass(block);
+        },
+    );
+}
+
+/// Where a block lives in memory anyway, its callers share one copy of `work`, so that a kernel
+/// fits the instruction cache. Short blocks are too few to deserve more copies.
+#[inline(always)]
+fn shared<V: Vector, const N: usize>(block: &mut [V; N], work: impl FnOnce(&mut [V; N])) {
+    if V::HOLDS_BLOCK && N == LANES {
+        work(block)
+    } else {
+        V::call(
+            #[inline(always)]
+            move || work(block),
+        )
     }
 }

@@ -3,26 +3,54 @@
 //! It detects torn and misplaced writes. It is no defence against an attacker.
 
 use crate::layout::Layout;
-use crate::random::Key;
 use crate::simd::{Kernel, LANES, Vector};
-use crate::vectors::{load, padded};
+use crate::vectors::padded;
 
-const KEY: Key = Key(0x7265_7369_6475_616c);
+const MIXER: u64 = 0x9e37_79b9_7f4a_7c15;
 
-/// Zero for a block of zeros, and unchanged by vectors of zeros at the end of a block.
+/// One cycle through all 16 bytes, no power of which carries a whole lane onto another.
+const STIR: [u8; 16] = [5, 14, 8, 12, 15, 10, 11, 9, 13, 4, 3, 0, 1, 6, 7, 2];
+
+/// Of one block. Zero for a block of zeros.
+pub struct Checksum<V>(V);
+
+impl<V: Vector> Checksum<V> {
+    #[inline(always)]
+    pub fn new() -> Self {
+        Self(V::splat_bits(0))
+    }
+
+    /// Takes the block's next vector.
+    #[inline(always)]
+    pub fn add(&mut self, vector: V) {
+        self.0 = self.0.shuffle_bytes(STIR).wrapping_add(vector).pin();
+    }
+
+    #[inline(always)]
+    pub fn finish(self, block_number: usize) -> u64 {
+        let words: [u64; LANES / 2] = bytemuck::cast(self.0.to_array());
+        let mut sum = 0_u64;
+        // Reading the words back from memory is cheaper than taking a register apart.
+        for word in std::hint::black_box(&words) {
+            sum = fold(sum ^ word, MIXER);
+        }
+        fold(sum, MIXER.wrapping_mul(2 * block_number as u64 + 1))
+    }
+}
+
 #[inline(always)]
-pub fn of_block<V: Vector, const N: usize>(block: &[V; N], number: usize) -> u64 {
-    let mut lanes = block[N - 1];
-    for i in (0..N - 1).rev() {
-        lanes = lanes.shift_left(7).or(lanes.shift_right(25)).wrapping_add(block[i]);
+fn fold(a: u64, b: u64) -> u64 {
+    let product = u128::from(a) * u128::from(b);
+    product as u64 ^ (product >> 64) as u64
+}
+
+#[inline(always)]
+pub fn of_block<V: Vector>(block: &[[f32; LANES]], number: usize) -> u64 {
+    let mut checksum = Checksum::new();
+    for vector in block {
+        checksum.add(V::load(vector));
     }
-    let words: [u64; LANES / 2] = bytemuck::cast(lanes.to_array());
-    let mut sum = 0_u64;
-    for (i, word) in words.into_iter().enumerate() {
-        let product = u128::from(word) * u128::from(KEY.draw(i as u64) | 1);
-        sum = sum.wrapping_add(product as u64 ^ (product >> 64) as u64);
-    }
-    sum.wrapping_mul(KEY.draw(number as u64) | 1)
+    checksum.finish(number)
 }
 
 pub struct OfBuffer<'a> {
@@ -39,7 +67,8 @@ impl Kernel for OfBuffer<'_> {
         for run in self.layout.runs(0..self.layout.block_count()) {
             let values = &self.buffer[self.layout.tensor_values(run.tensor)][run.values()];
             for (values, number) in values.chunks(run.block_len).zip(run.first_block..) {
-                sum = sum.wrapping_add(of_block(&load::<V, LANES>(&padded(values)), number));
+                let block = &padded::<LANES>(values)[..run.padded_block_len() / LANES];
+                sum = sum.wrapping_add(of_block::<V>(block, number));
             }
         }
         sum

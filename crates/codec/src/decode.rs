@@ -3,10 +3,11 @@
 use std::ops::Range;
 
 use crate::block::{self, BlockCodec};
+use crate::header::Header;
 use crate::layout::{Form, Offset, Run};
-use crate::simd::{self, Kernel, Vector};
-use crate::tally::MatrixTally;
-use crate::vectors::{blocks_mut, dot, zeros};
+use crate::simd::{self, Kernel, LANES, Vector, rarely};
+use crate::tally::{MatrixTally, Shape};
+use crate::vectors::{Aligned, blocks_mut, stream, with_lines, zeros};
 use crate::weights::Weigher;
 use crate::{Codec, Measure, plain};
 
@@ -58,22 +59,51 @@ impl<const N: usize> Kernel for Compressed<'_, N> {
         let matrix = codec.balance.matrix(run.tensor);
         let mut weigher = Weigher::new(matrix, run);
         let mut sum_energy = 0.0;
+        let (mut scratch, mut squares) = (zeros::<V, N>(), Aligned([[0.0; LANES]; _]));
 
         let messages = message.chunks_exact(block::message_len(N, bits));
         for (index, (message, sums)) in messages.zip(blocks_mut::<N>(sums)).enumerate() {
             let key = step_key.child((run.first_block + index) as u64);
-            let coder = BlockCodec::new(codec, key, weigher.weights::<V, N>(index));
-            let Some(block) = coder.expand::<V>(message, bits) else {
-                V::stream(&zeros(), sums);
+            let (segments, weights) = weigher.next_block::<V, N>(false);
+            let coder = BlockCodec::new(codec, key, weights);
+            let header = Header::read(message);
+            if header.is_zero() {
+                stream(&zeros::<V, N>(), sums);
                 continue;
-            };
-            V::stream(&block.values(), sums);
+            }
 
-            let shape_energy = dot(&block.shape, &block.shape);
-            sum_energy += f64::from(shape_energy) * block.scale * block.scale;
-            if let (Some(tally), Some(matrix)) = (&mut tally, matrix) {
-                let segments = matrix.dimensions.segments(&run, index);
-                tally.add(matrix, segments, key, &block, shape_energy);
+            let scale = header.ordinary_scale();
+            let mut energy = V::splat(0.0);
+            with_lines(
+                sums,
+                #[inline(always)]
+                |sums| {
+                    coder.expand(
+                        message,
+                        bits,
+                        &mut scratch,
+                        #[inline(always)]
+                        |i, shape, signs| {
+                            shape
+                                .mul(signs)
+                                .mul(V::splat(scale.unwrap_or(0.0)))
+                                .stream(&mut sums[i]);
+                            let square = shape.mul(shape);
+                            squares.0[i] = square.to_array();
+                            energy = energy.add(square);
+                        },
+                    )
+                },
+            );
+            if scale.is_none() {
+                rarely();
+                stream(&coder.values::<V>(message, bits), sums);
+            }
+
+            let shape = Shape { squares: &squares.0, energy: energy.sum(), scale: header.scale() };
+            sum_energy += shape.block_energy();
+            if let (Some(tally), Some(matrix), Some(segments)) = (&mut tally, matrix, segments) {
+                tally.add::<V>(matrix, segments, key, &shape);
             }
         }
         sum_energy

@@ -4,8 +4,8 @@
 //! lane strings its codes together, first vector lowest. The strings go out a 32-bit word of every
 //! lane at a time, and what is left of them a byte of every lane at a time.
 
-use crate::simd::{LANES, Vector};
-use crate::vectors::zeros;
+use crate::simd::{LANES, Vector, four_times};
+use crate::vectors::Dot;
 
 /// By width, the spacing with the least error on a unit Gaussian, and that error (Max, 1960).
 const SPACING: [f32; 8] = [1.596, 0.9957, 0.586, 0.3352, 0.1881, 0.1041, 0.0569, 0.0308];
@@ -14,6 +14,7 @@ const LEAST_ERROR: [f64; 8] = [0.3634, 0.1188, 0.0374, 0.0115, 0.0035, 0.00104, 
 /// The float `ANCHOR + code` holds `code` from bit `POINT` up, so no conversions are needed.
 const ANCHOR: f32 = 32768.0;
 const POINT: u32 = 8;
+const FRACTION_BITS: u32 = f32::MANTISSA_DIGITS - 1;
 
 pub fn spacing(bits: u8) -> f32 {
     SPACING[usize::from(bits) - 1]
@@ -36,107 +37,128 @@ fn words_len(vectors: usize, bits: u32) -> usize {
     4 * LANES * (vectors * bits as usize / 32)
 }
 
-/// Calls a function whose last parameter is the width with a constant, so that its shifts fold.
+/// Evaluates `$body` with the width `$bits` as the constant `$BITS`, so that its shifts fold.
 macro_rules! with_constant_width {
-    ($function:ident($($argument:expr),+; $bits:expr)) => {
+    (const $BITS:ident = $bits:expr; $body:expr) => {
+        with_constant_width!(const $BITS = $bits; $body; 1, 2, 3, 4, 5, 6, 7, 8)
+    };
+    (const $BITS:ident = $bits:expr; $body:expr; $($width:literal),+) => {
         match $bits {
-            1 => $function($($argument),+, 1),
-            2 => $function($($argument),+, 2),
-            3 => $function($($argument),+, 3),
-            4 => $function($($argument),+, 4),
-            6 => $function($($argument),+, 6),
-            8 => $function($($argument),+, 8),
-            rare => $function($($argument),+, rare.into()),
+            $($width => {
+                const $BITS: u32 = $width;
+                $body
+            })+
+            _ => unreachable!("a grid has 1 to 8 bits"),
         }
     };
 }
+pub(crate) use with_constant_width;
 
-/// Rounds `block * factor`, packs the codes into `packed`, and returns the levels.
-#[inline(always)]
-pub fn round<V: Vector, const N: usize>(
-    block: &[V; N],
-    factor: f32,
-    bits: u8,
-    packed: &mut [u8],
-) -> [V; N] {
-    let middle = V::splat(middle(bits.into()));
-    let (least, most) = (V::splat(ANCHOR), V::splat(ANCHOR + ((1 << bits) - 1) as f32));
-    let mut codes = zeros::<V, N>();
-    let mut levels = zeros();
-    for i in 0..N {
-        codes[i] = block[i].mul_add(V::splat(factor), middle).clamp(least, most);
-        levels[i] = level(codes[i], bits.into());
+/// The strings of a block's codes.
+pub struct Codes<V, const N: usize, const BITS: u32> {
+    words: [V; 4],
+}
+
+impl<V: Vector, const N: usize, const BITS: u32> Codes<V, N, BITS> {
+    /// Each vector must then be rounded once, in any order.
+    #[inline(always)]
+    pub fn new() -> Self {
+        let mut codes = Self { words: [V::splat_bits(0); 4] };
+        // `round` leaves the anchor's bits on each code. These constants cancel them.
+        four_times!(|group| if group < N / 4 {
+            four_times!(|i| codes.toggle(4 * group + i, V::splat(ANCHOR)));
+        });
+        codes
     }
-    with_constant_width!(pack(&codes, packed; bits));
-    levels
-}
 
-/// The levels that `round` returned when it wrote `packed`.
-#[inline(always)]
-pub fn levels<V: Vector, const N: usize>(packed: &[u8], bits: u8) -> [V; N] {
-    with_constant_width!(unpack(packed; bits))
-}
+    /// Rounds `values * factor` as the block's vector `i`, and returns the levels.
+    #[inline(always)]
+    pub fn round(&mut self, i: usize, values: V, factor: V) -> V {
+        let middle = ANCHOR + (1 << (BITS - 1)) as f32;
+        let (least, most) = (V::splat(ANCHOR), V::splat(ANCHOR + ((1 << BITS) - 1) as f32));
+        let clamped = values.mul_add(factor, V::splat(middle)).clamp(least, most);
+        let anchored = clamped.and(V::splat_bits(u32::MAX << POINT));
+        self.toggle(i, anchored);
+        let (word, _) = Self::place(i);
+        self.words[word] = self.words[word].pin();
+        anchored.sub(V::splat(middle - 0.5))
+    }
 
-#[inline(always)]
-fn middle(bits: u32) -> f32 {
-    ANCHOR + (1 << (bits - 1)) as f32
-}
+    /// The levels that `round` returned for vector `i`.
+    ///
+    /// Several codes are moved into a float's fraction at once. One mask then picks a code, and
+    /// with it the exponent at which that code counts in ones.
+    #[inline(always)]
+    pub fn levels(&self, i: usize) -> V {
+        let at_once = 16 / BITS as usize;
+        let (word, place) = Self::place(i - i % at_once);
+        let mut several = move_bit(self.words[word], place, 1);
+        if place + at_once as u32 * BITS > 32 && word + 1 < self.words.len() {
+            several = several.or(self.words[word + 1].shift_left(1 + 32 - place));
+        }
+        let point = 1 + (i % at_once) as u32 * BITS;
+        let (anchor, most) = ((1_u32 << (FRACTION_BITS - point)) as f32, (1_u32 << BITS) - 1);
+        let mask = V::splat_bits(anchor.to_bits() | most << point);
+        let anchored = several.or(V::splat_bits(u32::MAX << FRACTION_BITS)).and(mask);
+        anchored.sub(V::splat(anchor + most as f32 / 2.0))
+    }
 
-/// Keeps just the code, from bit `POINT` up.
-#[inline(always)]
-fn isolate<V: Vector>(code: V, bits: u32) -> V {
-    code.and(V::splat_bits(((1 << bits) - 1) << POINT))
-}
+    /// Of all the levels.
+    #[inline(always)]
+    pub fn energy(&self) -> f32 {
+        let mut energy = Dot::new();
+        four_times!(|group| if group < N / 4 {
+            four_times!(|i| energy.add(self.levels(4 * group + i), self.levels(4 * group + i)));
+        });
+        energy.total()
+    }
 
-#[inline(always)]
-fn level<V: Vector>(code: V, bits: u32) -> V {
-    isolate(code, bits).or(V::splat(ANCHOR + 0.5)).sub(V::splat(middle(bits)))
+    #[inline(always)]
+    pub fn write(&self, packed: &mut [u8]) {
+        let packed = &mut packed[..packed_len(N, BITS as u8)];
+        let (words, bytes) = packed.split_at_mut(words_len(N, BITS));
+        let words = words.as_chunks_mut().0;
+        for (index, word) in words.iter_mut().enumerate() {
+            *word = self.words[index].to_words();
+        }
+        for (index, byte) in bytes.as_chunks_mut().0.iter_mut().enumerate() {
+            *byte = self.words[words.len()].shift_right(8 * index as u32).to_bytes();
+        }
+    }
+
+    #[inline(always)]
+    pub fn read(packed: &[u8]) -> Self {
+        let (whole, bytes) = packed[..packed_len(N, BITS as u8)].split_at(words_len(N, BITS));
+        let whole = whole.as_chunks().0;
+        let mut words = [V::splat_bits(0); 4];
+        for (index, word) in whole.iter().enumerate() {
+            words[index] = V::from_words(word);
+        }
+        for (index, byte) in bytes.as_chunks().0.iter().enumerate() {
+            let last = &mut words[whole.len()];
+            *last = last.or(V::from_bytes(byte).shift_left(8 * index as u32));
+        }
+        Self { words }
+    }
+
+    /// The word in which vector `i`'s code starts, and the bit.
+    #[inline(always)]
+    fn place(i: usize) -> (usize, u32) {
+        (i * BITS as usize / 32, i as u32 * BITS % 32)
+    }
+
+    #[inline(always)]
+    fn toggle(&mut self, i: usize, anchored: V) {
+        let (word, place) = Self::place(i);
+        self.words[word] = self.words[word].xor(move_bit(anchored, POINT, place));
+        if place + BITS > 32 {
+            self.words[word + 1] =
+                self.words[word + 1].xor(anchored.shift_right(POINT + 32 - place));
+        }
+    }
 }
 
 #[inline(always)]
 fn move_bit<V: Vector>(vector: V, from: u32, to: u32) -> V {
     if to >= from { vector.shift_left(to - from) } else { vector.shift_right(from - to) }
-}
-
-#[inline(always)]
-fn pack<V: Vector, const N: usize>(codes: &[V; N], packed: &mut [u8], bits: u32) {
-    let (words, bytes) = packed[..packed_len(N, bits as u8)].split_at_mut(words_len(N, bits));
-    let words = words.as_chunks_mut().0;
-    let mut word = V::splat_bits(0);
-    for i in 0..N {
-        let (index, place) = (i * bits as usize / 32, i as u32 * bits % 32);
-        let code = isolate(codes[i], bits);
-        word = word.or(move_bit(code, POINT, place));
-        if place + bits >= 32 {
-            words[index] = word.to_words();
-            word = code.shift_right(POINT + 32 - place);
-        }
-    }
-    for (index, byte) in bytes.as_chunks_mut().0.iter_mut().enumerate() {
-        *byte = word.shift_right(8 * index as u32).to_bytes();
-    }
-}
-
-#[inline(always)]
-fn unpack<V: Vector, const N: usize>(packed: &[u8], bits: u32) -> [V; N] {
-    let (whole_words, bytes) = packed[..packed_len(N, bits as u8)].split_at(words_len(N, bits));
-    let whole_words = whole_words.as_chunks().0;
-    let mut words = zeros::<V, 4>();
-    for (index, word) in whole_words.iter().enumerate() {
-        words[index] = V::from_words(word);
-    }
-    for (index, byte) in bytes.as_chunks().0.iter().enumerate() {
-        let last = &mut words[whole_words.len()];
-        *last = last.or(V::from_bytes(byte).shift_left(8 * index as u32));
-    }
-    let mut levels = zeros();
-    for i in 0..N {
-        let (index, place) = (i * bits as usize / 32, i as u32 * bits % 32);
-        let mut code = move_bit(words[index], place, POINT);
-        if place + bits > 32 {
-            code = code.or(words[index + 1].shift_left(POINT + 32 - place));
-        }
-        levels[i] = level(code, bits);
-    }
-    levels
 }

@@ -3,6 +3,8 @@
 //! The scale is a float with 9 bits of exponent and 6 of fraction. That reaches from 2^-256 to
 //! 2^256, well past float32 at both ends, as the scales of subnormal and of huge blocks must.
 
+use crate::vectors::ORDINARY_FACTOR;
+
 pub const LEN: usize = 2;
 
 const STALE: u16 = 1 << 15;
@@ -44,6 +46,12 @@ impl Header {
     #[inline(always)]
     pub fn is_stale(self) -> bool {
         self.0 & STALE != 0
+    }
+
+    /// The scale, unless the block is zero or float32 cannot hold it.
+    #[inline(always)]
+    pub fn ordinary_scale(self) -> Option<f32> {
+        ORDINARY_FACTOR.contains(&self.scale()).then_some(self.scale() as f32)
     }
 
     #[inline(always)]

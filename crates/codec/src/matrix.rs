@@ -32,11 +32,10 @@ impl Dimensions {
         if self.columns.is_multiple_of(BLOCK_LEN) { 0 } else { self.rows }
     }
 
-    /// Of the run's block number `index`.
+    /// Of the run's first block.
     #[inline(always)]
-    pub fn segments(self, run: &Run, index: usize) -> Segments {
-        let start = run.start + index * BLOCK_LEN;
-        let (row, column) = (start / self.columns, start % self.columns);
+    pub fn segments(self, run: &Run) -> Segments {
+        let (row, column) = (run.start / self.columns, run.start % self.columns);
         Segments { row, column, columns: self.columns, values: 0..run.block_len }
     }
 }
@@ -58,6 +57,19 @@ pub struct Segments {
 }
 
 impl Segments {
+    /// Moves on to the next block, without a slow division unless the rows are short.
+    #[inline(always)]
+    pub fn advance(&mut self) {
+        self.column += BLOCK_LEN;
+        if self.columns < BLOCK_LEN {
+            self.row += self.column / self.columns;
+            self.column %= self.columns;
+        } else if self.column >= self.columns {
+            self.row += 1;
+            self.column -= self.columns;
+        }
+    }
+
     /// The only segment, if the block lies in one row and has no padding.
     #[inline(always)]
     pub fn whole(&self, padded_len: usize) -> Option<Segment> {

@@ -6,7 +6,7 @@ use crate::hop::{Hop, Outcome};
 use crate::layout::{BLOCK_LEN, Run};
 use crate::settings::PLAIN_BITS;
 use crate::simd::{Kernel, LANES, Vector};
-use crate::vectors::{add, blocks_mut, energy, store, zeros};
+use crate::vectors::{self, add, blocks_mut, energy, store, zeros};
 
 /// Fills up with zeros if `bytes` is short.
 #[inline(always)]
@@ -37,7 +37,7 @@ pub fn write<V: Vector, const N: usize>(block: &[V; N], bytes: &mut [u8]) {
 #[inline(always)]
 fn stream<V: Vector>(block: &[V; LANES], values: &mut [f32]) {
     match blocks_mut(values) {
-        [whole] => V::stream(block, whole),
+        [whole] => vectors::stream(block, whole),
         _ => write(block, bytemuck::cast_slice_mut(values)),
     }
 }
@@ -66,14 +66,14 @@ impl Kernel for Sum<'_> {
             for child in children {
                 sum = add(sum, &read(&child.bytes[offset.bytes(child.bits)..][bytes()]));
             }
-            let residual = read(&bytemuck::cast_slice(residual)[bytes()]);
+            let residual = read::<V, LANES>(&bytemuck::cast_slice(residual)[bytes()]);
             sum = add(sum, &residual);
-            if !energy(&sum).is_finite() {
+            if !energy::<V, LANES>(&store(&sum)).is_finite() {
                 return None;
             }
             write(&sum, &mut message[bytes()]);
             stream::<V>(&zeros(), staged);
-            outcome.measure.error_energy += energy(&residual);
+            outcome.measure.error_energy += energy::<V, LANES>(&store(&residual));
         }
         Some(outcome)
     }
@@ -95,7 +95,7 @@ impl Kernel for Deliver<'_> {
         for (index, sums) in self.sums.chunks_mut(BLOCK_LEN).enumerate() {
             let block = read::<V, LANES>(&self.message[bytes_of(&self.run, index)]);
             stream(&block, sums);
-            sum_energy += energy(&block);
+            sum_energy += energy::<V, LANES>(&store(&block));
         }
         sum_energy
     }

@@ -10,12 +10,17 @@
 //!    so. Without them, a block with one large value comes out as two spikes instead of a bell,
 //!    and its small values are biased.
 //!
-//! Each of these is its own transpose. Nothing is normalised: see [`Rotation::gain`].
+//! Each of these is its own transpose. Nothing is normalised: see [`Tables::gain`].
+//!
+//! The work is cut into three passes, each of which does all it can to a *group* of four vectors
+//! before the next, since a group fits in the registers of AVX2 and a block does not. The first pass
+//! draws its vectors from a `source` and the last hands them to a `sink`, so that the caller's work
+//! needs no passes of its own. Both take a vector's index, and must be `#[inline(always)]`.
 
 use std::array::from_fn;
 
 use crate::random::Key;
-use crate::simd::{LANES, Line, Vector};
+use crate::simd::{LANES, Line, Vector, end_pass, four_times};
 
 /// The size of `t` in each turn. They differ so that few sums of their products coincide.
 const TURNS: [f32; 3] = [0.7, 0.8, 0.62];
@@ -39,7 +44,8 @@ type TurnTable = [Line; (1 << TURN_PLACE_BITS) + LANES / 2];
 #[derive(Debug)]
 pub struct Tables {
     signs: [Line; (1 << SIGN_PLACE_BITS) / LANES + GROUP],
-    turns: Option<[TurnTable; TURNS.len()]>,
+    /// Zero where turns are off, which only flips signs.
+    turns: [TurnTable; TURNS.len()],
 }
 
 impl Tables {
@@ -49,8 +55,16 @@ impl Tables {
                 |bits: u64| Line(from_fn(|lane| if bits >> lane & 1 == 0 { size } else { -size }));
             from_fn(|index| line(key.draw(index as u64)))
         }
-        let turns = from_fn(|turn| table(key.child(turn as u64 + 1), TURNS[turn]));
-        Box::new(Self { signs: table(key.child(0), 1.0), turns: with_turns.then_some(turns) })
+        let sizes = if with_turns { TURNS } else { [0.0; _] };
+        let turns = from_fn(|turn| table(key.child(turn as u64 + 1), sizes[turn]));
+        Box::new(Self { signs: table(key.child(0), 1.0), turns })
+    }
+
+    /// The factor by which a rotation of `N` vectors multiplies their energy, in either direction.
+    pub fn gain<const N: usize>(&self) -> f32 {
+        let sizes = self.turns.iter().take(N.ilog2() as usize).map(|table| table[0].0[0]);
+        let gain = sizes.fold((N * N) as f32, |gain, t| gain * (1.0 + t * t));
+        if Rotation::<N>::IS_SHORT { gain * gain } else { gain }
     }
 }
 
@@ -70,103 +84,155 @@ impl<'a, const N: usize> Rotation<'a, N> {
         Self { tables, key }
     }
 
-    /// The factor by which `apply` multiplies a block's energy, and so does `undo`.
     #[inline(always)]
-    pub fn gain(self) -> f32 {
-        let mut gain = (N * N) as f32;
-        if self.tables.turns.is_some() {
-            for t in TURNS.into_iter().take(N.ilog2() as usize) {
-                gain *= 1.0 + t * t;
-            }
-        }
-        if Self::IS_SHORT { gain * gain } else { gain }
-    }
-
-    #[inline(always)]
-    pub fn apply<V: Vector>(self, block: &mut [V; N]) {
-        self.forwards(block);
-        if Self::IS_SHORT {
-            self.second().forwards(block);
-        }
-    }
-
-    #[inline(always)]
-    pub fn undo<V: Vector>(self, block: &mut [V; N]) {
-        V::call(
+    pub fn first_pass<V: Vector>(self, block: &mut [V; N], mut source: impl FnMut(usize) -> V) {
+        each_group::<V, N>(
             #[inline(always)]
-            || {
-                if Self::IS_SHORT {
-                    self.second().backwards(block);
-                }
-                self.backwards(block);
+            |group| {
+                let signs = self.signs(group);
+                let mut vectors = [V::splat(0.0); GROUP];
+                four_times!(|i| vectors[i] = source(group * GROUP + i).mul(V::load(&signs[i])));
+                groups_mut(block)[group] = hadamard(vectors, GROUP);
+            },
+        );
+        end_pass(block);
+    }
+
+    #[inline(always)]
+    pub fn middle_pass<V: Vector>(self, block: &mut [V; N]) {
+        across_groups(block);
+        if Self::IS_SHORT {
+            let mut between = *block;
+            self.turns(
+                block,
+                #[inline(always)]
+                |i, vector| between[i] = vector,
+            );
+            self.last().first_pass(
+                block,
+                #[inline(always)]
+                |i| between[i],
+            );
+            across_groups(block);
+        }
+    }
+
+    #[inline(always)]
+    pub fn last_pass<V: Vector>(self, block: &[V; N], sink: impl FnMut(usize, V)) {
+        self.last().turns(block, sink);
+    }
+
+    #[inline(always)]
+    pub fn undo_last_pass<V: Vector>(self, block: &mut [V; N], source: impl FnMut(usize) -> V) {
+        self.last().undo_turns(block, source);
+    }
+
+    #[inline(always)]
+    pub fn undo_middle_pass<V: Vector>(self, block: &mut [V; N]) {
+        if Self::IS_SHORT {
+            across_groups(block);
+            let mut between = *block;
+            self.last().undo_first_pass(
+                block,
+                #[inline(always)]
+                |i, vector, signs| between[i] = vector.mul(signs),
+            );
+            self.undo_turns(
+                block,
+                #[inline(always)]
+                |i| between[i],
+            );
+        }
+        across_groups(block);
+    }
+
+    /// The sink gets a vector and the signs to multiply it by, which is free beside an addition.
+    #[inline(always)]
+    pub fn undo_first_pass<V: Vector>(self, block: &[V; N], mut sink: impl FnMut(usize, V, V)) {
+        each_group::<V, N>(
+            #[inline(always)]
+            |group| {
+                let (vectors, signs) = (hadamard(groups(block)[group], GROUP), self.signs(group));
+                four_times!(|i| sink(group * GROUP + i, vectors[i], V::load(&signs[i])));
             },
         );
     }
 
+    /// The second rotation of a short block, or else the only one.
     #[inline(always)]
-    fn second(self) -> Self {
-        Self::new(self.tables, self.key.child(0))
-    }
-
-    /// Does as much as it can to one group of vectors before the next, since a group fits in the
-    /// registers of AVX2 and a block does not.
-    #[inline(always)]
-    fn forwards<V: Vector>(self, block: &mut [V; N]) {
-        for group in 0..N / GROUP {
-            self.flip(block, group);
-            hadamard_within(block, group);
-        }
-        hadamard_deal_hadamard_across(block);
-        for group in 0..N / GROUP {
-            hadamard_within(block, group);
-            deal_within(block, group);
-            self.turn(block, 0, 2 * group);
-            self.turn(block, 1, 2 * group);
-        }
-        for group in 0..N / GROUP {
-            self.turn(block, 2, 2 * group);
-        }
+    fn last(self) -> Self {
+        if Self::IS_SHORT { Self::new(self.tables, self.key.child(0)) } else { self }
     }
 
     #[inline(always)]
-    fn backwards<V: Vector>(self, block: &mut [V; N]) {
-        for group in 0..N / GROUP {
-            self.turn(block, 2, 2 * group);
-        }
-        for group in 0..N / GROUP {
-            self.turn(block, 1, 2 * group);
-            self.turn(block, 0, 2 * group);
-            deal_within(block, group);
-            hadamard_within(block, group);
-        }
-        hadamard_deal_hadamard_across(block);
-        for group in 0..N / GROUP {
-            hadamard_within(block, group);
-            self.flip(block, group);
-        }
-    }
-
-    #[inline(always)]
-    fn flip<V: Vector>(self, block: &mut [V; N], group: usize) {
+    fn signs(self, group: usize) -> &'a [[f32; LANES]] {
         let place = self.place(group * SIGN_PLACE_BITS, SIGN_PLACE_BITS);
-        let signs = bytemuck::cast_slice::<_, f32>(&self.tables.signs)[place..].as_chunks().0;
-        for i in 0..GROUP {
-            block[group * GROUP + i] = block[group * GROUP + i].mul(V::load(&signs[i]));
-        }
+        bytemuck::cast_slice::<_, f32>(&self.tables.signs)[place..][..GROUP * LANES].as_chunks().0
     }
 
-    /// Turns two of the pairs whose vectors are `2^turn` apart.
+    /// The last turn joins each even group to the next, if there is one.
     #[inline(always)]
-    fn turn<V: Vector>(self, block: &mut [V; N], turn: usize, first_pair: usize) {
-        let span = 1 << turn;
-        let Some(turns) = self.tables.turns.as_ref().filter(|_| span < N) else { return };
-        let first_bit = LANES / GROUP * SIGN_PLACE_BITS + turn * TURN_PLACE_BITS;
-        let factors = &turns[turn][self.place(first_bit, TURN_PLACE_BITS)..];
-        for pair in first_pair..first_pair + 2 {
-            let i = pair / span * 2 * span + pair % span;
-            let (a, b, t) = (block[i], block[i + span], V::load(&factors[pair].0));
-            (block[i], block[i + span]) = (t.mul_add(b, a), t.mul_sub(a, b));
+    fn turns<V: Vector>(self, block: &[V; N], mut sink: impl FnMut(usize, V)) {
+        if N == GROUP {
+            let vectors = self.up_to_last_turn(block, 0);
+            return four_times!(|i| sink(i, vectors[i]));
         }
+        four_times!(|group| if group.is_multiple_of(2) && group < N / GROUP {
+            let even = self.up_to_last_turn(block, group);
+            let odd = self.up_to_last_turn(block, group + 1);
+            four_times!(|i| {
+                let [a, b] = self.turn([even[i], odd[i]], 2, group / 2 * GROUP + i);
+                sink(group * GROUP + i, a);
+                sink((group + 1) * GROUP + i, b);
+            });
+        });
+    }
+
+    #[inline(always)]
+    fn undo_turns<V: Vector>(self, block: &mut [V; N], mut source: impl FnMut(usize) -> V) {
+        let [mut even, mut odd] = [[V::splat(0.0); GROUP]; 2];
+        if N == GROUP {
+            four_times!(|i| even[i] = source(i));
+            return self.undo_up_to_last_turn(even, block, 0);
+        }
+        four_times!(|group| if group.is_multiple_of(2) && group < N / GROUP {
+            four_times!(|i| {
+                let pair = [source(group * GROUP + i), source((group + 1) * GROUP + i)];
+                [even[i], odd[i]] = self.turn(pair, 2, group / 2 * GROUP + i);
+            });
+            self.undo_up_to_last_turn(even, block, group);
+            self.undo_up_to_last_turn(odd, block, group + 1);
+        });
+        end_pass(block);
+    }
+
+    #[inline(always)]
+    fn up_to_last_turn<V: Vector>(self, block: &[V; N], group: usize) -> Group<V> {
+        let vectors = deal_within(hadamard(groups(block)[group], GROUP), group);
+        let [a, b, c, d] = self.turn_within(self.turn_within(vectors, 0, group), 1, group);
+        [a.pin(), b.pin(), c.pin(), d.pin()]
+    }
+
+    #[inline(always)]
+    fn undo_up_to_last_turn<V: Vector>(self, vectors: Group<V>, block: &mut [V; N], group: usize) {
+        let vectors = self.turn_within(self.turn_within(vectors, 1, group), 0, group);
+        groups_mut(block)[group] = hadamard(deal_within(vectors, group), GROUP);
+    }
+
+    /// Turn 0 pairs neighbours, and turn 1 vectors that are two apart.
+    #[inline(always)]
+    fn turn_within<V: Vector>(self, mut vectors: Group<V>, turn: usize, group: usize) -> Group<V> {
+        let [a, b, c, d] = if turn == 0 { [0, 1, 2, 3] } else { [0, 2, 1, 3] };
+        [vectors[a], vectors[b]] = self.turn([vectors[a], vectors[b]], turn, 2 * group);
+        [vectors[c], vectors[d]] = self.turn([vectors[c], vectors[d]], turn, 2 * group + 1);
+        vectors
+    }
+
+    #[inline(always)]
+    fn turn<V: Vector>(self, [a, b]: [V; 2], turn: usize, pair: usize) -> [V; 2] {
+        let first_bit = LANES / GROUP * SIGN_PLACE_BITS + turn * TURN_PLACE_BITS;
+        let t = V::load(&self.tables.turns[turn][self.place(first_bit, TURN_PLACE_BITS) + pair].0);
+        [t.mul_add(b, a), t.mul_sub(a, b)]
     }
 
     #[inline(always)]
@@ -175,44 +241,63 @@ impl<'a, const N: usize> Rotation<'a, N> {
     }
 }
 
-#[inline(always)]
-fn butterfly<V: Vector, const N: usize>(block: &mut [V; N], i: usize, j: usize) {
-    if j < N {
-        (block[i], block[j]) = (block[i].add(block[j]), block[i].sub(block[j]));
-    }
-}
+type Group<V> = [V; GROUP];
 
-/// A Hadamard transform of up to four vectors, `span` apart.
+/// Registers cannot be indexed, so they need the loop unrolled. Otherwise short code is better.
 #[inline(always)]
-fn hadamard<V: Vector, const N: usize>(block: &mut [V; N], first: usize, span: usize) {
-    let [a, b, c, d] = [first, first + span, first + 2 * span, first + 3 * span];
-    butterfly(block, a, b);
-    butterfly(block, c, d);
-    butterfly(block, a, c);
-    butterfly(block, b, d);
-}
-
-/// Half of a transform down the lanes. The other half runs across the groups.
-#[inline(always)]
-fn hadamard_within<V: Vector, const N: usize>(block: &mut [V; N], group: usize) {
-    hadamard(block, group * GROUP, 1);
-}
-
-#[inline(always)]
-fn hadamard_deal_hadamard_across<V: Vector, const N: usize>(block: &mut [V; N]) {
-    for first in 0..GROUP {
-        hadamard(block, first, GROUP);
+fn each_group<V: Vector, const N: usize>(mut work: impl FnMut(usize)) {
+    if V::HOLDS_BLOCK {
+        four_times!(|group| if group < N / GROUP {
+            work(group)
+        });
+    } else {
         for group in 0..N / GROUP {
-            let i = group * GROUP + first;
-            block[i] = block[i].exchange(DEALS[0][i]);
+            work(group);
         }
-        hadamard(block, first, GROUP);
     }
 }
 
 #[inline(always)]
-fn deal_within<V: Vector, const N: usize>(block: &mut [V; N], group: usize) {
-    for i in group * GROUP..(group + 1) * GROUP {
-        block[i] = block[i].exchange(DEALS[1][i]);
+fn groups<V>(block: &[V]) -> &[Group<V>] {
+    block.as_chunks().0
+}
+
+#[inline(always)]
+fn groups_mut<V>(block: &mut [V]) -> &mut [Group<V>] {
+    block.as_chunks_mut().0
+}
+
+/// A Hadamard transform of the first `len` vectors. One within each group and one across the groups
+/// make a transform down the lanes.
+#[inline(always)]
+fn hadamard<V: Vector>([a, b, c, d]: Group<V>, len: usize) -> Group<V> {
+    match (len, [a.add(b), a.sub(b), c.add(d), c.sub(d)]) {
+        (1, _) => [a, b, c, d],
+        (2, pairs) => pairs,
+        (_, [a, b, c, d]) => [a.add(c), b.add(d), a.sub(c), b.sub(d)],
     }
+}
+
+/// The second half of the first transform, the first deal, and the first half of the second.
+#[inline(always)]
+fn across_groups<V: Vector, const N: usize>(block: &mut [V; N]) {
+    four_times!(|i| {
+        let mut vectors = [V::splat(0.0); GROUP];
+        for group in 0..N / GROUP {
+            vectors[group] = groups(block)[group][i];
+        }
+        vectors = hadamard(vectors, N / GROUP);
+        four_times!(|group| vectors[group] = vectors[group].exchange(DEALS[0][group * GROUP + i]));
+        vectors = hadamard(vectors, N / GROUP);
+        for group in 0..N / GROUP {
+            groups_mut(block)[group][i] = vectors[group];
+        }
+    });
+    end_pass(block);
+}
+
+#[inline(always)]
+fn deal_within<V: Vector>(mut vectors: Group<V>, group: usize) -> Group<V> {
+    four_times!(|i| vectors[i] = vectors[i].exchange(DEALS[1][group * GROUP + i]));
+    vectors
 }

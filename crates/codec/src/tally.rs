@@ -3,15 +3,15 @@
 //! Threads decode blocks in any order, and float addition depends on order. So each block's
 //! contribution is rounded to an integer first, and the totals are the same on every member.
 
+use std::ops::Range;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
 use crate::balance::Matrix;
-use crate::block::Expanded;
 use crate::layout::BLOCK_LEN;
 use crate::matrix::{Dimensions, Segment, Segments};
 use crate::random::Key;
 use crate::simd::{LANES, Vector};
-use crate::vectors::{mul, power_of_two, store};
+use crate::vectors::power_of_two;
 
 /// Threads that can decode at once without waiting. A sheet costs no memory until it is used.
 const SHEETS: usize = 16;
@@ -27,6 +27,29 @@ const SAMPLES_A_COLUMN: usize = 128;
 
 /// Adding this to a small float leaves the nearest integer in the low bits.
 const ROUNDER: f32 = 8_388_608.0;
+
+/// The shape of a block of sums.
+pub struct Shape<'a> {
+    /// Of its values, and then enough for a vector to overshoot.
+    pub squares: &'a [[f32; LANES]; BLOCK_LEN / LANES + 1],
+    pub energy: f32,
+    pub scale: f64,
+}
+
+impl Shape<'_> {
+    #[inline(always)]
+    pub fn block_energy(&self) -> f64 {
+        f64::from(self.energy) * self.scale * self.scale
+    }
+
+    /// Whole vectors, and a last one that is filled up with zeros.
+    #[inline(always)]
+    fn squares_of<V: Vector>(&self, values: Range<usize>) -> (&[[f32; LANES]], V) {
+        let vectors = self.squares.as_flattened()[values.start..].as_chunks().0;
+        let (whole, rest) = (values.len() / LANES, values.len() % LANES);
+        (&vectors[..whole], V::load(&vectors[whole]).and(first_lanes(rest)))
+    }
+}
 
 pub struct MatrixTally {
     /// Of the largest block. Zero while the tally is empty.
@@ -61,62 +84,58 @@ impl MatrixTally {
         trusted.contains(&self.peak_energy).then_some(&self.rows)
     }
 
-    /// `shape_energy` is that of `sums.shape`.
     #[inline(always)]
-    pub fn add<V: Vector, const N: usize>(
+    pub fn add<V: Vector>(
         &mut self,
         matrix: &Matrix,
         segments: Segments,
         key: Key,
-        sums: &Expanded<V, N>,
-        shape_energy: f32,
+        shape: &Shape<'_>,
     ) {
-        let energy = f64::from(shape_energy) * sums.scale * sums.scale;
+        let energy = shape.block_energy();
         if energy == 0.0 {
             return;
         }
         self.peak_energy = self.peak_energy.max(energy);
-        let sampled = (key.0 >> 56) & self.sample_mask == 0;
-        if !sampled && self.rows.is_empty() {
-            return;
+        if (key.0 >> 56) & self.sample_mask == 0 {
+            self.add_to_columns::<V>(segments.clone(), shape);
         }
-        let row_units = energy / matrix.peak_energy * ROW_UNITS;
-
-        if let Some(Segment { row, column, .. }) = segments.whole(N * LANES) {
-            if sampled {
-                let parts = self.parts(&sums.shape, shape_energy);
-                let columns = self.columns_from(column, N);
-                for i in 0..N {
-                    add_rounded(&mut columns[i], parts[i]);
-                }
-            }
-            self.add_to_row(row, row_units);
-            return;
-        }
-
-        let mut parts = [0.0; BLOCK_LEN + LANES];
-        parts[..N * LANES]
-            .copy_from_slice(store(&self.parts(&sums.shape, shape_energy)).as_flattened());
-        for Segment { row, column, values } in segments {
-            let parts = parts[values.start..].as_chunks().0;
-            let mut total = V::splat(0.0);
-            for (i, columns) in
-                self.columns_from(column, values.len().div_ceil(LANES)).iter_mut().enumerate()
-            {
-                let part = V::load(&parts[i]).and(first_lanes(values.len() - i * LANES));
-                total = total.add(part);
-                if sampled {
-                    add_rounded(columns, part);
-                }
-            }
-            self.add_to_row(row, row_units * f64::from(total.sum() / self.block_units));
+        if !self.rows.is_empty() {
+            self.add_to_rows::<V>(segments, shape, matrix.peak_energy);
         }
     }
 
-    /// Each value's part of `block_units`.
     #[inline(always)]
-    fn parts<V: Vector, const N: usize>(&self, shape: &[V; N], shape_energy: f32) -> [V; N] {
-        mul(mul(*shape, shape), &[V::splat(self.block_units / shape_energy); N])
+    fn add_to_columns<V: Vector>(&mut self, segments: Segments, shape: &Shape<'_>) {
+        let units = V::splat(self.block_units / shape.energy);
+        for Segment { column, values, .. } in segments {
+            let (whole, last) = shape.squares_of::<V>(values);
+            let columns = self.columns_from(column, whole.len() + 1);
+            for i in 0..whole.len() {
+                add_rounded(&mut columns[i], V::load(&whole[i]).mul(units));
+            }
+            add_rounded(&mut columns[whole.len()], last.mul(units));
+        }
+    }
+
+    #[inline(always)]
+    fn add_to_rows<V: Vector>(
+        &mut self,
+        segments: Segments,
+        shape: &Shape<'_>,
+        last_peak_energy: f64,
+    ) {
+        let units = shape.scale * shape.scale / last_peak_energy * ROW_UNITS;
+        if let Some(Segment { row, .. }) = segments.whole(BLOCK_LEN) {
+            return self.add_to_row(row, units * f64::from(shape.energy));
+        }
+        for Segment { row, values, .. } in segments {
+            let (whole, mut total) = shape.squares_of::<V>(values);
+            for squares in whole {
+                total = total.add(V::load(squares));
+            }
+            self.add_to_row(row, units * f64::from(total.sum()));
+        }
     }
 
     /// The lanes hold integers, whatever their type says.
@@ -127,9 +146,7 @@ impl MatrixTally {
 
     #[inline(always)]
     fn add_to_row(&mut self, row: usize, units: f64) {
-        if let Some(row) = self.rows.get_mut(row) {
-            *row = row.saturating_add(units as u64);
-        }
+        self.rows[row] = self.rows[row].saturating_add(units as u64);
     }
 
     fn absorb(&mut self, other: &Self) {
@@ -155,11 +172,11 @@ impl MatrixTally {
     }
 }
 
-/// A mask that keeps at most `count` lanes.
+/// A mask that keeps `count` lanes.
 #[inline(always)]
 fn first_lanes<V: Vector>(count: usize) -> V {
     static MASKS: [[u32; LANES]; 2] = [[u32::MAX; LANES], [0; LANES]];
-    let lanes = &MASKS.as_flattened()[LANES - count.min(LANES)..][..LANES];
+    let lanes = &MASKS.as_flattened()[LANES - count..][..LANES];
     V::load(&bytemuck::cast_slice(lanes)[0])
 }
 

@@ -4,14 +4,19 @@
 
 use std::ops::Range;
 
-use crate::simd::{LANES, Vector, rarely};
+use crate::simd::{LANES, Line, Vector, rarely};
 
 /// Energies that float32 adds up accurately, with room for weights and a rotation's gain.
 pub const ORDINARY_ENERGY: Range<f64> = power_of_two(-80)..power_of_two(60);
-const ORDINARY_FACTOR: Range<f64> = power_of_two(-120)..power_of_two(120);
+/// Factors that float32 holds.
+pub const ORDINARY_FACTOR: Range<f64> = power_of_two(-120)..power_of_two(120);
 
 /// A block in memory.
 pub type Values<const N: usize> = [[f32; LANES]; N];
+
+/// A block in memory that loads at full speed.
+#[repr(align(64))]
+pub struct Aligned<T>(pub T);
 
 pub const fn power_of_two(exponent: i64) -> f64 {
     f64::from_bits(((1023 + exponent) as u64) << 52)
@@ -58,6 +63,30 @@ pub fn store<V: Vector, const N: usize>(block: &[V; N]) -> Values<N> {
     values
 }
 
+/// Gives `write` lines to stream to, which it must fill: `to` itself, unless that is misaligned.
+#[inline(always)]
+pub fn with_lines<const N: usize>(to: &mut Values<N>, write: impl FnOnce(&mut [Line; N])) {
+    let mut spare = None;
+    write(match bytemuck::try_cast_mut(to) {
+        Ok(lines) => lines,
+        Err(_) => {
+            rarely();
+            spare.insert([Line([0.0; LANES]); N])
+        }
+    });
+    if let Some(spare) = &spare {
+        *to = *bytemuck::cast_ref(spare);
+    }
+}
+
+#[inline(always)]
+pub fn stream<V: Vector, const N: usize>(block: &[V; N], to: &mut Values<N>) {
+    let Ok(lines) = bytemuck::try_cast_mut::<_, [Line; N]>(to) else { return *to = store(block) };
+    for i in 0..N {
+        block[i].stream(&mut lines[i]);
+    }
+}
+
 macro_rules! lane_by_lane {
     ($($operation:ident),+) => {$(
         #[inline(always)]
@@ -87,37 +116,46 @@ fn scale_extreme(values: &mut [f32], factor: f64) {
     values.iter_mut().for_each(|value| *value = (f64::from(*value) * factor) as f32);
 }
 
-/// The dot product of each lane.
-#[inline(always)]
-pub fn lane_dots<V: Vector, const N: usize>(a: &[V; N], b: &[V; N]) -> V {
-    let mut sums = [a[0].mul(b[0]), a[1].mul(b[1]), a[2].mul(b[2]), a[3].mul(b[3])];
-    for i in 4..N {
-        sums[i % 4] = a[i].mul_add(b[i], sums[i % 4]);
-    }
-    sums[0].add(sums[1]).add(sums[2].add(sums[3]))
-}
+/// A sum of products, in two parts so that each addition need not wait for the last.
+pub struct Dot<V>([V; 2]);
 
-#[inline(always)]
-pub fn dot<V: Vector, const N: usize>(a: &[V; N], b: &[V; N]) -> f32 {
-    lane_dots(a, b).sum()
+impl<V: Vector> Dot<V> {
+    #[inline(always)]
+    pub fn new() -> Self {
+        Self([V::splat(0.0); 2])
+    }
+
+    #[inline(always)]
+    pub fn add(&mut self, a: V, b: V) {
+        self.0 = [self.0[1], a.mul_add(b, self.0[0])];
+    }
+
+    #[inline(always)]
+    pub fn total(&self) -> f32 {
+        self.0[0].add(self.0[1]).sum()
+    }
 }
 
 /// The sum of squares. It is finite if every value is, and zero only if every value is.
 #[inline(always)]
-pub fn energy<V: Vector, const N: usize>(block: &[V; N]) -> f64 {
-    let energy = f64::from(dot(block, block));
+pub fn energy<V: Vector, const N: usize>(values: &Values<N>) -> f64 {
+    let mut squares = Dot::new();
+    for i in 0..N {
+        squares.add(V::load(&values[i]), V::load(&values[i]));
+    }
+    let energy = f64::from(squares.total());
     if ORDINARY_ENERGY.contains(&energy) {
         return energy;
     }
     rarely();
-    let mut bits = block[0];
-    for i in 1..N {
-        bits = bits.or(block[i]);
-    }
-    if bits.to_array().iter().fold(0, |all, lane| all | lane.to_bits()) << 1 == 0 {
-        return 0.0;
-    }
-    energy_extreme(store(block).as_flattened())
+    V::call(
+        #[inline(always)]
+        || {
+            let values = values.as_flattened();
+            let all_zero = values.iter().fold(0, |all, value| all | value.to_bits()) << 1 == 0;
+            if all_zero { 0.0 } else { energy_extreme(values) }
+        },
+    )
 }
 
 #[cold]

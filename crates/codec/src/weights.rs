@@ -16,7 +16,8 @@ pub struct Weights<'a, const N: usize> {
 
 /// Gives the weights of each block of a run.
 pub struct Weigher<'a> {
-    matrix: Option<&'a Matrix>,
+    /// With the segments of the next block.
+    matrix: Option<(&'a Matrix, Segments)>,
     run: Run,
     /// For blocks that are not a plain slice of the columns. A row's last vector may overshoot.
     buffers: [[Line; BLOCK_LEN / LANES + 1]; 2],
@@ -29,25 +30,35 @@ impl<'a> Weigher<'a> {
         for buffer in &mut buffers {
             bytemuck::cast_slice_mut(buffer)[..run.block_len].fill(1.0_f32);
         }
+        let matrix = matrix.map(|matrix| (matrix, matrix.dimensions.segments(&run)));
         Self { matrix, run, buffers }
     }
 
-    /// Of the run's block number `index`.
+    /// The next block's segments, if it is part of a matrix, and its weights. Their `inverse` is
+    /// only meaningful `with_inverse`.
     #[inline(always)]
-    pub fn weights<V: Vector, const N: usize>(&mut self, index: usize) -> Weights<'_, N> {
-        if let Some(matrix) = self.matrix {
-            let segments = matrix.dimensions.segments(&self.run, index);
-            if let Some(Segment { column, .. }) = segments.whole(N * LANES) {
-                let columns = &matrix.columns;
-                return Weights::new(&columns.sizes()[column..], &columns.inverses()[column..]);
-            }
-            self.spread::<V>(matrix, segments);
+    pub fn next_block<V: Vector, const N: usize>(
+        &mut self,
+        with_inverse: bool,
+    ) -> (Option<Segments>, Weights<'_, N>) {
+        let Some((matrix, next)) = &mut self.matrix else { return (None, self.buffered()) };
+        let (matrix, segments) = (*matrix, next.clone());
+        next.advance();
+        if let Some(Segment { column, .. }) = segments.whole(N * LANES) {
+            let (sizes, inverses) = (matrix.columns.sizes(), matrix.columns.inverses());
+            return (Some(segments), Weights::new(&sizes[column..], &inverses[column..]));
         }
+        self.spread::<V>(matrix, segments.clone(), with_inverse);
+        (Some(segments), self.buffered())
+    }
+
+    #[inline(always)]
+    fn buffered<const N: usize>(&self) -> Weights<'_, N> {
         Weights::new(bytemuck::cast_slice(&self.buffers[0]), bytemuck::cast_slice(&self.buffers[1]))
     }
 
     #[inline(always)]
-    fn spread<V: Vector>(&mut self, matrix: &Matrix, segments: Segments) {
+    fn spread<V: Vector>(&mut self, matrix: &Matrix, segments: Segments, with_inverse: bool) {
         let (sizes, inverses) = (matrix.rows.sizes(), matrix.rows.inverses());
         let (mut largest, mut largest_inverse) = (0.0, 0.0);
         for Segment { row, .. } in segments.clone() {
@@ -64,7 +75,13 @@ impl<'a> Weigher<'a> {
             let size_inverse = (inverses[row] * largest).min(1.0 / matrix.least_row);
             let to = values.start..values.start + values.len().next_multiple_of(LANES);
             scale_into::<V>(&mut direct[to.clone()], &matrix.columns.sizes()[column..], size);
-            scale_into::<V>(&mut inverse[to], &matrix.columns.inverses()[column..], size_inverse);
+            if with_inverse {
+                scale_into::<V>(
+                    &mut inverse[to],
+                    &matrix.columns.inverses()[column..],
+                    size_inverse,
+                );
+            }
         }
         direct[self.run.block_len..][..LANES].fill(0.0);
         inverse[self.run.block_len..][..LANES].fill(0.0);

@@ -47,19 +47,48 @@ macro_rules! both {
     };
 }
 
-impl Avx2 {
-    #[inline(always)]
-    fn integers(lanes: [u32; LANES]) -> Self {
-        Self(cast(lanes))
+/// Lane `i` takes the value of lane `i ^ distance`. AMD's processors run these two shuffles faster
+/// than one general one, which the compiler would make of them if it could see both.
+#[inline]
+#[target_feature(enable = "avx2")]
+fn exchange(mut lanes: __m256, distance: usize) -> __m256 {
+    if distance & 4 != 0 {
+        // SAFETY: the instruction touches only these registers.
+        unsafe {
+            std::arch::asm!(
+                "vperm2f128 {0}, {1}, {1}, 1",
+                lateout(ymm_reg) lanes,
+                in(ymm_reg) lanes,
+                options(pure, nomem, nostack, preserves_flags),
+            );
+        }
+    }
+    match distance & 3 {
+        0 => lanes,
+        1 => _mm256_permute_ps::<0b10_11_00_01>(lanes),
+        2 => _mm256_permute_ps::<0b01_00_11_10>(lanes),
+        _ => _mm256_permute_ps::<0b00_01_10_11>(lanes),
     }
 }
 
+#[inline]
+#[target_feature(enable = "avx2")]
+fn pin(mut register: __m256) -> __m256 {
+    // SAFETY: there is no instruction.
+    unsafe {
+        std::arch::asm!("/* {} */", inout(ymm_reg) register, options(nostack, preserves_flags))
+    };
+    register
+}
+
 impl Vector for Avx2 {
+    const HOLDS_BLOCK: bool = false;
+
     #[inline(always)]
-    fn call(work: impl FnOnce()) {
+    fn call<T>(work: impl FnOnce() -> T) -> T {
         #[inline(never)]
         #[target_feature(enable = "avx2,fma")]
-        fn call(work: impl FnOnce()) {
+        fn call<T>(work: impl FnOnce() -> T) -> T {
             work()
         }
         avx2!(call(work))
@@ -81,19 +110,11 @@ impl Vector for Avx2 {
     }
 
     #[inline(always)]
-    fn stream<const N: usize>(block: &[Self; N], to: &mut [[f32; LANES]; N]) {
-        if to.as_ptr().cast::<Line>().is_aligned() {
-            for i in 0..N {
-                // SAFETY: `to[i]` is two aligned registers, and `run` has the instruction and fences it.
-                unsafe {
-                    _mm256_stream_ps(to[i].as_mut_ptr(), block[i].0[0]);
-                    _mm256_stream_ps(to[i].as_mut_ptr().add(LANES / 2), block[i].0[1]);
-                }
-            }
-        } else {
-            for i in 0..N {
-                to[i] = block[i].to_array();
-            }
+    fn stream(self, to: &mut Line) {
+        // SAFETY: `to` is two aligned registers, and `run` has the instruction and fences it.
+        unsafe {
+            _mm256_stream_ps(to.0.as_mut_ptr(), self.0[0]);
+            _mm256_stream_ps(to.0.as_mut_ptr().add(LANES / 2), self.0[1]);
         }
     }
 
@@ -123,6 +144,23 @@ impl Vector for Avx2 {
     }
 
     #[inline(always)]
+    fn neg_mul_add(self, factor: Self, term: Self) -> Self {
+        both!(_mm256_fnmadd_ps, self, factor, term)
+    }
+
+    #[inline(always)]
+    fn pin(self) -> Self {
+        both!(pin, self)
+    }
+
+    /// Keeps to one register.
+    #[inline(always)]
+    fn add_squares_to(self, totals: Self) -> Self {
+        let ([low, high], [total, unused]) = (self.0, totals.0);
+        Self([avx2!(_mm256_fmadd_ps(high, high, _mm256_fmadd_ps(low, low, total))), unused])
+    }
+
+    #[inline(always)]
     fn clamp(self, least: Self, most: Self) -> Self {
         let raised = both!(_mm256_max_ps, self, least);
         both!(_mm256_min_ps, raised, most)
@@ -135,12 +173,8 @@ impl Vector for Avx2 {
 
     #[inline(always)]
     fn exchange(self, distance: usize) -> Self {
-        let [low, high] = self.0;
-        let halves = Self(if distance < LANES / 2 { [low, high] } else { [high, low] });
-        let lanes = Self::integers([0, 1, 2, 3, 4, 5, 6, 7, 0, 1, 2, 3, 4, 5, 6, 7]);
-        let distance = Self::splat_bits(distance as u32);
-        let sources = both!(_mm256_xor_si256, lanes, distance);
-        both!(_mm256_permutevar8x32_ps, halves, sources)
+        let [low, high] = avx2!([exchange(self.0[0], distance), exchange(self.0[1], distance)]);
+        Self(if distance < LANES / 2 { [low, high] } else { [high, low] })
     }
 
     #[inline(always)]
@@ -159,6 +193,11 @@ impl Vector for Avx2 {
     }
 
     #[inline(always)]
+    fn xor(self, other: Self) -> Self {
+        both!(_mm256_xor_ps, self, other)
+    }
+
+    #[inline(always)]
     fn wrapping_add(self, other: Self) -> Self {
         both!(_mm256_add_epi32, self, other)
     }
@@ -173,6 +212,12 @@ impl Vector for Avx2 {
     fn shift_right(self, count: u32) -> Self {
         let count = Self::splat_bits(count);
         both!(_mm256_srlv_epi32, self, count)
+    }
+
+    #[inline(always)]
+    fn shuffle_bytes(self, order: [u8; 16]) -> Self {
+        let order = Self(cast([order; 4]));
+        both!(_mm256_shuffle_epi8, self, order)
     }
 
     #[inline(always)]

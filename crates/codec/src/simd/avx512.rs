@@ -31,10 +31,27 @@ macro_rules! avx512 {
     };
 }
 
+#[inline]
+#[target_feature(enable = "avx512f")]
+fn pin(mut register: __m512) -> __m512 {
+    // SAFETY: there is no instruction.
+    unsafe {
+        std::arch::asm!("/* {} */", inout(zmm_reg) register, options(nostack, preserves_flags))
+    };
+    register
+}
+
 impl Vector for Avx512 {
+    const HOLDS_BLOCK: bool = true;
+
     #[inline(always)]
-    fn call(work: impl FnOnce()) {
-        work()
+    fn call<T>(work: impl FnOnce() -> T) -> T {
+        #[inline(never)]
+        #[target_feature(enable = "avx512f,avx512dq,avx512bw")]
+        fn call<T>(work: impl FnOnce() -> T) -> T {
+            work()
+        }
+        avx512!(call(work))
     }
 
     #[inline(always)]
@@ -53,17 +70,9 @@ impl Vector for Avx512 {
     }
 
     #[inline(always)]
-    fn stream<const N: usize>(block: &[Self; N], to: &mut [[f32; LANES]; N]) {
-        if to.as_ptr().cast::<Line>().is_aligned() {
-            for i in 0..N {
-                // SAFETY: `to[i]` is one aligned vector, and `run` has the instruction and fences it.
-                unsafe { _mm512_stream_ps(to[i].as_mut_ptr(), block[i].0) }
-            }
-        } else {
-            for i in 0..N {
-                to[i] = block[i].to_array();
-            }
-        }
+    fn stream(self, to: &mut Line) {
+        // SAFETY: `to` is one aligned vector, and `run` has the instruction and fences it.
+        unsafe { _mm512_stream_ps(to.0.as_mut_ptr(), self.0) }
     }
 
     #[inline(always)]
@@ -89,6 +98,16 @@ impl Vector for Avx512 {
     #[inline(always)]
     fn mul_sub(self, factor: Self, term: Self) -> Self {
         Self(avx512!(_mm512_fmsub_ps(self.0, factor.0, term.0)))
+    }
+
+    #[inline(always)]
+    fn neg_mul_add(self, factor: Self, term: Self) -> Self {
+        Self(avx512!(_mm512_fnmadd_ps(self.0, factor.0, term.0)))
+    }
+
+    #[inline(always)]
+    fn pin(self) -> Self {
+        Self(avx512!(pin(self.0)))
     }
 
     #[inline(always)]
@@ -125,6 +144,11 @@ impl Vector for Avx512 {
     }
 
     #[inline(always)]
+    fn xor(self, other: Self) -> Self {
+        Self(avx512!(_mm512_xor_ps(self.0, other.0)))
+    }
+
+    #[inline(always)]
     fn wrapping_add(self, other: Self) -> Self {
         Self(cast(avx512!(_mm512_add_epi32(cast(self.0), cast(other.0)))))
     }
@@ -137,6 +161,11 @@ impl Vector for Avx512 {
     #[inline(always)]
     fn shift_right(self, count: u32) -> Self {
         Self(cast(avx512!(_mm512_srlv_epi32(cast(self.0), _mm512_set1_epi32(count as i32)))))
+    }
+
+    #[inline(always)]
+    fn shuffle_bytes(self, order: [u8; 16]) -> Self {
+        Self(cast(avx512!(_mm512_shuffle_epi8(cast(self.0), cast([order; 4])))))
     }
 
     #[inline(always)]

@@ -25,15 +25,18 @@ pub struct Line(pub [f32; LANES]);
 /// Every arithmetic method rounds once, as IEEE 754 prescribes. The methods from `splat_bits` on
 /// treat each lane as a `u32`.
 pub trait Vector: Copy {
-    /// Runs long `work`, which must be `#[inline(always)]`, on a whole block. Where a block does not
-    /// fit in the registers anyway, this is a real call, so that a kernel fits the instruction cache.
-    fn call(work: impl FnOnce());
+    /// Whether a whole block fits in the registers, with room to work on it.
+    const HOLDS_BLOCK: bool;
+
+    /// Runs `work`, which must be `#[inline(always)]`, in a real call. That keeps rare work out of
+    /// a kernel's loop, and lets a kernel share one copy of long work.
+    fn call<T>(work: impl FnOnce() -> T) -> T;
 
     fn splat(value: f32) -> Self;
     fn load(values: &[f32; LANES]) -> Self;
     fn to_array(self) -> [f32; LANES];
-    /// Stores past the cache if `to` starts on a cache line. [`run`] fences such stores.
-    fn stream<const N: usize>(block: &[Self; N], to: &mut [[f32; LANES]; N]);
+    /// Stores past the cache. [`run`] fences such stores.
+    fn stream(self, to: &mut Line);
 
     fn add(self, other: Self) -> Self;
     fn sub(self, other: Self) -> Self;
@@ -42,6 +45,8 @@ pub trait Vector: Copy {
     fn mul_add(self, factor: Self, term: Self) -> Self;
     /// `self * factor - term`
     fn mul_sub(self, factor: Self, term: Self) -> Self;
+    /// `term - self * factor`
+    fn neg_mul_add(self, factor: Self, term: Self) -> Self;
     /// No lane may be NaN.
     fn clamp(self, least: Self, most: Self) -> Self;
     /// Adds the upper half of the lanes to the lower until one is left.
@@ -52,13 +57,29 @@ pub trait Vector: Copy {
     fn splat_bits(bits: u32) -> Self;
     fn and(self, other: Self) -> Self;
     fn or(self, other: Self) -> Self;
+    fn xor(self, other: Self) -> Self;
     fn wrapping_add(self, other: Self) -> Self;
     fn shift_left(self, count: u32) -> Self;
     fn shift_right(self, count: u32) -> Self;
+    /// In each run of 16 bytes, byte `i` takes the value of byte `order[i]`.
+    fn shuffle_bytes(self, order: [u8; 16]) -> Self;
     /// Each lane's value is one byte.
     fn from_bytes(bytes: &[u8; LANES]) -> Self;
     /// Each lane's lowest byte.
     fn to_bytes(self) -> [u8; LANES];
+
+    /// Changes nothing, but has the vector computed by this point. The compiler would put off a
+    /// running total that nothing needs yet, and spill all its terms.
+    #[inline(always)]
+    fn pin(self) -> Self {
+        self
+    }
+
+    /// Adds the squares to any lanes of `totals`, so backends differ in the last bits of the `sum`.
+    #[inline(always)]
+    fn add_squares_to(self, totals: Self) -> Self {
+        self.mul_add(self, totals).pin()
+    }
 
     #[inline(always)]
     fn from_words(bytes: &[u8; 4 * LANES]) -> Self {
@@ -150,6 +171,29 @@ pub fn run<K: Kernel>(level: Level, kernel: K) -> K::Output {
 #[cold]
 #[inline(always)]
 pub fn rarely() {}
+
+/// A loop over `0..4` that is sure to be unrolled, so that its shuffles and shifts are by constants.
+macro_rules! four_times {
+    (|$index:ident| $body:expr) => {
+        four_times!(|$index in 0, 1, 2, 3| $body)
+    };
+    (|$index:ident in $($value:literal),+| $body:expr) => {{
+        $({
+            let $index = std::convert::identity::<usize>($value);
+            $body;
+        })+
+    }};
+}
+pub(crate) use four_times;
+
+/// Ends a pass over a block. A block that does not fit in the registers is stored here, once.
+/// Left to itself, the compiler would mingle the passes and spill several times as much.
+#[inline(always)]
+pub fn end_pass<V: Vector, const N: usize>(block: &mut [V; N]) {
+    if !V::HOLDS_BLOCK {
+        std::hint::black_box(block);
+    }
+}
 
 /// Asks for the cache line of `address`, which need not be valid.
 #[inline(always)]

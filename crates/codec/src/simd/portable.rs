@@ -1,8 +1,11 @@
 //! The vector as a plain array, for other processors. It defines what the others must compute.
+//!
+//! On x86 it is slow whatever we do, since only processors with no fused multiply-add need it. Not
+//! inlining it there saves most of the crate's build time.
 
 use std::array::from_fn;
 
-use super::{Kernel, LANES, Vector};
+use super::{Kernel, LANES, Line, Vector};
 
 pub fn run<K: Kernel>(kernel: K) -> K::Output {
     kernel.run::<Portable>()
@@ -24,107 +27,125 @@ impl Portable {
 }
 
 impl Vector for Portable {
+    const HOLDS_BLOCK: bool = false;
+
     #[inline(never)]
-    fn call(work: impl FnOnce()) {
+    fn call<T>(work: impl FnOnce() -> T) -> T {
         work()
     }
 
-    #[inline]
+    #[cfg_attr(target_arch = "x86_64", inline(never))]
     fn splat(value: f32) -> Self {
         Self([value; LANES])
     }
 
-    #[inline]
+    #[cfg_attr(target_arch = "x86_64", inline(never))]
     fn load(values: &[f32; LANES]) -> Self {
         Self(*values)
     }
 
-    #[inline]
+    #[cfg_attr(target_arch = "x86_64", inline(never))]
     fn to_array(self) -> [f32; LANES] {
         self.0
     }
 
-    #[inline]
-    fn stream<const N: usize>(block: &[Self; N], to: &mut [[f32; LANES]; N]) {
-        *to = block.map(Self::to_array);
+    #[cfg_attr(target_arch = "x86_64", inline(never))]
+    fn stream(self, to: &mut Line) {
+        to.0 = self.0;
     }
 
-    #[inline]
+    #[cfg_attr(target_arch = "x86_64", inline(never))]
     fn add(self, other: Self) -> Self {
         Self(from_fn(|i| self.0[i] + other.0[i]))
     }
 
-    #[inline]
+    #[cfg_attr(target_arch = "x86_64", inline(never))]
     fn sub(self, other: Self) -> Self {
         Self(from_fn(|i| self.0[i] - other.0[i]))
     }
 
-    #[inline]
+    #[cfg_attr(target_arch = "x86_64", inline(never))]
     fn mul(self, other: Self) -> Self {
         Self(from_fn(|i| self.0[i] * other.0[i]))
     }
 
-    #[inline]
+    #[cfg_attr(target_arch = "x86_64", inline(never))]
     fn mul_add(self, factor: Self, term: Self) -> Self {
         Self(from_fn(|i| self.0[i].mul_add(factor.0[i], term.0[i])))
     }
 
-    #[inline]
+    #[cfg_attr(target_arch = "x86_64", inline(never))]
     fn mul_sub(self, factor: Self, term: Self) -> Self {
         Self(from_fn(|i| self.0[i].mul_add(factor.0[i], -term.0[i])))
     }
 
-    #[inline]
+    #[cfg_attr(target_arch = "x86_64", inline(never))]
+    fn neg_mul_add(self, factor: Self, term: Self) -> Self {
+        Self(from_fn(|i| (-self.0[i]).mul_add(factor.0[i], term.0[i])))
+    }
+
+    #[cfg_attr(target_arch = "x86_64", inline(never))]
     fn clamp(self, least: Self, most: Self) -> Self {
         Self(from_fn(|i| self.0[i].max(least.0[i]).min(most.0[i])))
     }
 
-    #[inline]
+    #[cfg_attr(target_arch = "x86_64", inline(never))]
     fn sum(self) -> f32 {
         [8, 4, 2, 1].into_iter().fold(self, |sums, half| sums.add(sums.exchange(half))).0[0]
     }
 
-    #[inline]
+    #[cfg_attr(target_arch = "x86_64", inline(never))]
     fn exchange(self, distance: usize) -> Self {
         Self(from_fn(|i| self.0[i ^ distance]))
     }
 
-    #[inline]
+    #[cfg_attr(target_arch = "x86_64", inline(never))]
     fn splat_bits(bits: u32) -> Self {
         Self::from_bits(|_| bits)
     }
 
-    #[inline]
+    #[cfg_attr(target_arch = "x86_64", inline(never))]
     fn and(self, other: Self) -> Self {
         Self::from_bits(|i| self.bits(i) & other.bits(i))
     }
 
-    #[inline]
+    #[cfg_attr(target_arch = "x86_64", inline(never))]
     fn or(self, other: Self) -> Self {
         Self::from_bits(|i| self.bits(i) | other.bits(i))
     }
 
-    #[inline]
+    #[cfg_attr(target_arch = "x86_64", inline(never))]
+    fn xor(self, other: Self) -> Self {
+        Self::from_bits(|i| self.bits(i) ^ other.bits(i))
+    }
+
+    #[cfg_attr(target_arch = "x86_64", inline(never))]
     fn wrapping_add(self, other: Self) -> Self {
         Self::from_bits(|i| self.bits(i).wrapping_add(other.bits(i)))
     }
 
-    #[inline]
+    #[cfg_attr(target_arch = "x86_64", inline(never))]
     fn shift_left(self, count: u32) -> Self {
         Self::from_bits(|i| self.bits(i) << count)
     }
 
-    #[inline]
+    #[cfg_attr(target_arch = "x86_64", inline(never))]
     fn shift_right(self, count: u32) -> Self {
         Self::from_bits(|i| self.bits(i) >> count)
     }
 
-    #[inline]
+    #[cfg_attr(target_arch = "x86_64", inline(never))]
+    fn shuffle_bytes(self, order: [u8; 16]) -> Self {
+        let runs: [[u8; 16]; 4] = bytemuck::cast(self.0);
+        Self(bytemuck::cast(runs.map(|run| order.map(|from| run[usize::from(from)]))))
+    }
+
+    #[cfg_attr(target_arch = "x86_64", inline(never))]
     fn from_bytes(bytes: &[u8; LANES]) -> Self {
         Self::from_bits(|i| bytes[i].into())
     }
 
-    #[inline]
+    #[cfg_attr(target_arch = "x86_64", inline(never))]
     fn to_bytes(self) -> [u8; LANES] {
         from_fn(|i| self.bits(i) as u8)
     }

@@ -10,6 +10,7 @@
 
 mod bits;
 mod chunks;
+mod leaves;
 pub mod model;
 mod schedule;
 mod tree;
@@ -18,6 +19,7 @@ mod turns;
 use std::cmp::Reverse;
 use std::ops::Range;
 
+pub use leaves::Leaves;
 pub use schedule::{Schedule, UnknownSchedule};
 pub use tree::Site;
 use tree::{Group, Tree};

@@ -39,6 +39,10 @@ pub enum Request {
     WriteOff {
         of: Incarnation,
     },
+    /// This member's link is no longer slow.
+    Recovered {
+        of: Incarnation,
+    },
 }
 
 /// Why there is no next ring yet.
@@ -134,6 +138,13 @@ impl Decision<'_> {
         };
         // A ring with a slow or doubtful member may yet commit, and no ring never does.
         let mut left_out = self.left_out(&present, end);
+        for place in present.iter().filter(|&place| self.is_slow(place)) {
+            left_out.entry(place).or_insert(Reason::Slow);
+        }
+        let level = self.tally.reporters_where(|r| r.position.turn >= record.start.turn);
+        if level.iter().all(|place| left_out.contains_key(&place)) {
+            left_out.retain(|_, reason| *reason != Reason::Slow);
+        }
         for doubt in [Reason::Slow, Reason::Cut, Reason::Idle, Reason::Diverged] {
             if seats(&left_out) < quorum.min_workers || supersedes(&left_out, None).is_err() {
                 left_out.retain(|_, reason| *reason != doubt);
@@ -144,7 +155,6 @@ impl Decision<'_> {
             return Err(Blocked::too_few(record, seats(&left_out), left_out.into_keys()));
         }
         supersedes(&left_out, None)?;
-        let level = self.tally.reporters_where(|r| r.position.turn >= record.start.turn);
         let stays = |place: usize| !left_out.contains_key(&place);
         if !level.iter().any(stays) {
             return Err(Blocked::NobodyLevel);
@@ -238,6 +248,12 @@ impl Decision<'_> {
         self.tally.excused.get(&place) == Some(&Reason::Closed)
     }
 
+    fn is_slow(&self, place: usize) -> bool {
+        let recovered = self.requests.contains(&Request::Recovered { of: self.incarnation(place) });
+        self.tally.excused.get(&place) == Some(&Reason::Slow)
+            || (self.record.members[place].slow && !recovered)
+    }
+
     fn is_dead(&self, place: usize) -> bool {
         let gone = |a: &Accusation| a.accused == place && a.fault == Fault::Gone;
         self.has_closed(place) || self.tally.accusations.iter().any(gone)
@@ -295,7 +311,7 @@ impl Decision<'_> {
         for (place, seat) in self.record.members.iter().enumerate() {
             let (worker, account) = (seat.worker.clone(), self.record.account_at(place, end));
             match left_out.get(&place) {
-                None => next.members.push(Seat { worker, account }),
+                None => next.members.push(Seat { worker, account, slow: self.is_slow(place) }),
                 Some(&reason) => {
                     let norm = self.tally.norms.get(&place).copied().unwrap_or(self.typical_norm);
                     next.absent.push(Absentee { worker, account, ended: end, reason, norm });
@@ -384,7 +400,7 @@ impl Record {
         self.write_off_where(|a| a.worker.name == *name && !candidate.holds.contains(&a.account));
         let account = self.absentee(name).map(|absentee| absentee.account).unwrap_or_default();
         self.absent.retain(|absentee| absentee.worker.name != *name);
-        self.members.push(Seat { worker: candidate.worker.clone(), account });
+        self.members.push(Seat { worker: candidate.worker.clone(), account, slow: false });
     }
 
     fn write_off_where(&mut self, lost: impl Fn(&Absentee) -> bool) {

@@ -99,6 +99,8 @@ pub struct Seat {
     pub worker: Worker,
     /// As of the start of the ring.
     pub account: Account,
+    /// Its link is slow, but the ring cannot do without it.
+    pub slow: bool,
 }
 
 /// Why a worker is not in the ring.

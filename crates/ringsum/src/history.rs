@@ -66,6 +66,16 @@ impl Shares {
         self.result_bytes * share / self.count..self.result_bytes * (share + 1) / self.count
     }
 
+    /// Cuts `turns` into runs that each have one set of keepers, and fit in one answer.
+    pub fn batches(self, turns: Range<u64>) -> impl Iterator<Item = Range<u64>> {
+        let fitting = (BULK_BYTES / self.bytes(0).len().max(1)).max(1) as u64;
+        // With one share every member keeps all, and answers with as much as fits.
+        let len = if self.count == 1 { u64::MAX } else { SPAN_TURNS.min(1 << fitting.ilog2()) };
+        let batch =
+            move |index: u64| turns.start.max(index * len)..turns.end.min((index + 1) * len);
+        (turns.start / len..turns.end.div_ceil(len)).map(batch)
+    }
+
     /// The places of all members, those most likely to hold this share first.
     pub fn keepers(self, record: &Record, turn: u64, share: usize) -> Vec<usize> {
         let seed = turn / SPAN_TURNS * self.count as u64 + share as u64;

@@ -47,7 +47,7 @@ class Worker:
 
 @dataclass(frozen=True)
 class Member(Worker):
-    slow: bool = False
+    slow: bool
     """Its link is slow but the ring needs it, so it owns no stripe and relays nothing."""
 
 

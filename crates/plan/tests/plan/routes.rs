@@ -3,7 +3,7 @@
 use proptest::collection::vec;
 use proptest::prelude::*;
 use ringsum_plan::Schedule::{self, Auto, Direct, Flat, Nested};
-use ringsum_plan::{Hop, Plan};
+use ringsum_plan::{Hop, Leaves, Plan};
 
 use crate::step::{Step, message_len, uneven_racks};
 
@@ -69,6 +69,27 @@ proptest! {
         }
         let mut hops = step.routes.iter().flatten().filter_map(|route| route.parent);
         prop_assert!(hops.all(|hop| (bits..=bits.max(8)).contains(&hop.bits)));
+    }
+
+    #[test]
+    fn slow_members_count_once_and_carry_nothing_for_others(
+        (racks, schedule, bits, values) in steps(),
+        slow in vec(prop::bool::weighted(0.2), 1000),
+    ) {
+        let slow = &slow[..racks.iter().sum()];
+        let (leaves, racks) = (Leaves::new(slow), vec![""; slow.len()]);
+        let mut step = Step::new(&[leaves.of_carriers(&racks).len()], schedule, bits, values);
+        step.routes = (0..slow.len()).map(|member| leaves.routes(&step.plan, member)).collect();
+        let everyone: Vec<usize> = (0..step.routes.len()).collect();
+        for chunk in 0..step.plan.chunk_count() {
+            prop_assert_eq!(&contributors(&step, chunk), &everyone);
+            prop_assert_eq!(&recipients(&step, chunk), &everyone);
+        }
+        prop_assume!(slow.contains(&false));
+        for route in everyone.iter().filter(|&&m| slow[m]).flat_map(|&m| &step.routes[m]) {
+            prop_assert!(route.children.is_empty() && route.result_to.is_empty());
+            prop_assert_eq!(route.parent.map(|hop| hop.bits), Some(bits));
+        }
     }
 
     #[test]

@@ -235,3 +235,29 @@ fn a_second_restart_does_not_revive_a_sum_that_the_first_undid() {
     let founders = [candidate("a", 20, &[first]), candidate("b", 21, &[second])];
     assert_eq!(found(&founders, Some(&without_b), quorum, 3, VERSION).start.step, 1);
 }
+
+/// The ring of a, b and c that has kept b, although b asked to be left out for its slow link.
+fn keeping_slow_b() -> Stopped {
+    let mut ring = Stopped::new(3, 3).reporting(&[READY; 3]);
+    ring.tally.excused.insert(1, Reason::Slow);
+    Stopped::at_start_of(ring.next()).reporting(&[Progress::Partial; 3])
+}
+
+fn slow_marks(record: &Record) -> Vec<bool> {
+    record.members.iter().map(|seat| seat.slow).collect()
+}
+
+#[test]
+fn a_slow_member_that_must_stay_is_marked_until_it_has_recovered() {
+    let mut ring = keeping_slow_b();
+    assert_eq!(slow_marks(&ring.record), [false, true, false]);
+    assert_eq!(slow_marks(&ring.next()), [false, true, false]);
+    ring.requests.push(Request::Recovered { of: Incarnation(1) });
+    assert_eq!(slow_marks(&ring.next()), [false; 3]);
+}
+
+#[test]
+fn a_slow_member_goes_once_another_worker_can_take_its_place() {
+    let next = keeping_slow_b().admitting(candidate("d", 9, &[])).next();
+    assert_eq!((names(&next).as_str(), next.absentee("b").unwrap().reason), ("acd", Reason::Slow));
+}

@@ -68,6 +68,9 @@ impl Member {
                 from != self.me.incarnation
                     && account_of(&self.record, from, position) == Some(account)
             }
+            Request::Recovered { of } => {
+                self.record.place_of(of).is_some_and(|place| self.record.members[place].slow)
+            }
             Request::WriteOff { of } => {
                 self.record.absent.iter().any(|a| a.worker.incarnation == of)
             }

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use ringsum_codec::Layout;
-use ringsum_plan::{Plan, Route, Schedule, Site};
+use ringsum_plan::{Leaves, Plan, Route, Schedule, Site};
 use ringsum_protocol::{Incarnation, Record};
 
 pub struct Chunk {
@@ -44,12 +44,14 @@ impl Routing {
         let workers = record.members.iter().map(|seat| &seat.worker);
         let sites =
             Vec::from_iter(workers.map(|w| Site { rack: &w.rack, machine: Some(w.address.ip()) }));
+        let leaves = Leaves::new(&Vec::from_iter(record.members.iter().map(|seat| seat.slow)));
+        let sites = leaves.of_carriers(&sites);
         let result_len = |blocks| layout.message_len(blocks, bits);
         let plan = Plan::new(&sites, schedule, bits, layout.block_count(), &result_len);
 
         let mut chunks = Vec::new();
         let mut chunks_of = vec![Vec::new(); layout.tensors().len()];
-        for (index, route) in plan.routes(place).into_iter().enumerate() {
+        for (index, route) in leaves.routes(&plan, place).into_iter().enumerate() {
             let blocks = plan.blocks(index);
             let tensors = layout.tensors_in(blocks.clone());
             chunks_of[tensors.clone()].iter_mut().for_each(|chunks| chunks.push(index));
@@ -58,7 +60,7 @@ impl Routing {
             let result_bytes = result_len(0..blocks.start)..result_len(0..blocks.end);
             chunks.push(Chunk { route, blocks, tensors, result_bytes, child_bytes, rank: 0 });
         }
-        for (rank, chunk) in plan.send_order(place).into_iter().enumerate() {
+        for (rank, chunk) in leaves.send_order(&plan, place).into_iter().enumerate() {
             chunks[chunk].rank = rank;
         }
         let names = Arc::new(record.members.iter().map(|seat| seat.worker.name.clone()).collect());

@@ -20,6 +20,7 @@ use crate::net::{Answer, Ask, BULK_BYTES, Standing};
 use crate::node::{Node, Settling, State};
 
 const POLL_EVERY: Duration = Duration::from_millis(100);
+const PREFETCH_BYTES: usize = 32 << 20;
 const MEMBERS_TRIED: usize = 8;
 /// A caller that has reached where the ring was this long ago will not keep it waiting for long.
 const LEVEL_WITHIN: Duration = Duration::from_secs(1);
@@ -89,6 +90,12 @@ impl CatchUp {
         (self.needs_snapshot, self.useless_before) = (true, turn);
     }
 
+    /// Whether to fetch more turns.
+    fn has_room(&self) -> bool {
+        let queued_bytes: usize = self.missed.iter().map(|piece| piece.bytes.len()).sum();
+        !self.needs_snapshot && (self.missed.len() < 2 || queued_bytes < PREFETCH_BYTES)
+    }
+
     pub fn lost_touch(&mut self, peer: Incarnation, fault: Fault) {
         if fault != Fault::Broken {
             self.unreachable.insert(peer);
@@ -97,13 +104,20 @@ impl CatchUp {
 }
 
 pub async fn keep_up(node: &Node) {
+    let result_bytes =
+        node.layout.message_len(0..node.layout.block_count(), node.config.codec.bits);
+    let shares = Shares::new(result_bytes);
     let mut chase =
-        Chase { node, contact: None, marks: VecDeque::new(), asked: None, cleared: None };
+        Chase { node, shares, contact: None, marks: VecDeque::new(), asked: None, cleared: None };
     loop {
         if node.state.lock().is_level() {
             node.phone.hang_up();
             node.lagging.notified().await;
             continue;
+        }
+        // Here, since a probe would not count what is being fetched, and so find the link slow.
+        if !node.state.lock().is_awaited() {
+            node.retest_link().await;
         }
         match chase.round().await {
             Ok(true) => {}
@@ -115,6 +129,7 @@ pub async fn keep_up(node: &Node) {
 
 struct Chase<'a> {
     node: &'a Node,
+    shares: Shares,
     /// The member that answered last.
     contact: Option<Worker>,
     /// The ring's next turn, at each time that we asked in the last `LEVEL_WITHIN`.
@@ -158,9 +173,7 @@ impl Chase<'_> {
             catch_up.trouble.clone_from(&standing.blocked);
             // Without a model to load, a newcomer needs only the codec's state at its first step.
             let may_fetch = catch_up.snapshot.is_none() && (node.config.shares_model || seated);
-            let queued_bytes: usize = catch_up.missed.iter().map(|piece| piece.bytes.len()).sum();
-            let room = !catch_up.needs_snapshot
-                && (catch_up.missed.len() < 2 || queued_bytes < BULK_BYTES);
+            let room = catch_up.has_room();
             (
                 catch_up.needs_snapshot && may_fetch,
                 position.turn + catch_up.missed.len() as u64,
@@ -255,24 +268,27 @@ impl Chase<'_> {
         needed: bool,
     ) -> Result<bool, Error> {
         let node = self.node;
-        let result_bytes =
-            node.layout.message_len(0..node.layout.block_count(), node.config.codec.bits);
+        let has_room = || node.state.lock().catch_up.has_room();
+        let deliver = |pieces: Vec<Piece>| {
+            let catch_up = &mut node.state.lock().catch_up;
+            // The caller may have given up on replay meanwhile.
+            if !catch_up.needs_snapshot {
+                catch_up.missed.extend(pieces.into_iter().map(Arc::new));
+            }
+            node.news.notify_all();
+        };
         let ring_changed = async {
             while node.state.lock().member.record().ring == record.ring {
                 tokio::time::sleep(POLL_EVERY).await;
             }
         };
         let fetched = tokio::select! {
-            fetched = fetch::turns(&node.phone, record, Shares::new(result_bytes), turns.clone()) => fetched,
+            fetched = fetch::turns(&node.phone, record, self.shares, turns, has_room, deliver) => fetched,
             () = ring_changed => return Ok(false),
         };
         let mut state = node.state.lock();
         match fetched {
-            Ok(pieces) => {
-                state.catch_up.missed.extend(pieces.into_iter().map(Arc::new));
-                node.news.notify_all();
-                Ok(true)
-            }
+            Ok(()) => Ok(true),
             Err(Lacking::ForNow) if !(needed && node.config.shares_model) => Ok(false),
             // What has been fetched is replayed first, since the caller may be in the middle of it.
             Err(_) if !state.catch_up.missed.is_empty() => Ok(false),
@@ -289,16 +305,21 @@ impl Chase<'_> {
         let unreachable = {
             let state = node.state.lock();
             let (catch_up, turn) = (&state.catch_up, state.member.position().turn);
+            // Once we have a seat, the whole ring waits for whatever we have yet to fetch.
+            let unfetched =
+                standing.position.turn.saturating_sub(turn + catch_up.missed.len() as u64);
             let level = match catch_up.needs_snapshot {
                 true => !node.config.shares_model,
+                false if unfetched as usize * self.shares.result_bytes > BULK_BYTES => false,
                 false => self.marks.iter().any(|&(_, mark)| turn >= mark),
             };
             let wanted = catch_up.caller_seen.is_some_and(|at| at.elapsed() < LEVEL_WITHIN);
             // A ring that cannot go on needs us, however we have behaved.
             let needed = standing.stopped;
             let rested = needed || catch_up.return_after.is_none_or(|at| Instant::now() >= at);
+            let fit = standing.blocked.is_some() || !state.slow_link.is_slow();
             if state.member.place().is_some()
-                || !(level && wanted && rested)
+                || !(level && wanted && rested && fit)
                 || self.asked.is_some_and(recently)
             {
                 return;
@@ -338,6 +359,11 @@ impl Chase<'_> {
 }
 
 impl State {
+    /// Whether the ring may be waiting for us to catch up.
+    fn is_awaited(&self) -> bool {
+        self.member.place().is_some() || self.catch_up.trouble.is_some()
+    }
+
     /// The next step cannot be replayed. `why` completes "... step N".
     pub fn fall_back_on_snapshot(&mut self, node: &Node, why: &str) -> Result<(), Error> {
         let why = format!("{why} step {}", self.member.position().step);

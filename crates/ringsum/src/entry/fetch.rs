@@ -3,14 +3,17 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use futures_util::stream::{self, StreamExt, TryStreamExt};
+use futures_util::stream::{self, FuturesOrdered, StreamExt, TryStreamExt};
 use ringsum_protocol::{Position, Record, Worker};
+use tokio::sync::Semaphore;
 
 use crate::history::{Piece, Shares};
 use crate::net::{Answer, Ask, DialError, Phone};
 
 /// How many shares are fetched at once.
-const AT_ONCE: usize = 8;
+const AT_ONCE: usize = 12;
+/// Later batches keep the link full while an earlier one waits for its last share.
+const BATCHES_AT_ONCE: usize = 4;
 /// How far down the ranks a share is looked for. Members that came later may outrank its keepers.
 const KEEPERS_TRIED: usize = 24;
 /// How long one donor is given to save its model, before another is asked.
@@ -24,16 +27,44 @@ pub enum Lacking {
     ForNow,
 }
 
-/// The first of these turns, and perhaps more, each with its whole result.
+/// Delivers the first of these turns, and more in order for as long as there is room for them.
 pub async fn turns(
     phone: &Phone,
     record: &Record,
     shares: Shares,
     turns: Range<u64>,
+    has_room: impl Fn() -> bool,
+    deliver: impl Fn(Vec<Piece>),
+) -> Result<(), Lacking> {
+    let slots = &Semaphore::new(AT_ONCE);
+    let fetches = shares.batches(turns).take_while(|_| has_room()).map(|turns| async move {
+        let wanted = turns.clone().count();
+        batch(phone, record, shares, turns, slots).await.map(|pieces| (pieces, wanted))
+    });
+    let mut fetched = stream::iter(fetches).buffered(BATCHES_AT_ONCE);
+    while let Some((pieces, wanted)) = fetched.try_next().await? {
+        let is_short = pieces.len() < wanted;
+        deliver(pieces);
+        if is_short {
+            break;
+        }
+    }
+    Ok(())
+}
+
+/// The first of these turns, and perhaps more, each with its whole result.
+async fn batch(
+    phone: &Phone,
+    record: &Record,
+    shares: Shares,
+    turns: Range<u64>,
+    slots: &Semaphore,
 ) -> Result<Vec<Piece>, Lacking> {
-    let fetches =
-        (0..shares.count).map(|share| self::share(phone, record, shares, turns.clone(), share));
-    let mut fetched = stream::iter(Vec::from_iter(fetches)).buffered(AT_ONCE);
+    let turns = &turns;
+    let mut fetched = FuturesOrdered::from_iter((0..shares.count).map(|share| async move {
+        let _slot = slots.acquire().await;
+        self::share(phone, record, shares, turns.clone(), share).await
+    }));
     let mut whole = fetched.try_next().await?.unwrap_or_default();
     while let Some(pieces) = fetched.try_next().await? {
         whole.truncate(pieces.len());

@@ -43,6 +43,8 @@ pub enum Ask {
     Standing,
     /// From an observer, to a member or to the host of a lobby.
     Status,
+    /// To measure its own link, so that the caller can compare.
+    Probe,
     /// One share of each of these turns' results.
     History {
         turns: Range<u64>,
@@ -86,6 +88,8 @@ pub enum Answer {
     Standing(Standing),
     Pulse(Box<Pulse>),
     Lobby(LobbyView),
+    /// In bits a second.
+    Rate(f64),
     History {
         pieces: Vec<Piece>,
         next_turn: u64,
@@ -127,7 +131,9 @@ impl Phone {
 
     pub async fn ask(&self, whom: &Worker, ask: &Ask) -> Result<Answer, DialError> {
         let limit = match ask {
-            Ask::History { .. } | Ask::SnapshotPart { .. } | Ask::Gift { .. } => BULK_TIMEOUT,
+            Ask::History { .. } | Ask::SnapshotPart { .. } | Ask::Gift { .. } | Ask::Probe => {
+                BULK_TIMEOUT
+            }
             _ => self.identity.dial_timeout,
         };
         let exchange = async |mut line: Stream| -> io::Result<Answer> {

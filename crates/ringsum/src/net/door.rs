@@ -4,8 +4,11 @@ use std::io;
 use std::time::Duration;
 
 use ringsum_protocol::{Incarnation, Worker};
-use ringsum_secure::{ConnectError, Listener, Secret, Stream, connect, read_value, write_value};
+use ringsum_secure::{
+    ConnectError, Listener, Secret, Stream, connect, read_value, socket_of, write_value,
+};
 use serde::{Deserialize, Serialize};
+use socket2::SockRef;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
@@ -19,6 +22,7 @@ const REDIAL_AFTER: Duration = Duration::from_millis(50);
 pub enum Purpose {
     Link,
     Call,
+    Flood,
 }
 
 /// The version comes first, and always will, so that any two versions can tell that they differ.
@@ -81,6 +85,8 @@ impl Identity {
         purpose: Purpose,
         to: Incarnation,
     ) -> io::Result<Greeting> {
+        // BBR slows rings by a third or more. This only tunes, so a refusal is no error.
+        _ = SockRef::from(socket_of(stream)).set_tcp_congestion(b"cubic");
         let rest = crate::terms::encode(&(&self.me, purpose, to));
         write_value(stream, &Greeting { version: VERSION.to_owned(), job: self.job.clone(), rest })
             .await?;

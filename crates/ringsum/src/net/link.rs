@@ -116,8 +116,7 @@ impl Link {
         let (mut reader, mut writer) = tokio::io::split(stream);
         let _metered = self.meter.attach(socket);
         let socket = SockRef::from(&socket);
-        // BBR slows rings by a third or more. Each of these only tunes, so a refusal is no error.
-        _ = socket.set_tcp_congestion(b"cubic");
+        // This only tunes, as does the priority, so a refusal is no error.
         _ = socket.set_tcp_notsent_lowat(UNSENT_BYTES);
         tokio::select! {
             _ = self.read_all(&mut reader, listener) => {}

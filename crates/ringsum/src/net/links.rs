@@ -119,6 +119,8 @@ impl<L: Listen> Links<L> {
         // A dial that is still waiting speaks of the last ring's troubles, and not of this one's.
         self.retain(|watched| watched.link.open.load(Relaxed) || watched.silent_for.is_zero());
         for watched in self.peers.values().flatten() {
+            // What it carried for the last ring says nothing about this one.
+            watched.link.meter.take();
             watched.link.carries_chunks.store(sinks.contains(&watched.link.peer), Relaxed);
         }
         self.sinks = sinks;

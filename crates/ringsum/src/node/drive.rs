@@ -271,6 +271,7 @@ impl Node {
         }
         let outcome = state.outcome.insert(Outcome { turn, measures, summary });
         state.vitals.note(attempt.step, outcome, self.now());
+        self.note_bottleneck(state, summary.and_then(|summary| summary.bottleneck()));
         self.news.notify_all();
     }
 
@@ -302,6 +303,7 @@ impl Listen for Node {
     }
 
     fn on_chunk(&self, from: Incarnation, frame: Frame) {
+        self.bytes_received.fetch_add(frame.wire().len() as u64, Relaxed);
         let mut state = self.state.lock();
         self.take_chunk(&mut state, from, frame, self.now());
         self.pitch_in(&mut state);

@@ -6,7 +6,9 @@
 
 mod compute;
 mod drive;
+mod probe;
 mod serve;
+mod slow_link;
 mod watch;
 
 use std::collections::VecDeque;
@@ -22,6 +24,7 @@ use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
 
 use self::serve::Donation;
+use self::slow_link::SlowLink;
 use self::watch::Watch;
 use crate::config::Config;
 use crate::engine::{Finished, Routing, Run, Submission, Workspace};
@@ -39,6 +42,8 @@ pub struct Node {
     pub phone: Phone,
     pub registry: Registry,
     pub bytes_sent: AtomicU64,
+    /// Of chunks and probes alone.
+    bytes_received: AtomicU64,
     /// Taken after `state`, if both are. While `state` is held, only for a moment.
     pub workspace: RwLock<Workspace>,
     pub state: Mutex<State>,
@@ -90,6 +95,7 @@ pub struct State {
     pub refuses_gifts: bool,
     pub write_offs: VecDeque<WriteOff>,
     pub vitals: Vitals,
+    pub slow_link: SlowLink,
     watch: Watch,
 }
 
@@ -166,6 +172,7 @@ impl Node {
                 refuses_gifts: false,
                 write_offs: VecDeque::new(),
                 vitals: Vitals::default(),
+                slow_link: SlowLink::default(),
                 watch: Watch::default(),
                 member,
             };
@@ -176,6 +183,7 @@ impl Node {
                 phone,
                 registry,
                 bytes_sent: AtomicU64::new(0),
+                bytes_received: AtomicU64::new(0),
                 workspace: RwLock::new(workspace),
                 state: Mutex::new(state),
                 news: Condvar::new(),

@@ -14,6 +14,8 @@ use crate::terms::Terms;
 
 /// A newcomer that has not called for this long has caught up, or has gone.
 const WANTED_FOR: Duration = Duration::from_secs(30);
+/// About how long one answer may take to leave.
+const BUSY_FOR: Duration = Duration::from_secs(5);
 /// A copy that nobody has fetched from for this long is let go.
 const COPY_KEPT_FOR: Duration = Duration::from_secs(3);
 
@@ -38,6 +40,11 @@ struct Copy {
 impl Donation {
     pub fn is_wanted(&self) -> bool {
         self.wanted.is_some_and(|at| at.elapsed() < WANTED_FOR)
+    }
+
+    /// Whether our link has lately been carrying history or a model, besides the ring's traffic.
+    pub fn is_busy(&self) -> bool {
+        self.wanted.is_some_and(|at| at.elapsed() < BUSY_FOR)
     }
 
     pub fn is_being_fetched(&self) -> bool {
@@ -80,6 +87,7 @@ impl Node {
             let (from, stream) = (visitor.worker.incarnation, visitor.stream);
             match visitor.purpose {
                 Purpose::Link => self.update(|state, _| state.links.accept(from, stream)),
+                Purpose::Flood => self.spawn(|node| async move { node.join_flood(stream).await }),
                 Purpose::Call => {
                     self.spawn(|node| async move { _ = node.take_calls(from, stream).await })
                 }
@@ -96,6 +104,7 @@ impl Node {
                         block_in_place(|| self.take_gift(&mut gift, from, account, offset, &bytes));
                     taken.map_or(Answer::Later, |()| Answer::Done)
                 }
+                Ask::Probe => self.probe().await.map_or(Answer::Later, Answer::Rate),
                 ask => self.update(|state, now| self.reply(state, ask, now)),
             };
             answer(&mut line, &reply).await?;

@@ -123,6 +123,12 @@ impl Node {
             );
         }
 
+        let slow = record.members.iter().filter(|seat| seat.slow).map(|seat| &seat.worker.name);
+        if let slow @ [_, ..] = &Vec::from_iter(slow)[..] {
+            let line = "its link is slow, but min_workers needs it, so it stays and relays nothing";
+            self.say(Level::Warning, format!("{} holds the ring up: {line}", some_of(slow)));
+        }
+
         let known_up_to = last.as_ref().map_or(0, |last| last.ring.number);
         for lost in record.write_offs.iter().filter(|lost| lost.ring > known_up_to) {
             if last.is_some() || lost.ring == number {

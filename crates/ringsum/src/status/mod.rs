@@ -39,6 +39,7 @@ struct MemberView {
     name: String,
     rack: String,
     address: SocketAddr,
+    slow: bool,
 }
 
 #[derive(Serialize)]

@@ -90,7 +90,7 @@ impl Observer {
 fn view(record: &Record) -> RingView {
     let members = record.members.iter().map(|seat| {
         let Worker { name, rack, address, .. } = seat.worker.clone();
-        MemberView { name, rack, address }
+        MemberView { name, rack, address, slow: seat.slow }
     });
     let absent = record.absent.iter().map(|absentee| {
         let Worker { name, rack, address, .. } = absentee.worker.clone();

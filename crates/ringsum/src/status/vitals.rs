@@ -78,7 +78,9 @@ impl Node {
             let to = state.member.record().place_of(peer)?;
             Some(Flow { from, to, bytes: sent.bytes, busy_s: sent.busy_us as f32 / 1e6 })
         });
-        Traffic::new(sent_bytes, flows)
+        // A donor's flows are slow for a reason that will pass.
+        let is_donor = state.donation.is_busy();
+        Traffic::new(sent_bytes, flows.filter(|_| !is_donor))
     }
 
     pub(crate) fn pulse(&self, state: &State, now: Duration) -> Pulse {

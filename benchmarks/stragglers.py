@@ -1,0 +1,181 @@
+"""`make stragglers`: what one slow link, or one paused worker, costs a ring of 256."""
+
+import argparse
+import itertools
+import shutil
+import statistics
+import sys
+import time
+from collections.abc import Callable
+from dataclasses import dataclass, replace
+from pathlib import Path
+
+from ringsum.lab import Topology
+from ringsum.lab.check import check
+from ringsum.lab.check.history import History
+from ringsum.lab.faults import record
+from ringsum.lab.faults.scene import Job, Scene
+
+# The reference job over 100. Steps follow one another at once, so nothing hides any delay.
+RATE = 100e6
+SCALED = Job(
+    workers=256,
+    topology=Topology(RATE),
+    values=12_000_000,
+    compute=0,
+    bad_input=0,
+    light=True,
+    step_timeout=600,
+)
+SLOW_SECONDS = 30
+PAUSE_SECONDS = 2
+HEALTHY_STEPS = 10
+
+
+@dataclass(frozen=True)
+class Trial:
+    victim: str
+    struck: float
+    mended: float
+
+
+class Timeline:
+    """When each step committed, around one trial."""
+
+    def __init__(self, history: History, trial: Trial, log: list[str]) -> None:
+        self.trial, self.log = trial, log
+        steps = history.steps.values()
+        self.commits = [statistics.median(step.received.values()) for step in steps]
+        self.members = [step.members for step in steps]
+        self.first = self.count_until(trial.struck)
+        self.healthy = statistics.median(self.periods(self.first - HEALTHY_STEPS, self.first - 1))
+        everyone, mended = len(history.runs), self.count_until(trial.mended)
+        # The step under way when the fault is mended may still have the victim in it.
+        later = range(mended + 1, len(self.commits))
+        self.whole = next(step for step in later if len(self.members[step]) == everyone)
+        self.left_out = set(history.runs).difference(
+            set.intersection(*map(set, self.members[self.first : self.whole + 1]))
+        )
+
+    def count_until(self, moment: float) -> int:
+        return sum(commit <= moment for commit in self.commits)
+
+    def periods(self, first: int, last: int) -> list[float]:
+        return [b - a for a, b in itertools.pairwise(self.commits[first : last + 1])]
+
+    def throughput(self, start: float, end: float) -> float:
+        """As a share of the healthy one."""
+        periods = self.periods(self.count_until(start), self.count_until(end) - 1)
+        return self.healthy / statistics.mean(periods)
+
+    def named(self) -> float:
+        lines = (line for line in self.log if "link is slow" in line)
+        return next(float(line.split()[0]) for line in lines if f": {self.trial.victim} " in line)
+
+
+Figures = dict[str, float]
+
+
+def slow_link(scene: Scene, victim: str) -> None:
+    scene.fleet.network.set_rate(victim, RATE / 10)
+    time.sleep(SLOW_SECONDS)
+
+
+def pause(scene: Scene, victim: str) -> None:
+    scene.fleet.workers[victim].pause()
+    time.sleep(PAUSE_SECONDS)
+
+
+def left_out_figures(line: Timeline) -> Figures:
+    struck, mended, back = line.trial.struck, line.trial.mended, line.commits[line.whole]
+    without = next(s for s in itertools.count(line.first) if line.trial.victim not in line.members[s])
+    return {
+        "named in step (<= 3)": line.count_until(line.named()) - line.first + 1,
+        "s to the first step without it (<= 10)": line.commits[without] - struck,
+        "throughput from 10 s on (>= 0.9)": line.throughput(struck + 10, mended),
+        "s from healing to its return (<= 30)": back - mended,
+        "throughput while it catches up": line.throughput(mended, back),
+    }
+
+
+def kept_figures(line: Timeline) -> Figures:
+    named, mended = line.named(), line.trial.mended
+    as_leaf = line.periods(line.count_until(named), line.count_until(mended) - 1)
+    return {
+        "named in step (<= 3)": line.count_until(named) - line.first + 1,
+        "step over the healthy one (<= 6)": statistics.median(as_leaf) / line.healthy,
+    }
+
+
+def pause_figures(line: Timeline) -> Figures:
+    periods = line.periods(line.first - 1, line.whole + 1)
+    return {
+        "s lost in the longest step": max(periods) - line.healthy,
+        "s lost in all, its return included": sum(periods) - len(periods) * line.healthy,
+        "steps missed": sum(line.trial.victim not in m for m in line.members[line.first : line.whole]),
+    }
+
+
+@dataclass(frozen=True)
+class Row:
+    strike: Callable[[Scene, str], None]
+    figures: Callable[[Timeline], Figures]
+    job: Callable[[Job], Job] = lambda job: job
+
+
+ROWS = {
+    "slow-link": Row(slow_link, left_out_figures),
+    "slow-link-kept": Row(slow_link, kept_figures, lambda j: replace(j, min_workers=j.workers)),
+    "pause": Row(pause, pause_figures),
+    "pause-impatient": Row(pause, pause_figures, lambda job: replace(job, patience=0.3)),
+}
+
+
+def run(row: Row, job: Job, trials: int, folder: Path) -> list[Trial]:
+    shutil.rmtree(folder, ignore_errors=True)
+    done = []
+    with Scene(job, folder, seed=0) as scene:
+        scene.fleet.start()
+        scene.until_whole()
+        for victim in scene.pick(trials):
+            # The first few let a victim that was kept take up its share again.
+            scene.until_steps(2 * HEALTHY_STEPS)
+            scene.linger(up_to=0.5)
+            struck = time.time()
+            row.strike(scene, victim)
+            scene.mend()
+            done.append(Trial(victim, struck, time.time()))
+            scene.until_whole()
+        scene.finish()
+    return done
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("rows", nargs="*", default=list(ROWS), help=", ".join(ROWS))
+    parser.add_argument("--workers", type=int, default=SCALED.workers)
+    parser.add_argument("--trials", type=int, default=3)
+    parser.add_argument("--records", type=Path, default=Path("target/stragglers"))
+    options = parser.parse_args()
+
+    any_broken = False
+    for name in options.rows:
+        row, folder = ROWS[name], options.records / name
+        trials = run(row, row.job(replace(SCALED, workers=options.workers)), options.trials, folder)
+        verdict, log = check(folder), (folder / record.LOG).read_text().splitlines()
+        lines = [Timeline(verdict.history, trial, log) for trial in trials]
+        figures = [
+            {"healthy step, s": line.healthy}
+            | row.figures(line)
+            | {"bystanders left out": len(line.left_out - {line.trial.victim})}
+            for line in lines
+        ]
+        print(f"{name}: {len(verdict.violations)} promises broken", *verdict.violations, sep="\n  ")
+        for label in figures[0]:
+            print(f"  {label:42}", *(f"{trial[label]:6.3g}" for trial in figures), flush=True)
+        any_broken |= bool(verdict.violations)
+    sys.exit(any_broken)
+
+
+if __name__ == "__main__":
+    main()

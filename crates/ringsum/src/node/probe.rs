@@ -1,0 +1,95 @@
+//! Measures a worker's own link, by filling it both ways for a moment.
+//!
+//! The ring's traffic counts along with the probe's, so a link that is busy does not look slow.
+//! Partners are of the worker's own rack where it has any, so a slow uplink does not either.
+
+use std::future::ready;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
+
+use futures_util::future::join_all;
+use futures_util::stream::{FuturesUnordered, StreamExt};
+use ringsum_protocol::{Record, Worker};
+use ringsum_secure::Stream;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::time::{sleep, timeout};
+
+use super::Node;
+use crate::entry::shuffled;
+use crate::net::{Answer, Ask, Purpose, flood};
+
+/// Together they have room to spare, even if one is slow and all are busy.
+const PARTNERS: usize = 3;
+/// For buffers to fill, and TCP to find its pace.
+const WARM_UP: Duration = Duration::from_millis(200);
+/// The better of two counts, so that one stall convicts nobody.
+const WINDOW: Duration = Duration::from_millis(350);
+const TICK: Duration = Duration::from_millis(10);
+/// No part of a probe may take longer, handshakes over a choked link included.
+const LIMIT: Duration = Duration::from_secs(6);
+
+impl Node {
+    /// Bits a second, in the slower direction. `None` if there is no telling.
+    pub(super) async fn probe(&self) -> Option<f64> {
+        let record = self.state.lock().member.record().clone();
+        let partners = self.partners(&record).into_iter().take(PARTNERS + 1);
+        let dials = partners.map(|partner| self.phone.identity.dial(partner, Purpose::Flood));
+        // One is dialled in reserve, so that a lost packet or a paused partner holds nothing up.
+        let opened = FuturesUnordered::from_iter(dials).filter_map(|dial| ready(dial.ok()));
+        let streams: Vec<Stream> = opened.take(PARTNERS).collect().await;
+        let floods = streams.into_iter().map(|mut stream| async move {
+            stream.write_u8(0).await?;
+            flood(stream, &self.bytes_sent, &self.bytes_received).await
+        });
+        let measure = async {
+            sleep(WARM_UP).await;
+            Some(self.throughput().await?.max(self.throughput().await?))
+        };
+        tokio::select! {
+            _ = join_all(floods) => None,
+            rate = measure => rate,
+        }
+    }
+
+    /// What a probe of some other member nearby comes to.
+    pub(super) async fn usual_rate(&self) -> Option<f64> {
+        let record = self.state.lock().member.record().clone();
+        let other = *self.partners(&record).first()?;
+        match timeout(LIMIT, self.phone.ask(other, &Ask::Probe)).await {
+            Ok(Ok(Answer::Rate(rate))) => Some(rate),
+            _ => None,
+        }
+    }
+
+    /// A partner's end. It waits for the first byte, so as not to drown the other handshakes.
+    pub(super) async fn join_flood(&self, mut stream: Stream) {
+        let answer = async {
+            stream.read_u8().await?;
+            flood(stream, &self.bytes_sent, &self.bytes_received).await
+        };
+        _ = timeout(LIMIT, answer).await;
+    }
+
+    /// Healthy members on other machines, in a random order but those of our rack first.
+    fn partners<'a>(&self, record: &'a Record) -> Vec<&'a Worker> {
+        let me = self.me();
+        let slow = Vec::from_iter(record.members.iter().filter(|s| s.slow).map(|s| &s.worker));
+        let mut others = shuffled(record, me);
+        others.retain(|other| other.address.ip() != me.address.ip() && !slow.contains(other));
+        others.sort_by_key(|other| other.rack != me.rack);
+        others
+    }
+
+    /// `None` if this thread was kept from running for so long that the fault may be its own.
+    async fn throughput(&self) -> Option<f64> {
+        let counts = || [&self.bytes_sent, &self.bytes_received].map(|count| count.load(Relaxed));
+        let (before, began, mut ticks) = (counts(), Instant::now(), 0);
+        while began.elapsed() < WINDOW {
+            sleep(TICK).await;
+            ticks += 1;
+        }
+        let (after, elapsed) = (counts(), began.elapsed());
+        let bytes = (after[0] - before[0]).min(after[1] - before[1]);
+        (TICK * ticks >= elapsed / 2).then(|| 8.0 * bytes as f64 / elapsed.as_secs_f64())
+    }
+}

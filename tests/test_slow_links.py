@@ -1,0 +1,131 @@
+"""A worker on a slow link is found and dealt with, and no other kind of slowness is taken for it."""
+
+import os
+import subprocess
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager
+from dataclasses import replace
+from pathlib import Path
+
+import pytest
+from ringsum.lab import Topology, shaping
+from ringsum.lab.check import check
+from ringsum.lab.faults import record
+from ringsum.lab.faults.scene import Job, Scene
+from ringsum.watch import Cause, Status
+from watching import blames, look_until, observe
+
+pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="network namespaces need root")
+
+RATE = 25e6
+# At a tenth of this rate a port's queue holds seconds, which must not be taken for silence.
+JOB = Job(
+    workers=6,
+    topology=Topology(RATE),
+    values=1_500_000,
+    compute=0,
+    bad_input=0,
+    patience=60,
+    step_timeout=600,
+)
+
+
+class Stage(Scene):
+    monkeypatch: pytest.MonkeyPatch
+
+    def status(self, condition=lambda status: status.ring) -> Status:
+        with self.fleet.store.members["coordinator"].on_its_host():
+            return look_until(observe(self.fleet, self.monkeypatch), condition)
+
+    def log(self) -> str:
+        return (self.folder / record.LOG).read_text()
+
+    def bytes_a_step(self, name: str) -> float:
+        def sent() -> int:
+            lines = Path(f"/proc/{self.fleet.workers[name].pid}/net/dev").read_text().splitlines()
+            return next(int(line.split()[9]) for line in lines if "eth0" in line)
+
+        self.until_steps(1)
+        step, before = self.step, sent()
+        self.until_steps(4)
+        return (sent() - before) / (self.step - step)
+
+
+@pytest.fixture
+def running(tmp_path: Path, monkeypatch: pytest.MonkeyPatch):
+    @contextmanager
+    def run(job: Job) -> Iterator[Stage]:
+        with Stage(job, tmp_path, seed=0) as stage:
+            stage.monkeypatch = monkeypatch
+            stage.fleet.start()
+            stage.until_steps()
+            yield stage
+            stage.finish()
+        verdict = check(tmp_path)
+        assert verdict.violations == []
+        assert verdict.ledger.balanced_steps == len(verdict.history.steps)
+        assert verdict.history.write_offs == {}
+
+    return run
+
+
+@pytest.mark.parametrize("schedule", ["flat", "nested", "direct"])
+def test_a_slow_worker_is_left_out_once_and_returns_with_its_residual(running, schedule) -> None:
+    with running(replace(JOB, schedule=schedule)) as stage:
+        stage.fleet.network.set_rate("w2", RATE / 10)
+        assert blames(stage.status(lambda s: s.ring.absent)) == {Cause.LINK: ["w2"]}
+        stage.until_steps(20)
+        assert stage.status().ring.number == 2
+        assert "w0: w2 left out" in stage.log() and "w2: this worker is slow" in stage.log()
+
+        stage.mend()
+        stage.until_whole()
+        stage.until_steps(10)
+        assert stage.status().ring.number == 3
+
+
+def test_a_link_that_is_slow_one_way_is_found_and_kept_out_though_replay_keeps_up(running) -> None:
+    with running(JOB) as stage:
+        with stage.fleet.workers["w4"].on_its_host():
+            subprocess.run(["tc", *shaping.host_shaper("eth0", RATE / 10).split()], check=True)
+        assert blames(stage.status(lambda s: s.ring.absent)) == {Cause.LINK: ["w4"]}
+        stage.until_steps(40)
+        assert stage.status().ring.number == 2
+
+        stage.fleet.network.set_rate("w4", RATE)
+        stage.until_whole()
+
+
+def test_a_slow_worker_that_must_stay_sends_half_as_much_until_it_is_healthy(running) -> None:
+    with running(replace(JOB, min_workers=JOB.workers)) as stage:
+        healthy = stage.bytes_a_step("w2")
+        stage.fleet.network.set_rate("w2", RATE / 10)
+        kept = stage.status(lambda s: s.finding(Cause.LINK))
+        assert (blames(kept), kept.ring.absent) == ({Cause.LINK: ["w2"]}, [])
+        # Six members each send five thirds of the result's bytes, and a leaf sends them once.
+        assert stage.bytes_a_step("w2") < 0.8 * healthy
+
+        stage.mend()
+        assert stage.status(lambda s: not s.finding(Cause.LINK)).ring.number == 3
+
+
+def test_a_slow_uplink_is_blamed_on_no_worker(running) -> None:
+    racks = Topology(RATE, rack_size=4, oversubscription=32)
+    with running(replace(JOB, workers=8, topology=racks)) as stage:
+        stage.until(lambda: "held a step up, but" in stage.log(), "a probe to acquit someone")
+        stage.until_steps()
+        status = stage.status(lambda s: s.findings)
+        assert (blames(status), status.ring.number) == ({Cause.NETWORK: []}, 1)
+
+
+def test_a_worker_that_is_starved_of_its_processor_is_not_blamed_for_its_link(running) -> None:
+    with running(JOB) as stage:
+        starved, last_step = stage.fleet.workers["w2"], stage.step + 10
+        while stage.step < last_step:
+            starved.pause()
+            time.sleep(0.2)
+            starved.resume()
+            time.sleep(0.005)
+        stage.until_steps()
+        assert stage.status().ring.number == 1 and "is slow" not in stage.log()

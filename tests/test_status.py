@@ -1,0 +1,129 @@
+"""`ringsum status` names the culprit, on either store, and leaves the job alone."""
+
+import json
+import threading
+import time
+from pathlib import Path
+
+import numpy as np
+import pytest
+from ringsum.lab import StoreKind
+from ringsum.lab.faults import scene
+from ringsum.lab.faults.scene import Scene
+from ringsum.lab.faults.workload import Order
+from ringsum.watch import Cause, Observer, State
+from threaded_job import SHAPES, Job, crash, gradient
+from watching import blames, command, look_until, observe
+
+
+def test_figures_are_those_that_the_workers_measure(job: Job) -> None:
+    shapes = {"weight": (1000, 1000)}
+    rings = job.each(range(4), lambda i: job.join(f"w{i}", shapes, workers=4, rack=f"r{i // 2}"))
+    for _ in range(3):
+        job.step(rings)
+    sent_before = sum(ring.bytes_sent for ring in rings)
+    steps = job.each(rings, lambda ring: ring.allreduce(gradient(shapes, int(ring.name[1]))))
+    sent = sum(ring.bytes_sent for ring in rings) - sent_before
+
+    status = Observer(job.coordinator.url, "default").look()
+    assert status.racks() == {"r0": {"w0": None, "w1": None}, "r1": {"w2": None, "w3": None}}
+    assert (status.state, status.pulse.step) == (State.STEPPING, 4)
+    last = status.pulse.recent[-1]
+    assert last.error == pytest.approx(steps[0].report.error, rel=1e-3)
+    assert last.compression == pytest.approx(2 * 3 * 4e6 / sent, rel=0.25)
+    assert 0 < last.exposed_s <= min(step.report.seconds for step in steps)
+
+
+def test_watching_changes_no_ring_and_asks_for_no_model(job: Job) -> None:
+    saves: list[None] = []
+    rings = job.found(3, save_state=lambda: saves.append(None) or b"", load_state=len)
+    for _ in range(20):
+        looking = job.start(Observer(job.coordinator.url, "default").look)
+        job.step(rings)
+        assert looking.result().ring.number == 1
+    assert saves == []
+
+
+def test_a_worker_that_is_always_last_is_blamed_for_its_compute(job: Job) -> None:
+    rings, stop = job.found(4, {"stop": ()}), threading.Event()
+
+    def train(ring) -> None:
+        while True:
+            time.sleep(0.4 if ring.name == "w2" else 0)
+            if ring.allreduce({"stop": np.array(stop.is_set(), np.float32)}).sums["stop"]:
+                return
+
+    training = job.start(job.each, rings, train)
+    status = look_until(Observer(job.coordinator.url, "default"), blames)
+    stop.set()
+    training.result()
+    assert blames(status) == {Cause.COMPUTE: ["w2"]}
+
+
+def test_a_blocked_ring_says_who_is_missing(job: Job) -> None:
+    rings = job.found(3, min_workers=3)
+    job.step(rings)
+    crash(rings[1])
+    refused = job.start(job.errors, rings[::2], lambda ring: ring.allreduce(gradient(SHAPES, 0)))
+    look_until(Observer(job.coordinator.url, "default"), lambda s: s.state is State.BLOCKED)
+    shown = command("status", "--coordinator", job.coordinator.url)
+    assert shown.returncode == 1
+    assert "BLOCKED" in shown.stdout and "min_workers is 3 (missing: w1)" in shown.stdout
+    refused.result()
+
+
+def test_the_dead_and_their_lost_residuals_are_listed(job: Job) -> None:
+    *rings, dead, closed = job.found(5)
+    job.step([*rings, dead, closed])
+    crash(dead)
+    closed.close()
+    job.step(rings)
+    shown = json.loads(command("status", "--json", "--coordinator", job.coordinator.url).stdout)
+    left_out, written_off = (finding["text"] for finding in shown["findings"])
+    assert left_out == "w3 left out since step 1: its process is gone"
+    assert "residual of w4" in written_off
+    assert shown["ring"]["write_offs"][0]["norm"] == rings[0].write_offs[0].norm
+
+
+def test_a_job_is_seen_forming_running_and_ended(job: Job) -> None:
+    observer = Observer(job.coordinator.url, "default")
+    assert "knows no job 'default'" in observer.look().findings[0].text
+    early = [job.start(job.join, name, workers=3) for name in ("w0", "w2")]
+    forming = look_until(observer, lambda s: s.lobby and len(s.lobby.present) == 2)
+    assert (forming.state, blames(forming)) == (State.FORMING, {Cause.MISSING: ["w1"]})
+    rings = [job.join("w1", workers=3), *(joining.result() for joining in early)]
+    assert observer.look().state is State.STEPPING
+    job.each(rings, lambda ring: ring.close())
+    assert "has ended" in observer.look().findings[0].text
+
+
+@pytest.mark.parametrize("store", list(StoreKind))
+def test_a_paused_worker_is_told_from_a_hung_one(
+    store: StoreKind, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    job = scene.Job(5, store, topology=None, patience=600, step_timeout=600)
+    with Scene(job, tmp_path, seed=0) as stage:
+        stage.fleet.start()
+        stage.until_steps()
+        observer = observe(stage.fleet, monkeypatch)
+
+        stage.fleet.workers["w3"].pause()
+        paused = look_until(observer, lambda s: s.finding(Cause.SILENT))
+        assert blames(paused) == {Cause.SILENT: ["w3"]}
+        log = tmp_path / "log.txt"
+        stage.until(lambda: "waiting for w3, which has gone" in log.read_text(), "the log")
+        stage.mend()
+
+        stage.order(Order.HANG, "w1")
+        stage.until(lambda: "waiting for the gradient of w1" in log.read_text(), "the log")
+        hung = look_until(observer, lambda s: s.state is State.WAITING and s.pulse.awaited)
+        assert blames(hung) == {Cause.COMPUTE: ["w1"]}
+
+        wrong = command("status", **{**stage.fleet.env, "RINGSUM_SECRET": "another"})
+        assert wrong.returncode == 1 and "RINGSUM_SECRET" in wrong.stdout
+
+
+def test_a_wrong_address_of_the_store_is_named() -> None:
+    shown = command("status", "--coordinator", "ringsum://127.0.0.1:1")
+    assert shown.returncode == 1
+    assert "UNREACHABLE" in shown.stdout and "127.0.0.1:1" in shown.stdout

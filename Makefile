@@ -78,10 +78,15 @@ faults: build
 	$(PYTHON) -m benchmarks.planted
 	$(PYTHON) -m benchmarks.faults $(FAULTS)
 
-# Needs root, and an idle machine. `make recovery ROWS="kill split"` picks rows.
+# Needs root, and an idle machine. `make recovery stragglers ROWS="kill split"` picks rows.
 recovery: build
 	scripts/install-debian $(LAB_PACKAGES)
 	$(PYTHON) -m benchmarks.recovery $(ROWS)
+
+# Needs root, 32 idle cores and 128 GiB. `make stragglers ROWS="pause --workers 16"` needs far less.
+stragglers: build
+	scripts/install-debian $(LAB_PACKAGES)
+	$(PYTHON) -m benchmarks.stragglers $(ROWS)
 
 # One wheel for every supported Python, in dist/. Installing it needs no Rust.
 wheel: toolchain

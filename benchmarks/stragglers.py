@@ -88,7 +88,9 @@ def pause(scene: Scene, victim: str) -> None:
 
 def left_out_figures(line: Timeline) -> Figures:
     struck, mended, back = line.trial.struck, line.trial.mended, line.commits[line.whole]
-    without = next(s for s in itertools.count(line.first) if line.trial.victim not in line.members[s])
+    without = next(
+        s for s in itertools.count(line.first) if line.trial.victim not in line.members[s]
+    )
     return {
         "named in step (<= 3)": line.count_until(line.named()) - line.first + 1,
         "s to the first step without it (<= 10)": line.commits[without] - struck,
@@ -112,7 +114,9 @@ def pause_figures(line: Timeline) -> Figures:
     return {
         "s lost in the longest step": max(periods) - line.healthy,
         "s lost in all, its return included": sum(periods) - len(periods) * line.healthy,
-        "steps missed": sum(line.trial.victim not in m for m in line.members[line.first : line.whole]),
+        "steps missed": sum(
+            line.trial.victim not in m for m in line.members[line.first : line.whole]
+        ),
     }
 
 

@@ -1,4 +1,4 @@
-"""A worker on a slow link is found and dealt with, and no other kind of slowness is taken for it."""
+"""A worker on a slow link is found and dealt with, and no other slowness is taken for one."""
 
 import os
 import subprocess

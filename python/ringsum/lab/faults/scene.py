@@ -36,6 +36,9 @@ class Job:
     values: int = 100_000
     compute: float = 0.02
     bad_input: float = 0.02
+    light: bool = False
+    """Spends next to no time on the record, which then cannot show conservation."""
+    min_workers: int | None = None
     patience: float = 3.0
     step_timeout: float = 10.0
     outage: float = 5.0
@@ -60,9 +63,10 @@ class Scene:
 
         command = [sys.executable, "-m", workload.__name__, str(folder), "--progress"]
         command += [f"--values={job.values}", f"--compute={job.compute}"]
-        command += [f"--bad-input={job.bad_input}"]
+        command += [f"--bad-input={job.bad_input}", *(["--light"] if job.light else [])]
         env = {
             "RINGSUM_SCHEDULE": job.schedule,
+            "RINGSUM_MIN_WORKERS": str(job.min_workers or job.workers // 2 + 1),
             "RINGSUM_PATIENCE": str(job.patience),
             "RINGSUM_STEP_TIMEOUT": str(job.step_timeout),
             "OMP_NUM_THREADS": "1",

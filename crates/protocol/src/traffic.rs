@@ -26,6 +26,8 @@ pub struct Flow {
 pub struct Traffic {
     /// All that was handed to sockets.
     pub sent_bytes: u64,
+    /// Some member also sent much history, or took part in a probe. That slows its flows, and passes.
+    pub disturbed: bool,
     busiest: Option<Flow>,
     /// For a geometric mean of busy time, weighted by bytes, which a few slow flows hardly move.
     weight: f32,
@@ -33,21 +35,25 @@ pub struct Traffic {
 }
 
 impl Traffic {
-    pub fn new(sent_bytes: u64, flows: impl IntoIterator<Item = Flow>) -> Self {
+    /// `errand_bytes` were sent besides the ring's own.
+    pub fn new(sent_bytes: u64, errand_bytes: u64, flows: impl IntoIterator<Item = Flow>) -> Self {
         let each = flows.into_iter().map(|flow| Self {
             sent_bytes: 0,
+            disturbed: false,
             busiest: Some(flow),
             weight: flow.bytes as f32,
             // The kernel counts busy time in ticks, so it may well be zero.
             weighted_log_busy: flow.bytes as f32 * flow.busy_s.max(1e-3).ln(),
         });
-        each.fold(Self { sent_bytes, ..Self::default() }, Self::add)
+        let disturbed = errand_bytes > sent_bytes / 4;
+        each.fold(Self { sent_bytes, disturbed, ..Self::default() }, Self::add)
     }
 
     pub(crate) fn add(self, other: Self) -> Self {
         let flows = self.busiest.into_iter().chain(other.busiest);
         Self {
             sent_bytes: self.sent_bytes.saturating_add(other.sent_bytes),
+            disturbed: self.disturbed || other.disturbed,
             busiest: flows.max_by(|a, b| a.busy_s.total_cmp(&b.busy_s)),
             weight: self.weight + other.weight,
             weighted_log_busy: self.weighted_log_busy + other.weighted_log_busy,
@@ -59,7 +65,8 @@ impl Traffic {
     pub fn bottleneck(&self, exposed_s: f32) -> Option<Flow> {
         let typical_s = (self.weighted_log_busy / self.weight).exp();
         let least_s = LEAST_BUSY_S.max(STANDS_OUT * typical_s).max(exposed_s / 2.0);
-        self.busiest.filter(|flow| flow.busy_s >= least_s && exposed_s >= LEAST_BUSY_S / 2.0)
+        let is_telling = !self.disturbed && exposed_s >= LEAST_BUSY_S / 2.0;
+        self.busiest.filter(|flow| is_telling && flow.busy_s >= least_s)
     }
 }
 
@@ -71,7 +78,7 @@ mod tests {
     fn ring(members: usize, busy_s: impl Fn(usize) -> f32) -> Traffic {
         let flow = |from| Flow { from, to: from + 1, bytes: 1 << 20, busy_s: busy_s(from) };
         (0..members)
-            .map(|from| Traffic::new(0, [flow(from)]))
+            .map(|from| Traffic::new(0, 0, [flow(from)]))
             .fold(Traffic::default(), Traffic::add)
     }
 
@@ -93,5 +100,12 @@ mod tests {
         let traffic = ring(64, |from| if from == 7 { 1.0 } else { 0.1 });
         assert_eq!(traffic.bottleneck(8.0), None, "the step waited for something else");
         assert_eq!(traffic.bottleneck(0.01), None, "the backward pass hid it");
+    }
+
+    #[test]
+    fn a_turn_in_which_a_member_ran_a_large_errand_has_no_bottleneck() {
+        let traffic = ring(64, |from| if from == 7 { 1.0 } else { 0.1 });
+        assert!(traffic.add(Traffic::new(1000, 100, [])).bottleneck(1.0).is_some());
+        assert!(traffic.add(Traffic::new(1000, 500, [])).bottleneck(1.0).is_none());
     }
 }

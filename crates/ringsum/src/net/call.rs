@@ -11,6 +11,7 @@ use ringsum_protocol::{Account, Candidate, Incarnation, Position, Record, RingId
 use ringsum_secure::{Stream, read_value, write_value};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
+use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::time::timeout;
 
 use super::door::{DialError, Identity, Purpose};
@@ -169,10 +170,10 @@ impl Phone {
 }
 
 /// `None` once the caller has gone.
-pub async fn next_ask(line: &mut Stream) -> Option<Ask> {
+pub async fn next_ask(line: &mut (impl AsyncRead + Unpin)) -> Option<Ask> {
     timeout(IDLE_TIMEOUT, read_value(line, LIMIT_BYTES)).await.ok()?.ok()
 }
 
-pub async fn answer(line: &mut Stream, answer: &Answer) -> Option<()> {
+pub async fn answer(line: &mut (impl AsyncWrite + Unpin), answer: &Answer) -> Option<()> {
     timeout(BULK_TIMEOUT, write_value(line, answer)).await.ok()?.ok()
 }

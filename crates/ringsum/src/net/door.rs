@@ -16,6 +16,8 @@ use crate::VERSION;
 
 const GREETING_LIMIT_BYTES: usize = 16 << 10;
 const GREETING_TIMEOUT: Duration = Duration::from_secs(10);
+/// The kernel holds no more than this unsent, so that what we count as sent has mostly left.
+const UNSENT_BYTES: u32 = 64 << 10;
 const REDIAL_AFTER: Duration = Duration::from_millis(50);
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -85,8 +87,7 @@ impl Identity {
         purpose: Purpose,
         to: Incarnation,
     ) -> io::Result<Greeting> {
-        // BBR slows rings by a third or more. This only tunes, so a refusal is no error.
-        _ = SockRef::from(socket_of(stream)).set_tcp_congestion(b"cubic");
+        tune(stream);
         let rest = crate::terms::encode(&(&self.me, purpose, to));
         write_value(stream, &Greeting { version: VERSION.to_owned(), job: self.job.clone(), rest })
             .await?;
@@ -102,6 +103,14 @@ impl Identity {
         }
         postcard::from_bytes(&theirs.rest).map_err(|_| DialError::Gone)
     }
+}
+
+/// Each of these only tunes, so a refusal is no error.
+fn tune(stream: &Stream) {
+    let socket = SockRef::from(socket_of(stream));
+    // BBR slows rings by a third or more.
+    _ = socket.set_tcp_congestion(b"cubic");
+    _ = socket.set_tcp_notsent_lowat(UNSENT_BYTES);
 }
 
 /// A worker of our job that has dialled us.

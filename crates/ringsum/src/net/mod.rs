@@ -6,7 +6,6 @@
 
 mod call;
 mod door;
-mod flood;
 mod frame;
 mod link;
 mod links;
@@ -14,7 +13,6 @@ mod meter;
 
 pub use call::{Answer, Ask, BULK_BYTES, Phone, Snapshot, Standing, answer, next_ask};
 pub use door::{DialError, Door, Identity, Purpose, Visitor};
-pub use flood::flood;
 pub use frame::{Frame, Label, Pass, Pool};
 pub use link::{Link, Listen};
 pub use links::Links;

@@ -271,7 +271,9 @@ impl Node {
         }
         let outcome = state.outcome.insert(Outcome { turn, measures, summary });
         state.vitals.note(attempt.step, outcome, self.now());
-        self.note_bottleneck(state, summary.and_then(|summary| summary.bottleneck()));
+        if let Some(summary) = summary.filter(|summary| !summary.traffic.disturbed) {
+            self.note_bottleneck(state, summary.bottleneck());
+        }
         self.news.notify_all();
     }
 

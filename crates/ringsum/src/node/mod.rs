@@ -42,7 +42,9 @@ pub struct Node {
     pub phone: Phone,
     pub registry: Registry,
     pub bytes_sent: AtomicU64,
-    /// Of chunks and probes alone.
+    /// In answer to calls, and in probes.
+    pub errand_bytes_sent: AtomicU64,
+    /// Of chunks and errands.
     bytes_received: AtomicU64,
     /// Taken after `state`, if both are. While `state` is held, only for a moment.
     pub workspace: RwLock<Workspace>,
@@ -183,6 +185,7 @@ impl Node {
                 phone,
                 registry,
                 bytes_sent: AtomicU64::new(0),
+                errand_bytes_sent: AtomicU64::new(0),
                 bytes_received: AtomicU64::new(0),
                 workspace: RwLock::new(workspace),
                 state: Mutex::new(state),

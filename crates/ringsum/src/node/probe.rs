@@ -1,22 +1,25 @@
 //! Measures a worker's own link, by filling it both ways for a moment.
 //!
-//! The ring's traffic counts along with the probe's, so a link that is busy does not look slow.
+//! All its other traffic counts along with the probe's, so a link that is busy does not look slow.
 //! Partners are of the worker's own rack where it has any, so a slow uplink does not either.
 
 use std::future::ready;
+use std::io;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use ringsum_protocol::{Record, Worker};
-use ringsum_secure::Stream;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use ringsum_secure::{Stream, socket_of};
+use socket2::SockRef;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::time::{sleep, timeout};
+use tokio_util::io::{InspectReader, InspectWriter};
 
 use super::Node;
 use crate::entry::shuffled;
-use crate::net::{Answer, Ask, Purpose, flood};
+use crate::net::{Answer, Ask, Purpose};
 
 /// Together they have room to spare, even if one is slow and all are busy.
 const PARTNERS: usize = 3;
@@ -39,7 +42,7 @@ impl Node {
         let streams: Vec<Stream> = opened.take(PARTNERS).collect().await;
         let floods = streams.into_iter().map(|mut stream| async move {
             stream.write_u8(0).await?;
-            flood(stream, &self.bytes_sent, &self.bytes_received).await
+            self.flood(stream).await
         });
         let measure = async {
             sleep(WARM_UP).await;
@@ -65,9 +68,29 @@ impl Node {
     pub(super) async fn join_flood(&self, mut stream: Stream) {
         let answer = async {
             stream.read_u8().await?;
-            flood(stream, &self.bytes_sent, &self.bytes_received).await
+            self.flood(stream).await
         };
         _ = timeout(LIMIT, answer).await;
+    }
+
+    /// Counts what passes through a connection that is not one of the ring's.
+    pub(super) fn as_errand(&self, stream: Stream) -> impl AsyncRead + AsyncWrite + Unpin {
+        let received =
+            |bytes: &[u8]| _ = self.bytes_received.fetch_add(bytes.len() as u64, Relaxed);
+        let sent = |bytes: &[u8]| _ = self.errand_bytes_sent.fetch_add(bytes.len() as u64, Relaxed);
+        InspectWriter::new(InspectReader::new(stream, received), sent)
+    }
+
+    /// Fills a connection with zeros both ways, until either end hangs up.
+    async fn flood(&self, stream: Stream) -> io::Result<u64> {
+        // Hanging up then throws away what the kernel still holds.
+        _ = SockRef::from(socket_of(&stream)).set_linger(Some(Duration::ZERO));
+        let (mut reader, mut writer) = tokio::io::split(self.as_errand(stream));
+        let (mut zeros, mut sink) = (tokio::io::repeat(0), tokio::io::sink());
+        tokio::select! {
+            ended = tokio::io::copy(&mut zeros, &mut writer) => ended,
+            ended = tokio::io::copy(&mut reader, &mut sink) => ended,
+        }
     }
 
     /// Healthy members on other machines, in a random order but those of our rack first.
@@ -82,7 +105,8 @@ impl Node {
 
     /// `None` if this thread was kept from running for so long that the fault may be its own.
     async fn throughput(&self) -> Option<f64> {
-        let counts = || [&self.bytes_sent, &self.bytes_received].map(|count| count.load(Relaxed));
+        let sent = || self.bytes_sent.load(Relaxed) + self.errand_bytes_sent.load(Relaxed);
+        let counts = || [sent(), self.bytes_received.load(Relaxed)];
         let (before, began, mut ticks) = (counts(), Instant::now(), 0);
         while began.elapsed() < WINDOW {
             sleep(TICK).await;

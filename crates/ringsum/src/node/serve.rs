@@ -14,8 +14,6 @@ use crate::terms::Terms;
 
 /// A newcomer that has not called for this long has caught up, or has gone.
 const WANTED_FOR: Duration = Duration::from_secs(30);
-/// About how long one answer may take to leave.
-const BUSY_FOR: Duration = Duration::from_secs(5);
 /// A copy that nobody has fetched from for this long is let go.
 const COPY_KEPT_FOR: Duration = Duration::from_secs(3);
 
@@ -40,11 +38,6 @@ struct Copy {
 impl Donation {
     pub fn is_wanted(&self) -> bool {
         self.wanted.is_some_and(|at| at.elapsed() < WANTED_FOR)
-    }
-
-    /// Whether our link has lately been carrying history or a model, besides the ring's traffic.
-    pub fn is_busy(&self) -> bool {
-        self.wanted.is_some_and(|at| at.elapsed() < BUSY_FOR)
     }
 
     pub fn is_being_fetched(&self) -> bool {
@@ -95,8 +88,8 @@ impl Node {
         }
     }
 
-    async fn take_calls(&self, from: Incarnation, mut line: Stream) -> Option<()> {
-        let mut gift = None;
+    async fn take_calls(&self, from: Incarnation, line: Stream) -> Option<()> {
+        let (mut line, mut gift) = (self.as_errand(line), None);
         loop {
             let reply = match next_ask(&mut line).await? {
                 Ask::Gift { account, offset, bytes } => {

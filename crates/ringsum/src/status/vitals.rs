@@ -18,8 +18,8 @@ const METERED_BYTES: u64 = 16 << 10;
 pub struct Vitals {
     recent: VecDeque<Kept>,
     last_commit: Duration,
-    /// Of `Node::bytes_sent`, those that earlier votes have told of.
-    bytes_told: u64,
+    /// The bytes sent for the ring, and on errands, that earlier votes have told of.
+    bytes_told: [u64; 2],
 }
 
 /// Names are looked up only if someone asks.
@@ -68,19 +68,18 @@ impl Kept {
 impl Node {
     /// What we have sent since our last vote.
     pub(crate) fn traffic(&self, state: &mut State) -> Traffic {
-        let total = self.bytes_sent.load(Relaxed);
-        let sent_bytes = total - std::mem::replace(&mut state.vitals.bytes_told, total);
+        let totals = [&self.bytes_sent, &self.errand_bytes_sent].map(|count| count.load(Relaxed));
+        let told = std::mem::replace(&mut state.vitals.bytes_told, totals);
+        let (sent_bytes, errand_bytes) = (totals[0] - told[0], totals[1] - told[1]);
         let Some(from) = state.member.place().filter(|_| sent_bytes >= METERED_BYTES) else {
-            return Traffic::new(sent_bytes, []);
+            return Traffic::new(sent_bytes, errand_bytes, []);
         };
         let readings = state.links.readings().filter(|(_, sent)| sent.bytes >= METERED_BYTES);
         let flows = readings.filter_map(|(peer, sent)| {
             let to = state.member.record().place_of(peer)?;
             Some(Flow { from, to, bytes: sent.bytes, busy_s: sent.busy_us as f32 / 1e6 })
         });
-        // A donor's flows are slow for a reason that will pass.
-        let is_donor = state.donation.is_busy();
-        Traffic::new(sent_bytes, flows.filter(|_| !is_donor))
+        Traffic::new(sent_bytes, errand_bytes, flows)
     }
 
     pub(crate) fn pulse(&self, state: &State, now: Duration) -> Pulse {

@@ -17,7 +17,7 @@ pub struct Flow {
     /// Places in the ring.
     pub from: usize,
     pub to: usize,
-    pub bytes: u64,
+    pub bytes: f32,
     /// How long it waited for the network, and not for the receiver to read.
     pub busy_s: f32,
 }
@@ -41,9 +41,9 @@ impl Traffic {
             sent_bytes: 0,
             disturbed: false,
             busiest: Some(flow),
-            weight: flow.bytes as f32,
+            weight: flow.bytes,
             // The kernel counts busy time in ticks, so it may well be zero.
-            weighted_log_busy: flow.bytes as f32 * flow.busy_s.max(1e-3).ln(),
+            weighted_log_busy: flow.bytes * flow.busy_s.max(1e-3).ln(),
         });
         let disturbed = errand_bytes > sent_bytes / 4;
         each.fold(Self { sent_bytes, disturbed, ..Self::default() }, Self::add)
@@ -76,7 +76,7 @@ mod tests {
 
     /// A ring whose member `from` was busy for `busy_s(from)`.
     fn ring(members: usize, busy_s: impl Fn(usize) -> f32) -> Traffic {
-        let flow = |from| Flow { from, to: from + 1, bytes: 1 << 20, busy_s: busy_s(from) };
+        let flow = |from| Flow { from, to: from + 1, bytes: 1e6, busy_s: busy_s(from) };
         (0..members)
             .map(|from| Traffic::new(0, 0, [flow(from)]))
             .fold(Traffic::default(), Traffic::add)

@@ -77,7 +77,7 @@ impl Node {
         let readings = state.links.readings().filter(|(_, sent)| sent.bytes >= METERED_BYTES);
         let flows = readings.filter_map(|(peer, sent)| {
             let to = state.member.record().place_of(peer)?;
-            Some(Flow { from, to, bytes: sent.bytes, busy_s: sent.busy_us as f32 / 1e6 })
+            Some(Flow { from, to, bytes: sent.bytes as f32, busy_s: sent.busy_us as f32 / 1e6 })
         });
         Traffic::new(sent_bytes, errand_bytes, flows)
     }

@@ -19,7 +19,7 @@ STRETCHES = (1.0, 1.05, 1.1, 1.2, 1.4)
 class Run:
     steps: int
     seconds: float
-    loss: float | None = None
+    loss: float = float("nan")
 
     @property
     def period(self) -> float:
@@ -41,42 +41,39 @@ def run(method: str, steps: int, rate: float | None, seed: int = 0) -> Run:
         fleet.start()
         if fleet.wait() != 0:
             raise SystemExit(f"{method} failed")
-    result = Run(**json.loads(printed[-1]))
-    print(method, result, file=sys.stderr)
-    return result
+    return Run(**json.loads(printed[-1]))
 
 
-def main(steps: int = 200, seed: int = 0, method: list[str] | None = None) -> None:
+def main(steps: int = 200, seed: int = 0) -> None:
     """Needs root, and 16 quiet cores."""
-    compute = run("alone", 60, None).period
+    compute = run("alone", 50, None).period
     wanted = COMMUNICATION_OVER_COMPUTE * compute
     rate = FIRST_GUESS_BITS_PER_S * run("allreduce", 5, FIRST_GUESS_BITS_PER_S).period / wanted
     communication = run("allreduce", 5, rate).period
-    gloo = run("gloo", steps, rate, seed)
-    rows = [row("gloo", gloo, gloo, gloo)]
-    for name in method or METHODS:
-        runs = []
-        for stretch in STRETCHES:
-            runs.append(run(name, round(steps * stretch), rate, seed))
-            if runs[-1].loss <= gloo.loss:
-                break
-        rows.append(row(name, runs[0], runs[-1], gloo))
-
     print(
         f"{WORKERS} workers at {rate / 1e6:.0f} Mbit/s. Compute takes {1000 * compute:.0f} ms a "
         f"step, and Gloo's allreduce {communication / compute:.2f} times that.\n\n"
-        f"| | ms a step | steps a second, over Gloo's | loss after {steps} steps "
-        "| steps to Gloo's loss | seconds | sooner |\n|---|---|---|---|---|---|---|"
+        "| | steps | seconds | validation loss | steps a second | sooner to Gloo's loss |\n"
+        "|---|---|---|---|---|---|"
     )
-    print("\n".join(rows))
+    gloo = run("gloo", steps, rate, seed)
+    show("gloo", gloo, gloo)
+    short_of_gloo = list(METHODS)
+    for stretch in STRETCHES:
+        for method in tuple(short_of_gloo):
+            result = run(method, round(steps * stretch), rate, seed)
+            show(method, result, gloo)
+            if result.loss <= gloo.loss:
+                short_of_gloo.remove(method)
 
 
-def row(method: str, first: Run, last: Run, gloo: Run) -> str:
-    speed = f"{1000 * first.period:.0f} | {gloo.period / first.period:.2f}x | {first.loss:.4f}"
-    if last.loss > gloo.loss:
-        return f"| {method} | {speed} | not in {last.steps} | | |"
-    sooner = gloo.seconds / last.seconds
-    return f"| {method} | {speed} | {last.steps} | {last.seconds:.1f} | {sooner:.2f}x |"
+def show(method: str, run: Run, gloo: Run) -> None:
+    sooner = f"{gloo.seconds / run.seconds:.2f}x" if run.loss <= gloo.loss else "not reached"
+    print(
+        f"| {method} | {run.steps} | {run.seconds:.1f} | {run.loss:.4f} "
+        f"| {gloo.period / run.period:.2f}x | {sooner} |",
+        flush=True,
+    )
 
 
 typer.run(main)

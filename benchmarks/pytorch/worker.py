@@ -57,6 +57,8 @@ def train(method: str, steps: int, seed: int, recordings: Recordings) -> dict[st
         optimizer.step()
         scheduler.step()
         optimizer.zero_grad()
+        if method == "alone":
+            dist.barrier()  # A step's compute is its slowest worker's.
     dist.barrier()
     seconds = time.perf_counter() - began
     speech, hidden, units = recordings.validation()

@@ -52,13 +52,13 @@ speech: everything
 	scripts/install-debian $(SPEECH_PACKAGES)
 	.venv/bin/ringsum run -n 8 --restarts 1 -- $(PYTHON) examples/speech/train.py
 
-# Takes hours, and resumes if stopped. `make accuracy STUDY=short` takes a minute.
+# Takes hours, and resumes if stopped. docs/accuracy.md lists the values of STUDY.
 # BLAS gets one thread because the benchmark has its own.
 accuracy: STUDY ?= comparison
 accuracy: everything
 	scripts/install-debian $(SPEECH_PACKAGES)
 	OPENBLAS_NUM_THREADS=1 $(PYTHON) -m benchmarks.accuracy $(STUDY) \
-		build/accuracy/$$(git describe --always --dirty)/results.jsonl
+		build/accuracy/$$(git describe --always --dirty)/results.jsonl $(if $(SEEDS),--seeds $(SEEDS))
 
 # A failure names its seed: `cargo run --release -p ringsum-sim replay SEED` tells its story.
 simulate: toolchain

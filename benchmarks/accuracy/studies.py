@@ -63,6 +63,7 @@ STUDIES = {
         ],
         FRESH_SEEDS,
     ),
+    "gate": Study("The accuracy gate", [FLOAT32, DEFAULT, ring("direct", 2)], FRESH_SEEDS),
     "large": Study(
         "Models 14 and 9 times larger",
         [replace(row, **LARGE) for row in (FLOAT32, DEFAULT, FEWER_STEPS, ring("direct", 2))],

@@ -1,4 +1,6 @@
 //! The codec's settings, which all members of a job must share.
+//!
+//! The defaults were chosen by training. After changing one, run `make accuracy STUDY=gate`.
 
 use serde::{Deserialize, Serialize};
 

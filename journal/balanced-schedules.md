@@ -71,5 +71,7 @@ would take compression below 15x, so up to 16 members there are no extra bits. R
 Both rows use the picks of `17b9793`. Rings of 4 stayed, since the simulation done before the code
 had trained with them, and a 20% overload is a sure loss. Rings of 2 have not been trained or timed.
 
+Since then, `nested` sends its sums both ways round each ring, which [lowers its error](closing-the-accuracy-gap.md).
+
 **The unbiased scale compounds.** At 2 bits each rounding multiplies a message's energy by 1.135, so
 a flat ring's error is 2.5 at 16 members and 430 at 64. Hence the warning on long flat rings.

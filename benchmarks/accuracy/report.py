@@ -30,10 +30,10 @@ class Report:
         return all(self.gaps(row, task).mean() <= self.study.gate_percent for task in TASKS)
 
     def table(self) -> str:
-        lines = [["", *(f"{task}: {part}" for task in TASKS for part in ("loss", "gap", "bytes"))]]
-        lines.append(["---", *["---:"] * (len(lines[0]) - 1)])
-        for row in self.study.rows:
-            lines.append([row.label, *(cell for task in TASKS for cell in self._cells(row, task))])
+        """A gap comes with its standard error. Compression is the lower of the two tasks'."""
+        header = ["compression", *(f"{task} {part}" for task in TASKS for part in ("loss", "gap"))]
+        lines = [["", *header], ["---", *["---:"] * len(header)]]
+        lines += ([row.label, *self._cells(row)] for row in self.study.rows)
         return "\n".join(f"| {' | '.join(line)} |" for line in lines)
 
     def plot(self, path: Path) -> None:
@@ -47,11 +47,15 @@ class Report:
             steps, reference = self.curves(self.study.rows[0], task).mean(axis=0).T
             for number, row in enumerate(self.study.rows[:PLOTTED_ROWS]):
                 own_steps, loss = self.curves(row, task).mean(axis=0).T
-                style = {"color": f"C{number - 1}" if number else "black", "linewidth": 1.4}
+                style = {"color": f"C{number - 1}" if number else "black"}
+                # Earlier rows go on top, but the reference, which is wider, goes under them all.
+                style |= (
+                    {"zorder": -number} if number else {"zorder": -PLOTTED_ROWS, "linewidth": 3}
+                )
                 losses.plot(own_steps, loss, label=row.label.replace("`", ""), **style)
                 if np.array_equal(own_steps, steps):
                     gaps.plot(steps, 100 * (loss / reference - 1), **style)
-            gaps.axhspan(-gate, gate, color="0.9", zorder=0)
+            gaps.axhspan(-gate, gate, color="0.9", zorder=-PLOTTED_ROWS - 1)
             gaps.set_yscale("symlog", linthresh=1)
             gaps.set_yticks([0, gate, 1, 3, 10], ["0", gate, "1", "3", "10"])
             gaps.set(xlabel="step", ylabel="% above float32 (grey: the gate)")
@@ -59,14 +63,15 @@ class Report:
         figure.legend(*losses.get_legend_handles_labels(), loc="outside lower center", ncols=4)
         figure.savefig(path, dpi=110)
 
-    def _cells(self, row: Run, task: str) -> list[str]:
-        results, gaps = self._results(row, task), self.gaps(row, task)
-        error = f" ± {gaps.std(ddof=1) / len(gaps) ** 0.5:.2f}" if len(gaps) > 1 else ""
-        return [
-            f"{np.mean([result.loss for result in results]):.4f}",
-            f"{gaps.mean():+.2f}%{error}" if gaps.any() else "",
-            f"1/{np.mean([result.compression for result in results]):.1f}",
-        ]
+    def _cells(self, row: Run) -> list[str]:
+        results = [result for task in TASKS for result in self._results(row, task)]
+        cells = [f"{min(result.compression for result in results):.1f}x"]
+        for task in TASKS:
+            gaps = self.gaps(row, task)
+            error = f" ± {gaps.std(ddof=1) / len(gaps) ** 0.5:.2f}" if len(gaps) > 1 else ""
+            cells.append(f"{self.curves(row, task)[:, -1, 1].mean():.4f}")
+            cells.append(f"{gaps.mean():+.2f}%{error}" if gaps.any() else "")
+        return cells
 
     def _results(self, row: Run, task: str) -> list[Result]:
         runs = [run for run in self.study.runs(row) if run.task == task]

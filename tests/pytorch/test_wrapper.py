@@ -219,6 +219,45 @@ def test_sparse_and_dense_optimizers_keep_compressed_replicas_identical(job, wra
     assert_identical(job.each(range(2), train))
 
 
+def test_a_worker_of_weight_zero_changes_no_average_even_with_a_nan(job, wrap):
+    def gradients(rank):
+        model, _ = wrap(network(), rank=rank, workers=2, bits=32)
+        alone = torch.autograd.grad(loss(model), list(model.parameters()))
+        model.weigh([4, 0][rank])
+        (loss(model) * [1, torch.nan][rank]).backward()
+        assert_identical([list(alone), [p.grad for p in model.parameters()]])
+
+    job.each(range(2), gradients)
+
+
+def test_training_goes_on_after_a_worker_runs_out_of_data_and_leaves(job, wrap):
+    def train(rank):
+        model, optimizer = wrap(network(), rank=rank, workers=3)
+        for step in model.steps(2 if rank == 0 else 1000):
+            loss(model, rank, step).backward()
+            optimizer.step()
+            optimizer.zero_grad()
+            if "w0" not in model.last_step.members and step > 4:
+                return model
+        model.ring.leave()
+
+    _, *others = job.each(range(3), train)
+    assert_identical([model.module.state_dict() for model in others])
+    assert others[0].ring.write_offs == []
+
+
+def test_too_few_workers_raise_in_the_end_and_the_optimizer_cannot_step(job, wrap):
+    settings = {"workers": 2, "quorum_timeout": 0, "patience": 1}
+    (model, optimizer), (other, _) = job.each(
+        range(2), lambda r: wrap(network(), rank=r, **settings)
+    )
+    other.close()
+    with pytest.raises(ringsum.StepAborted, match="w1"):
+        loss(model).backward()
+    with pytest.raises(Unsupported, match="not summed"):
+        optimizer.step()
+
+
 def test_a_closed_worker_lets_its_model_be_freed(wrap):
     model = wrap(network())[0]
     loss(model).backward()

@@ -209,7 +209,8 @@ impl Node {
             slot.seal(Stamp { run, account: tagged }, checksum);
             self.workspace.write().residual.hold_gift(Some(slot));
             state.member.request(Request::HandOver { from, account }, now);
-            Some(())
+            // The leaver may have heard of a commit before we have. It must then ask again.
+            state.member.awaits_hand_over().then_some(())
         })
     }
 }

@@ -10,7 +10,7 @@ use ringsum_protocol::{Account, Worker};
 use serde_bytes::ByteBuf;
 
 use super::step::Patience;
-use super::{Caller, Model, Ring};
+use super::{Caller, Model, POLL_EVERY, Ring};
 use crate::error::Error;
 use crate::net::{Answer, Ask, BULK_BYTES};
 use crate::node::{Node, Settling};
@@ -68,11 +68,18 @@ async fn offer_residual(node: Arc<Node>) {
             (Some(heir), Some(stamp))
                 if send_residual(&node, heir, stamp.account).await.is_some() =>
             {
-                tokio::time::sleep(HEIR_PATIENCE).await;
+                _ = tokio::time::timeout(HEIR_PATIENCE, left_out(&node, heir)).await;
                 taken = Instant::now();
             }
             _ => tokio::time::sleep(Duration::from_millis(50)).await,
         }
+    }
+}
+
+/// The ring waits for a member that is leaving, so a dead heir must not be waited for.
+async fn left_out(node: &Node, heir: &Worker) {
+    while node.state.lock().member.record().place_of(heir.incarnation).is_some() {
+        tokio::time::sleep(POLL_EVERY).await;
     }
 }
 

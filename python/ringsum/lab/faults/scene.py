@@ -1,14 +1,16 @@
 """A recording job in the lab: how far it has come, whom to strike, and how to mend everything."""
 
+import json
 import random
 import signal
 import sys
 import time
 from collections.abc import Callable, Sequence
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from dataclasses import dataclass, field
 from pathlib import Path
 
+from ringsum import _core
 from ringsum.lab.errors import LabError
 from ringsum.lab.faults import record, workload
 from ringsum.lab.faults.workload import Order
@@ -157,6 +159,7 @@ class Scene:
         self.obeyed.clear()
         for process in [*self.fleet.store.members.values(), *self.fleet.workers.values()]:
             process.resume()
+        store_was_down = not all(member.running for member in self.fleet.store.members.values())
         self.fleet.store.start()
         while self.twins:
             twin = self.twins.pop()
@@ -165,12 +168,22 @@ class Scene:
         for worker in self.fleet.workers.values():
             if not worker.running:
                 worker.start()
+        if store_was_down:
+            self.until(self._store_has_record, "the members to restore the store")
 
     def finish(self) -> None:
         self.order(Order.STOP, "w0")
         self.until_ended(list(self.fleet.workers.values()), "the workers to end")
         self._check_exits()
         self._withdraw_orders()
+
+    def _store_has_record(self) -> bool:
+        store = self.fleet.store
+        # Threads stay in the namespace in which they were started.
+        with next(iter(store.members.values())).on_its_host(), suppress(ConnectionError):
+            observer = _core.Observer(store.url, self.fleet.env["RINGSUM_JOB"], self.fleet.secret)
+            return json.loads(observer.look())["ring"] is not None
+        return False
 
     def _withdraw_orders(self) -> None:
         for order in Order:

@@ -16,7 +16,7 @@ def energy(values):
 @pytest.mark.parametrize("schedule", ["nested", "direct"])
 def test_the_report_matches_the_true_error_and_names_the_worst_tensor(schedule):
     rng = np.random.default_rng(0)
-    shapes = {f"layer{number:02}": (16, 256) for number in range(20)}
+    shapes = {f"layer{number:02}": (64, 256) for number in range(20)}
     with Members(shapes, 64, schedule=schedule) as members:
         # Workers that disagree make much noise and a small sum.
         quarrel = views(members.gradients, shapes)["layer13"]

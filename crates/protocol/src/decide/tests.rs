@@ -261,3 +261,14 @@ fn a_slow_member_goes_once_another_worker_can_take_its_place() {
     let next = keeping_slow_b().admitting(candidate("d", 9, &[])).next();
     assert_eq!((names(&next).as_str(), next.absentee("b").unwrap().reason), ("acd", Reason::Slow));
 }
+
+#[test]
+fn gifts_from_different_workers_give_the_heir_different_accounts() {
+    let heir_of = |leaver| {
+        let mut ring = Stopped::new(3, 2).reporting(&[Progress::Partial; 3]);
+        let (from, account) = (Incarnation(leaver), ring.account());
+        ring.requests.push(Request::HandOver { from, account });
+        ring.next().members[0].account
+    };
+    assert_ne!(heir_of(1), heir_of(2));
+}

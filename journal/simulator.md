@@ -1,0 +1,109 @@
+# The simulator, and what it found
+
+The protocol had been reasoned about and never run. `crates/sim` was written by someone who had not
+written the protocol. It drives the production `Member` and the production plan, inside a model of
+the runtime, through 23 kinds of fault. Gradients are indivisible tokens, so conservation is checked
+exactly. The checker sees what callers hand in and get back, and what records announce.
+
+A schedule has three acts: up to ten faults, half of them lying in wait for a vote, a commit, a swap
+or a new ring; healing, after which all workers must sum together; and one fault that lasts, which
+the rest must survive. Each schedule draws from only a few kinds of fault, so that rare pairs meet.
+
+## Numbers
+
+`make simulate`, seeds 0 to 999,999, after the last fix: **no promise broken**, in 43 core-minutes.
+
+| | |
+|---|---|
+| workers | 1 to 339: 90% have up to 7, 3% have 18 or more, 1 in 10,000 has 300 or more |
+| events, faults | 2.3 billion, 5.5 million |
+| turns, records | 16.2 million, 4.8 million |
+| hand-overs, write-offs, writes to an empty store | 129,285, 670,663, 228,723 |
+| slowest healing, in simulated time | 11.6 s (bound: 20 s) |
+| runs restarted as a whole: every level member was dead | 70,710 |
+| runs restarted as a whole: an empty store could not be restored | 30,569 |
+
+The last two rows are allowed only under conditions that `recovery.rs` spells out, and the restarted
+job is held to the same promises. `cargo test` runs 20,000 schedules, in 21 s on two cores.
+
+## Bugs
+
+All were in code that was already on main. Each fix has a seed in `tests/regressions.rs`, and
+`make planted-bugs` undoes it to show that the simulator notices. A change to the plan or to a timer
+makes a seed mean another run, so for the rarest bugs that command may have to search for minutes.
+
+| promise | what happened | fix |
+|---|---|---|
+| agreement | **Two sides committed**, in 14 of 200,000 schedules. A minority made up `min_workers` with newcomers, or with workers restarted elsewhere. The store restarted empty, and the silent majority restored the old ring. | `predecessor.rs`; see below |
+| conservation | An account *counted* gifts, so a gift that never took effect (from an old file, or a record that the store lost) passed for the one that did, and its tokens counted twice. | a sum of tags that name each gift |
+| conservation | A leaver with an unused account came back in the record that handed it over. The request fired again, and the heir started from zero, silently. | the request is dropped once it takes effect |
+| conservation | A whole job restarted without the one worker that had committed the last step, and then again with it. The undone step came back without its residuals. | only a sum of the previous record's ring moves the start |
+| abort | `in_doubt()` was false for a left-out worker whose contribution had counted. The runtime hid most of this by also reading the account. | in doubt until the turn is replayed |
+| recovery | A ring that was short, or had a low `min_workers`, could not restore the store even with all its members. | all members always suffice |
+| recovery | After a one-way cut, the writer left itself out and seated only members that could hear nothing. | the writer stays, and the most accused write last |
+| recovery | A member whose neighbours had all moved on asked once, and waited for ever if the answer was lost. | the roll call is repeated |
+| recovery | A member of a ring that the store had lost got no answer from the rival ring of the same number. | it gets one |
+| recovery | A member that caught up after stopping was never seen to be level. | it reports again |
+| recovery | Witnesses on two sides of dead members never met, since probes went only to those who had not reported. | witnesses probe non-witnesses |
+| recovery | Several hung trainers cost up to one `step_timeout` each. | all that the roll call named go together |
+| recovery | A request for a seat stopped a healthy ring while the store was down: 1,990 of 5,000 schedules, once the check existed. | the sponsor reads the store first |
+
+Two of my own fixes were wrong at first. Leaving hung trainers out together made two members gossip
+at each other without end, so a run now fails if messages multiply. And a read of the store that was
+begun *before* a request vouched for it (seed 110618).
+
+Two things were wrong in the contract between protocol and runtime, and right in the runtime:
+
+- It is not enough that *either* end suspects a lost message. The recipient may still be in the last
+  ring, and then nobody stops the new one. The sender must, as it does over TCP. The model was
+  changed to match.
+- An absentee that lacks the residual which the record names must not seal zeros under that account,
+  or it escapes its write-off.
+
+## Newcomers or restoration: one must give way
+
+A stale majority that finds an empty store cannot tell whether the others have gone on. So either it
+may not restore, or they may not go on.
+
+1. *Restore only with all members.* Then a job dies whenever the coordinator's host also had a worker.
+2. *Count only seasoned workers towards `min_workers`.* Then a job with `min_workers = workers` could
+   never replace anyone.
+3. *A ring may leave behind fewer living members than could restore its predecessor.* Chosen.
+
+The price: a **silent** majority can no longer be replaced by fresh workers, with etcd either. The
+job says so (`Blocked::TooManySilent`) and waits. Workers known to be dead can be replaced, and a low
+`min_workers` lets a minority go on, since it raises the number of witnesses needed.
+
+## Planted bugs
+
+`make planted-bugs` plants 24 in a temporary copy: the 13 above, and 11 more, among them a double
+count (caught at seed 38), a residual applied on abort (1) and a commit without all votes (134). Each
+must break the promise that it is meant to, and each has been seen to. The hardest of the eleven, a
+restoration that aborts what a lost record committed, took 53,617 schedules.
+
+## Fuzzers
+
+`make fuzz` has six targets, under AddressSanitizer. None has failed, in runs of only 30 to 120 s.
+
+| target | input | inputs in its longest run |
+|---|---|---|
+| `member` | messages, records and faults, fed to a `Member` | 1,157,092 |
+| `record` | a stored record and founders' claims | 1,653,315 |
+| `codec` | saved state, results and children's sums | 104,753 |
+| `worker` | greetings, frames and calls, to a live worker | 13,562 |
+| `coordinator` | bytes before the handshake and after it | 8,143 |
+| `residual` | residual files, under a real `join` | 1,458 |
+
+Not fuzzed: the answers to calls, etcd's replies, and chunks that reach a running attempt.
+
+## What this does not show
+
+- The runtime is modelled, not run. The lobby, history limits, back-off and slow links are not in
+  the model.
+- If the store forgets a record before its members have all heard of it, the ring before may be ended
+  a second time. The checker then allows a write-off, and an attempt to commit that some worker was
+  told had aborted. It never allows disagreement. This is the known corner.
+- A store that comes back with an *old* record is not simulated, nor one that uses a version again,
+  as etcd does for a missing key if it is wiped twice.
+- A restart of the whole job assumes that all its old processes are dead, and `Fault::Gone` that a
+  refused connection means a dead process.

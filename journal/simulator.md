@@ -11,7 +11,11 @@ the rest must survive. Each schedule draws from only a few kinds of fault, so th
 
 ## Numbers
 
-`make simulate`, seeds 0 to 999,999, after the last fix: **no promise broken**, in 43 core-minutes.
+`make simulate`, seeds 0 to 999,999, with the fixes in the table below: **no promise broken**, in 43
+core-minutes. The next million seeds broke no promise of safety, but three missed the bound on
+recovery. In two, the only level survivor had been idle, and was left out for good: it now stays.
+**The third is open**: under lasting cuts between pairs, a ring of exactly `min_workers` changed
+every 150 ms without committing, and the two left-out workers that could have mended it stayed out.
 
 | | |
 |---|---|
@@ -52,11 +56,12 @@ Two of my own fixes were wrong at first. Leaving hung trainers out together made
 at each other without end, so a run now fails if messages multiply. And a read of the store that was
 begun *before* a request vouched for it (seed 110618).
 
-Two things were wrong in the contract between protocol and runtime, and right in the runtime:
+Three things were wrong in the model or in the stated contract, and right in the runtime:
 
 - It is not enough that *either* end suspects a lost message. The recipient may still be in the last
   ring, and then nobody stops the new one. The sender must, as it does over TCP. The model was
   changed to match.
+- A newcomer must look afresh if the job that it found has ended. The model did not, at first.
 - An absentee that lacks the residual which the record names must not seal zeros under that account,
   or it escapes its write-off.
 

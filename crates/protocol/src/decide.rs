@@ -142,11 +142,14 @@ impl Decision<'_> {
             left_out.entry(place).or_insert(Reason::Slow);
         }
         let level = self.tally.reporters_where(|r| r.position.turn >= record.start.turn);
-        if level.iter().all(|place| left_out.contains_key(&place)) {
-            left_out.retain(|_, reason| *reason != Reason::Slow);
-        }
+        let keeps_level = |left_out: &BTreeMap<usize, Reason>| {
+            level.iter().any(|place| !left_out.contains_key(&place))
+        };
         for doubt in [Reason::Slow, Reason::Cut, Reason::Idle, Reason::Diverged] {
-            if seats(&left_out) < quorum.min_workers || supersedes(&left_out, None).is_err() {
+            if seats(&left_out) < quorum.min_workers
+                || supersedes(&left_out, None).is_err()
+                || !keeps_level(&left_out)
+            {
                 left_out.retain(|_, reason| *reason != doubt);
             }
         }
@@ -156,7 +159,7 @@ impl Decision<'_> {
         }
         supersedes(&left_out, None)?;
         let stays = |place: usize| !left_out.contains_key(&place);
-        if !level.iter().any(stays) {
+        if !keeps_level(&left_out) {
             return Err(Blocked::NobodyLevel);
         }
 

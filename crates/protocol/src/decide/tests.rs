@@ -272,3 +272,11 @@ fn gifts_from_different_workers_give_the_heir_different_accounts() {
     };
     assert_ne!(heir_of(1), heir_of(2));
 }
+
+#[test]
+fn the_only_level_member_stays_even_if_it_was_idle() {
+    let ring = Stopped::new(2, 1).reporting(&[Progress::Partial]).accusing(0, 1, Fault::Gone);
+    let mut ring = ring.admitting(candidate("b", 10, &[]));
+    ring.tally.excused.insert(0, Reason::Idle);
+    assert_eq!(names(&ring.next()), "ab");
+}

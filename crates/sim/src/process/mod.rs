@@ -115,6 +115,10 @@ impl Process {
             Input::Suspect(peer, fault) => self.suspect(peer, fault, env),
             Input::Read(result) => self.member.store_read(result, now),
             Input::Swapped(result) => self.member.store_swapped(result, now),
+            // A newcomer that has followed a signpost to a job that has ended looks afresh.
+            Input::LookedUp(record) if record.run != self.member.record().run && !self.listed => {
+                self.exit();
+            }
             Input::LookedUp(record) => self.member.offer(record, now),
             Input::Computed(id) => self.computed(id, env),
             Input::Order(order) => self.obey(order, env),

@@ -14,7 +14,7 @@ the rest must survive. Each schedule draws from only a few kinds of fault, so th
 `make simulate`, seeds 0 to 999,999, with the fixes in the table below: **no promise broken**, in 43
 core-minutes. The next million seeds broke no promise of safety, but three missed the bound on
 recovery. In two, the only level survivor had been idle, and was left out for good: it now stays.
-**The third is open**: under lasting cuts between pairs, a ring of exactly `min_workers` changed
+**The third (seed 1309270) is open**: under lasting cuts between pairs, a ring of exactly `min_workers` changed
 every 150 ms without committing, and the two left-out workers that could have mended it stayed out.
 
 | | |

@@ -28,12 +28,13 @@ impl<V: Vector> Checksum<V> {
 
     #[inline(always)]
     pub fn finish(self, block_number: usize) -> u64 {
-        let words: [u64; LANES / 2] = bytemuck::cast(self.0.to_array());
-        let mut sum = 0_u64;
-        // Reading the words back from memory is cheaper than taking a register apart.
-        for word in std::hint::black_box(&words) {
-            sum = fold(sum ^ word, MIXER);
+        // Halves the lanes twice. The shifts tell the halves apart, and lose nothing.
+        let mut lanes = self.0;
+        for (half, shift) in [(8, 7), (4, 13)] {
+            lanes = lanes.xor(lanes.shift_right(shift)).wrapping_add(lanes.exchange(half));
         }
+        let [low, high, ..]: [u64; LANES / 2] = bytemuck::cast(lanes.to_array());
+        let sum = fold(fold(low, MIXER) ^ high, MIXER);
         fold(sum, MIXER.wrapping_mul(2 * block_number as u64 + 1))
     }
 }

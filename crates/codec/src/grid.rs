@@ -4,7 +4,7 @@
 //! lane strings its codes together, first vector lowest. The strings go out a 32-bit word of every
 //! lane at a time, and what is left of them a byte of every lane at a time.
 
-use crate::simd::{LANES, Vector, four_times};
+use crate::simd::{LANES, Vector};
 use crate::vectors::Dot;
 
 /// By width, the spacing with the least error on a unit Gaussian, and that error (Max, 1960).
@@ -63,12 +63,9 @@ impl<V: Vector, const N: usize, const BITS: u32> Codes<V, N, BITS> {
     /// Each vector must then be rounded once, in any order.
     #[inline(always)]
     pub fn new() -> Self {
-        let mut codes = Self { words: [V::splat_bits(0); 4] };
-        // `round` leaves the anchor's bits on each code. These constants cancel them.
-        four_times!(|group| if group < N / 4 {
-            four_times!(|i| codes.toggle(4 * group + i, V::splat(ANCHOR)));
-        });
-        codes
+        // `round` leaves the anchor's bits on each code. Starting from these cancels them.
+        let [a, b, c, d] = const { anchors(N, BITS) };
+        Self { words: [V::splat_bits(a), V::splat_bits(b), V::splat_bits(c), V::splat_bits(d)] }
     }
 
     /// Rounds `values * factor` as the block's vector `i`, and returns the levels.
@@ -78,9 +75,12 @@ impl<V: Vector, const N: usize, const BITS: u32> Codes<V, N, BITS> {
         let (least, most) = (V::splat(ANCHOR), V::splat(ANCHOR + ((1 << BITS) - 1) as f32));
         let clamped = values.mul_add(factor, V::splat(middle)).clamp(least, most);
         let anchored = clamped.and(V::splat_bits(u32::MAX << POINT));
-        self.toggle(i, anchored);
-        let (word, _) = Self::place(i);
-        self.words[word] = self.words[word].pin();
+        let (word, place) = place(i, BITS);
+        self.words[word] = self.words[word].xor(move_bit(anchored, POINT, place)).pin();
+        if place + BITS > 32 {
+            self.words[word + 1] =
+                self.words[word + 1].xor(anchored.shift_right(POINT + 32 - place));
+        }
         anchored.sub(V::splat(middle - 0.5))
     }
 
@@ -91,7 +91,7 @@ impl<V: Vector, const N: usize, const BITS: u32> Codes<V, N, BITS> {
     #[inline(always)]
     pub fn levels(&self, i: usize) -> V {
         let at_once = 16 / BITS as usize;
-        let (word, place) = Self::place(i - i % at_once);
+        let (word, place) = place(i - i % at_once, BITS);
         let mut several = move_bit(self.words[word], place, 1);
         if place + at_once as u32 * BITS > 32 && word + 1 < self.words.len() {
             several = several.or(self.words[word + 1].shift_left(1 + 32 - place));
@@ -107,9 +107,10 @@ impl<V: Vector, const N: usize, const BITS: u32> Codes<V, N, BITS> {
     #[inline(always)]
     pub fn energy(&self) -> f32 {
         let mut energy = Dot::new();
-        four_times!(|group| if group < N / 4 {
-            four_times!(|i| energy.add(self.levels(4 * group + i), self.levels(4 * group + i)));
-        });
+        for i in 0..N {
+            let levels = self.levels(i);
+            energy.add(levels, levels);
+        }
         energy.total()
     }
 
@@ -140,22 +141,27 @@ impl<V: Vector, const N: usize, const BITS: u32> Codes<V, N, BITS> {
         }
         Self { words }
     }
+}
 
-    /// The word in which vector `i`'s code starts, and the bit.
-    #[inline(always)]
-    fn place(i: usize) -> (usize, u32) {
-        (i * BITS as usize / 32, i as u32 * BITS % 32)
-    }
+/// The word in which vector `i`'s code starts, and the bit.
+#[inline(always)]
+const fn place(i: usize, bits: u32) -> (usize, u32) {
+    (i * bits as usize / 32, i as u32 * bits % 32)
+}
 
-    #[inline(always)]
-    fn toggle(&mut self, i: usize, anchored: V) {
-        let (word, place) = Self::place(i);
-        self.words[word] = self.words[word].xor(move_bit(anchored, POINT, place));
-        if place + BITS > 32 {
-            self.words[word + 1] =
-                self.words[word + 1].xor(anchored.shift_right(POINT + 32 - place));
+/// What `Codes::round` makes of words of zeros, if every code is zero.
+const fn anchors(vectors: usize, bits: u32) -> [u32; 4] {
+    let (mut words, mut i) = ([0; 4], 0);
+    while i < vectors {
+        let (word, place) = place(i, bits);
+        let moved = (ANCHOR.to_bits() as u64) << place >> POINT;
+        words[word] ^= moved as u32;
+        if place + bits > 32 {
+            words[word + 1] ^= (moved >> 32) as u32;
         }
+        i += 1;
     }
+    words
 }
 
 #[inline(always)]

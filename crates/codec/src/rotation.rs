@@ -20,7 +20,7 @@
 use std::array::from_fn;
 
 use crate::random::Key;
-use crate::simd::{LANES, Line, Vector, end_pass, four_times};
+use crate::simd::{LANES, Line, Vector, end_pass, unrolled};
 
 /// The size of `t` in each turn. They differ so that few sums of their products coincide.
 const TURNS: [f32; 3] = [0.7, 0.8, 0.62];
@@ -91,7 +91,7 @@ impl<'a, const N: usize> Rotation<'a, N> {
             |group| {
                 let signs = self.signs(group);
                 let mut vectors = [V::splat(0.0); GROUP];
-                four_times!(|i| vectors[i] = source(group * GROUP + i).mul(V::load(&signs[i])));
+                unrolled!(|i| vectors[i] = source(group * GROUP + i).mul(V::load(&signs[i])));
                 groups_mut(block)[group] = hadamard(vectors, GROUP);
             },
         );
@@ -153,7 +153,7 @@ impl<'a, const N: usize> Rotation<'a, N> {
             #[inline(always)]
             |group| {
                 let (vectors, signs) = (hadamard(groups(block)[group], GROUP), self.signs(group));
-                four_times!(|i| sink(group * GROUP + i, vectors[i], V::load(&signs[i])));
+                unrolled!(|i| sink(group * GROUP + i, vectors[i], V::load(&signs[i])));
             },
         );
     }
@@ -175,12 +175,12 @@ impl<'a, const N: usize> Rotation<'a, N> {
     fn turns<V: Vector>(self, block: &[V; N], mut sink: impl FnMut(usize, V)) {
         if N == GROUP {
             let vectors = self.up_to_last_turn(block, 0);
-            return four_times!(|i| sink(i, vectors[i]));
+            return unrolled!(|i| sink(i, vectors[i]));
         }
-        four_times!(|group| if group.is_multiple_of(2) && group < N / GROUP {
+        unrolled!(|group in 0, 2| if group < N / GROUP {
             let even = self.up_to_last_turn(block, group);
             let odd = self.up_to_last_turn(block, group + 1);
-            four_times!(|i| {
+            unrolled!(|i| {
                 let [a, b] = self.turn([even[i], odd[i]], 2, group / 2 * GROUP + i);
                 sink(group * GROUP + i, a);
                 sink((group + 1) * GROUP + i, b);
@@ -192,11 +192,11 @@ impl<'a, const N: usize> Rotation<'a, N> {
     fn undo_turns<V: Vector>(self, block: &mut [V; N], mut source: impl FnMut(usize) -> V) {
         let [mut even, mut odd] = [[V::splat(0.0); GROUP]; 2];
         if N == GROUP {
-            four_times!(|i| even[i] = source(i));
+            unrolled!(|i| even[i] = source(i));
             return self.undo_up_to_last_turn(even, block, 0);
         }
-        four_times!(|group| if group.is_multiple_of(2) && group < N / GROUP {
-            four_times!(|i| {
+        unrolled!(|group in 0, 2| if group < N / GROUP {
+            unrolled!(|i| {
                 let pair = [source(group * GROUP + i), source((group + 1) * GROUP + i)];
                 [even[i], odd[i]] = self.turn(pair, 2, group / 2 * GROUP + i);
             });
@@ -247,7 +247,7 @@ type Group<V> = [V; GROUP];
 #[inline(always)]
 fn each_group<V: Vector, const N: usize>(mut work: impl FnMut(usize)) {
     if V::HOLDS_BLOCK {
-        four_times!(|group| if group < N / GROUP {
+        unrolled!(|group| if group < N / GROUP {
             work(group)
         });
     } else {
@@ -281,13 +281,13 @@ fn hadamard<V: Vector>([a, b, c, d]: Group<V>, len: usize) -> Group<V> {
 /// The second half of the first transform, the first deal, and the first half of the second.
 #[inline(always)]
 fn across_groups<V: Vector, const N: usize>(block: &mut [V; N]) {
-    four_times!(|i| {
+    unrolled!(|i| {
         let mut vectors = [V::splat(0.0); GROUP];
         for group in 0..N / GROUP {
             vectors[group] = groups(block)[group][i];
         }
         vectors = hadamard(vectors, N / GROUP);
-        four_times!(|group| vectors[group] = vectors[group].exchange(DEALS[0][group * GROUP + i]));
+        unrolled!(|group| vectors[group] = vectors[group].exchange(DEALS[0][group * GROUP + i]));
         vectors = hadamard(vectors, N / GROUP);
         for group in 0..N / GROUP {
             groups_mut(block)[group][i] = vectors[group];
@@ -298,6 +298,6 @@ fn across_groups<V: Vector, const N: usize>(block: &mut [V; N]) {
 
 #[inline(always)]
 fn deal_within<V: Vector>(mut vectors: Group<V>, group: usize) -> Group<V> {
-    four_times!(|i| vectors[i] = vectors[i].exchange(DEALS[1][group * GROUP + i]));
+    unrolled!(|i| vectors[i] = vectors[i].exchange(DEALS[1][group * GROUP + i]));
     vectors
 }

@@ -150,15 +150,18 @@ pub fn energy<V: Vector, const N: usize>(values: &Values<N>) -> f64 {
     rarely();
     V::call(
         #[inline(always)]
-        || {
-            let values = values.as_flattened();
-            let all_zero = values.iter().fold(0, |all, value| all | value.to_bits()) << 1 == 0;
-            if all_zero { 0.0 } else { energy_extreme(values) }
-        },
+        || energy_extreme(values),
     )
 }
 
-#[cold]
-fn energy_extreme(values: &[f32]) -> f64 {
-    values.iter().map(|&value| f64::from(value) * f64::from(value)).sum()
+/// In as many running sums as there are lanes, which the compiler can make vectors of.
+#[inline(always)]
+fn energy_extreme(values: &[[f32; LANES]]) -> f64 {
+    let mut sums = [0.0; LANES];
+    for vector in values {
+        for lane in 0..LANES {
+            sums[lane] += f64::from(vector[lane]) * f64::from(vector[lane]);
+        }
+    }
+    sums.iter().sum()
 }

@@ -40,9 +40,16 @@ macro_rules! avx2 {
 /// Applies one intrinsic to the lower halves of its arguments, and to the upper.
 macro_rules! both {
     ($intrinsic:ident, $($vector:expr),+) => {
+        Self(avx2!([$intrinsic($($vector.0[0]),+), $intrinsic($($vector.0[1]),+)]))
+    };
+}
+
+/// The same for an intrinsic on integers.
+macro_rules! both_as_integers {
+    ($intrinsic:ident, $($vector:expr),+) => {
         Self(avx2!([
-            cast($intrinsic($(cast($vector.0[0])),+)),
-            cast($intrinsic($(cast($vector.0[1])),+)),
+            _mm256_castsi256_ps($intrinsic($(_mm256_castps_si256($vector.0[0])),+)),
+            _mm256_castsi256_ps($intrinsic($(_mm256_castps_si256($vector.0[1])),+)),
         ]))
     };
 }
@@ -199,25 +206,25 @@ impl Vector for Avx2 {
 
     #[inline(always)]
     fn wrapping_add(self, other: Self) -> Self {
-        both!(_mm256_add_epi32, self, other)
+        both_as_integers!(_mm256_add_epi32, self, other)
     }
 
     #[inline(always)]
     fn shift_left(self, count: u32) -> Self {
         let count = Self::splat_bits(count);
-        both!(_mm256_sllv_epi32, self, count)
+        both_as_integers!(_mm256_sllv_epi32, self, count)
     }
 
     #[inline(always)]
     fn shift_right(self, count: u32) -> Self {
         let count = Self::splat_bits(count);
-        both!(_mm256_srlv_epi32, self, count)
+        both_as_integers!(_mm256_srlv_epi32, self, count)
     }
 
     #[inline(always)]
     fn shuffle_bytes(self, order: [u8; 16]) -> Self {
         let order = Self(cast([order; 4]));
-        both!(_mm256_shuffle_epi8, self, order)
+        both_as_integers!(_mm256_shuffle_epi8, self, order)
     }
 
     #[inline(always)]

@@ -172,19 +172,20 @@ pub fn run<K: Kernel>(level: Level, kernel: K) -> K::Output {
 #[inline(always)]
 pub fn rarely() {}
 
-/// A loop over `0..4` that is sure to be unrolled, so that its shuffles and shifts are by constants.
-macro_rules! four_times {
+/// A loop, by default over `0..4`, that is sure to be unrolled, so that its shuffles and shifts are
+/// by constants.
+macro_rules! unrolled {
     (|$index:ident| $body:expr) => {
-        four_times!(|$index in 0, 1, 2, 3| $body)
+        unrolled!(|$index in 0, 1, 2, 3| $body)
     };
     (|$index:ident in $($value:literal),+| $body:expr) => {{
         $({
-            let $index = std::convert::identity::<usize>($value);
+            let $index: usize = $value;
             $body;
         })+
     }};
 }
-pub(crate) use four_times;
+pub(crate) use unrolled;
 
 /// Ends a pass over a block. A block that does not fit in the registers is stored here, once.
 /// Left to itself, the compiler would mingle the passes and spill several times as much.

@@ -36,13 +36,14 @@ class Forgery:
         """What the worker submitted for step 3, which comes before any fault."""
         return self.all("submit", worker, step=3)[-1]
 
-    def after(self, entry: Entry) -> list[Entry]:
-        run = next(run for run in self.files.values() if entry in run)
-        return run[run.index(entry) + 1 :]
+    def find(self, entry: Entry) -> tuple[list[Entry], int]:
+        """By identity, since two workers may write equal entries."""
+        places = ((run, index) for run in self.files.values() for index in range(len(run)))
+        return next((run, index) for run, index in places if run[index] is entry)
 
     def remove(self, entries: list[Entry]) -> None:
-        for path, run in self.files.items():
-            self.files[path] = [entry for entry in run if entry not in entries]
+        for run, index in map(self.find, entries):
+            del run[index]
 
     def save(self) -> None:
         for path, run in self.files.items():
@@ -67,9 +68,8 @@ def a_gradient_counts_twice(forgery: Forgery) -> None:
 
 
 def an_aborted_call_counts(forgery: Forgery) -> None:
-    answer, *_ = rest = forgery.after(forgery.counted("w1"))
-    run = next(run for run in forgery.files.values() if answer in run)
-    run.insert(len(run) - len(rest), {"kind": "aborted", "time": answer["time"]})
+    run, index = forgery.find(forgery.counted("w1"))
+    run.insert(index + 1, {"kind": "aborted", "time": run[index]["time"]})
 
 
 def a_stale_gradient_counts(forgery: Forgery) -> None:
@@ -92,7 +92,8 @@ def a_sum_is_off_by_a_thousandth(forgery: Forgery) -> None:
 
 def a_refusal_changes_a_residual(forgery: Forgery) -> None:
     refusal = next(entry for entry in forgery.all("refusal", "w1") if entry["step"] > 0)
-    next(e for e in forgery.after(refusal) if e["kind"] == "residual")["digest"] = "other"
+    run, index = forgery.find(refusal)
+    next(entry for entry in run[index:] if entry["kind"] == "residual")["digest"] = "other"
 
 
 def a_residual_is_lost_in_silence(forgery: Forgery) -> None:

@@ -110,7 +110,8 @@ def test_a_kill_in_mid_commit_with_an_empty_coordinator_is_survived_or_refused_a
             scene.until_whole(unless=lambda: not victim.running)
             kill_store(scene)
             scene.until_ended([victim], "the victim to die")
-            scene.mend()
+            scene.fleet.store.start()
+            victim.start()
             scene.until_whole(unless=refused)
             if refused():
                 break

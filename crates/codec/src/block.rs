@@ -1,12 +1,12 @@
 //! Compresses one block, and expands it again.
 
 use crate::Codec;
-use crate::grid::{self, Codes, with_constant_width};
+use crate::grid::{self, Codes, Grid, with_constant_width};
 use crate::header::{self, Header};
 use crate::random::Key;
 use crate::rotation::Rotation;
 use crate::settings::{PLAIN_BITS, Scale};
-use crate::simd::{LANES, Vector, rarely};
+use crate::simd::{LANES, Vector, inlined, rarely};
 use crate::vectors::{self, Dot, ORDINARY_ENERGY, Values, power_of_two, store, zeros};
 use crate::weights::Weights;
 
@@ -37,6 +37,7 @@ pub struct Compressor<const N: usize> {
 }
 
 impl<const N: usize> Compressor<N> {
+    /// At 32 bits it goes unused.
     pub fn new(codec: &Codec, bits: u8) -> Self {
         let gain = codec.tables.gain::<N>();
         let spacing = (gain / (N * LANES) as f32).sqrt() * grid::spacing(bits.min(8));
@@ -46,7 +47,7 @@ impl<const N: usize> Compressor<N> {
 
 /// What a block sends: `input + fraction * residual`.
 #[derive(Clone, Copy)]
-pub struct Load<'a, const N: usize> {
+pub struct Outgoing<'a, const N: usize> {
     pub input: &'a Values<N>,
     pub residual: &'a Values<N>,
     pub fraction: f32,
@@ -55,7 +56,7 @@ pub struct Load<'a, const N: usize> {
     pub stale: bool,
 }
 
-impl<const N: usize> Load<'_, N> {
+impl<const N: usize> Outgoing<'_, N> {
     #[inline(always)]
     fn vector<V: Vector>(&self, i: usize) -> V {
         V::load(&self.residual[i]).mul_add(V::splat(self.fraction), V::load(&self.input[i]))
@@ -78,37 +79,34 @@ impl<'a, const N: usize> BlockCodec<'a, N> {
         Self { key, rotation, weights }
     }
 
-    /// Values that are not finite give a message of zeros.
+    /// Writes `message`. Values that are not finite give a message of zeros.
     #[inline(always)]
     pub fn compress<V: Vector>(
         self,
         &Compressor { bits, scale, gain, spacing }: &Compressor<N>,
-        load: Load<'_, N>,
+        outgoing: Outgoing<'_, N>,
         message: &mut [u8],
         scratch: &mut [V; N],
     ) {
         // A block of extreme size is zoomed to an energy near 1, by a power of two.
-        let (mut load, mut unzoom, zoomed) = (load, 1.0, &mut None);
-        if !ORDINARY_ENERGY.contains(&load.rough_energy) && load.rough_energy != 0.0 {
+        let (mut outgoing, mut unzoom, zoomed) = (outgoing, 1.0, &mut None);
+        if !ORDINARY_ENERGY.contains(&outgoing.rough_energy) && outgoing.rough_energy != 0.0 {
             rarely();
-            let exponent = (load.rough_energy.to_bits() >> 52 & 0x7ff) as i64 - 1023;
+            let exponent = (outgoing.rough_energy.to_bits() >> 52 & 0x7ff) as i64 - 1023;
             unzoom = power_of_two(exponent / 2);
-            let zoomed = zoomed.insert(V::call(
-                #[inline(always)]
-                move || load.times::<V>(1.0 / unzoom),
-            ));
-            load = Load { input: zoomed, residual: zoomed, fraction: 0.0, ..load };
+            let zoomed =
+                zoomed.insert(V::call(inlined!(move || outgoing.times::<V>(1.0 / unzoom))));
+            outgoing = Outgoing { input: zoomed, residual: zoomed, fraction: 0.0, ..outgoing };
         }
 
         let mut energy = Dot::new();
         self.rotation.first_pass(
             scratch,
-            #[inline(always)]
-            |i| {
-                let weighed = load.vector::<V>(i).mul(V::load(&self.weights.inverse[i]));
+            inlined!(|i| {
+                let weighed = outgoing.vector::<V>(i).mul(V::load(&self.weights.inverse[i]));
                 energy.add(weighed, weighed);
                 weighed
-            },
+            }),
         );
         let energy = energy.total();
         if !(NEGLIGIBLE_ENERGY..f32::INFINITY).contains(&energy) {
@@ -116,27 +114,26 @@ impl<'a, const N: usize> BlockCodec<'a, N> {
         }
 
         // Start the root and the division now, so that the rotation hides their latency.
-        let factor = std::hint::black_box(1.0 / spacing / energy.sqrt());
+        let grid = std::hint::black_box(Grid::new(spacing * energy.sqrt()));
         self.rotation.middle_pass(scratch);
         let packed = &mut message[header::LEN..];
         let overlap =
-            with_constant_width!(const BITS = bits; self.round::<V, BITS>(scratch, factor, packed));
+            with_constant_width!(const BITS = bits; self.round::<V, BITS>(scratch, grid, packed));
 
         // A stale block has no signal to be late, and the unbiased scale would let its noise grow
         // from hop to hop: a flat ring would take hundreds of steps to drain.
-        let scale = if load.stale || scale == Scale::LeastError {
+        let scale = if outgoing.stale || scale == Scale::LeastError {
             rarely();
-            let levels = V::call(
-                #[inline(always)]
-                move || with_constant_width!(const BITS = bits; Codes::<V, N, BITS>::read(packed).energy()),
-            );
+            let levels = V::call(inlined!(move || with_constant_width!(const BITS = bits; {
+                Codes::<V, N, BITS>::read(packed).energy()
+            })));
             overlap / (gain * levels)
         } else {
             energy / overlap
         };
         // Drawing by the energy keeps the roundings of a block's hops independent.
         let dither = self.key.draw(energy.to_bits().into());
-        Header::new(f64::from(scale) * unzoom, load.stale, dither).write(message);
+        Header::new(f64::from(scale) * unzoom, outgoing.stale, dither).write(message);
     }
 
     /// Ends the rotation, and gives the dot product of the rotated block with its levels.
@@ -144,7 +141,7 @@ impl<'a, const N: usize> BlockCodec<'a, N> {
     fn round<V: Vector, const BITS: u32>(
         self,
         block: &[V; N],
-        factor: f32,
+        grid: Grid,
         packed: &mut [u8],
     ) -> f32 {
         let packed = &mut packed[..grid::packed_len(N, BITS as u8)];
@@ -152,10 +149,9 @@ impl<'a, const N: usize> BlockCodec<'a, N> {
         let mut overlap = V::splat(0.0);
         self.rotation.last_pass(
             block,
-            #[inline(always)]
-            |i, rotated| {
-                overlap = codes.round(i, rotated, V::splat(factor)).mul_add(rotated, overlap).pin();
-            },
+            inlined!(|i, rotated| {
+                overlap = codes.round(i, rotated, grid).mul_add(rotated, overlap).pin();
+            }),
         );
         codes.write(packed);
         overlap.sum()
@@ -174,34 +170,29 @@ impl<'a, const N: usize> BlockCodec<'a, N> {
         unpack(self.rotation, &message[header::LEN..], bits, scratch);
         self.rotation.undo_first_pass(
             scratch,
-            #[inline(always)]
-            |i, vector, signs| {
+            inlined!(|i, vector, signs| {
                 sink(i, vector.mul(V::load(&self.weights.direct[i])), signs);
-            },
+            }),
         );
     }
 
     /// The block's values, whatever its scale. The slow way.
     #[inline(always)]
     pub fn values<V: Vector>(self, message: &[u8], bits: u8) -> [V; N] {
-        V::call(
-            #[inline(always)]
-            move || {
-                let header = Header::read(message);
-                let mut shape = zeros::<V, N>();
-                if header.is_zero() {
-                    return shape;
-                }
-                self.expand(
-                    message,
-                    bits,
-                    &mut zeros(),
-                    #[inline(always)]
-                    |i, vector: V, signs| shape[i] = vector.mul(signs),
-                );
-                vectors::scale(shape, header.scale())
-            },
-        )
+        V::call(inlined!(move || {
+            let header = Header::read(message);
+            let mut shape = zeros::<V, N>();
+            if header.is_zero() {
+                return shape;
+            }
+            self.expand(
+                message,
+                bits,
+                &mut zeros(),
+                inlined!(|i, vector: V, signs| shape[i] = vector.mul(signs)),
+            );
+            vectors::scale(shape, header.scale())
+        }))
     }
 }
 
@@ -215,14 +206,13 @@ fn unpack<V: Vector, const N: usize>(
 ) {
     shared(
         block,
-        #[inline(always)]
-        move |block| {
+        inlined!(move |block| {
             with_constant_width!(const BITS = bits; {
                 let codes = Codes::<V, N, BITS>::read(packed);
-                rotation.undo_last_pass(block, #[inline(always)] |i| codes.levels(i));
+                rotation.undo_last_pass(block, inlined!(|i| codes.levels(i)));
             });
             rotation.undo_middle_pass(block);
-        },
+        }),
     );
 }
 
@@ -230,12 +220,5 @@ fn unpack<V: Vector, const N: usize>(
 /// fits the instruction cache. Short blocks are too few to deserve more copies.
 #[inline(always)]
 fn shared<V: Vector, const N: usize>(block: &mut [V; N], work: impl FnOnce(&mut [V; N])) {
-    if V::HOLDS_BLOCK && N == LANES {
-        work(block)
-    } else {
-        V::call(
-            #[inline(always)]
-            move || work(block),
-        )
-    }
+    if V::HOLDS_BLOCK && N == LANES { work(block) } else { V::call(inlined!(move || work(block))) }
 }

@@ -5,7 +5,7 @@ use std::ops::Range;
 use crate::block::{self, BlockCodec};
 use crate::header::Header;
 use crate::layout::{Form, Offset, Run};
-use crate::simd::{self, Kernel, LANES, Vector, rarely};
+use crate::simd::{self, Kernel, LANES, Vector, inlined, rarely};
 use crate::tally::{MatrixTally, Shape};
 use crate::vectors::{Aligned, blocks_mut, stream, with_lines, zeros};
 use crate::weights::Weigher;
@@ -72,31 +72,29 @@ impl<const N: usize> Kernel for Compressed<'_, N> {
                 continue;
             }
 
+            // A block of extreme scale is written as zeros at first, and then again.
             let scale = header.ordinary_scale();
+            let factor = V::splat(scale.unwrap_or(0.0));
             let mut energy = V::splat(0.0);
             with_lines(
                 sums,
-                #[inline(always)]
-                |sums| {
+                inlined!(|sums| {
                     coder.expand(
                         message,
                         bits,
                         &mut scratch,
-                        #[inline(always)]
-                        |i, shape, signs| {
-                            shape
-                                .mul(signs)
-                                .mul(V::splat(scale.unwrap_or(0.0)))
-                                .stream(&mut sums[i]);
+                        inlined!(|i, shape, signs| {
+                            shape.mul(signs).mul(factor).stream(&mut sums[i]);
                             let square = shape.mul(shape);
                             squares.0[i] = square.to_array();
                             energy = energy.add(square);
-                        },
+                        }),
                     )
-                },
+                }),
             );
             if scale.is_none() {
                 rarely();
+                simd::fence();
                 stream(&coder.values::<V>(message, bits), sums);
             }
 

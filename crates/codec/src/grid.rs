@@ -54,6 +54,20 @@ macro_rules! with_constant_width {
 }
 pub(crate) use with_constant_width;
 
+/// The distance between one block's levels, and one over that.
+#[derive(Clone, Copy)]
+pub struct Grid {
+    spacing: f32,
+    inverse: f32,
+}
+
+impl Grid {
+    #[inline(always)]
+    pub fn new(spacing: f32) -> Self {
+        Self { spacing, inverse: 1.0 / spacing }
+    }
+}
+
 /// The strings of a block's codes.
 pub struct Codes<V, const N: usize, const BITS: u32> {
     words: [V; 4],
@@ -68,13 +82,14 @@ impl<V: Vector, const N: usize, const BITS: u32> Codes<V, N, BITS> {
         Self { words: [V::splat_bits(a), V::splat_bits(b), V::splat_bits(c), V::splat_bits(d)] }
     }
 
-    /// Rounds `values * factor` as the block's vector `i`, and returns the levels.
+    /// Rounds `values` as the block's vector `i`, and returns the levels.
     #[inline(always)]
-    pub fn round(&mut self, i: usize, values: V, factor: V) -> V {
+    pub fn round(&mut self, i: usize, values: V, grid: Grid) -> V {
         let middle = ANCHOR + (1 << (BITS - 1)) as f32;
-        let (least, most) = (V::splat(ANCHOR), V::splat(ANCHOR + ((1 << BITS) - 1) as f32));
-        let clamped = values.mul_add(factor, V::splat(middle)).clamp(least, most);
-        let anchored = clamped.and(V::splat_bits(u32::MAX << POINT));
+        let outermost = grid.spacing * (middle - ANCHOR - 0.5);
+        let clamped = values.clamp(V::splat(-outermost), V::splat(outermost));
+        let anchored = clamped.mul_add(V::splat(grid.inverse), V::splat(middle));
+        let anchored = anchored.and(V::splat_bits(u32::MAX << POINT));
         let (word, place) = place(i, BITS);
         self.words[word] = self.words[word].xor(move_bit(anchored, POINT, place)).pin();
         if place + BITS > 32 {

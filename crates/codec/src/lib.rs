@@ -8,8 +8,9 @@
 //! staged  = residual + (input - decode(message))
 //! ```
 //!
-//! That is `hop`. Its last line is the whole of conservation, which holds whatever `compress` does,
-//! because sender and receiver decode a message to the very same bits (`docs/conservation.md`).
+//! That is `hop`, which leaves the first line to `input` and the last to `stage`. The last is the
+//! whole of conservation, which holds whatever `compress` does, because sender and receiver decode a
+//! message to the very same bits (`docs/conservation.md`).
 //!
 //! To compress a block is to divide it by its row and column scales (`weights`, which `tally` and
 //! `balance` learn from past sums), rotate it until it looks Gaussian (`rotation`), round it to a
@@ -18,7 +19,7 @@
 //! every processor.
 
 // A closure or an iterator adaptor that is not inlined loses its caller's instruction set. The
-// kernels therefore walk their vectors with plain indices.
+// kernels therefore walk their vectors with plain indices, and their closures are `inlined!`.
 #![allow(clippy::needless_range_loop)]
 
 mod balance;
@@ -31,6 +32,7 @@ mod feedback;
 mod grid;
 mod header;
 mod hop;
+mod input;
 mod layout;
 mod matrix;
 mod plain;
@@ -40,6 +42,7 @@ mod rotation;
 mod same_bits;
 mod settings;
 mod simd;
+mod stage;
 mod tally;
 mod vectors;
 mod weights;

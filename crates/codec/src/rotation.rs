@@ -15,12 +15,12 @@
 //! The work is cut into three passes, each of which does all it can to a *group* of four vectors
 //! before the next, since a group fits in the registers of AVX2 and a block does not. The first pass
 //! draws its vectors from a `source` and the last hands them to a `sink`, so that the caller's work
-//! needs no passes of its own. Both take a vector's index, and must be `#[inline(always)]`.
+//! needs no passes of its own. Both take a vector's index, and must be `inlined!`.
 
 use std::array::from_fn;
 
 use crate::random::Key;
-use crate::simd::{LANES, Line, Vector, end_pass, unrolled};
+use crate::simd::{LANES, Line, Vector, end_pass, inlined, unrolled};
 
 /// The size of `t` in each turn. They differ so that few sums of their products coincide.
 const TURNS: [f32; 3] = [0.7, 0.8, 0.62];
@@ -86,15 +86,12 @@ impl<'a, const N: usize> Rotation<'a, N> {
 
     #[inline(always)]
     pub fn first_pass<V: Vector>(self, block: &mut [V; N], mut source: impl FnMut(usize) -> V) {
-        each_group::<V, N>(
-            #[inline(always)]
-            |group| {
-                let signs = self.signs(group);
-                let mut vectors = [V::splat(0.0); GROUP];
-                unrolled!(|i| vectors[i] = source(group * GROUP + i).mul(V::load(&signs[i])));
-                groups_mut(block)[group] = hadamard(vectors, GROUP);
-            },
-        );
+        each_group::<V, N>(inlined!(|group| {
+            let signs = self.signs(group);
+            let mut vectors = [V::splat(0.0); GROUP];
+            unrolled!(|i| vectors[i] = source(group * GROUP + i).mul(V::load(&signs[i])));
+            groups_mut(block)[group] = hadamard(vectors, GROUP);
+        }));
         end_pass(block);
     }
 
@@ -103,16 +100,8 @@ impl<'a, const N: usize> Rotation<'a, N> {
         across_groups(block);
         if Self::IS_SHORT {
             let mut between = *block;
-            self.turns(
-                block,
-                #[inline(always)]
-                |i, vector| between[i] = vector,
-            );
-            self.last().first_pass(
-                block,
-                #[inline(always)]
-                |i| between[i],
-            );
+            self.turns(block, inlined!(|i, vector| between[i] = vector));
+            self.last().first_pass(block, inlined!(|i| between[i]));
             across_groups(block);
         }
     }
@@ -134,14 +123,9 @@ impl<'a, const N: usize> Rotation<'a, N> {
             let mut between = *block;
             self.last().undo_first_pass(
                 block,
-                #[inline(always)]
-                |i, vector, signs| between[i] = vector.mul(signs),
+                inlined!(|i, vector, signs| between[i] = vector.mul(signs)),
             );
-            self.undo_turns(
-                block,
-                #[inline(always)]
-                |i| between[i],
-            );
+            self.undo_turns(block, inlined!(|i| between[i]));
         }
         across_groups(block);
     }
@@ -149,13 +133,10 @@ impl<'a, const N: usize> Rotation<'a, N> {
     /// The sink gets a vector and the signs to multiply it by, which is free beside an addition.
     #[inline(always)]
     pub fn undo_first_pass<V: Vector>(self, block: &[V; N], mut sink: impl FnMut(usize, V, V)) {
-        each_group::<V, N>(
-            #[inline(always)]
-            |group| {
-                let (vectors, signs) = (hadamard(groups(block)[group], GROUP), self.signs(group));
-                unrolled!(|i| sink(group * GROUP + i, vectors[i], V::load(&signs[i])));
-            },
-        );
+        each_group::<V, N>(inlined!(|group| {
+            let (vectors, signs) = (hadamard(groups(block)[group], GROUP), self.signs(group));
+            unrolled!(|i| sink(group * GROUP + i, vectors[i], V::load(&signs[i])));
+        }));
     }
 
     /// The second rotation of a short block, or else the only one.

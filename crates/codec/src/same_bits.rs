@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::thread;
 
 use crate::random::Key;
-use crate::simd::Level;
+use crate::simd::{LANES, Level, Line};
 use crate::{Codec, Encode, Message, Settings, TensorSpec};
 
 /// The widths of a chain of hops. The job's own width follows them.
@@ -26,23 +26,34 @@ fn gradient(key: Key, size: f32, len: usize) -> Vec<f32> {
     (0..len as u64).map(|place| f32::from_bits(value(key.draw(place)))).collect()
 }
 
+/// `len` of the floats in `room`, starting `skew` past a cache line.
+fn skewed(room: &mut Vec<f32>, len: usize, skew: usize) -> &mut [f32] {
+    *room = vec![f32::NAN; len + LANES + skew];
+    let start = room.as_ptr().align_offset(align_of::<Line>()) + skew;
+    &mut room[start..][..len]
+}
+
+fn transcript(level: Level, bits: u8, chunk_blocks: usize) -> Vec<u8> {
+    skewed_transcript(level, bits, chunk_blocks, 0)
+}
+
 /// Everything that a chain of workers sends, keeps and delivers, if they cut each step into chunks
 /// of this many blocks, and decode all of them at once.
-fn transcript(level: Level, bits: u8, chunk_blocks: usize) -> Vec<u8> {
+fn skewed_transcript(level: Level, bits: u8, chunk_blocks: usize, skew: usize) -> Vec<u8> {
     let mut codec = Codec::new(tensors(), Settings::new(bits).unwrap(), 5);
     codec.level = level;
     let layout = codec.layout().clone();
     let chunk = |start: usize| start..layout.block_count().min(start + chunk_blocks);
     let chunks: Vec<_> = (0..layout.block_count()).step_by(chunk_blocks).map(chunk).collect();
     let mut residuals = vec![vec![0.0; layout.buffer_len()]; HOP_BITS.len() + 1];
-    let mut transcript = Vec::new();
+    let (mut transcript, mut room) = (Vec::new(), Vec::new());
 
     for (step, size) in (0..).zip(SIZES) {
         codec.begin();
         let mut received: Option<(u8, Vec<Vec<u8>>)> = None;
         for (worker, bits) in HOP_BITS.into_iter().chain([bits]).enumerate() {
             let gradient = gradient(Key(step).child(worker as u64), size, layout.buffer_len());
-            let mut staged = vec![f32::NAN; layout.buffer_len()];
+            let staged = skewed(&mut room, layout.buffer_len(), skew);
             let mut checksum = 0_u64;
             let encode = |(chunk, blocks): (usize, &Range<usize>)| {
                 let tensors = layout.tensors_in(blocks.clone());
@@ -65,14 +76,14 @@ fn transcript(level: Level, bits: u8, chunk_blocks: usize) -> Vec<u8> {
                 message
             };
             let messages: Vec<_> = chunks.iter().enumerate().map(encode).collect();
-            assert_eq!(checksum, codec.checksum(&staged));
+            assert_eq!(checksum, codec.checksum(staged));
             transcript.extend(messages.concat());
             transcript.extend(checksum.to_le_bytes());
-            transcript.extend(bytemuck::cast_slice::<f32, u8>(&staged));
-            (residuals[worker], received) = (staged, Some((bits, messages)));
+            transcript.extend(bytemuck::cast_slice::<f32, u8>(staged));
+            (residuals[worker], received) = (staged.to_vec(), Some((bits, messages)));
         }
 
-        let mut sums = vec![f32::NAN; layout.buffer_len()];
+        let sums = skewed(&mut room, layout.buffer_len(), skew);
         thread::scope(|scope| {
             let mut rest = &mut sums[..];
             for (blocks, result) in chunks.iter().zip(received.unwrap().1).rev() {
@@ -82,7 +93,7 @@ fn transcript(level: Level, bits: u8, chunk_blocks: usize) -> Vec<u8> {
             }
         });
         codec.commit();
-        transcript.extend(bytemuck::cast_slice::<f32, u8>(&sums));
+        transcript.extend(bytemuck::cast_slice::<f32, u8>(sums));
         transcript.extend(codec.save_state());
         transcript.extend(codec.state_digest().to_le_bytes());
     }
@@ -111,6 +122,13 @@ fn chunks_and_threads_change_no_bits() {
             let found = transcript(Level::chosen(), bits, chunk_blocks);
             assert!(found == expected, "chunks of {chunk_blocks} at {bits} bits");
         }
+    }
+}
+
+#[test]
+fn misaligned_buffers_change_no_bits() {
+    for level in Level::available() {
+        assert!(skewed_transcript(level, 2, WHOLE, 1) == transcript(level, 2, WHOLE), "{level:?}");
     }
 }
 

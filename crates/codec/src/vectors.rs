@@ -4,7 +4,7 @@
 
 use std::ops::Range;
 
-use crate::simd::{LANES, Line, Vector, rarely};
+use crate::simd::{LANES, Line, Vector, fence, inlined, rarely};
 
 /// Energies that float32 adds up accurately, with room for weights and a rotation's gain.
 pub const ORDINARY_ENERGY: Range<f64> = power_of_two(-80)..power_of_two(60);
@@ -75,6 +75,7 @@ pub fn with_lines<const N: usize>(to: &mut Values<N>, write: impl FnOnce(&mut [L
         }
     });
     if let Some(spare) = &spare {
+        fence();
         *to = *bytemuck::cast_ref(spare);
     }
 }
@@ -148,10 +149,7 @@ pub fn energy<V: Vector, const N: usize>(values: &Values<N>) -> f64 {
         return energy;
     }
     rarely();
-    V::call(
-        #[inline(always)]
-        || energy_extreme(values),
-    )
+    V::call(inlined!(|| energy_extreme(values)))
 }
 
 /// In as many running sums as there are lanes, which the compiler can make vectors of.

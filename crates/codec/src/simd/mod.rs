@@ -22,20 +22,20 @@ pub const LANES: usize = 16;
 #[repr(C, align(64))]
 pub struct Line(pub [f32; LANES]);
 
-/// Every arithmetic method rounds once, as IEEE 754 prescribes. The methods from `splat_bits` on
+/// Every arithmetic method rounds once, as IEEE 754 prescribes. Those from `splat_bits` to `to_bytes`
 /// treat each lane as a `u32`.
 pub trait Vector: Copy {
     /// Whether a whole block fits in the registers, with room to work on it.
     const HOLDS_BLOCK: bool;
 
-    /// Runs `work`, which must be `#[inline(always)]`, in a real call. That keeps rare work out of
+    /// Runs `work`, which must be [`inlined!`], in a real call. That keeps rare work out of
     /// a kernel's loop, and lets a kernel share one copy of long work.
     fn call<T>(work: impl FnOnce() -> T) -> T;
 
     fn splat(value: f32) -> Self;
     fn load(values: &[f32; LANES]) -> Self;
     fn to_array(self) -> [f32; LANES];
-    /// Stores past the cache. [`run`] fences such stores.
+    /// Stores past the cache. Nothing may touch `to` again before a [`fence`], as [`run`] ends with.
     fn stream(self, to: &mut Line);
 
     fn add(self, other: Self) -> Self;
@@ -172,6 +172,15 @@ pub fn run<K: Kernel>(level: Level, kernel: K) -> K::Output {
 #[inline(always)]
 pub fn rarely() {}
 
+/// A closure that is sure to be inlined, and so keeps its caller's instruction set.
+macro_rules! inlined {
+    ($closure:expr) => {{
+        #[inline(always)]
+        $closure
+    }};
+}
+pub(crate) use inlined;
+
 /// A loop, by default over `0..4`, that is sure to be unrolled, so that its shuffles and shifts are
 /// by constants.
 macro_rules! unrolled {
@@ -193,6 +202,15 @@ pub(crate) use unrolled;
 pub fn end_pass<V: Vector, const N: usize>(block: &mut [V; N]) {
     if !V::HOLDS_BLOCK {
         std::hint::black_box(block);
+    }
+}
+
+/// Waits for the streaming stores so far.
+pub fn fence() {
+    #[cfg(target_arch = "x86_64")]
+    // SAFETY: every x86-64 processor has the instruction.
+    unsafe {
+        std::arch::x86_64::_mm_sfence();
     }
 }
 

@@ -1,0 +1,95 @@
+//! Writes the residual that a block leaves, and takes its checksum and measures on the way.
+
+use crate::Message;
+use crate::block::BlockCodec;
+use crate::checksum::{self, Checksum};
+use crate::hop::Outcome;
+use crate::simd::{Vector, inlined};
+use crate::vectors::{Values, add, energy, load, store, stream, sub, with_lines};
+
+/// `staged = residual + (input - sent)`, for one block.
+pub struct Stage<'a, const N: usize> {
+    pub input: &'a Values<N>,
+    pub residual: &'a Values<N>,
+    pub staged: &'a mut Values<N>,
+    pub number: usize,
+}
+
+/// Stages a run's blocks, and keeps their checksum and measures.
+pub struct Ledger<V> {
+    outcome: Outcome,
+    /// The energies of ordinary blocks, by lane.
+    errors: V,
+    residuals: V,
+}
+
+impl<V: Vector> Ledger<V> {
+    #[inline(always)]
+    pub fn new() -> Self {
+        Self { outcome: Outcome::default(), errors: V::splat(0.0), residuals: V::splat(0.0) }
+    }
+
+    /// Decodes what was `sent`, whose header has this `scale`, in the same pass.
+    #[inline(always)]
+    pub fn stage<const N: usize>(
+        &mut self,
+        Stage { input, residual, staged, number }: Stage<'_, N>,
+        coder: BlockCodec<'_, N>,
+        sent: Message<'_>,
+        scale: f32,
+        scratch: &mut [V; N],
+    ) {
+        let (scale, mut checksum) = (V::splat(scale), Checksum::new());
+        let (mut errors, mut residuals) = (V::splat(0.0), V::splat(0.0));
+        with_lines(
+            staged,
+            inlined!(|staged| {
+                coder.expand(
+                    sent.bytes,
+                    sent.bits,
+                    scratch,
+                    inlined!(|i, shape, signs| {
+                        let error = shape.mul(scale).neg_mul_add(signs, V::load(&input[i]));
+                        let kept = error.add(V::load(&residual[i]));
+                        kept.stream(&mut staged[i]);
+                        checksum.add(kept);
+                        errors = error.add_squares_to(errors);
+                        residuals = kept.add_squares_to(residuals);
+                    }),
+                )
+            }),
+        );
+        (self.errors, self.residuals) = (self.errors.add(errors), self.residuals.add(residuals));
+        self.outcome.checksum = self.outcome.checksum.wrapping_add(checksum.finish(number));
+    }
+
+    /// For a block whose scale or energy float32 cannot hold.
+    #[inline(always)]
+    pub fn stage_extreme<const N: usize>(&mut self, stage: Stage<'_, N>, sent: &[V; N]) {
+        let Outcome { measure, checksum } = &mut self.outcome;
+        V::call(inlined!(move || {
+            let error = sub(load(stage.input), sent);
+            let kept = add(error, &load(stage.residual));
+            stream(&kept, stage.staged);
+            measure.error_energy += energy::<V, N>(&store(&error));
+            measure.residual_energy += energy::<V, N>(&store(&kept));
+            *checksum = checksum.wrapping_add(checksum::of_block::<V>(&store(&kept), stage.number));
+        }));
+    }
+
+    /// For a block that went as float32, with all of its residual.
+    #[inline(always)]
+    pub fn deliver(&mut self, residual_energy: f64) {
+        self.outcome.measure.error_energy += residual_energy;
+    }
+
+    /// `None` if any value is not finite.
+    #[inline(always)]
+    pub fn close(self) -> Option<Outcome> {
+        let Self { mut outcome, errors, residuals } = self;
+        outcome.measure.error_energy += f64::from(errors.sum());
+        outcome.measure.residual_energy += f64::from(residuals.sum());
+        // Whatever was not finite, in the input or in what was sent, has ended up in the residual.
+        outcome.measure.residual_energy.is_finite().then_some(outcome)
+    }
+}

@@ -8,6 +8,8 @@ import torch
 from launching import DEVICES, assert_identical, run
 from parity_cases import CASES, WORKERS
 
+pytestmark = pytest.mark.filterwarnings("ignore:Validating sparse tensor")
+
 
 @pytest.fixture(scope="module", params=DEVICES)
 def results(request, tmp_path_factory):

@@ -67,5 +67,5 @@ windows and end all overlap. So during the backward pass, a window that has not 
 At 64 workers and 12e6 values, a profile showed 31 ms a step in the codec and 36 ms around it, much of
 that in waking a compute thread for each 12 KiB chunk and in rustls reading 4 KiB at a time. The network
 thread now does small jobs itself and wakes others only when it falls behind, and reads are buffered
-(`970a6fa`). The codec's share of the CPU rose from 46% to 55%. TLS's ciphers are under 3% of it, so
+(`970a6fa`). TLS's ciphers are under 3% of a step's CPU, and its records 0.2% of the bytes, so
 encryption is always on.

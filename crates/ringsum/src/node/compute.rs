@@ -4,11 +4,13 @@ use std::num::NonZero;
 
 use parking_lot::MutexGuard;
 use ringsum_codec::Layout;
+use ringsum_protocol::Account;
 
 use super::{Alarm, Node, Settling, State};
 use crate::config::Config;
 use crate::engine::{Run, Workspace};
 use crate::error::Error;
+use crate::log::Level;
 use crate::residual::Stamp;
 
 /// Up to this many values take less time to encode than a thread takes to wake.
@@ -136,7 +138,11 @@ impl Node {
             if forget {
                 residual.forget();
             }
-            residual.settle(Stamp { run: record.run, account }, seated, codec).map(|()| record.ring)
+            let found = residual.settle(Stamp { run: record.run, account }, seated, codec)?;
+            if seated && !found && account != Account::default() {
+                self.say(Level::Error, "the residual that the record names is not here, so it is lost, and this worker goes on from zero".to_owned());
+            }
+            std::io::Result::Ok(record.ring)
         });
         match settled {
             Err(error) => {

@@ -73,6 +73,8 @@ impl Node {
         let (step, awaited) = (state.member.position().step, state.member.awaited());
         let silent = state.member.silent();
         let complaint = match state.member.blocked() {
+            // At the end of a job the others close while we may still be busy, and that is no trouble.
+            Some(_) if state.submission.is_none() => return,
             Some(blocked) => format!("step {step} cannot go on: {blocked}"),
             None if !silent.is_empty() => {
                 format!("step {step} is waiting for {}, which has gone silent", some_of(&silent))

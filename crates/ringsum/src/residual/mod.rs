@@ -90,10 +90,10 @@ impl Residual {
         Some(Stamp { run, account: account.with_gift(gift.account.gifts) })
     }
 
-    /// Makes the version that the record names the current one, if we have it.
+    /// Makes the version that the record names the current one. Returns whether we had it.
     ///
     /// Nothing is erased until we are `seated`, since an outsider's record may be out of date.
-    pub fn settle(&mut self, wanted: Stamp, seated: bool, codec: &Codec) -> io::Result<()> {
+    pub fn settle(&mut self, wanted: Stamp, seated: bool, codec: &Codec) -> io::Result<bool> {
         let find = |matches: &dyn Fn(Stamp) -> bool| {
             (0..2).find(|&slot| self.slots[slot].stamp().is_some_and(matches))
         };
@@ -120,7 +120,7 @@ impl Residual {
             }
             (None, None) => {}
         }
-        Ok(())
+        Ok(exact.or(before_gift).is_some())
     }
 
     /// Our residual has been handed over or written off, and must never count again.

@@ -1,6 +1,7 @@
 """`ringsum status` names the culprit, on either store, and leaves the job alone."""
 
 import json
+import os
 import threading
 import time
 from pathlib import Path
@@ -121,6 +122,21 @@ def test_a_paused_worker_is_told_from_a_hung_one(
 
         wrong = command("status", **{**stage.fleet.env, "RINGSUM_SECRET": "another"})
         assert wrong.returncode == 1 and "RINGSUM_SECRET" in wrong.stdout
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="network namespaces need root")
+def test_a_worker_that_advertises_a_wrong_address_is_told_so_and_stays_out(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    with Scene(scene.Job(3), tmp_path, seed=0) as stage:
+        stage.fleet.start()
+        stage.until_steps()
+        stage.fleet.workers["w1"].restart({"RINGSUM_ADVERTISE": "198.18.77.1"})
+        log = tmp_path / "log.txt"
+        stage.until(lambda: "reach this worker at 198.18.77.1" in log.read_text(), "the log")
+        stage.until_steps(20)
+        with stage.fleet.workers["w0"].on_its_host():
+            assert blames(observe(stage.fleet, monkeypatch).look())[Cause.LEFT_OUT] == ["w1"]
 
 
 def test_a_wrong_address_of_the_store_is_named() -> None:

@@ -56,7 +56,7 @@ def test_the_page_follows_a_job_and_names_who_died(
         expect(page.locator("#summary")).to_contain_text(f"step {step},")
     expect(page.locator(".rack")).to_have_count(2)
     curve = page.locator("[data-field=exposed_s] .curve")
-    expect(curve).to_have_attribute("d", re.compile(r"^M[\d.,]+(L[\d.,]+){2}$"))
+    expect(curve).to_have_attribute("d", re.compile(r"^M[\d.,]+(V[\d.]+H[\d.]+){2}$"))
 
     crash(doomed)
     job.step(rings)

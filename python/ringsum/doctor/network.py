@@ -104,7 +104,9 @@ def _secret(status: Status, is_local: bool) -> Check:
 def _peers(status: Status) -> Check:
     if status.pulse or status.lobby:
         return Check("peers", Grade.OK, f"job '{status.job}' answers, and is {status.state.value}")
-    if status.state is State.UNREACHABLE and (finding := status.finding(Cause.JOB)):
+    if status.state is State.UNREACHABLE:
+        if not (finding := status.finding(Cause.JOB)):
+            return Check("peers", Grade.UNCHECKED, "only the store knows them", "Mend that first.")
         return Check("peers", Grade.FAILED, finding.text, finding.fix)
     fix = "Run this with --rehearse on all the workers at once."
     return Check("peers", Grade.UNCHECKED, f"no worker of job '{status.job}' was found", fix)

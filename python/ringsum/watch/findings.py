@@ -25,7 +25,6 @@ _MEND_LINK = "Check its cable, card and switch port."
 _FIX_FOR_REASON = {
     "Died": "Start it again under the same name, and it gets its residual back.",
     "Silent": "It is paused, cut off, or its machine is down. It returns by itself once it can.",
-    "Cut": "Check the routes and firewalls between it and the rest. It returns by itself.",
     "Idle": "Its training loop hangs: look at its stack, with py-spy for one.",
     "Slow": f"{_MEND_LINK} It returns by itself once probes show the link healthy.",
     "Diverged": "Suspect its memory or its processor.",
@@ -126,10 +125,10 @@ def _of_absent(ring: Ring) -> Iterator[Finding]:
         first, names = min(group, key=lambda a: a.since_step), [a.name for a in group]
         text = f"{some_of(names)} left out since step {first.since_step}: {first.why}"
         fix = _FIX_FOR_REASON.get(reason, "")
-        if reason in ("Silent", "Cut") and not ever_counted:
+        if reason == "Cut" or (reason == "Silent" and not ever_counted):
             fix = (
-                f"{first.name} has never counted, and tells the others to dial {first.address}. "
-                "If that is the wrong card, set RINGSUM_LISTEN or RINGSUM_ADVERTISE there."
+                f"{first.name} tells the others to dial {first.address}. If that is wrong, set "
+                "RINGSUM_LISTEN or RINGSUM_ADVERTISE there. If not, check routes and firewalls."
             )
         yield Finding(Cause.LINK if reason == "Slow" else Cause.LEFT_OUT, text, fix, names)
 

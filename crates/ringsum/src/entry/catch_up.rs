@@ -107,8 +107,15 @@ pub async fn keep_up(node: &Node) {
     let result_bytes =
         node.layout.message_len(0..node.layout.block_count(), node.config.codec.bits);
     let shares = Shares::new(result_bytes);
-    let mut chase =
-        Chase { node, shares, contact: None, marks: VecDeque::new(), asked: None, cleared: None };
+    let mut chase = Chase {
+        node,
+        shares,
+        contact: None,
+        marks: VecDeque::new(),
+        asked: None,
+        cleared: None,
+        told_unreachable: false,
+    };
     loop {
         if node.state.lock().is_level() {
             node.phone.hang_up();
@@ -138,6 +145,7 @@ struct Chase<'a> {
     asked: Option<(Instant, u32)>,
     /// An earlier bearer of our name, which we have found dead or silent.
     cleared: Option<Incarnation>,
+    told_unreachable: bool,
 }
 
 impl Chase<'_> {
@@ -298,6 +306,23 @@ impl Chase<'_> {
         }
     }
 
+    /// A worker that can dial but cannot be dialled would stall every ring that it is given.
+    async fn is_unreachable(&mut self) -> bool {
+        let (node, Some(contact)) = (self.node, &self.contact) else { return false };
+        let ask = Ask::Reach(node.me().clone());
+        let failed = matches!(node.phone.ask(contact, &ask).await, Ok(Answer::Reached(false)));
+        if failed && !std::mem::replace(&mut self.told_unreachable, true) {
+            let line = format!(
+                "{} cannot reach this worker at {}, so it stays out of the ring; mend the network \
+                 or, if that address is wrong, set RINGSUM_LISTEN or RINGSUM_ADVERTISE",
+                contact.name,
+                node.me().address
+            );
+            node.say(Level::Error, line);
+        }
+        failed
+    }
+
     async fn ask_for_seat(&mut self, record: &Record, standing: &Standing) {
         let node = self.node;
         let recently =
@@ -339,6 +364,10 @@ impl Chase<'_> {
                 node.state.lock().catch_up.trouble = Some(trouble);
                 return;
             }
+        }
+
+        if !standing.stopped && self.is_unreachable().await {
+            return;
         }
 
         let Some(holdings) =

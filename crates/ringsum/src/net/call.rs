@@ -46,6 +46,8 @@ pub enum Ask {
     Status,
     /// To measure its own link, so that the caller can compare.
     Probe,
+    /// To dial this worker, and say whether that worked.
+    Reach(Worker),
     /// One share of each of these turns' results.
     History {
         turns: Range<u64>,
@@ -91,6 +93,7 @@ pub enum Answer {
     Lobby(LobbyView),
     /// In bits a second.
     Rate(f64),
+    Reached(bool),
     History {
         pieces: Vec<Piece>,
         next_turn: u64,
@@ -132,9 +135,11 @@ impl Phone {
 
     pub async fn ask(&self, whom: &Worker, ask: &Ask) -> Result<Answer, DialError> {
         let limit = match ask {
-            Ask::History { .. } | Ask::SnapshotPart { .. } | Ask::Gift { .. } | Ask::Probe => {
-                BULK_TIMEOUT
-            }
+            Ask::History { .. }
+            | Ask::SnapshotPart { .. }
+            | Ask::Gift { .. }
+            | Ask::Probe
+            | Ask::Reach(_) => BULK_TIMEOUT,
             _ => self.identity.dial_timeout,
         };
         let exchange = async |mut line: Stream| -> io::Result<Answer> {

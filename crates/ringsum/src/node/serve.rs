@@ -97,6 +97,7 @@ impl Node {
                         block_in_place(|| self.take_gift(&mut gift, from, account, offset, &bytes));
                     taken.map_or(Answer::Later, |()| Answer::Done)
                 }
+                Ask::Reach(worker) => Answer::Reached(self.phone.reaches(&worker).await),
                 Ask::Probe => self.probe().await.map_or(Answer::Later, Answer::Rate),
                 ask => self.update(|state, now| self.reply(state, ask, now)),
             };

@@ -58,6 +58,10 @@ impl Node {
         link.implicated = bottleneck.is_some_and(|f| [f.from, f.to].contains(&routing.place));
         let Some(flow) = bottleneck else { return };
         let record = &routing.record;
+        // A ring's first turn also waits for its connections to open.
+        if state.member.position().turn <= record.start.turn + 1 {
+            return;
+        }
         let is_known = |place| record.members.get(place).is_none_or(|seat: &Seat| seat.slow);
         let is_stale = link.inquiry.is_some_and(|(ring, at, last)| {
             ring == record.ring && at.elapsed() < INQUIRE_EVERY && flow.busy_s < 2.0 * last.busy_s

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use ringsum_codec::Layout;
 use ringsum_protocol::{Flow, Summary, Traffic};
 
 use super::{Pulse, Sample};
@@ -32,7 +33,7 @@ struct Kept {
 }
 
 impl Vitals {
-    pub fn note(&mut self, step: u64, outcome: &Outcome, now: Duration) {
+    pub fn note(&mut self, step: u64, outcome: &Outcome, layout: &Layout, now: Duration) {
         let period = now - std::mem::replace(&mut self.last_commit, now);
         let Some(summary) = outcome.summary.filter(|_| outcome.turn.refusal.is_none()) else {
             return;
@@ -40,7 +41,9 @@ impl Vitals {
         if self.recent.len() == STEPS_KEPT {
             self.recent.pop_front();
         }
-        let sum_energy = outcome.measures.iter().map(|measure| measure.sum_energy).sum();
+        // A count of frames can outweigh a whole gradient.
+        let rounded = outcome.measures.iter().zip(layout.tensors()).filter(|(_, spec)| !spec.exact);
+        let sum_energy = rounded.map(|(measure, _)| measure.sum_energy).sum();
         let members = outcome.turn.members.clone();
         self.recent.push_back(Kept { step, period, members, summary, sum_energy });
     }

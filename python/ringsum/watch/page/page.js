@@ -12,7 +12,11 @@ function element(tag, attributes, ...children) {
   return made;
 }
 
-const round = (value) => String(Number.isInteger(value) ? value : Number(value.toPrecision(3)));
+function round(value) {
+  if (Number.isInteger(value)) return String(value);
+  return value < 0.01 ? value.toExponential(1) : String(Number(value.toPrecision(3)));
+}
+
 const clock = (seconds) => new Date(seconds * 1000).toLocaleTimeString([], { hour12: false });
 
 function finding({ cause, text, fix }) {
@@ -31,7 +35,10 @@ function plot({ field, label, unit, meaning, now }, points) {
   const top = Math.max(...known.map((point) => point[field]), 0) || 1;
   const x = (time) => LEFT + ((RIGHT - LEFT) * (time - start)) / (end - start || 1);
   const y = (value) => BOTTOM - ((BOTTOM - TOP) * value) / top;
-  const curve = known.map((p, index) => `${index ? "L" : "M"}${x(p.time)},${y(p[field])}`);
+  // A value holds for the time before it was seen, which is when its steps were made.
+  const curve = known.map(({ time, [field]: value }, index) =>
+    index ? `V${y(value)}H${x(time)}` : `M${x(time)},${y(value)}`,
+  );
   const text = (x, y, anchor, words) => element("text", { x, y, "text-anchor": anchor }, words);
   const current = element("output", {}, now === null ? "" : round(now) + unit);
   return element(

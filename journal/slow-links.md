@@ -1,0 +1,58 @@
+# Slow links: traffic points at a flow, and a probe names the worker
+
+When one link falls to a tenth, every member's step is ten times as long, and every member's
+throughput a tenth. The culprit must be told from those who wait for it, within a step or two, and
+without ever blaming a busy machine, slow compute or a rack's uplink. The results are in
+[docs/stragglers.md](../docs/stragglers.md).
+
+## What to measure
+
+| option | why not, or why |
+|---|---|
+| each member's throughput, or wait | the same for everyone |
+| the kernel's rate for each member's best flow | Bursts and delayed acknowledgements should swing it widely on an idle link. It cannot see a link that is slow only inwards, nor tell the two ends in a flat ring. |
+| probe everyone on a timer | costs every healthy step |
+| **busy time of each flow, then a probe of its two ends** | costs a healthy step one `getsockopt` for each sink, and some 30 bytes in a vote |
+
+Only the last was built. A flow's busy time, less the time that its receiver was too slow to read,
+goes up the vote tree as a maximum and a geometric mean. If the maximum stands out, its two ends
+each fill their link for 0.9 s, with partners in their own rack, and ask another member to do the
+same. The comparison needs no configured rate and no healthy past, so a link that was slow from the
+start is found too. A probe was needed in any case, to let the worker back.
+
+The second stage earns its keep. In the lab, with uplinks at a quarter of one link's rate, the
+traffic pointed at innocent flows, whose ends then measured 23 to 24 of 25 Mbit/s and stayed.
+
+## What went wrong
+
+- **A healthy worker was left out.** It measured 5.3 Mbit/s against 25.3, and a test of flapping
+  caught it. It was serving history to the worker that was catching up, and the probe counted only
+  the ring's bytes and its own. Now it counts the answers to calls too. A turn in which any member
+  sent much besides the ring's traffic points at nobody, since probes had also been setting off more probes.
+- **New rings pointed at flows** in their first turns, from old readings and cold connections. Each
+  such probe slowed a step. Readings now restart with the ring, and its first turn is ignored.
+- **We expected finding the link to be the hard part. It was getting back.** A worker that has missed
+  45 steps must fetch them faster than the ring makes more, and its link is only twice as fast as
+  that. Seconds from healing to the return, one run each, 24 workers on a busy machine:
+
+| change | seconds |
+|---|---|
+| at first: one batch of turns at a time | 33.5 |
+| two batches at a time, and a seat only once all is fetched | 38.9 |
+| cubic in place of BBR on calls | 33.6 |
+| four batches, sharing 12 calls, so that one slow share holds nothing up | 31.0 |
+| probe as soon as a fetch ends, and not only once level | 28.0 |
+
+  The link alone allows about 22 s. Waiting for the seat until all is fetched cost the worker time,
+  but cut the ring's step at its return from 1.8 s to 1.3 s, and later to 0.7 s.
+
+## Replay while slow
+
+The worker cannot keep up, so we thought of pausing its replay. It goes on, because that stretches
+the history, and its own link limits what the donors give: the ring kept 97% or more of its pace.
+
+## A worker that must stay
+
+`Leaves` wraps the plan of the others, so that no schedule needs to know of it. The leaf sends the
+result's bytes once and receives them once, which is half a member's load. Two neighbours serve it,
+so that no connection has its acknowledgements queued behind its own data.

@@ -33,7 +33,8 @@ traffic pointed at innocent flows, whose ends then measured 23 to 24 of 25 Mbit/
   such probe slowed a step. Readings now restart with the ring, and its first turn is ignored.
 - **We expected finding the link to be the hard part. It was getting back.** A worker that has missed
   45 steps must fetch them faster than the ring makes more, and its link is only twice as fast as
-  that. Seconds from healing to the return, one run each, 24 workers on a busy machine:
+  that. Seconds from healing to the return, one run each, 24 workers on a busy machine (the
+  final code took 20 s with 32 workers on an idle one):
 
 | change | seconds |
 |---|---|
@@ -43,8 +44,8 @@ traffic pointed at innocent flows, whose ends then measured 23 to 24 of 25 Mbit/
 | four batches, sharing 12 calls, so that one slow share holds nothing up | 31.0 |
 | probe as soon as a fetch ends, and not only once level | 28.0 |
 
-  The link alone allows about 22 s. Waiting for the seat until all is fetched cost the worker time,
-  but cut the ring's step at its return from 1.8 s to 1.3 s, and later to 0.7 s.
+Waiting for the seat until all is fetched cost the worker time, but cut the ring's step at its return
+from 1.8 s to 1.3 s.
 
 ## Replay while slow
 
@@ -55,4 +56,5 @@ the history, and its own link limits what the donors give: the ring kept 97% or 
 
 `Leaves` wraps the plan of the others, so that no schedule needs to know of it. The leaf sends the
 result's bytes once and receives them once, which is half a member's load. Two neighbours serve it,
-so that no connection has its acknowledgements queued behind its own data.
+so that no connection has its acknowledgements queued behind its own data. With 32 workers, a whole step
+took 5.3 s before the worker was made a leaf, 2.6 s after, and 0.56 s in health.

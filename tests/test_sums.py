@@ -37,6 +37,13 @@ def test_exact_tensors_are_not_compressed(job: Job) -> None:
     assert sums["frames"].tolist() == [6, 4, 3996]
 
 
+def test_a_large_exact_tensor_does_not_hide_the_error_of_the_rest(job: Job) -> None:
+    shapes = {"frames": (), "weight": (50_000,)}
+    (ring,) = job.found(1, shapes, exact=["frames"])
+    step = ring.allreduce({**gradient(shapes, 0), "frames": np.float32(1e9)})
+    assert 0.05 < step.report.error < 0.3
+
+
 @pytest.mark.parametrize(
     "shapes",
     [{"a": ()}, {"a": (0,)}, {"a": (3, 0), "b": (2,), "c": (0,)}, {"a": (257,), "b": (1, 1, 1)}],

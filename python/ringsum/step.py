@@ -27,7 +27,7 @@ class TensorReport(NamedTuple):
 
 
 class Report:
-    """How a step went. Its figures are relative to the energy (the squared norm) of the sums.
+    """How a step went. Its figures are relative to the squared norm of the compressed sums.
 
     A step that this worker only replayed has NaN for those that it could not measure.
     """

@@ -110,12 +110,15 @@ impl Ring {
         if state.outcome.is_none() && state.failure.is_none() {
             self.replay(state);
         }
-        let Outcome { turn, measures, summary } = state.outcome.take()?;
+        let Outcome { turn, mut measures, summary } = state.outcome.take()?;
         let number = state.seen.step;
         state.seen = state.member.position();
         assert_eq!(state.seen.turn, turn.number + 1, "the caller sees turns in order");
 
         let attempts = state.submission.as_ref().map_or(0, |submission| submission.attempts);
+        // Errors are relative to what was rounded: a count of frames can outweigh a whole gradient.
+        let exact = measures.iter_mut().zip(self.layout().tensors()).filter(|(_, spec)| spec.exact);
+        exact.for_each(|(measure, _)| measure.sum_energy = 0.0);
         let report = Report::new(measures, summary, number, attempts);
         Some(match turn.refusal {
             Some(refusal) => Err(Error::BadInput(refusal)),

@@ -43,6 +43,8 @@ distrust it anyway. Ours keeps none, and the members restore it.
   that sees the empty store becomes a *witness*, and promises to take records only from the store.
   With enough witnesses, no lost ring can commit. If the lost record may have committed the attempt in
   flight where we would abort it, restoration is refused.
+  Real kills met that refusal about one time in nine. So if most members are ready, the attempt is
+  now committed instead, and the rest replay it. Only a near tie is still refused.
 
 We considered making every record take effect only once a majority has stored it. That never refuses,
 but it is Paxos, and a fleet that needs it should use etcd.

@@ -120,7 +120,8 @@ pub struct Decision<'a> {
 impl Decision<'_> {
     pub fn next_record(&self) -> Result<Record, Blocked> {
         let (record, quorum) = (self.record, self.record.quorum);
-        let end = self.fate();
+        let completion = self.completion();
+        let end = completion.as_ref().map_or_else(|| self.fate(), |&(end, _)| end);
         let present = self.present(end)?;
         let candidates = self.candidates(&present);
         if end.turn == record.start.turn {
@@ -141,7 +142,10 @@ impl Decision<'_> {
         for place in present.iter().filter(|&place| self.is_slow(place)) {
             left_out.entry(place).or_insert(Reason::Slow);
         }
-        let level = self.tally.reporters_where(|r| r.position.turn >= record.start.turn);
+        let level = match completion {
+            Some((_, holders)) => holders,
+            None => self.tally.reporters_where(|r| r.position.turn >= record.start.turn),
+        };
         let keeps_level = |left_out: &BTreeMap<usize, Reason>| {
             level.iter().any(|place| !left_out.contains_key(&place))
         };
@@ -194,6 +198,24 @@ impl Decision<'_> {
             },
             _ => latest,
         }
+    }
+
+    /// Commits an attempt that only some witnesses are ready with, and returns those too.
+    ///
+    /// A lost record may have committed it, so it must not abort. It can commit, since a member is
+    /// ready only once all have staged and sent everything; the rest replay it. So many must be
+    /// ready that, should this record be lost as well, the next witnesses include one of them.
+    fn completion(&self) -> Option<(Position, MemberSet)> {
+        let witnesses = self.tally.witnesses.get(&self.version).filter(|_| self.restoring)?;
+        let [(sent, _), (ready, holders)] = Vec::from_iter(&self.tally.reports)[..] else {
+            return None;
+        };
+        let Progress::Ready(verdict) = ready.progress else { return None };
+        let holders =
+            MemberSet::from_iter(holders.iter().filter(|&place| witnesses.contains(place)));
+        let enough = holders.len() + witnesses_needed(self.record) > self.record.members.len();
+        (enough && (sent.position, sent.progress) == (ready.position, Progress::Sent))
+            .then(|| (ready.position.after(self.record.ring, verdict), holders))
     }
 
     /// The members that may have a seat in the next ring.

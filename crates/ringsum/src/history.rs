@@ -116,16 +116,20 @@ impl History {
     }
 
     /// `for_newcomer`: someone is fetching a copy of the model, and needs all the turns after it.
+    /// `whole`: the turn committed without a vote, so its usual keepers may not hold it.
     pub fn keep(
         &mut self,
         turn: Turn,
         results: &[Arc<Frame>],
         routing: &Routing,
         for_newcomer: bool,
+        whole: bool,
     ) {
         let ours = |&share: &usize| {
             let keepers = || self.shares.keepers(&routing.record, turn.number, share);
-            self.shares.count == 1 || keepers().iter().take(COPIES).any(|&p| p == routing.place)
+            whole
+                || self.shares.count == 1
+                || keepers().iter().take(COPIES).any(|&p| p == routing.place)
         };
         let cut = |share| {
             let wanted = if turn.refusal.is_some() { 0..0 } else { self.shares.bytes(share) };

@@ -205,6 +205,15 @@ fn an_empty_store_is_not_restored_with_an_abort_that_a_lost_record_may_have_comm
 }
 
 #[test]
+fn an_empty_store_is_restored_with_a_commit_if_most_members_are_ready() {
+    let ring = Stopped::new(5, 3).reporting(&[READY, READY, READY, Progress::Sent]);
+    let aborted = ring.next();
+    let restored = ring.restore().unwrap();
+    assert_eq!(names(&restored), "abcd");
+    assert_eq!(restored.start.turn, aborted.start.turn + 1);
+}
+
+#[test]
 fn all_members_together_can_always_restore_an_empty_store() {
     let alone = Stopped::new(3, 1).reporting(&[READY]).next();
     let restored = Stopped::at_start_of(alone).reporting(&[Progress::Sent]).restore();

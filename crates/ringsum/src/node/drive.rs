@@ -265,7 +265,13 @@ impl Node {
 
         if keep_history {
             let for_newcomer = summary.map_or(state.donation.is_wanted(), |all| all.keep_history);
-            state.history.keep(turn.clone(), &finished.results, &finished.routing, for_newcomer);
+            state.history.keep(
+                turn.clone(),
+                &finished.results,
+                &finished.routing,
+                for_newcomer,
+                summary.is_none(),
+            );
         } else {
             state.history.clear();
         }

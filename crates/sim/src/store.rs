@@ -94,8 +94,9 @@ impl Env {
             Operation::Swap { version, record, parent } => {
                 let current = version == self.store.version;
                 if current {
-                    self.stats.restorations += u64::from(self.store.record.is_none());
-                    self.checker.stored(&record, parent);
+                    let was_empty = self.store.record.is_none();
+                    self.stats.restorations += u64::from(was_empty);
+                    self.checker.stored(&record, parent, was_empty);
                     self.write_record(record);
                     self.reached(Moment::Swap);
                 }

@@ -159,7 +159,7 @@ impl Checker {
     }
 
     /// A member of `parent` has written a record.
-    pub fn stored(&mut self, record: &Arc<Record>, parent: RingId) {
+    pub fn stored(&mut self, record: &Arc<Record>, parent: RingId, store_was_empty: bool) {
         if record.ring == parent {
             let lost = self.newest_record().ring;
             promise!("one side", lost == parent, "{parent:?} was put back over {lost:?}");
@@ -167,6 +167,7 @@ impl Checker {
         }
         // The known corner: the store forgot a record before its members had all heard of it.
         if self.newest_record().ring != parent {
+            promise!("one side", store_was_empty, "{parent:?} was ended twice in one store");
             self.ended_twice.insert(parent);
             self.forfeit_all();
         }

@@ -145,6 +145,19 @@ def test_a_hung_trainer_is_named_left_out_and_replays_what_it_missed(
     job.step([*others, hung])
 
 
+def test_a_worker_that_computes_while_it_is_behind_is_told_to_catch_up(
+    job: Job, caplog: pytest.LogCaptureFixture
+) -> None:
+    *others, late = job.found(3, step_timeout=2)
+    job.step([*others, late])
+    for _ in range(12):
+        job.each(others, lambda ring: ring.allreduce(gradient(SHAPES, 0)))
+    with caplog.at_level(logging.WARNING, "ringsum"):
+        for _ in range(12):
+            assert late.name not in late.allreduce(gradient(SHAPES, 1)).members
+    assert caplog.text.count("w2: its last 10 gradients did not count") == 1
+
+
 class Model:
     """Is the running total of the sums, so it is right only if it has seen every step once."""
 

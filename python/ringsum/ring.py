@@ -1,6 +1,7 @@
 """A worker's handle on its job."""
 
 import atexit
+import logging
 import os
 import sys
 import threading
@@ -17,6 +18,10 @@ from ringsum.errors import BadInput, Error
 from ringsum.growth import GrowthWatch
 from ringsum.settings import Settings
 from ringsum.step import Array, Report, Step
+
+logger = logging.getLogger("ringsum")
+
+_WASTED_BEFORE_WARNING = 10
 
 
 class WriteOff(NamedTuple):
@@ -46,6 +51,7 @@ class Ring:
         self._schedule = settings.schedule
         self._measured: dict[str, list[float]] = {}
         self._growth = GrowthWatch(self.name)
+        self._wasted_gradients = 0
         self._pending: object | None = None
         self._calling = threading.Lock()
         self._pid = os.getpid()
@@ -69,7 +75,7 @@ class Ring:
             return pending.finish()
         arrays = [_contiguous(gradients[name]) for name in self._tensors]
         with self._call():
-            return self._step(self._core.allreduce(arrays), began)
+            return self._answer(self._core.allreduce(arrays), began)
 
     def begin(self) -> "Pending":
         """Starts a step whose tensors are handed in as the backward pass yields them.
@@ -195,6 +201,19 @@ class Ring:
         finally:
             self._calling.release()
 
+    def _answer(self, raw: "_core.RawStep", began: float) -> Step:
+        """The step that a call with a gradient returns."""
+        step = self._step(raw, began)
+        self._wasted_gradients = 0 if self.name in step.members else self._wasted_gradients + 1
+        if self._wasted_gradients == _WASTED_BEFORE_WARNING:
+            logger.warning(
+                "%s: its last %d gradients did not count, since it is behind. Apply the steps of "
+                "ring.catch_up() before computing a gradient, or it may never be level again",
+                self.name,
+                self._wasted_gradients,
+            )
+        return step
+
     def _step(self, raw: "_core.RawStep", began: float) -> Step:
         measured = {self._tensors[number]: figures for number, figures in raw.tensors}
         # A new dict, since earlier reports still look at the old one.
@@ -262,7 +281,7 @@ class Pending:
         began = time.perf_counter()
         ring = self._open()
         with ring._call():
-            return ring._step(ring._core.finish(), began)
+            return ring._answer(ring._core.finish(), began)
 
     def _open(self) -> Ring:
         if self._ring._pending is not self._token:

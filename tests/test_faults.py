@@ -17,6 +17,7 @@ needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="network namespaces ne
 LOOPBACK = Job(workers=5, topology=None, bad_input=0.1)
 LAB = Job(workers=7, topology=Topology(20e6, rack_size=3), bad_input=0.1)
 SCHEDULES = ["flat", "nested", "direct"]
+NO_RESTORATION = "cannot rule out a later one"
 
 
 def survive(job: Job, faults: list[str], folder: Path) -> Verdict:
@@ -98,7 +99,7 @@ def test_a_kill_in_mid_commit_with_an_empty_coordinator_is_survived_or_refused_a
     tmp_path: Path,
 ) -> None:
     def refused() -> bool:
-        logged = "cannot rule out a later one" in (tmp_path / "log.txt").read_text()
+        logged = NO_RESTORATION in (tmp_path / "log.txt").read_text()
         return logged and bool(History.read(tmp_path).entries("unknown"))
 
     with Scene(replace(LOOPBACK, bad_input=0), tmp_path, seed=0) as scene:
@@ -115,6 +116,29 @@ def test_a_kill_in_mid_commit_with_an_empty_coordinator_is_survived_or_refused_a
             scene.until_whole(unless=refused)
             if refused():
                 break
+    assert check(tmp_path).violations == []
+
+
+def test_a_majority_that_dies_before_the_coordinator_is_restored_is_refused_aloud(
+    tmp_path: Path,
+) -> None:
+    with Scene(replace(LOOPBACK, bad_input=0), tmp_path, seed=0) as scene:
+        scene.fleet.start()
+        scene.until_whole()
+        kill_store(scene)
+        victims = [scene.pick_worker() for _ in range(scene.spare + 1)]
+        for victim in victims:
+            victim.kill()
+        scene.fleet.store.start()
+        for victim in victims:
+            victim.start()
+
+        def refused() -> bool:
+            history = History.read(tmp_path)
+            raised = history.entries("aborted") or history.entries("unknown")
+            return bool(raised) and NO_RESTORATION in (tmp_path / "log.txt").read_text()
+
+        scene.until(refused, "callers to be refused")
     assert check(tmp_path).violations == []
 
 

@@ -20,8 +20,9 @@ const COPY_KEPT_FOR: Duration = Duration::from_secs(3);
 /// A copy of our state for newcomers.
 #[derive(Default)]
 pub struct Donation {
-    /// When a newcomer last asked us for anything. The ring keeps history for a while after.
+    /// When a worker that will have to replay last called. The ring keeps history for a while after.
     wanted: Option<Instant>,
+    model_asked_for: Option<Instant>,
     /// A newcomer waits for our caller to save its model.
     pub awaits_model: bool,
     copy: Option<Copy>,
@@ -54,7 +55,7 @@ impl Donation {
 
     pub(super) fn expire(&mut self) {
         self.copy.take_if(|copy| copy.fetched.elapsed() >= COPY_KEPT_FOR);
-        self.awaits_model &= self.is_wanted();
+        self.awaits_model &= self.model_asked_for.is_some_and(|at| at.elapsed() < WANTED_FOR);
     }
 }
 
@@ -99,14 +100,23 @@ impl Node {
                 }
                 Ask::Reach(worker) => Answer::Reached(self.phone.reaches(&worker).await),
                 Ask::Probe => self.probe().await.map_or(Answer::Later, Answer::Rate),
-                ask => self.update(|state, now| self.reply(state, ask, now)),
+                ask => self.update(|state, now| self.reply(state, from, ask, now)),
             };
             answer(&mut line, &reply).await?;
         }
     }
 
-    fn reply(&self, state: &mut State, ask: Ask, now: Duration) -> Answer {
+    fn reply(&self, state: &mut State, from: Incarnation, ask: Ask, now: Duration) -> Answer {
         let (record, position) = (state.member.record().clone(), state.member.position());
+        let replays = match ask {
+            Ask::History { .. } => true,
+            Ask::Snapshot { .. } | Ask::SnapshotPart { .. } => self.config.shares_model,
+            _ => false,
+        };
+        // The ring commits nothing without a member, so it need keep nothing more for one.
+        if replays && record.place_of(from).is_none() {
+            state.donation.wanted = Some(Instant::now());
+        }
         match ask {
             Ask::Join { fingerprint } if fingerprint != Terms::of(&self.config).fingerprint() => {
                 Answer::OtherTerms(Box::new(Terms::of(&self.config)))
@@ -120,7 +130,6 @@ impl Node {
             }),
             Ask::Status => Answer::Pulse(Box::new(self.pulse(state, now))),
             Ask::History { turns, share } if share < state.history.shares.count => {
-                state.donation.wanted = Some(Instant::now());
                 Answer::History {
                     pieces: state.history.pieces(turns, share),
                     next_turn: position.max(record.start).turn,
@@ -138,10 +147,7 @@ impl Node {
                 };
                 let rest = copy.bytes.get(offset..).unwrap_or_default();
                 copy.fetched = Instant::now();
-                // Without a model, a newcomer starts at the ring's next turn and replays nothing.
-                if self.config.shares_model {
-                    donation.wanted = Some(Instant::now());
-                }
+
                 donation.given += usize::from(rest.len() <= BULK_BYTES);
                 self.news.notify_all();
                 Answer::Bytes(ByteBuf::from(&rest[..rest.len().min(BULK_BYTES)]))
@@ -157,7 +163,7 @@ impl Node {
     fn snapshot(&self, state: &mut State, model: bool) -> Answer {
         let (ring, position) = (state.member.record().ring, state.member.position());
         if model {
-            state.donation.wanted = Some(Instant::now());
+            state.donation.model_asked_for = Some(Instant::now());
             state.donation.awaits_model = state.donation.copy.is_none();
             self.news.notify_all();
         } else if state.donation.copy.as_ref().is_none_or(|copy| copy.snapshot.position != position)

@@ -49,6 +49,7 @@ class Trainer:
             "weights": self.module.state_dict(),
             "momentum": self.optimizer.state_dict()["state"],
             "rate": self.scheduler.get_last_lr(),
+            "epoch": self.scheduler.last_epoch,  # The rate alone repeats every 7 steps.
             "scaler": self.scaler.state_dict(),
         }
 

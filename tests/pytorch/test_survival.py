@@ -67,9 +67,14 @@ def test_a_loop_that_calls_replay_skips_forward_passes_too(tmp_path):
     assert paused["forward"].isdisjoint(range(FAULT_STEP + 2, RETURN_STEP))
 
 
-def test_a_worker_too_far_behind_takes_a_copy_in_the_middle_of_its_step(tmp_path):
-    # Members keep 128 steps, and more while they fit in 128 MiB.
-    survivor, _, paused = train(tmp_path, "SIGSTOP", bits=32, ballast=1 << 19, back_at=150)
+@pytest.mark.parametrize(
+    "absence",
+    [{"history": 2, "ballast": 1 << 22}, {"back_at": 150, "ballast": 1 << 19}],
+    ids=["short history", "default history"],
+)
+def test_a_worker_too_far_behind_takes_a_copy_in_the_middle_of_its_step(tmp_path, absence):
+    # Members keep steps beyond `history` while they fit in 128 MiB, so the steps must be large.
+    survivor, _, paused = train(tmp_path, "SIGSTOP", bits=32, **absence)
     assert_only_fresh_gradients_counted(survivor)
     assert OVERFLOW_STEP not in paused["counted"]
 

@@ -1,0 +1,41 @@
+# Many workers, and several to a machine
+
+## Founding a job
+
+| option | at 1,000 workers |
+|---|---|
+| each worker adds itself to one key, by compare-and-swap | about half a million swaps, nearly all lost |
+| a key for each worker, and all watch the prefix | a million events, and a second kind of store call |
+| **the first to arrive hosts a lobby** | a few reads a worker, and one record, which spreads along the new ring's links |
+
+The lobby has its own key. Our first sketch made it "ring 0" in the record's key, which is tidier, but
+a newcomer that is merely cut off from a running job would then overwrite that job's record.
+
+A founder that differs from the others is refused, and the job is then one short. Waiting out
+`join_timeout` would hide the cause for five minutes, and failing at once would let any stray worker
+kill a job. So the rest give up, with the reason, once nobody has arrived for 10 s.
+
+On 250 machines, 1,000 workers began their first step 0.4 s after the last one started.
+
+## Workers that share a machine
+
+Sorted by name, `w1`, `w10` and `w100` are neighbours, and a machine's eight workers each cross its
+link. So members with one address form the innermost group, and only their sum leaves the machine: by
+the routes, under 1.5 times one worker's bytes for eight workers. Machines are ordered by their first
+member's name and not by address, so that a rerun elsewhere gives the same bits. Such a tree has other
+groups than the one that passed the accuracy gate, and we have not trained with it.
+
+## What we left
+
+Two members that dial each other at the same moment keep both connections. That is most of them, so a
+member of a 256-ring may have 50 sockets where half would do. It is far from the limit of 200, and closing one
+safely needs a handshake of its own. But 1,000 members in a single process did not get through a step
+on 8 cores with 20,000 descriptors, and this is the likely cause. 256 in a process work.
+
+## The cost model
+
+`ringsum plan` counts bytes and hops from the real routes, takes the slowest of links, uplinks and
+cores, and adds the last chunk's journey. We first thought of fitting a formula in the number of
+workers, but uneven racks and the bits of each hop are already in the plan, so nothing is fitted but the
+CPU's costs. Where the wire is the limit it gave 2.91 s for a run of 2.92 s (256 workers, 20 Mbit/s).
+[docs/benchmarks.md](../docs/benchmarks.md) has its error elsewhere.

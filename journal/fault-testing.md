@@ -67,3 +67,35 @@ right, and are in [the guarantees](../docs/guarantees.md), so the tests were rep
   thread that reaps processes. It looked like a hang of the library.
 - The first step after a fault may have been nearly done before it, and makes recovery look instant. The
   clock stops only at a step that lacks someone, or that someone submitted to after the fault.
+
+## An independent audit
+
+Someone who had written neither the code nor its tests listed the promises again, and ran these, with
+new seeds, on a machine with up to 2.5 times more work than cores. **None found a promise broken.**
+
+| | at a022221 | at 7bfb4eb |
+|---|---|---|
+| `make faults` | 1,008 faults (`--seed 7`) | 1,008 faults (`--seed 8`) |
+| simulator | 300,000 schedules, from seed 5,000,000 | its code and the protocol's are the same |
+| a throwaway harness on the public interface | 444 faults, 3,563 steps | 373 faults, 2,431 steps |
+
+The harness ran 7 workers at default settings through kills, restarts, pauses and `leave()`, some of them
+never calling `catch_up()`. It checked every value, of up to 2.4 million. Conservation, over a whole run,
+was off by at most 1.4e-5 with gradients of size 1, and nothing was written off.
+
+- **A caller that never calls `catch_up()`, and computes 30% slower than the rest, never returned** from
+  one pause. After 40 s it was 89 steps behind, and nothing had said so. Now it is warned.
+- Healthy workers were left out 36 times in the 2,016 faults. 31 were around a split that stalled the
+  job. The others came with `flap` (3), `kill-several` and `silent-host`, and were not traced, so bug 4
+  may be rarer and not gone.
+
+### The tests that had been changed after failing
+
+| change | verdict |
+|---|---|
+| `kill-in-outage` kills a computing worker; mid-commit may be refused | As strict on safety, **weaker on recovery**. The weakness is real: at a022221, 8 of 66 kills aimed at the commit, with 5 workers, were still refused for good. None gave a wrong answer. |
+| an outage ends only when the record is restored | Right for the lab, but it left the case that had failed untested. That case has a test now. |
+| the sender of a lost message suspects; a redial across a cut is silent; only neighbours are suspected while stepping | Justified: the runtime does each. A firewall that *refuses* is outside the model, and is now in the guarantees. |
+| the lasting fault starts from a quiet ring | No sign that it hides anything: 200,000 schedules pass if it may start while members are stopped. |
+| a leaver gives up | Justified. Without it, of the first 20 failures, 17 had every worker leaving, and 3 had too few members. The real `leave()` raises in both cases, after 12 s and 6 s. So the simulator does not show that a hand-over ends; the real faults do. |
+| "aborted, then committed" is excused, as are write-offs, if the store forgot | **Real exceptions to promises 2 and 3**, which the guarantees had not stated. Without the excuses, 1 of 400,000 schedules fails on the first (seed 5051642), and 19 of 40,000 on the second. The excuse also applied to a store that had *not* forgotten; now it does not. |

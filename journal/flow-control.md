@@ -53,6 +53,25 @@ With one chunk for each member, an owner receives fifteen 4-bit messages at once
 for 30 chunks' time, and every ring through it waits. A model a hundred times larger would not suffer
 that, so `direct` may win on the reference job. We could not run that, and `nested` is the safer guess.
 
+## Both ways round costs time
+
+The final benchmarks gave 1.36 at 256 workers on slowed links, where we had had 1.22. In between, sums
+had been sent both ways round each ring of 4, for accuracy, after a check on small machines whose cores
+hid the cost. One run each on an idle machine, 256 workers, 25 Mbit/s, 12e6 values:
+
+| | over the floor | one step's error |
+|---|---|---|
+| one way, window 96 | 1.25 | 0.48 |
+| both ways, no window | 1.44 | 0.35 |
+| both ways, window 160, 96 and 64 | 1.37, 1.35, 1.32 | 0.35 |
+| both ways, window 96, 32 KiB in the kernel | 1.34 | 0.35 |
+| **both ways, window 48** | **1.29** | 0.35 |
+
+One way is faster, but its speech gap was 0.30% against 0.23%, too near the gate of 0.4% for a cost that
+the backward pass hides. We kept both ways and halved the window. With the cores as the limit (100
+Mbit/s) that changed nothing: 1.60 against 1.59. We did not try a smaller one, nor this one on separate
+machines. Why two directions cost so much with the same bytes is not known.
+
 ## Deadlock, and skipped tensors
 
 A window that counts chunks deadlocks when members stream tensors in different orders: each fills its

@@ -161,10 +161,10 @@ impl Plan {
     /// How far in its [`Plan::send_order`] a member may run ahead of the results that it has.
     ///
     /// A chunk takes up to two hops for each part of each group on its way, and the window holds
-    /// three times that. It also holds an eighth of the step, however fast the links are.
+    /// half as much again. It also holds an eighth of the step, however fast the links are.
     pub fn window(&self) -> usize {
         let parts: usize = (0..self.tree.level_count()).map(|level| self.turns.lap(level)).sum();
-        (6 * parts.max(8)).max(self.chunk_count() / 8)
+        (3 * parts.max(16)).max(self.chunk_count() / 8)
     }
 
     /// Describes the harm, if these settings are known to hurt training.

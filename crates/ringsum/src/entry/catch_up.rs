@@ -104,9 +104,7 @@ impl CatchUp {
 }
 
 pub async fn keep_up(node: &Node) {
-    let result_bytes =
-        node.layout.message_len(0..node.layout.block_count(), node.config.codec.bits);
-    let shares = Shares::new(result_bytes);
+    let shares = node.state.lock().history.shares;
     let mut chase = Chase {
         node,
         shares,

@@ -92,7 +92,7 @@ pub struct State {
 
     pub catch_up: CatchUp,
     pub donation: Donation,
-    history: History,
+    pub history: History,
     /// We are leaving, or are being handed a residual, and so take no other.
     pub refuses_gifts: bool,
     pub write_offs: VecDeque<WriteOff>,

@@ -7,7 +7,7 @@ Every figure here is counted from the routes that `crates/plan` returns, at 2 bi
 scale for 256 values and 35 bytes of framing a message. None is a timing. *Load* is the most bytes
 that any member sends or receives, over the mean. *Error* comes from a model laid over the routes:
 independent Gaussian gradients, the unbiased scale, no feedback. The counting is in
-`crates/plan/tests/plan/cost.rs`; `cargo test -p ringsum-plan budgets -- --nocapture` prints a sample.
+`crates/plan/tests/plan/budgets.rs`; `cargo test -p ringsum-plan budgets -- --nocapture` prints a sample.
 
 ## The construction
 

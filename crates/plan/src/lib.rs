@@ -12,18 +12,18 @@ mod bits;
 mod chunks;
 mod leaves;
 pub mod model;
+mod picks;
 mod schedule;
 mod tree;
-mod turns;
 
 use std::cmp::Reverse;
 use std::ops::Range;
 
 pub use leaves::Leaves;
+use picks::Picks;
 pub use schedule::{Schedule, UnknownSchedule};
 pub use tree::Site;
 use tree::{Group, Tree};
-use turns::Turns;
 
 /// One end of a message on its way to a chunk's owner.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -78,7 +78,7 @@ pub struct Plan {
     reduce: Path,
     gather: Path,
     tree: Tree,
-    turns: Turns,
+    picks: Picks,
     /// The first block of each chunk, and then the number of blocks.
     bounds: Vec<usize>,
 }
@@ -112,9 +112,9 @@ impl Plan {
             Schedule::Direct if tiny => (Tree::new(sites, 16), Path::Star, Path::Star),
             Schedule::Direct => (Tree::new(sites, 16), Path::Star, Path::Ring),
         };
-        let turns = Turns::new(&tree);
-        let bounds = chunks::cut(block_count, result_len, turns.periods());
-        Self { schedule, bits, reduce, gather, tree, turns, bounds }
+        let picks = Picks::new(&tree);
+        let bounds = chunks::cut(block_count, result_len, picks.periods());
+        Self { schedule, bits, reduce, gather, tree, picks, bounds }
     }
 
     /// The schedule in use, never [`Schedule::Auto`].
@@ -145,9 +145,9 @@ impl Plan {
     pub fn send_order(&self, member: usize) -> Vec<usize> {
         let mut order: Vec<usize> = (0..self.chunk_count()).rev().collect();
         if let Some((group, place)) = self.tree.groups_above(member).next() {
-            let lap = self.turns.lap(group.level);
+            let lap = self.picks.lap(group.level);
             order.sort_by_cached_key(|&chunk| {
-                let ahead = group.distance(place, self.turns.pick(group, chunk));
+                let ahead = group.distance(place, self.picks.pick(group, chunk));
                 let way_to_go = match self.reduce {
                     Path::BothWays => ahead.min(group.parts.len() - ahead),
                     Path::Ring | Path::Star => ahead,
@@ -163,7 +163,7 @@ impl Plan {
     /// A chunk takes up to two hops for each part of each group on its way, and the window holds
     /// half as much again. It also holds an eighth of the step, however fast the links are.
     pub fn window(&self) -> usize {
-        let parts: usize = (0..self.tree.level_count()).map(|level| self.turns.lap(level)).sum();
+        let parts: usize = (0..self.tree.level_count()).map(|level| self.picks.lap(level)).sum();
         (3 * parts.max(16)).max(self.chunk_count() / 8)
     }
 
@@ -177,7 +177,7 @@ impl Plan {
         let mut route = Route::default();
         for (group, place) in self.tree.groups_above(member) {
             let size = group.parts.len();
-            let picked = self.turns.pick(group, chunk);
+            let picked = self.picks.pick(group, chunk);
             // Seats count round the ring from the picked part, which has seat 0.
             let seat = group.distance(picked, place);
             let at = |seat: usize| self.representative(group.parts[(picked + seat) % size], chunk);
@@ -207,7 +207,7 @@ impl Plan {
         let mut one_in = 1;
         while let Some(group @ Group { parts, .. }) = self.tree.group(node) {
             one_in *= parts.len();
-            node = parts[self.turns.pick(group, chunk)];
+            node = parts[self.picks.pick(group, chunk)];
         }
         Hop { member: node, bits: bits::hop_bits(self.bits, one_in, self.tree.member_count()) }
     }

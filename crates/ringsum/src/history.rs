@@ -89,7 +89,7 @@ impl Shares {
     pub fn sources(self, record: &Record, turn: u64, share: usize) -> Vec<usize> {
         let mut places = self.keepers(record, turn, share);
         let keeping = if self.count == 1 { places.len() } else { COPIES.min(places.len()) };
-        fastrand::Rng::with_seed(crate::entry::random()).shuffle(&mut places[..keeping]);
+        fastrand::Rng::with_seed(ringsum_secure::random()).shuffle(&mut places[..keeping]);
         places
     }
 }

@@ -14,7 +14,7 @@ use tokio::net::TcpStream;
 
 pub use connect::{ConnectError, connect};
 pub use listener::{BindError, Listener};
-pub use secret::{SIGNATURE_LEN, Secret};
+pub use secret::{SIGNATURE_LEN, Secret, random};
 pub use value::{read_value, write_value};
 
 /// An authenticated, encrypted connection with `TCP_NODELAY` set. See also [`socket_of`].

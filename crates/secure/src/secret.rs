@@ -1,9 +1,9 @@
-//! A job's secret, and the keys derived from it.
+//! A job's secret, the keys derived from it, and random numbers.
 
 use std::fmt;
 use std::sync::Arc;
 
-use ring::{hkdf, hmac};
+use ring::{hkdf, hmac, rand};
 use rustls::pki_types::DnsName;
 use rustls::{ClientConfig, ServerConfig};
 
@@ -63,6 +63,12 @@ impl fmt::Debug for Secret {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.write_str(if self.is_set() { "Secret(hidden)" } else { "Secret(none)" })
     }
+}
+
+/// Straight from the operating system, so that forked processes never draw the same.
+pub fn random() -> u64 {
+    let bytes = rand::generate(&rand::SystemRandom::new());
+    u64::from_le_bytes(bytes.expect("the operating system supplies random bytes").expose())
 }
 
 /// Key material that tells nothing about that for any other purpose.

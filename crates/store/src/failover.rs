@@ -11,11 +11,10 @@ use futures_util::stream::{FuturesUnordered, StreamExt};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep_until, timeout};
 
-use crate::StoreError;
 use crate::pool::Pool;
 use crate::url::Url;
+use crate::{CALL_TIMEOUT, StoreError};
 
-pub(crate) const CALL_TIMEOUT: Duration = Duration::from_secs(4);
 /// The pause after a failure that will pass, such as an election.
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
 /// Each call has a connection to itself, so this also bounds the sockets.
@@ -33,7 +32,7 @@ pub(crate) enum Failure {
 pub(crate) trait Dialer {
     type Connection: Send + 'static;
     /// How long a request may go unanswered before a copy is sent.
-    const PATIENCE: Duration;
+    const RESEND_AFTER: Duration;
 
     async fn dial(&self, endpoint: &str) -> Result<Self::Connection, Failure>;
 }
@@ -65,7 +64,7 @@ impl<D: Dialer> Failover<D> {
             url: url.clone(),
             dialer,
             pools: url.endpoints.iter().map(|_| Pool::new()).collect(),
-            preferred: AtomicUsize::new(crate::new_version() as usize % url.endpoints.len()),
+            preferred: AtomicUsize::new(ringsum_secure::random() as usize % url.endpoints.len()),
             calls: Semaphore::new(CONCURRENT_CALLS),
         }
     }
@@ -96,7 +95,7 @@ impl<D: Dialer> Failover<D> {
     where
         F: Future<Output = Result<(D::Connection, T), Failure>>,
     {
-        let _turn = self.calls.acquire().await;
+        let _permit = self.calls.acquire().await;
         let sent = AtomicUsize::new(0);
         let mut tries = FuturesUnordered::new();
         let mut next = self.preferred.load(Relaxed);
@@ -106,7 +105,7 @@ impl<D: Dialer> Failover<D> {
             if next_at.is_none_or(|at| at <= Instant::now()) {
                 tries.push(self.try_at(next, exchange, &sent));
                 next = (next + 1) % self.pools.len();
-                next_at = Some(Instant::now() + D::PATIENCE);
+                next_at = Some(Instant::now() + D::RESEND_AFTER);
             }
             let (index, outcome) = tokio::select! {
                 Some(ended) = tries.next() => ended,

@@ -10,8 +10,9 @@ mod pool;
 mod url;
 
 use std::net::IpAddr;
+use std::time::Duration;
 
-use ringsum_secure::Secret;
+use ringsum_secure::{Secret, random};
 use serde::{Deserialize, Serialize};
 
 pub use embedded::Coordinator;
@@ -20,6 +21,7 @@ use url::{Scheme, Url};
 
 /// The largest value. By default etcd takes requests of up to 1.5 MiB, keys included.
 pub const VALUE_LIMIT_BYTES: usize = 1400 << 10;
+const CALL_TIMEOUT: Duration = Duration::from_secs(4);
 
 /// What a key holds.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -93,26 +95,18 @@ impl Store {
     ///
     /// `Ok(false)` means that it was never written. After an error the outcome is unknown.
     pub async fn swap(&self, key: &str, version: u64, value: &[u8]) -> Result<bool, StoreError> {
-        self.write(key, Some(version), value).await
-    }
-
-    /// Writes a value, whatever the key holds.
-    ///
-    /// A request that went unanswered is sent again, and the first copy may still arrive after a
-    /// later write. Where the order of writes matters, use [`Store::swap`].
-    pub async fn put(&self, key: &str, value: &[u8]) -> Result<(), StoreError> {
-        self.write(key, None, value).await.map(drop)
-    }
-
-    async fn write(&self, key: &str, over: Option<u64>, value: &[u8]) -> Result<bool, StoreError> {
         if value.len() > VALUE_LIMIT_BYTES {
             return Err(StoreError::Denied(format!(
                 "{key} would hold {} bytes, and the store's limit is {VALUE_LIMIT_BYTES}",
                 value.len()
             )));
         }
-        let write =
-            Write { key: key.to_owned(), over, version: new_version(), value: value.into() };
+        let write = Write {
+            key: key.to_owned(),
+            over: version,
+            version: new_version(),
+            value: value.into(),
+        };
         let answer = match &self.client {
             Client::Embedded(client) => client.write(&write).await?,
             Client::Etcd(client) => client.write(&write).await?,
@@ -132,8 +126,8 @@ impl Store {
 #[derive(Clone, Serialize, Deserialize)]
 struct Write {
     key: String,
-    /// The version that the key must have, if it matters.
-    over: Option<u64>,
+    /// The version that the key must have.
+    over: u64,
     /// The version that it has afterwards.
     version: u64,
     #[serde(with = "serde_bytes")]
@@ -143,7 +137,5 @@ struct Write {
 /// Versions are random. A counter would start again on a store that has lost its data, and let a
 /// swap through whose read came before the loss. They are never 0, and always have a successor.
 fn new_version() -> u64 {
-    let mut bytes = [0; 8];
-    getrandom::getrandom(&mut bytes).expect("the operating system supplies random bytes");
-    u64::from_le_bytes(bytes).clamp(1, u64::MAX - 1)
+    random().clamp(1, u64::MAX - 1)
 }

@@ -1,8 +1,9 @@
 //! Keeps connections between the calls of one burst, and closes them when the burst is over.
 
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
 /// A connection is closed once it has been idle for between one and two of these.
@@ -23,11 +24,11 @@ impl<C: Send + 'static> Pool<C> {
     }
 
     pub fn take(&self) -> Option<C> {
-        lock(&self.0).connections.pop().map(|(connection, _)| connection)
+        self.0.lock().connections.pop().map(|(connection, _)| connection)
     }
 
     pub fn give_back(&self, connection: C) {
-        let mut idle = lock(&self.0);
+        let mut idle = self.0.lock();
         idle.connections.push((connection, Instant::now()));
         if !std::mem::replace(&mut idle.has_closer, true) {
             tokio::spawn(close_idle(Arc::downgrade(&self.0)));
@@ -35,7 +36,7 @@ impl<C: Send + 'static> Pool<C> {
     }
 
     pub fn clear(&self) {
-        lock(&self.0).connections.clear();
+        self.0.lock().connections.clear();
     }
 }
 
@@ -43,16 +44,11 @@ async fn close_idle<C>(pool: Weak<Mutex<Idle<C>>>) {
     loop {
         sleep(IDLE).await;
         let Some(pool) = pool.upgrade() else { return };
-        let mut idle = lock(&pool);
+        let mut idle = pool.lock();
         idle.connections.retain(|(_, since)| since.elapsed() < IDLE);
         if idle.connections.is_empty() {
             idle.has_closer = false;
             return;
         }
     }
-}
-
-/// Locks a mutex whose contents are valid at every instant, even after a panic.
-pub(crate) fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }

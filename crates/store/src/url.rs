@@ -7,8 +7,7 @@ use futures_util::future::select_ok;
 use tokio::net::lookup_host;
 use tokio::time::timeout;
 
-use crate::StoreError;
-use crate::failover::CALL_TIMEOUT;
+use crate::{CALL_TIMEOUT, StoreError};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Scheme {

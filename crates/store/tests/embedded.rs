@@ -5,7 +5,7 @@ mod common;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use common::{FOREVER, Race, assert_denied, check_reads_and_writes, eventually, secret};
+use common::{FOREVER, Race, assert_denied, check_reads_and_writes, eventually, put, secret};
 use ringsum_secure::Secret;
 use ringsum_store::{Coordinator, Store, StoreError};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, copy, copy_bidirectional};
@@ -47,7 +47,7 @@ async fn one_store_serves_a_thousand_calls_at_once() {
     let store = Arc::new(open(start_anywhere()));
     let write = |key: u32| {
         let store = store.clone();
-        async move { store.put(&key.to_string(), &key.to_le_bytes()).await.unwrap() }
+        async move { put(&store, &key.to_string(), &key.to_le_bytes()).await.unwrap() }
     };
     (0..1000).map(write).collect::<JoinSet<()>>().join_all().await;
     for key in 0..1000_u32 {
@@ -67,7 +67,7 @@ async fn a_restarted_coordinator_is_empty_and_honours_no_earlier_read() {
     let (address, coordinator) = start(ANY_PORT.parse().unwrap());
     let store = open(address);
     let missing = store.read("ring").await.unwrap();
-    store.put("ring", b"1").await.unwrap();
+    put(&store, "ring", b"1").await.unwrap();
     let written = store.read("ring").await.unwrap();
 
     coordinator.abort();
@@ -77,7 +77,7 @@ async fn a_restarted_coordinator_is_empty_and_honours_no_earlier_read() {
 
     assert_eq!(eventually(|| store.read("ring")).await.unwrap().value, None);
     assert!(!store.swap("ring", missing.version, b"2").await.unwrap());
-    store.put("ring", b"1").await.unwrap();
+    put(&store, "ring", b"1").await.unwrap();
     assert!(!store.swap("ring", written.version, b"2").await.unwrap());
 }
 

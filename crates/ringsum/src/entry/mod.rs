@@ -9,18 +9,11 @@ mod lobby;
 
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use ringsum_protocol::{Record, Worker};
+use ringsum_secure::random;
 
 pub use self::catch_up::{CatchUp, keep_up};
 pub use self::lobby::find_job;
 use crate::error::Error;
-
-/// From the operating system, since forked workers must not draw the same.
-pub fn random() -> u64 {
-    let mut bytes = [0; 8];
-    rustix::rand::getrandom(&mut bytes, rustix::rand::GetRandomFlags::empty())
-        .expect("the operating system supplies random bytes");
-    u64::from_le_bytes(bytes)
-}
 
 fn name_taken(bearer: &Worker) -> Error {
     let Worker { name, address, .. } = bearer;

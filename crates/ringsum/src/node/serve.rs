@@ -46,7 +46,7 @@ impl Donation {
     }
 
     pub fn offer(&mut self, ring: RingId, position: Position, codec: Vec<u8>, model: Vec<u8>) {
-        let (id, codec_bytes) = (crate::entry::random(), codec.len());
+        let (id, codec_bytes) = (ringsum_secure::random(), codec.len());
         let mut bytes = model;
         bytes.extend(codec);
         let snapshot = Snapshot { id, ring, position, codec_bytes, bytes: bytes.len() };

@@ -155,7 +155,8 @@ impl Backing {
             // An earlier life is paused or cut off, and may yet write to its file. It never writes
             // to the version that counts, so a copy has that version whole.
             Err(TryLockError::WouldBlock) => {
-                let draft = with_suffix(&backing.path, &format!("{:016x}", crate::entry::random()));
+                let draft =
+                    with_suffix(&backing.path, &format!("{:016x}", ringsum_secure::random()));
                 let mut held = std::mem::replace(&mut backing.file, open(&draft)?);
                 backing.draft = Some(draft);
                 backing.file.lock()?;

@@ -5,13 +5,13 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use ringsum_protocol::{Incarnation, Worker};
-use ringsum_secure::Listener;
+use ringsum_secure::{Listener, random};
 use rustix::process::{Resource, getrlimit, setrlimit};
 
 use super::{Caller, Model, POLL_EVERY, Ring};
 use crate::config::Config;
 use crate::engine::Workspace;
-use crate::entry::{find_job, random};
+use crate::entry::find_job;
 use crate::error::Error;
 use crate::net::{Door, Identity, Phone};
 use crate::node::{Node, Parts, Settling};

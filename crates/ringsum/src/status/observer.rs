@@ -5,11 +5,11 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use ringsum_protocol::{Account, Incarnation, Record, Worker};
-use ringsum_secure::Secret;
+use ringsum_secure::{Secret, random};
 use ringsum_store::StoreError;
 
 use super::{AbsenteeView, MemberView, RingView, Status, Unanswered, WriteOffView};
-use crate::entry::{first_answer, random, shuffled};
+use crate::entry::{first_answer, shuffled};
 use crate::net::{Answer, Ask, DialError, Identity, Phone};
 use crate::registry::Registry;
 

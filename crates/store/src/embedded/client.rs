@@ -39,7 +39,7 @@ impl Client {
 impl Dialer for Secret {
     type Connection = Stream;
     /// Long, since a copy goes to the same process: it helps only if the first was lost on the way.
-    const PATIENCE: Duration = Duration::from_millis(1500);
+    const RESEND_AFTER: Duration = Duration::from_millis(1500);
 
     async fn dial(&self, endpoint: &str) -> Result<Stream, Failure> {
         let mut reason = String::from("its name has no address");

@@ -3,15 +3,15 @@
 use std::collections::HashMap;
 use std::io;
 use std::net::SocketAddr;
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use ringsum_secure::{BindError, Listener, Secret, Stream, read_value, write_value};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
 use super::{MESSAGE_LIMIT_BYTES, Request};
-use crate::pool::lock;
 use crate::{Entry, Write, new_version};
 
 /// Clients close idle connections much sooner. This clears up after those whose host has vanished.
@@ -54,11 +54,11 @@ async fn serve(mut stream: Stream, table: Arc<Mutex<Table>>) {
 async fn answer(stream: &mut Stream, table: &Mutex<Table>) -> io::Result<()> {
     match read_value(stream, MESSAGE_LIMIT_BYTES).await? {
         Request::Read { key } => {
-            let entry = lock(table).read(&key);
+            let entry = table.lock().read(&key);
             write_value(stream, &entry).await
         }
         Request::Write(write) => {
-            let written = lock(table).write(write);
+            let written = table.lock().write(write);
             write_value(stream, &written).await
         }
     }
@@ -77,7 +77,7 @@ impl Table {
     }
 
     fn write(&mut self, Write { key, over, version, value }: Write) -> bool {
-        let allowed = over.is_none_or(|expected| expected == self.read(&key).version);
+        let allowed = over == self.read(&key).version;
         if allowed {
             self.entries.insert(key, Arc::new(Entry { version, value: Some(value) }));
         }

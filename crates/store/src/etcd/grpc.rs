@@ -33,7 +33,7 @@ impl Members {
 impl Dialer for Members {
     type Connection = Channel;
     /// Many times a healthy write's few milliseconds, and well below an election's second or two.
-    const PATIENCE: Duration = Duration::from_millis(500);
+    const RESEND_AFTER: Duration = Duration::from_millis(500);
 
     async fn dial(&self, endpoint: &str) -> Result<Channel, Failure> {
         let scheme = if self.tls.is_some() { "https" } else { "http" };

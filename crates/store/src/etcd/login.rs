@@ -4,10 +4,10 @@
 //! late or repeated request logged in anew, etcd would never catch up. So all requests share one
 //! login, which outlives those that give up waiting for it.
 
-use std::sync::Mutex;
 use std::time::Duration;
 
 use futures_util::future::{BoxFuture, FutureExt, Shared};
+use parking_lot::Mutex;
 use prost::Message;
 use tokio::time::timeout;
 use tonic::Status;
@@ -16,7 +16,6 @@ use tonic::transport::Channel;
 
 use super::messages::{AUTHENTICATE, AuthenticateRequest, AuthenticateResponse};
 use super::{EtcdAccess, grpc};
-use crate::pool::lock;
 
 const LOGIN_TIMEOUT: Duration = Duration::from_secs(15);
 
@@ -48,7 +47,7 @@ impl User {
         Q: Message + Clone + 'static,
         A: Message + Default + 'static,
     {
-        let used = lock(&self.latest).clone();
+        let used = self.latest.lock().clone();
         let token = match used.clone() {
             Some(login) => login.await.ok(),
             None => None,
@@ -64,7 +63,7 @@ impl User {
 
     /// Starts a login in place of `stale`, unless another request already has.
     fn renew(&self, stale: Option<Login>, channel: &Channel, user: &AuthenticateRequest) -> Login {
-        let mut latest = lock(&self.latest);
+        let mut latest = self.latest.lock();
         latest.take_if(|latest| stale.is_some_and(|stale| stale.ptr_eq(latest)));
         latest.get_or_insert_with(|| log_in(channel.clone(), user.clone()).boxed().shared()).clone()
     }

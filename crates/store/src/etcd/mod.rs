@@ -57,7 +57,7 @@ impl Client {
 
     pub async fn write(&self, write: &Write) -> Result<Answer<bool>, StoreError> {
         let key = format!("{KEY_PREFIX}{}", write.key);
-        let compare = write.over.map(|version| has_version(&key, version)).unwrap_or_default();
+        let compare = has_version(&key, write.over);
         let put = PutRequest { key, value: seal::seal(&self.secret, write) };
         let request = TxnRequest { compare, success: vec![RequestOp { request_put: Some(put) }] };
         let answer: Answer<TxnResponse> = self.ask(TXN, &request).await?;

@@ -33,7 +33,7 @@ mod tests {
     #[test]
     fn a_value_that_is_altered_cut_short_or_moved_does_not_unseal() {
         let secret = Secret::new(Some("secret"));
-        let write = Write { key: "ring".into(), over: None, version: 7, value: b"members".into() };
+        let write = Write { key: "ring".into(), over: 0, version: 7, value: b"members".into() };
         let sealed = seal(&secret, &write);
         let entry = Entry { version: 7, value: Some(write.value) };
         assert_eq!(unseal(&secret, "ring", &sealed), Some(entry));

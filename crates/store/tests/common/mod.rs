@@ -31,6 +31,13 @@ where
     timeout(FOREVER, keep_trying).await.expect("the store stayed unreachable")
 }
 
+/// Writes a value to a key that nobody else is writing.
+pub async fn put(store: &Store, key: &str, value: &[u8]) -> Result<(), StoreError> {
+    let version = store.read(key).await?.version;
+    assert!(store.swap(key, version, value).await?);
+    Ok(())
+}
+
 #[track_caller]
 pub fn assert_denied<T: std::fmt::Debug>(outcome: Result<T, StoreError>, advice: &str) {
     assert!(
@@ -56,10 +63,10 @@ pub async fn check_reads_and_writes(store: &Store) {
     assert!(!store.swap("ring", first.version, b"the same value is a new version").await.unwrap());
 
     let mut largest: Vec<u8> = (0..VALUE_LIMIT_BYTES).map(|index| (index % 251) as u8).collect();
-    store.put("large", &largest).await.unwrap();
+    put(store, "large", &largest).await.unwrap();
     assert!(store.read("large").await.unwrap().value.unwrap() == largest);
     largest.push(0);
-    assert_denied(store.put("large", &largest).await, "limit");
+    assert_denied(put(store, "large", &largest).await, "limit");
 }
 
 /// Clients race to append tickets to one list, and each remembers what it was told.

@@ -5,10 +5,13 @@ mod cluster;
 mod common;
 
 use cluster::Cluster;
-use common::{Race, assert_denied, check_reads_and_writes, eventually, secret};
+use common::{Race, assert_denied, check_reads_and_writes, eventually, put, secret};
 use ringsum_secure::Secret;
 use ringsum_store::{EtcdAccess, Store, StoreError};
 use rustix::process::Signal;
+
+/// The version of a missing key.
+const MISSING: u64 = 0;
 
 fn open(url: &str, access: &EtcdAccess) -> Store {
     Store::open_with(url, &secret(), access).unwrap()
@@ -50,22 +53,22 @@ async fn one_call_gets_past_a_dead_or_silent_member() {
     let follower = (etcd.leader() + 1) % 3;
     // Each store starts at a random endpoint, and nearly all of these are the faulty one.
     let url = etcd.url_of(&[follower, follower, follower, (follower + 1) % 3]);
-    let put_from_new_stores = async || {
-        for _ in 0..6 {
-            open_plain(&url).put("ring", b"1").await.unwrap();
+    let write_from_new_stores = async |keys: [&str; 6]| {
+        for key in keys {
+            assert!(open_plain(&url).swap(key, MISSING, b"1").await.unwrap());
         }
     };
     etcd.signal(follower, Signal::STOP);
-    put_from_new_stores().await;
+    write_from_new_stores(["a", "b", "c", "d", "e", "f"]).await;
     etcd.kill(follower);
-    put_from_new_stores().await;
+    write_from_new_stores(["g", "h", "i", "j", "k", "l"]).await;
 }
 
 #[tokio::test]
 async fn a_member_without_a_majority_answers_no_read() {
     let mut etcd = Cluster::plain();
     let store = open_plain(&etcd.url());
-    store.put("ring", b"1").await.unwrap();
+    put(&store, "ring", b"1").await.unwrap();
     let leader = etcd.leader();
     etcd.kill((leader + 1) % 3);
     etcd.kill((leader + 2) % 3);
@@ -78,12 +81,12 @@ async fn a_member_without_a_majority_answers_no_read() {
 async fn a_read_from_before_the_disks_were_lost_is_no_ground_for_a_swap() {
     let mut etcd = Cluster::plain();
     let store = open_plain(&etcd.url());
-    store.put("ring", b"old").await.unwrap();
+    put(&store, "ring", b"old").await.unwrap();
     let old = store.read("ring").await.unwrap();
     etcd.restart_with_empty_disks();
     assert_eq!(eventually(|| store.read("ring")).await.unwrap().value, None);
     // This write gets the very revision that the old one had.
-    store.put("ring", b"new").await.unwrap();
+    put(&store, "ring", b"new").await.unwrap();
     assert!(!matches!(store.swap("ring", old.version, b"stale").await, Ok(true)));
     assert_eq!(store.read("ring").await.unwrap().value.unwrap(), b"new");
 }
@@ -92,7 +95,7 @@ async fn a_read_from_before_the_disks_were_lost_is_no_ground_for_a_swap() {
 async fn a_value_from_another_secret_or_from_an_outsider_is_denied() {
     let etcd = Cluster::plain();
     let store = open_plain(&etcd.url());
-    store.put("ring", b"1").await.unwrap();
+    put(&store, "ring", b"1").await.unwrap();
     let other = Store::open(&etcd.url(), &Secret::new(Some("another"))).unwrap();
     assert_denied(other.read("ring").await, "RINGSUM_SECRET");
     etcd.etcdctl("put /ringsum/ring forged");
@@ -123,7 +126,7 @@ async fn a_user_needs_the_right_password_and_role_and_outlives_its_token() {
         open(&url, &EtcdAccess { user, password, ..EtcdAccess::default() })
     };
     let store = user("trainer", "right");
-    store.put("before", b"users were enabled").await.unwrap();
+    put(&store, "before", b"users were enabled").await.unwrap();
     for command in [
         "user add root:root",
         "user grant-role root root",
@@ -138,11 +141,11 @@ async fn a_user_needs_the_right_password_and_role_and_outlives_its_token() {
     }
     check_reads_and_writes(&store).await;
     for stranger in [user("trainer", "wrong"), user("guest", "right"), open_plain(&url)] {
-        assert_denied(eventually(|| stranger.put("ring", b"1")).await, "RINGSUM_ETCD_USER");
+        assert_denied(eventually(|| put(&stranger, "ring", b"1")).await, "RINGSUM_ETCD_USER");
     }
 
     // This revokes every token.
     etcd.etcdctl("--user root:root auth disable");
     etcd.etcdctl("auth enable");
-    eventually(|| store.put("ring", b"1")).await.unwrap();
+    eventually(|| put(&store, "ring", b"1")).await.unwrap();
 }

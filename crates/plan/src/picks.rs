@@ -1,4 +1,4 @@
-//! Whose turn it is: which of its parts a group picks for each chunk.
+//! Which of its parts a group picks for each chunk.
 //!
 //! A chunk's number is read as one digit for each level of the tree, the innermost varying fastest.
 //! Each digit sets a dial that all groups of that level read, so that neighbouring groups pick
@@ -12,12 +12,12 @@ use crate::tree::{Group, Tree};
 const FINE: u64 = 1 << 16;
 
 #[derive(Debug)]
-pub(crate) struct Turns {
+pub(crate) struct Picks {
     /// For each level, the chunks after which all the digits below it repeat; and then all digits.
     periods: Vec<usize>,
 }
 
-impl Turns {
+impl Picks {
     pub fn new(tree: &Tree) -> Self {
         let mut periods = vec![1];
         for level in 0..tree.level_count() {
@@ -41,14 +41,14 @@ impl Turns {
     /// The place of the part that a group picks for a chunk.
     pub fn pick(&self, group: &Group, chunk: usize) -> usize {
         let period = self.periods[group.level];
-        let (turn, lower_digits) = ((chunk / period) as u64, (chunk % period) as u64);
+        let (upper_digits, lower_digits) = ((chunk / period) as u64, (chunk % period) as u64);
         let lap = self.lap(group.level) as u64;
         // A group smaller than the largest has no digit for each part: the jitter shares them out.
-        let jitter = golden(turn / lap);
+        let jitter = golden(upper_digits / lap);
         // Without the skew, a step with fewer chunks than a period would never pick the last parts.
         let skew = golden(lower_digits) * lap;
-        // The jitter never carries into the digit, so groups of the largest size take exact turns.
-        let dial = (turn + skew / FINE) % lap * FINE + (jitter + skew) % FINE;
+        // The jitter never carries into the digit, so groups of the largest size pick in strict order.
+        let dial = (upper_digits + skew / FINE) % lap * FINE + (jitter + skew) % FINE;
         (dial * group.parts.len() as u64 / (lap * FINE)) as usize
     }
 }

@@ -28,6 +28,31 @@ def test_processes_agree_and_conserve(workers: int, steps: int, tmp_path: Path) 
     assert_all_take_every_step(workers, steps, tmp_path)
 
 
+FORKING = """
+import os, sys
+import numpy as np, ringsum
+
+def main():
+    with ringsum.Coordinator() as coordinator:
+        ring = ringsum.join({"w": (8,)}, coordinator=coordinator.url, name="w0", workers=1)
+        if not (child := os.fork()):
+            sys.exit()
+        assert os.waitpid(child, 0)[1] == 0
+        ring.allreduce({"w": np.ones(8, np.float32)})
+        ring.close()
+    unclosed = ringsum.Coordinator()
+    if not (child := os.fork()):
+        sys.exit()
+    assert os.waitpid(child, 0)[1] == 0
+
+main()
+"""
+
+
+def test_a_forked_child_exits_and_leaves_its_parent_working() -> None:
+    subprocess.run([sys.executable, "-c", FORKING], check=True, timeout=120)
+
+
 @pytest.fixture
 def overloaded() -> Iterator[None]:
     """Every process that the test starts shares two cores with eight that only spin."""

@@ -11,12 +11,13 @@ use tokio::runtime::{Builder, Runtime};
 
 use crate::caller::to_python;
 use crate::config::invalid;
+use crate::fork::Threaded;
 
 #[pyclass(frozen)]
 pub struct Coordinator {
     #[pyo3(get)]
     address: String,
-    runtime: Mutex<Option<Runtime>>,
+    runtime: Threaded<Mutex<Option<Runtime>>>,
 }
 
 #[pymethods]
@@ -31,11 +32,13 @@ impl Coordinator {
         let coordinator = bound.map_err(|error| to_python(py, Error::Failed(error.to_string())))?;
         let address = coordinator.local_address().to_string();
         runtime.spawn(coordinator.serve());
-        Ok(Self { address, runtime: Mutex::new(Some(runtime)) })
+        Ok(Self { address, runtime: Threaded::new(Mutex::new(Some(runtime))) })
     }
 
     fn close(&self, py: Python<'_>) {
-        if let Some(runtime) = { self.runtime.lock().take() } {
+        if !self.runtime.is_inherited()
+            && let Some(runtime) = { self.runtime.lock().take() }
+        {
             py.detach(|| runtime.shutdown_timeout(Duration::from_secs(5)));
         }
     }

@@ -3,6 +3,7 @@
 mod caller;
 mod config;
 mod coordinator;
+mod fork;
 mod observer;
 mod plan;
 mod ring;

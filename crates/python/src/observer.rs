@@ -7,11 +7,12 @@ use ringsum_store::StoreError;
 use tokio::runtime::{Builder, Runtime};
 
 use crate::config::invalid;
+use crate::fork::Threaded;
 
 #[pyclass(frozen)]
 pub struct Observer {
-    observer: ringsum::Observer,
-    runtime: Runtime,
+    observer: Threaded<ringsum::Observer>,
+    runtime: Threaded<Runtime>,
 }
 
 #[pymethods]
@@ -20,7 +21,10 @@ impl Observer {
     fn new(coordinator: &str, job: &str, secret: Option<&str>) -> PyResult<Self> {
         let runtime = Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
         let observer = ringsum::Observer::new(coordinator, job, Secret::new(secret));
-        Ok(Self { observer: observer.map_err(to_python)?, runtime })
+        Ok(Self {
+            observer: Threaded::new(observer.map_err(to_python)?),
+            runtime: Threaded::new(runtime),
+        })
     }
 
     fn local_ip(&self, py: Python<'_>) -> PyResult<String> {

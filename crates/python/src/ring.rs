@@ -13,6 +13,7 @@ use ringsum::{Floats, Gradient, Report, Step};
 
 use crate::caller::Callbacks;
 use crate::config::{Config, invalid};
+use crate::fork::Threaded;
 
 /// A contiguous array's values, and a reference that keeps them where they are.
 struct Borrowed {
@@ -63,7 +64,7 @@ type Names = (Arc<Vec<String>>, Py<PyTuple>);
 
 #[pyclass(frozen)]
 pub struct Ring {
-    ring: ringsum::Ring,
+    ring: Threaded<ringsum::Ring>,
     callbacks: Callbacks,
     /// The last step's members, so that a thousand strings are not made afresh for each step.
     names: Mutex<Option<Names>>,
@@ -74,7 +75,7 @@ impl Ring {
     #[new]
     fn new(py: Python<'_>, config: &Config, callbacks: Callbacks) -> PyResult<Self> {
         let ring = callbacks.block(py, |caller| ringsum::Ring::join(&config.0, caller))?;
-        Ok(Self { ring, callbacks, names: Mutex::new(None) })
+        Ok(Self { ring: Threaded::new(ring), callbacks, names: Mutex::new(None) })
     }
 
     /// The callbacks are often methods of a trainer that holds this ring. Unless the collector sees

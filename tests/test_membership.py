@@ -220,6 +220,25 @@ def test_a_worker_whose_missed_steps_died_with_their_keepers_is_given_a_copy(job
     assert hung.allreduce(tensors).members == waiting.result().members == ("w0", "w6")
 
 
+def test_a_refused_call_that_replaced_the_model_says_that_its_gradient_is_stale(job: Job) -> None:
+    loaded: list[bytes] = []
+    callbacks = {"save_state": lambda: b"model", "load_state": loaded.append}
+    *others, hung = job.found(4, step_timeout=1, history=0, **callbacks)
+    job.step(others)
+    job.each(others[1:], crash)
+
+    def donate() -> None:
+        while not loaded:
+            with contextlib.suppress(ringsum.StepAborted):
+                others[0].allreduce(gradient(SHAPES, 0))
+
+    job.start(donate)
+    # StepAborted would invite the same gradient again, and on the new weights it could count.
+    with pytest.raises(ringsum.StaleGradient):
+        hung.allreduce(gradient(SHAPES, 1))
+    assert loaded == [b"model"]
+
+
 def test_restarted_workers_that_the_ring_needs_get_in_although_their_copy_is_old(job: Job) -> None:
     callbacks = {"save_state": lambda: b"model", "load_state": lambda state: None}
     settings = {"workers": 3, **callbacks}

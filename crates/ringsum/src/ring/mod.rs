@@ -20,6 +20,7 @@ pub use self::step::Step;
 use crate::engine::Floats;
 use crate::error::{CallerError, Error};
 use crate::node::{Node, State};
+use crate::residual::Residual;
 
 /// How often a caller that waits is asked whether it has been interrupted.
 const POLL_EVERY: Duration = Duration::from_millis(100);
@@ -96,14 +97,20 @@ impl Ring {
             state.member.excuse(Reason::Closed, now);
             state.failure.is_none()
         });
-        self.detach();
-        if healthy {
-            self.node.workspace.read().residual.remove_files();
-        }
+        self.end(|residual| {
+            if healthy {
+                residual.remove_files();
+            }
+        });
     }
 
     /// Ends this worker as a crash would: the residual waits for the next worker of this name.
     pub fn detach(&self) {
+        self.end(|_| {});
+    }
+
+    /// `last` is called while the residual's files are still ours alone.
+    fn end(&self, last: impl FnOnce(&Residual)) {
         let Some(runtime) = self.runtime.lock().take() else { return };
         // Others may still be waiting for us to pass on the last commit.
         let mut state = self.node.state.lock();
@@ -113,7 +120,10 @@ impl Ring {
         state.links.sever();
         drop(state);
         runtime.shutdown_timeout(FAREWELL);
-        self.node.workspace.read().residual.unlock_files();
+        // Waits for any job that is still writing to them.
+        let residual = &self.node.workspace.write().residual;
+        last(residual);
+        residual.unlock_files();
     }
 
     /// Waits until `check` gives a result.

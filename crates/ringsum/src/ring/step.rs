@@ -75,8 +75,10 @@ impl Ring {
         let step = self.wait(caller, Model::AtRest, |state| {
             self.next_turn(state).or_else(|| match &state.submission {
                 _ if state.failure.is_some() => None,
-                None if state.is_level() => Some(Err(Error::StaleGradient)),
-                _ => patience.run_out(state).map(Err),
+                Some(_) => patience.run_out(state).map(Err),
+                // A model has been loaded. Any other error would invite the same gradient again.
+                None => (state.is_level() || patience.run_out(state).is_some())
+                    .then_some(Err(Error::StaleGradient)),
             })
         });
         self.withdraw(&mut self.node.state.lock());

@@ -1,13 +1,14 @@
-"""`make recovery`: the time from each kind of fault to the next committed step, at 64 workers."""
+"""`make recovery`: the time from each kind of fault to the next committed step."""
 
 import argparse
 import shutil
 import sys
-from dataclasses import replace
+from dataclasses import dataclass, replace
 from pathlib import Path
 
 from ringsum.lab import StoreKind, Topology
 from ringsum.lab.check import check, report
+from ringsum.lab.check.recovery import Recovery
 from ringsum.lab.faults import nemesis
 from ringsum.lab.faults.scene import Job
 
@@ -20,41 +21,73 @@ SCALED = Job(
     compute=0,
     bad_input=0,
 )
+OUTAGE = replace(SCALED, outage=30, bad_input=0.1)
+# Recording residuals would take these workers longer than their steps.
+THOUSAND = Job(
+    workers=1000,
+    topology=Topology(25e6),
+    values=3_000_000,
+    compute=0,
+    bad_input=0,
+    light=True,
+    step_timeout=600,
+)
+
+
+@dataclass(frozen=True)
+class Row:
+    faults: list[str]
+    job: Job = SCALED
+    most_trials: int = sys.maxsize
+    """For faults that take minutes each."""
+    within: float | None = None
+    """Seconds, in place of each fault's own bound."""
+
+
 ROWS = {
-    "kill": SCALED,
-    "silent-host": SCALED,
-    "silent-rack": SCALED,
-    "one-way-cut": SCALED,
-    "pair-cut": SCALED,
-    "split": SCALED,
-    "kill-with-leader": SCALED,
-    "brief-pause": SCALED,
-    "hang": SCALED,
-    "slow-compute": replace(SCALED, step_timeout=240),
-    "store-outage": replace(SCALED, outage=30, bad_input=0.1),
-    "coordinator-outage": replace(SCALED, outage=30, bad_input=0.1, store=StoreKind.COORDINATOR),
+    "kill": Row(["kill"]),
+    "silent-host": Row(["silent-host"]),
+    "silent-rack": Row(["silent-rack"]),
+    "one-way-cut": Row(["one-way-cut"]),
+    "pair-cut": Row(["pair-cut"]),
+    "split": Row(["split"]),
+    "kill-with-leader": Row(["kill-with-leader"]),
+    "brief-pause": Row(["brief-pause"]),
+    "hang": Row(["hang"], most_trials=5),
+    "slow-compute": Row(["slow-compute"], replace(SCALED, step_timeout=240), most_trials=1),
+    "store-outage": Row(["store-outage"], OUTAGE, most_trials=2),
+    "coordinator-outage": Row(
+        ["store-outage"], replace(OUTAGE, store=StoreKind.COORDINATOR), most_trials=2
+    ),
+    "thousand": Row(["kill", "silent-host", "kill-at-once"], THOUSAND, most_trials=3, within=5),
 }
-# These take minutes each, and have no figure whose worst case is sought.
-SLOW_ROWS = {"slow-compute": 1, "store-outage": 2, "coordinator-outage": 2, "hang": 5}
+# The last row needs 32 cores and 128 GiB, so it runs only when it is named.
+USUAL_ROWS = [name for name, row in ROWS.items() if row.job is not THOUSAND]
+
+
+def labelled(recovery: Recovery, name: str, row: Row) -> Recovery:
+    fault = f"{name}: {recovery.fault}" if len(row.faults) > 1 else name
+    return replace(recovery, fault=fault, within=row.within or recovery.within)
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("rows", nargs="*", default=list(ROWS), help=", ".join(ROWS))
+    parser.add_argument("rows", nargs="*", default=USUAL_ROWS, help=", ".join(ROWS))
+    parser.add_argument("--workers", type=int, help="in place of each row's own")
     parser.add_argument("--trials", type=int, default=20)
     parser.add_argument("--records", type=Path, default=Path("target/recovery"))
     options = parser.parse_args()
 
     recoveries, violations = [], []
-    for row in options.rows:
-        folder, kind = options.records / row, row.replace("coordinator", "store")
+    for name in options.rows:
+        row, folder = ROWS[name], options.records / name
         shutil.rmtree(folder, ignore_errors=True)
-        nemesis.run(
-            ROWS[row], [kind] * min(options.trials, SLOW_ROWS.get(row, sys.maxsize)), folder
-        )
+        job = replace(row.job, workers=options.workers or row.job.workers)
+        faults = row.faults * min(options.trials, row.most_trials)
+        nemesis.run(job, faults, folder, say=lambda line: print(line, file=sys.stderr))
         verdict = check(folder)
-        print(row, *report.summary(verdict), sep="\n  ", flush=True)
-        recoveries += [replace(recovery, fault=row) for recovery in verdict.recoveries]
+        print(name, *report.summary(verdict), sep="\n  ", flush=True)
+        recoveries += [labelled(recovery, name, row) for recovery in verdict.recoveries]
         violations += verdict.violations
     print(*report.recovery_table(recoveries), sep="\n")
     sys.exit(bool(violations) or any(recovery.is_late for recovery in recoveries))

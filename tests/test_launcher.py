@@ -6,10 +6,12 @@ import signal
 import subprocess
 import sys
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
 from ringsum.lab import Fleet, StoreKind, Topology
+from ringsum.lab.process import kill_together
 
 
 def launcher(script, *options):
@@ -90,6 +92,18 @@ def test_a_coordinator_without_a_secret_refuses_to_listen_beyond_loopback(monkey
     assert done.returncode == 1
     assert "secret" in done.stderr.lower()
     assert "Traceback" not in done.stderr
+
+
+def test_killing_together_waits_for_no_worker_before_it_strikes_the_next():
+    with Fleet(["sleep", "600"], 3) as fleet, ThreadPoolExecutor() as pool:
+        fleet.start()
+        workers = list(fleet.workers.values())
+        # While this is held, nobody is told that a worker has ended.
+        with fleet.site.supervisor.exits:
+            killing = pool.submit(kill_together, workers)
+            until(lambda: all(process_state(worker.pid) == "Z" for worker in workers))
+        killing.result()
+        assert [worker.returncode for worker in workers] == [-signal.SIGKILL] * 3
 
 
 def test_a_missing_program_is_named():

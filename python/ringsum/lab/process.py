@@ -1,6 +1,7 @@
 """A named process of a job, a worker or a member of the store, and the ways that it can fail."""
 
 import signal
+import time
 from collections.abc import Mapping, Sequence
 from contextlib import AbstractContextManager, nullcontext
 
@@ -81,3 +82,17 @@ class Process:
         if self._child:
             self._child.ended.wait(timeout)
         return self.returncode
+
+
+def kill_together(processes: Sequence[Process]) -> float:
+    """Returns once all are gone, with the seconds from the first signal to the last.
+
+    On a crowded machine a process takes half a second to go, so all are signalled first.
+    """
+    began = time.monotonic()
+    for process in processes:
+        process.signal(signal.SIGKILL)
+    spread = time.monotonic() - began
+    for process in processes:
+        process.wait()
+    return spread

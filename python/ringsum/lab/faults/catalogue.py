@@ -10,6 +10,7 @@ from pathlib import Path
 from ringsum.lab.faults.intruder import pester
 from ringsum.lab.faults.scene import Job, Scene
 from ringsum.lab.faults.workload import Order
+from ringsum.lab.process import kill_together
 from ringsum.lab.stores import EtcdStore, StoreKind
 
 STAGES = ("staged", "sent", "ready", "voted", "decided", "committed", "reported", "swapped")
@@ -32,10 +33,14 @@ class Fault:
     """Seconds to the next committed step, with the default patience on an idle machine."""
     needs_lab: bool = False
     needs_etcd: bool = False
+    needs_workers: int = 0
 
     def suits(self, job: Job) -> bool:
-        has_etcd = job.store is StoreKind.ETCD
-        return (has_etcd or not self.needs_etcd) and bool(job.topology or not self.needs_lab)
+        return (
+            (job.store is StoreKind.ETCD or not self.needs_etcd)
+            and (job.topology is not None or not self.needs_lab)
+            and job.workers >= self.needs_workers
+        )
 
 
 def kill(scene: Scene) -> None:
@@ -46,6 +51,14 @@ def kill_several(scene: Scene) -> None:
     for _ in range(scene.random.randint(1, scene.spare)):
         kill(scene)
         scene.linger(0.03)
+
+
+def kill_at_once(scene: Scene) -> None:
+    """A twentieth of the workers, wherever they are."""
+    victims = [scene.fleet.workers[name] for name in scene.pick(scene.job.workers // 20)]
+    scene.struck = time.time()
+    spread = kill_together(victims)
+    scene.log("lab", f"killed {len(victims)} workers within {spread:.4f} s")
 
 
 def kill_majority(scene: Scene) -> None:
@@ -249,6 +262,7 @@ def storm(scene: Scene) -> None:
 FAULTS = {
     "kill": Fault(kill, within=1.5),
     "kill-several": Fault(kill_several),
+    "kill-at-once": Fault(kill_at_once, within=5, needs_workers=40),
     "kill-majority": Fault(kill_majority, Promise.MAY_STALL),
     **{f"kill-at-{stage}": Fault(partial(kill_at, stage)) for stage in STAGES},
     "old-state": Fault(partial(kill_and_spoil, Path.write_bytes)),

@@ -92,10 +92,12 @@ class Scene:
     def __exit__(self, *exception: object) -> None:
         self._cleanup.close()
 
+    def log(self, name: str, line: str) -> None:
+        self._log.write(f"{time.time():.3f} [{name}] {line}\n")
+
     def hear(self, name: str, line: str, is_error: bool) -> None:
         if is_error:
-            self._log.write(f"{time.time():.3f} [{name}] {line}\n")
-            return
+            return self.log(name, line)
         if line.isalpha():
             return self.obeyed.add((name, Order(line)))
         step, members = map(int, line.split())

@@ -13,7 +13,7 @@ from typing import Any
 from benchmarks.rows import Row
 
 Run = dict[str, Any]
-"""What `ringsum bench --json` printed."""
+"""The last line that `ringsum bench --json` printed."""
 
 BASELINE_SUFFIX = " (baseline)"
 
@@ -56,7 +56,7 @@ def measure(row: Row, repeats: int, peers: bool, baseline_python: Path | None) -
             command = [python, "-m", "ringsum", "bench", "--json", *options.split()]
             done = subprocess.run(command, stdout=subprocess.PIPE)
             if done.returncode == 0:
-                result.runs.setdefault(case, []).append(json.loads(done.stdout))
+                result.runs.setdefault(case, []).append(json.loads(done.stdout.splitlines()[-1]))
             else:
                 result.failed.append(case)
     return result

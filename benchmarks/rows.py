@@ -43,7 +43,12 @@ def tail_over_floor(case: str) -> Callable[[Figure], float]:
 
 def with_peers(job: str, *peers: str, pace: str = "--warmup 1 --steps 3") -> dict[str, str]:
     """Peers are slow and steady, so by default they take fewer steps."""
-    return {"ringsum": job} | {peer: f"{job} --backend {peer} {pace}".strip() for peer in peers}
+    cases = {"ringsum": job}
+    for peer in peers:
+        # Bare TCP moves as many bytes as ringsum has just done.
+        before = "--backend ringsum " if peer == "tcp" else ""
+        cases[peer] = f"{job} {before}--backend {peer} {pace}".strip()
+    return cases
 
 
 # Scaled jobs: values and link rate shrink together, so each has a wire floor of about 0.48 s.

@@ -2,10 +2,13 @@
 
 import json
 import os
+import re
 import subprocess
 import sys
 
 import pytest
+from ringsum.lab.bench.remote import FAN_OUT
+from ringsum.lab.network import HOST_DEVICE
 
 RINGSUM = [sys.executable, "-m", "ringsum"]
 BRIEF = ["--values=1e6", "--warmup=1", "--steps=3"]
@@ -40,6 +43,23 @@ def test_workers_of_a_fleet_find_one_another_and_just_one_reports():
     results = bench("--values=1000", "--bits=32", launcher=[*RINGSUM, "run", "-n3"])
     assert [(r["job"]["workers"], r["job"]["values"]) for r in results] == [(3, 10**6), (3, 1000)]
     assert all(result["wrong"] == 0 and result["error"] < 1e-12 for result in results)
+
+
+@needs_root
+def test_a_fleet_is_checked_through_a_tree_and_no_link_carries_samples_in_every_step():
+    workers, steps = FAN_OUT + 3, 30
+    then_count = ["sh", "-c", '"$@" && cat /proc/net/dev', "sh"]
+    lab = [*RINGSUM, "lab", f"-n{workers}", "--store=etcd", *then_count]
+    options = ["--values=2e4", f"--steps={steps}", "--backend=ringsum", "--backend=tcp"]
+    printed = subprocess.check_output([*lab, *RINGSUM, "bench", "--json", *options], text=True)
+
+    ours, tcp = (json.loads(text) for text in re.findall(r"{.*}", printed))
+    assert ours["wrong"] == 0
+    assert tcp["compression"] == pytest.approx(ours["compression"], rel=1e-3)
+    received = [int(count) for count in re.findall(rf"{HOST_DEVICE}:\s*(\d+)", printed)]
+    assert len(received) == workers
+    # A sample is 64 KiB.
+    assert max(received) < workers * steps * 65536
 
 
 @needs_root

@@ -10,6 +10,7 @@ _Array = NDArray[np.float32]
 VERSION: str
 
 def simd_level() -> str: ...
+def digest(arrays: Sequence[_Array]) -> int: ...
 
 class PlanCost:
     schedule: str

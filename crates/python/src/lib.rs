@@ -3,6 +3,7 @@
 mod caller;
 mod config;
 mod coordinator;
+mod digest;
 mod fork;
 mod observer;
 mod plan;
@@ -14,6 +15,7 @@ use pyo3::prelude::*;
 fn _core(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add("VERSION", ringsum::VERSION)?;
     module.add_function(wrap_pyfunction!(simd_level, module)?)?;
+    module.add_function(wrap_pyfunction!(digest::digest, module)?)?;
     module.add_function(wrap_pyfunction!(plan::plan_cost, module)?)?;
     module.add_class::<config::Config>()?;
     module.add_class::<config::Log>()?;

@@ -85,23 +85,21 @@ def bench(
             run, workers = fleet.run, fleet.workers
         else:
             raise typer.BadParameter("give -n, or set RINGSUM_COORDINATOR to be one of a fleet")
-        jobs = [
-            Job(
-                workers,
-                int(count),
-                mix,
-                peer,
-                bits,
-                schedule,
-                threads,
-                steps,
-                warmup,
-                forward,
-                backward,
-            )
-            for count in values or [_DEFAULT_VALUES]
-            for peer in backends
-        ]
+        job = Job(
+            workers,
+            values=0,
+            mix=mix,
+            bits=bits,
+            schedule=schedule,
+            threads=threads,
+            steps=steps,
+            warmup=warmup,
+            forward=forward,
+            backward=backward,
+            traced=trace is not None,
+        )
+        sizes = map(int, values or [_DEFAULT_VALUES])
+        jobs = [replace(job, values=size, backend=peer) for size in sizes for peer in backends]
         _report(_measure(jobs, run, rate), as_json, trace)
 
 

@@ -42,8 +42,9 @@ class Summer(ABC):
     @abstractmethod
     def close(self) -> None: ...
 
-    def bytes_sent(self) -> int | None:
-        return None
+    def bytes_sent(self) -> int:
+        """Since joining. Zero where it cannot be known."""
+        return 0
 
     def residuals(self) -> Tensors | None:
         return None

@@ -36,6 +36,8 @@ class Job:
     """Seconds of pretended compute. Tensors are handed in all through the backward pass."""
     tcp_compression: float | None = None
     """The bare TCP ring moves a float32 ring's bytes over this. By default, 32 / bits."""
+    traced: bool = False
+    """Gathers every worker's times at the end, and not only the slowest's."""
 
     @property
     def float32_ring_bytes(self) -> float:

@@ -5,10 +5,10 @@ from contextlib import closing
 
 from ringsum.lab import Fleet, Process, StoreKind, Topology
 from ringsum.lab.bench import worker
-from ringsum.lab.bench.channel import Workers
 from ringsum.lab.bench.conductor import Record, conduct
 from ringsum.lab.bench.job import Backend, Job
 from ringsum.lab.bench.mpirun import mpirun
+from ringsum.lab.bench.section import Section
 from ringsum.lab.site import print_prefixed
 
 _EXIT_SECONDS = 30.0
@@ -20,7 +20,7 @@ def run_locally(
     job: Job, topology: Topology | None, store: StoreKind, slow_link: float | None
 ) -> Record:
     with (
-        closing(Workers()) as workers,
+        closing(Section()) as workers,
         Fleet(
             [], job.workers, store=store, topology=topology, env=_ENV, output=_to_stderr
         ) as fleet,

@@ -4,10 +4,10 @@ import math
 import statistics
 from dataclasses import dataclass
 
-from ringsum.lab.bench.conductor import Record, StepRecord
+from ringsum.lab.bench.conductor import Record
 from ringsum.lab.bench.job import Backend, Job
 
-# See Audit for what a leak is. The bare TCP ring sums nothing, so there is nothing to check.
+# See Books for what a leak is. The bare TCP ring sums nothing, so there is nothing to check.
 _ALLOWED_LEAK = {
     Backend.RINGSUM: 1e-5,
     Backend.GLOO: 1e-5,
@@ -46,12 +46,12 @@ class Result:
 
 def summarize(job: Job, record: Record, link_rate: float | None) -> Result:
     timed = record.steps[job.warmup :]
-    exposed = [max(step.seconds) - job.forward - job.backward for step in timed]
+    exposed = [step.seconds - job.forward - job.backward for step in timed]
     ranked = sorted(exposed)
     median = statistics.median(exposed)
     floor = job.floor_seconds(link_rate) if link_rate else None
-    before = _total_bytes(record.steps[job.warmup - 1]) if job.warmup else 0
-    sent_each = (_total_bytes(timed[-1]) - before) / job.steps / job.workers
+    before = record.steps[job.warmup - 1].bytes_sent if job.warmup else 0
+    sent_each = (timed[-1].bytes_sent - before) / job.steps / job.workers
     allowed_leak = _ALLOWED_LEAK.get(job.backend)
     return Result(
         job=job,
@@ -64,10 +64,10 @@ def summarize(job: Job, record: Record, link_rate: float | None) -> Result:
         algbw_gbytes=4 * job.values / median / 1e9,
         busbw_gbytes=job.float32_ring_bytes / median / 1e9,
         compression=job.float32_ring_bytes / sent_each if sent_each and job.workers > 1 else None,
-        error=record.audit.error if allowed_leak else None,
-        leak=float(record.audit.leaks.max()) if allowed_leak else None,
-        wrong=record.audit.wrong(allowed_leak) if allowed_leak else None,
-        cpu_seconds=statistics.fmean(cpu for step in timed for cpu in step.cpu_seconds),
+        error=record.books.error if allowed_leak else None,
+        leak=float(record.books.leaks.max()) if allowed_leak else None,
+        wrong=_wrong(record, allowed_leak) if allowed_leak else None,
+        cpu_seconds=statistics.fmean(step.cpu_seconds for step in timed) / job.workers,
         memory_bytes=record.memory_bytes,
         sockets=record.sockets,
         join_seconds=record.join_seconds,
@@ -75,5 +75,6 @@ def summarize(job: Job, record: Record, link_rate: float | None) -> Result:
     )
 
 
-def _total_bytes(step: StepRecord) -> int:
-    return sum(count or 0 for count in step.bytes_sent)
+def _wrong(record: Record, allowed_leak: float) -> int:
+    disagreements = sum(step.disagreements for step in record.steps)
+    return disagreements + record.books.leaking_runs(allowed_leak)

@@ -35,7 +35,7 @@ _COLUMNS = [
 HEADER = "\n".join(
     [
         "# time is exposed time, the median step; floor is time over the wire floor;",
-        "# error is squared error over the sum's energy; cpu is for one worker and one step;",
+        "# error is the last step's squared error over its energy; cpu is for a worker and a step;",
         "# memory is a worker's peak beyond its gradient.",
         "#" + " ".join(column.title.rjust(column.width) for column in _COLUMNS),
         "#" + " ".join(column.unit.rjust(column.width) for column in _COLUMNS),

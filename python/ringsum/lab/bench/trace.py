@@ -12,7 +12,8 @@ def trace_events(job: Job, record: Record, process: int) -> Iterator[dict[str, o
     yield {"ph": "M", "name": "process_name", "pid": process, "args": {"name": title}}
     step_start = 0.0
     for number, step in enumerate(record.steps):
-        for rank, seconds in enumerate(step.seconds):
+        for rank, timeline in record.timelines.items():
+            seconds, cpu_seconds = timeline[number]
             exposed = seconds - job.forward - job.backward
             spans = {"forward": job.forward, "backward": job.backward, "exposed": exposed}
             start = step_start
@@ -25,7 +26,7 @@ def trace_events(job: Job, record: Record, process: int) -> Iterator[dict[str, o
                         "tid": rank,
                         "ts": start * 1e6,
                         "dur": length * 1e6,
-                        "args": {"step": number, "cpu_seconds": step.cpu_seconds[rank]},
+                        "args": {"step": number, "cpu_seconds": cpu_seconds},
                     }
                 start += length
-        step_start += max(step.seconds)
+        step_start += step.seconds

@@ -1,24 +1,25 @@
-"""One worker of a benchmark. Each `send` here meets a `gather` in conductor.py."""
+"""One worker of a benchmark. Each `send` here meets a question in conductor.py."""
 
 import os
 import re
 import socket
 import sys
 import time
-import zlib
 from contextlib import suppress
 from pathlib import Path
 from urllib.parse import urlsplit
 
+from ringsum import _core
+from ringsum.lab.bench.audit import Books
 from ringsum.lab.bench.backends import SUMMERS, Meeting, Summer, sleep_until
-from ringsum.lab.bench.channel import Channel, call_conductor, pack
-from ringsum.lab.bench.gradients import Gradients, Sampler, Tensors
+from ringsum.lab.bench.channel import Channel
+from ringsum.lab.bench.gradients import Gradients, Sampler
 from ringsum.lab.bench.job import Backend, Job, Mix
 from ringsum.lab.bench.mixes import shapes_of
 
 
 def command(conductor: str) -> list[str]:
-    """A rank may follow. Otherwise it comes from the launcher's variables."""
+    """Its rank comes from RINGSUM_RANK, or from mpirun."""
     return [sys.executable, "-m", "ringsum.lab.bench.worker", conductor]
 
 
@@ -38,62 +39,58 @@ def serve(conductor: Channel, rank: int) -> None:
     fields.update(mix=Mix(fields["mix"]), backend=Backend(fields["backend"]))
     job = Job(**fields)
     shapes = shapes_of(job.mix, job.values)
-    gradients, sampler = Gradients(shapes, rank), Sampler(shapes)
-    gradients.refresh()
+    gradients, sampler, books = Gradients(shapes, rank), Sampler(shapes), Books()
 
+    def prepare() -> None:
+        gradients.refresh()
+        books.submitted(sampler.take(gradients.tensors))
+
+    prepare()
     port = socket.socket()
     port.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
     port.bind((own_address(), 0))
     summer = SUMMERS[job.backend](job, rank, gradients, port)
     memory_before, sockets_before = _memory_bytes("VmRSS"), _count_sockets()
-    conductor.send(address="{}:{}".format(*port.getsockname()))
+    conductor.send(addresses={rank: "{}:{}".format(*port.getsockname())})
+    _join(conductor, summer)
 
-    meeting = Meeting(**conductor.receive())
-    started = time.monotonic()
-    summer.join(meeting)
-    conductor.send(seconds=time.monotonic() - started, schedule=summer.schedule)
+    timeline = []
+    for steps_left in reversed(range(job.warmup + job.steps)):
+        start = conductor.receive()["start_in"] + time.monotonic()
+        sleep_until(start)
+        cpu_before = time.process_time()
+        sums = summer.step()
+        seconds = time.monotonic() - start
+        conductor.send(seconds=seconds)
 
-    for _ in range(job.warmup + job.steps):
+        # Checking waits for the slowest worker, or it would take the cores that that one needs.
         conductor.receive()
-        _step(conductor, summer, sampler)
+        cpu_seconds, sent = time.process_time() - cpu_before, summer.bytes_sent()
+        timeline.append((seconds, cpu_seconds))
+        digest = _core.digest(list(sums.values()))
+        if rank == 0:
+            books.delivered(sampler.take(sums))
+        if steps_left:
+            prepare()
+        conductor.send(cpu_seconds=cpu_seconds, bytes_sent=sent, digests={digest: 1})
 
     conductor.receive()
     memory_bytes = _memory_bytes("VmHWM") - memory_before
-    residuals = summer.residuals()
-    conductor.send(
-        memory_bytes=memory_bytes,
-        sockets=_count_sockets() - sockets_before,
-        residual=pack(sampler.take(residuals)) if residuals else None,
-    )
+    if residuals := summer.residuals():
+        books.held_back(sampler.take(residuals))
+    conductor.send(memory_bytes=memory_bytes, sockets=_count_sockets() - sockets_before)
+
     conductor.receive()
     summer.close()
+    conductor.send(books=vars(books), timelines={rank: timeline} if job.traced else {})
 
 
-def _step(conductor: Channel, summer: Summer, sampler: Sampler) -> None:
-    summer.gradients.refresh()
-    conductor.send(gradient=pack(sampler.take(summer.gradients.tensors)))
-
-    start = conductor.receive()["start_in"] + time.monotonic()
-    sleep_until(start)
-    cpu_before = time.process_time()
-    sums = summer.step()
-    conductor.send(seconds=time.monotonic() - start)
-
-    # Checking waits for the slowest worker, or it would take the cores that that one needs.
-    conductor.receive()
-    conductor.send(
-        cpu_seconds=time.process_time() - cpu_before,
-        bytes_sent=summer.bytes_sent(),
-        digest=_digest(sums),
-        sums=pack(sampler.take(sums)) if summer.rank == 0 else None,
-    )
-
-
-def _digest(tensors: Tensors) -> int:
-    digest = 0
-    for tensor in tensors.values():
-        digest = zlib.crc32(tensor.reshape(-1).data, digest)
-    return digest
+def _join(conductor: Channel, summer: Summer) -> None:
+    message = conductor.receive()
+    addresses, next_rank = message["addresses"], (summer.rank + 1) % summer.job.workers
+    started = time.monotonic()
+    summer.join(Meeting(message["name"], addresses["0"], addresses[str(next_rank)]))
+    conductor.send(seconds=time.monotonic() - started, schedule=summer.schedule)
 
 
 def _memory_bytes(field: str) -> int:
@@ -110,10 +107,11 @@ def _count_sockets() -> int:
     return count
 
 
-def main(conductor: str, rank: str | None = None) -> None:
-    number = int(rank or os.environ.get("OMPI_COMM_WORLD_RANK") or os.environ["RINGSUM_RANK"])
+def main(conductor: str) -> None:
+    rank = int(os.environ.get("RINGSUM_RANK") or os.environ["OMPI_COMM_WORLD_RANK"])
+    name = os.environ.get("RINGSUM_NAME", f"w{rank}")
     try:
-        serve(call_conductor(conductor, os.environ.get("RINGSUM_SECRET", ""), number), number)
+        serve(Channel.call(conductor, os.environ.get("RINGSUM_SECRET", ""), name), rank)
     except EOFError:
         # The conductor has given up, and says why itself.
         sys.exit(1)

@@ -1,7 +1,6 @@
 """`ringsum bench` end to end: on loopback, in the lab, as a fleet, and beside its peers."""
 
 import json
-import os
 import re
 import subprocess
 import sys
@@ -9,11 +8,10 @@ import sys
 import pytest
 from ringsum.lab.bench.remote import FAN_OUT
 from ringsum.lab.network import HOST_DEVICE
+from support import needs_root
 
 RINGSUM = [sys.executable, "-m", "ringsum"]
 BRIEF = ["--values=1e6", "--warmup=1", "--steps=3"]
-
-needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="network namespaces need root")
 
 
 def bench(*options, launcher=()):

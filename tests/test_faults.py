@@ -1,6 +1,5 @@
 """Real processes under real faults keep every promise. How fast is for `make recovery` to say."""
 
-import os
 from dataclasses import replace
 from pathlib import Path
 
@@ -11,8 +10,7 @@ from ringsum.lab.check.history import History
 from ringsum.lab.faults import nemesis
 from ringsum.lab.faults.catalogue import STAGES, kill_store
 from ringsum.lab.faults.scene import Job, Scene
-
-needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="network namespaces need root")
+from support import needs_root
 
 LOOPBACK = Job(workers=5, topology=None, bad_input=0.1)
 LAB = Job(workers=7, topology=Topology(20e6, rack_size=3), bad_input=0.1)

@@ -11,8 +11,7 @@ from contextlib import ExitStack, closing
 
 import pytest
 from ringsum.lab import Network, Queue, Topology, parse_rate
-
-needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="network namespaces need root")
+from support import needs_root
 
 WORKERS = [f"w{rank}" for rank in range(6)]
 PAIRS = {(a, b) for a in WORKERS for b in WORKERS if a != b}

@@ -5,13 +5,13 @@ import select
 import signal
 import subprocess
 import sys
-import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
 from ringsum.lab import Fleet, StoreKind, Topology
 from ringsum.lab.process import kill_together
+from support import needs_root, until
 
 
 def launcher(script, *options):
@@ -20,11 +20,6 @@ def launcher(script, *options):
 
 def run(script, *options):
     return subprocess.run(launcher(script, *options), capture_output=True, text=True)
-
-
-def until(condition):
-    while not condition():
-        time.sleep(0.01)
 
 
 def process_state(pid):
@@ -155,14 +150,13 @@ def test_a_worker_can_be_paused_killed_and_started_with_other_settings():
     assert not worker.running
 
 
-@pytest.mark.parametrize("topology", [None, Topology()], ids=["loopback", "lab"])
+@pytest.mark.parametrize(
+    "topology", [None, pytest.param(Topology(), marks=needs_root)], ids=["loopback", "lab"]
+)
 def test_etcd_elects_another_leader_and_takes_the_old_one_back(topology):
-    if topology and os.geteuid() != 0:
-        pytest.skip("network namespaces need root")
     with Fleet(["true"], 1, store=StoreKind.ETCD, topology=topology) as fleet:
         fleet.store.start()
-        until(fleet.store.leader)
-        old = fleet.store.leader()
+        old = until(fleet.store.leader)
         old.kill()
         assert not fleet.store.answers()
         until(lambda: fleet.store.leader() not in (None, old))

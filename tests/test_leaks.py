@@ -2,6 +2,7 @@
 
 import gc
 import os
+from contextlib import suppress
 from pathlib import Path
 
 from threaded_job import Job, crash
@@ -14,8 +15,10 @@ def usage() -> tuple[int, int, int]:
     """Resident bytes, descriptors and threads of this process, which holds the whole job."""
     gc.collect()
     resident_pages = int(Path("/proc/self/statm").read_text().split()[1])
-    threads = [path.read_text() for path in Path("/proc/self/task").glob("*/comm")]
-    ours = sum(name.startswith("ringsum") for name in threads)
+    ours = 0
+    for thread in Path("/proc/self/task").iterdir():
+        with suppress(FileNotFoundError, ProcessLookupError):  # It may be just ending.
+            ours += (thread / "comm").read_text().startswith("ringsum")
     return resident_pages * os.sysconf("SC_PAGESIZE"), len(os.listdir("/proc/self/fd")), ours
 
 

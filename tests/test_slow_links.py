@@ -1,6 +1,5 @@
 """A worker on a slow link is found and dealt with, and no other slowness is taken for one."""
 
-import os
 import subprocess
 import time
 from collections.abc import Iterator
@@ -14,9 +13,10 @@ from ringsum.lab.check import check
 from ringsum.lab.faults import record
 from ringsum.lab.faults.scene import Job, Scene
 from ringsum.watch import Cause, Status
+from support import needs_root
 from watching import blames, look_until, observe
 
-pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="network namespaces need root")
+pytestmark = needs_root
 
 RATE = 25e6
 # At a tenth of this rate a port's queue holds seconds, which must not be taken for silence.

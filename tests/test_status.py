@@ -1,7 +1,6 @@
 """`ringsum status` names the culprit, on either store, and leaves the job alone."""
 
 import json
-import os
 import threading
 import time
 from pathlib import Path
@@ -13,6 +12,7 @@ from ringsum.lab.faults import scene
 from ringsum.lab.faults.scene import Scene
 from ringsum.lab.faults.workload import Order
 from ringsum.watch import Cause, Observer, State
+from support import needs_root
 from threaded_job import SHAPES, Job, crash, gradient
 from watching import blames, command, look_until, observe
 
@@ -124,7 +124,7 @@ def test_a_paused_worker_is_told_from_a_hung_one(
         assert wrong.returncode == 1 and "RINGSUM_SECRET" in wrong.stdout
 
 
-@pytest.mark.skipif(os.geteuid() != 0, reason="network namespaces need root")
+@needs_root
 def test_a_worker_that_advertises_a_wrong_address_is_told_so_and_stays_out(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:

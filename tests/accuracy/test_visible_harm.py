@@ -1,9 +1,8 @@
 """A step's report tells the truth about its error, and harmful settings give a warning."""
 
-import time
-
 import numpy as np
 import pytest
+from support import until
 
 from benchmarks.accuracy.members import Members
 from benchmarks.accuracy.model import views
@@ -51,5 +50,4 @@ def test_a_residual_that_keeps_growing_gives_a_warning_and_a_spike_does_not(
 def test_a_long_flat_ring_at_two_bits_gives_a_warning(job, caplog):
     job.step(job.found(32, schedule="flat"))
     # The line comes from a thread of its own.
-    while "the flat schedule rounds each value 32 times" not in caplog.text:
-        time.sleep(0.01)
+    until(lambda: "the flat schedule rounds each value 32 times" in caplog.text)

@@ -8,7 +8,8 @@ import threading
 import numpy as np
 import pytest
 import ringsum
-from threaded_job import SHAPES, Job, bits_of, copy, gradient, total
+from support import until
+from threaded_job import SHAPES, Job, bits_of, copy, crash, gradient, total
 
 
 @pytest.mark.parametrize("schedule", ["flat", "nested", "direct"])
@@ -75,6 +76,21 @@ def test_any_memory_layout_gives_the_same_bits_and_is_left_alone(job: Job) -> No
             results.append(bits_of(run.step(run.found(1), [each])))
         assert bits_of(each) == original
     assert results[0] == results[1]
+
+
+def test_the_last_sums_may_be_the_next_gradient_even_if_that_step_is_retried(job: Job) -> None:
+    shapes = {"weight": (100, 100), "bias": (100,)}
+    rings = job.found(3, shapes, bits=32)
+    ones = {name: np.ones(shape, np.float32) for name, shape in shapes.items()}
+    sums = job.each(rings, lambda ring: ring.allreduce(ones).sums)
+    calls = [job.start(rings[rank].allreduce, sums[rank]) for rank in range(2)]
+    # The third worker's values go round, but it dies before it has finished the step.
+    pending = rings[2].begin()
+    for name, values in ones.items():
+        pending.add(name, values)
+    until(lambda: any((each["weight"] == 3 + 3 + 1).any() for each in sums[:2]))
+    crash(rings[2])
+    assert all((call.result().sums["weight"] == 3 + 3).all() for call in calls)
 
 
 def test_bits_do_not_depend_on_threads_or_on_the_order_of_streaming(job: Job) -> None:
@@ -174,10 +190,13 @@ def test_a_tensor_above_four_gibibytes_is_summed_to_its_end(job: Job) -> None:
 
 def test_an_interrupted_call_can_be_made_again(job: Job) -> None:
     rings = job.found(2)
-    threading.Timer(0.3, os.kill, (os.getpid(), signal.SIGINT)).start()
-    before = copy(rings[0].residuals())
+    before, tensors = copy(rings[0].residuals()), gradient(SHAPES, 7)
+    # A test runner that was started in the background ignores SIGINT.
+    inherited = signal.signal(signal.SIGINT, signal.default_int_handler)
     with pytest.raises(KeyboardInterrupt):
-        rings[0].allreduce(gradient(SHAPES, 7))
+        threading.Timer(0.3, os.kill, (os.getpid(), signal.SIGINT)).start()
+        rings[0].allreduce(tensors)
+    signal.signal(signal.SIGINT, inherited)
     assert bits_of(rings[0].residuals()) == bits_of(before)
     job.step(rings)
 

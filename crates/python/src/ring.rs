@@ -1,4 +1,4 @@
-//! One worker, with tensors known by number and passed as NumPy arrays, never copied.
+//! One worker, with tensors known by number and passed as NumPy arrays, read in place.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -217,7 +217,13 @@ impl Ring {
         tensor: usize,
         array: Bound<'_, PyArrayDyn<f32>>,
     ) -> PyResult<(usize, Gradient)> {
-        Ok((tensor, Arc::new(Borrowed::new(array, self.ring.layout().tensor_values(tensor))?)))
+        let values = Borrowed::new(array, self.ring.layout().tensor_values(tensor))?;
+        let sums = self.ring.sums().as_ptr() as usize;
+        // An attempt overwrites the last step's sums, so a retry could not read them again.
+        if (sums..sums + 4 * self.ring.layout().buffer_len()).contains(&values.address) {
+            return Ok((tensor, Arc::new(values.as_ref().to_vec())));
+        }
+        Ok((tensor, Arc::new(values)))
     }
 
     fn raw(&self, py: Python<'_>, Step { number, members, report }: Step) -> PyResult<RawStep> {

@@ -26,6 +26,14 @@ Shared memory has small pages by default. Encoding and decoding 120e6 values on 
 but only in a mapping aligned by hand, which our first try was not. Collapsing a full file took 1.4 s
 for 480 MB, so we allocate one byte in each 2 MiB, collapse, and then allocate the rest.
 
+## When the files go
+
+At first any end of a `with` block closed the ring. So a trainer that ran out of memory lost its
+residual, while one that was killed kept it. Now only an orderly end gives it up. The price is files
+that nobody comes back for, which a person can remove, whereas a residual cannot be made again. We
+rejected removing them after `write_off_after`: that clock runs only while a ring does, and a job that
+is down for a day may still go on from its files. `ringsum doctor` lists them instead.
+
 ## Three buffers, not two
 
 Sums could be decoded into the old residual's buffer, which is free once the step commits. That gives

@@ -2,18 +2,13 @@
 
 import contextlib
 import logging
-import time
 from collections.abc import Callable
 
 import numpy as np
 import pytest
 import ringsum
+from support import until
 from threaded_job import SHAPES, Job, bits_of, crash, gradient, total
-
-
-def until(condition: Callable[[], object]) -> None:
-    while not condition():
-        time.sleep(0.01)
 
 
 def rejoin(job: Job, name: str, **settings: object) -> ringsum.Ring:
@@ -32,6 +27,30 @@ def test_a_restarted_worker_has_the_residual_of_its_last_step(job: Job) -> None:
     assert restarted.next_step == 4
     job.step([*survivors, restarted])
     assert survivors[0].write_offs == []
+
+
+@pytest.mark.parametrize(
+    ("ending", "is_kept"),
+    [
+        (MemoryError(), True),
+        (KeyboardInterrupt(), True),
+        (SystemExit(1), True),
+        (SystemExit(), False),
+    ],
+    ids=["error", "Ctrl-C", "exit 1", "exit 0"],
+)
+def test_a_with_block_that_fails_keeps_the_residual_for_the_restart(
+    job: Job, ending: BaseException, is_kept: bool
+) -> None:
+    *survivors, victim = job.found(5)
+    job.step([*survivors, victim])
+    residual = bits_of(victim.residuals())
+    with pytest.raises(type(ending)), victim:
+        raise ending
+    job.step(survivors)
+
+    assert (bits_of(rejoin(job, "w4").residuals()) == residual) == is_kept
+    assert [lost.worker for lost in survivors[0].write_offs] == ([] if is_kept else ["w4"])
 
 
 @pytest.mark.parametrize("damage", ["missing", "torn", "old", "foreign"])

@@ -99,4 +99,4 @@ class Job:
 
 def crash(ring: ringsum.Ring) -> None:
     """Ends a worker without a word to the others, and leaves its files."""
-    ring._core.detach()
+    ring._detach()

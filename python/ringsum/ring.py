@@ -175,19 +175,30 @@ class Ring:
             self._core.leave()
 
     def close(self) -> None:
-        """Ends this worker, and frees its shared memory. If the job goes on, it writes the residual
-        off. Any thread may call this, and more than once."""
+        """Ends this worker, and frees its shared memory.
+
+        If the job goes on, it writes the residual off. Any thread may call this, more than once.
+        """
         if os.getpid() == self._pid:
             self._core.close()
 
     def __enter__(self) -> "Ring":
         return self
 
-    def __exit__(self, *_: object) -> None:
-        self.close()
+    def __exit__(self, _kind: object, error: BaseException | None, _traceback: object) -> None:
+        """Closes the ring, unless the block failed: then the residual waits for the restart."""
+        if error is None or (isinstance(error, SystemExit) and not error.code):
+            self.close()
+        else:
+            self._detach()
 
     def __repr__(self) -> str:
         return f"<Ring {self.name}: step {self.next_step}, {len(self.members)} members>"
+
+    def _detach(self) -> None:
+        """Ends this worker as a kill would, and so keeps its residual."""
+        if os.getpid() == self._pid:
+            self._core.detach()
 
     @contextmanager
     def _call(self) -> Iterator[None]:
@@ -304,7 +315,7 @@ def _close_at_exit() -> None:
     """A script that crashes leaves its residual for its restart. One that ends frees it."""
     crashed = hasattr(sys, "last_value")
     for ring in list(_open_rings):
-        if not crashed:
+        if crashed:
+            ring._detach()
+        else:
             ring.close()
-        elif ring._pid == os.getpid():
-            ring._core.detach()

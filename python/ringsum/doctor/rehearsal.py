@@ -3,6 +3,7 @@
 import os
 import statistics
 from collections.abc import Iterator
+from contextlib import closing
 
 import numpy as np
 
@@ -19,14 +20,11 @@ _JOIN_SECONDS = 60.0
 def rehearse(coordinator: str, job: str) -> Iterator[Check]:
     job = f"{job}-rehearsal"
     observer, gradients = Observer(coordinator, job), {"ones": np.ones(_VALUES, np.float32)}
+    wait = float(os.environ.get("RINGSUM_JOIN_TIMEOUT", _JOIN_SECONDS))
     try:
-        with ringsum.join(
-            {"ones": (_VALUES,)},
-            coordinator,
-            job=job,
-            bits=32,
-            join_timeout=float(os.environ.get("RINGSUM_JOIN_TIMEOUT", _JOIN_SECONDS)),
-        ) as ring:
+        ring = ringsum.join({"ones": (_VALUES,)}, coordinator, job=job, bits=32, join_timeout=wait)
+        # Closed even if it fails, since no restart will want its residual.
+        with closing(ring):
             seconds = [ring.allreduce(gradients).report.seconds for _ in range(_STEPS)]
             status = observer.look()
             # Nobody leaves before everyone has looked.

@@ -1,16 +1,17 @@
 """`ringsum doctor` passes a sound machine, and gives the fix for each thing that is not."""
 
 import os
+import re
 import subprocess
 import sys
 
 import pytest
 import ringsum
 from ringsum.lab import Fleet, Topology
-from threaded_job import Job
+from support import needs_root
+from threaded_job import Job, crash
 from watching import command
 
-needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="network namespaces need root")
 DOCTOR = [sys.executable, "-m", "ringsum", "doctor"]
 
 
@@ -47,6 +48,20 @@ def test_each_fault_fails_its_own_check(
     assert done.returncode == 1
     assert [key for key, grade in grades(done.stdout).items() if grade == "failed"] == [subject]
     assert fix in done.stdout
+
+
+def test_leftovers_are_named_with_a_command_that_removes_them_and_nothing_else(job: Job) -> None:
+    job.each(job.found(2, job="run.1"), crash)
+    crash(job.found(3, job="run")[0])
+    files = set(job.state_dir.iterdir())
+    env = {"RINGSUM_COORDINATOR": job.coordinator.url, "RINGSUM_STATE_DIR": str(job.state_dir)}
+
+    done = command("doctor", "--job=next", COLUMNS="1000", **env)
+    assert done.returncode == 0 and "job 'run.1' to restart" in done.stdout
+    assert set(job.state_dir.iterdir()) == files
+    (removal,) = re.findall(r": (rm .*)", done.stdout)
+    subprocess.run(removal, shell=True, check=True)
+    assert set(job.state_dir.iterdir()) == {f for f in files if f.name.startswith("run.w")}
 
 
 @needs_root

@@ -4,7 +4,7 @@ from typing import Annotated
 
 import typer
 from rich.console import Console
-from rich.table import Table
+from rich.table import Column, Table
 from rich.text import Text
 
 from ringsum.cli import options
@@ -38,7 +38,7 @@ def doctor(
 
     The exit code is 1 if a check fails.
     """
-    from ringsum.doctor import machine, network, rehearsal
+    from ringsum.doctor import machine, network, rehearsal, residuals
 
     observer = options.observer(coordinator, job)
     count = None if values is None else int(values)
@@ -46,14 +46,16 @@ def doctor(
         *network.checks(observer, count),
         machine.descriptors(workers),
         machine.memory(count),
-        machine.residual_room(count),
+        residuals.room(count),
+        *residuals.leftovers(),
         machine.simd(),
     ]
     if rehearse and all(check.grade is not Grade.FAILED for check in checks):
         checks = [check for check in checks if "--rehearse" not in check.fix]
         checks += rehearsal.rehearse(coordinator, observer.job)
 
-    table = Table.grid(padding=(0, 2))
+    # A fix may hold a command, which must never be cut short.
+    table = Table.grid(Column(), Column(), Column(overflow="fold"), padding=(0, 2))
     for check in checks:
         grade = Text(check.grade.value, _STYLES[check.grade])
         table.add_row(grade, Text(check.subject, "bold"), Text(check.found))

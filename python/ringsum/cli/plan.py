@@ -6,6 +6,7 @@ from typing import Annotated
 import typer
 
 from ringsum.cli import options
+from ringsum.doctor.machine import memory_needed
 from ringsum.forecast import Fleet, forecast
 
 
@@ -57,7 +58,7 @@ def plan(
         "exposed": f"{exposed:.3g} s, after {backward:g} s of backward pass",
         "a float32 ring": f"{step.floor * 32 / bits:.3g} s at best",
         "each worker": f"{step.core_seconds:.2g} core-seconds a step, {cost.sockets} connections, "
-        f"{3.2 * 4 * values / 1e9:.3g} GB beside its gradient",
+        f"{memory_needed(values) / 1e9:.3g} GB beside its gradient",
     }
     for name, text in lines.items():
         typer.echo(f"{name:>14}  {text}")

@@ -1,4 +1,4 @@
-"""Checks before a job: of this `machine`, of its `network`, and a `rehearsal` among them all."""
+"""Checks before a job: of this `machine`, its `network` and its `residuals`, and a `rehearsal`."""
 
 from ringsum.doctor.check import Check, Grade
 

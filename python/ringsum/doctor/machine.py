@@ -3,10 +3,10 @@
 import os
 import platform
 import resource
-import shutil
 from pathlib import Path
 
 import psutil
+from rich.filesize import decimal
 
 import ringsum
 from ringsum.doctor.check import Check, Grade
@@ -15,8 +15,7 @@ from ringsum.doctor.check import Check, Grade
 # descriptors at a time.
 _DESCRIPTORS_A_WORKER = 2
 _LEAST_DESCRIPTORS = 1024
-# In gradients. The residual is kept twice, as committed and as staged. The rest is sums and frames.
-_RESIDUAL_COPIES = 2
+# In gradients: two versions of the residual, the sums, and frames.
 _MEMORY_COPIES = 3.3
 _CGROUP = Path("/sys/fs/cgroup")
 
@@ -32,33 +31,21 @@ def descriptors(workers: int) -> Check:
     return Check("descriptors", Grade.FAILED, found, fix)
 
 
+def memory_needed(values: float) -> int:
+    """In bytes, besides the gradient."""
+    return int(_MEMORY_COPIES * 4 * values)
+
+
 def memory(values: int | None) -> Check:
     free = _free_memory()
     if values is None:
         fix = "Give --values, the number of the model's parameters."
-        return Check("memory", Grade.UNCHECKED, f"{_size(free)} free", fix)
-    needed = _MEMORY_COPIES * 4 * values
-    found = f"a worker needs {_size(needed)} besides its gradient, and {_size(free)} is free"
+        return Check("memory", Grade.UNCHECKED, f"{decimal(free)} free", fix)
+    needed = memory_needed(values)
+    found = f"a worker needs {decimal(needed)} besides its gradient, and {decimal(free)} is free"
     if needed <= free:
         return Check("memory", Grade.OK, found)
     return Check("memory", Grade.FAILED, found, "Free some, or raise this container's limit.")
-
-
-def residual_room(values: int | None) -> Check:
-    state_dir = os.environ.get("RINGSUM_STATE_DIR")
-    place = Path(state_dir or "/dev/shm").absolute()
-    existing = next(path for path in [place, *place.parents] if path.exists())
-    free, needed = shutil.disk_usage(existing).free, _RESIDUAL_COPIES * 4 * (values or 0)
-    if not os.access(existing, os.W_OK):
-        found = f"{existing} cannot be written to"
-    elif needed > free:
-        found = f"it needs {_size(needed)} in {place}, which has {_size(free)} free"
-    else:
-        return Check("residual", Grade.OK, f"kept in {place}, which has {_size(free)} free")
-    if state_dir:
-        return Check("residual", Grade.FAILED, found, "Set RINGSUM_STATE_DIR to a place with room.")
-    fix = "Enlarge it (Docker: --shm-size) or set RINGSUM_STATE_DIR, or a crash loses the residual."
-    return Check("residual", Grade.WARNING, found, fix)
 
 
 def simd() -> Check:
@@ -81,7 +68,3 @@ def _free_memory() -> int:
         return min(free, int((_CGROUP / "memory.max").read_text()))
     except (OSError, ValueError):
         return free
-
-
-def _size(size_bytes: float) -> str:
-    return f"{size_bytes / 2**30:.3g} GiB"

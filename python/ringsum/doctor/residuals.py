@@ -1,0 +1,70 @@
+"""Checks of the folder where residuals outlive their workers: its room, and what is left in it."""
+
+import fcntl
+import os
+import shlex
+import shutil
+from collections import defaultdict
+from collections.abc import Iterator
+from contextlib import suppress
+from pathlib import Path
+from urllib.parse import unquote
+
+from rich.filesize import decimal
+
+from ringsum.doctor.check import Check, Grade
+
+# One as committed, and one as staged.
+_VERSIONS = 2
+# What follows the job's name, whose own dots are escaped, in the name of a worker's file.
+_FILES = ".*.residual.*"
+
+
+def room(values: int | None) -> Check:
+    folder = _folder()
+    existing = next(path for path in [folder, *folder.parents] if path.exists())
+    free, needed = shutil.disk_usage(existing).free, _VERSIONS * 4 * (values or 0)
+    if not os.access(existing, os.W_OK):
+        found = f"{existing} cannot be written to"
+    elif needed > free:
+        found = f"it needs {decimal(needed)} in {folder}, which has {decimal(free)} free"
+    else:
+        return Check("residual", Grade.OK, f"kept in {folder}, which has {decimal(free)} free")
+    if os.environ.get("RINGSUM_STATE_DIR"):
+        return Check("residual", Grade.FAILED, found, "Set RINGSUM_STATE_DIR to a place with room.")
+    fix = "Enlarge it (Docker: --shm-size) or set RINGSUM_STATE_DIR, or a crash loses the residual."
+    return Check("residual", Grade.WARNING, found, fix)
+
+
+def leftovers() -> Iterator[Check]:
+    """Only a person can know that no restart will want them, so this removes nothing."""
+    folder = _folder()
+    job_bytes: dict[str, int] = defaultdict(int)
+    running = set()
+    for path in sorted(folder.glob(f"*{_FILES}")):
+        job = path.name.partition(".")[0]
+        # It may have just been removed, or be another user's.
+        with suppress(FileNotFoundError, PermissionError):
+            if _is_in_use(path):
+                running.add(job)
+            job_bytes[job] += path.stat().st_size
+    for job, kept in job_bytes.items():
+        if job not in running:
+            found = f"{decimal(kept)} of residuals wait for job '{unquote(job)}' to restart here"
+            fix = f"If it never will be: rm {shlex.quote(str(folder / job))}{_FILES}"
+            yield Check("leftovers", Grade.WARNING, found, fix)
+
+
+def _folder() -> Path:
+    default = f"/dev/shm/ringsum-{os.geteuid()}"
+    return Path(os.environ.get("RINGSUM_STATE_DIR") or default).absolute()
+
+
+def _is_in_use(path: Path) -> bool:
+    """A worker keeps its files locked for as long as it lives."""
+    with path.open("rb") as file:
+        try:
+            fcntl.flock(file, fcntl.LOCK_SH | fcntl.LOCK_NB)
+        except BlockingIOError:
+            return True
+    return False

@@ -1,9 +1,10 @@
 """The bridge to a GPU: pinned memory, and copies that overlap the backward pass."""
 
 import math
+import mmap
 import weakref
 from collections.abc import Mapping
-from concurrent.futures import Future, ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor, wait
 
 import numpy as np
 import torch
@@ -17,13 +18,15 @@ class CudaBridge(Bridge):
         super().__init__()
         self._device = device
         self._stream = torch.cuda.Stream(device)
-        # Waits for each copy in turn, so that autograd's thread never does.
-        self._courier = ThreadPoolExecutor(1, thread_name_prefix="ringsum-cuda")
+        # Waits for each copy in turn, so that autograd's thread never does. A thread that has not
+        # been given a device would take memory on the first one, which may be another worker's.
+        self._courier = ThreadPoolExecutor(1, "ringsum-cuda", torch.cuda.set_device, (device,))
         self._under_way: list[Future[None]] = []
         self._sums_pinned = False
 
         sizes = [math.prod(shape) for shape in shapes.values()]
-        memory = np.empty(sum(sizes), np.float32)
+        # Whole pages are pinned, so these must be shared with nothing else on the heap.
+        memory = np.frombuffer(mmap.mmap(-1, 4 * sum(sizes)), np.float32)
         self._pin(memory)
         parts = torch.from_numpy(memory).split(sizes)
         for (name, shape), part in zip(shapes.items(), parts, strict=True):
@@ -54,13 +57,20 @@ class CudaBridge(Bridge):
 
     def flush(self) -> None:
         under_way, self._under_way = self._under_way, []
+        wait(under_way)  # Even if one has failed, none may arrive in a later step.
         for copy in under_way:
             copy.result()
         torch.cuda.current_stream(self._device).synchronize()
 
     def _pin(self, memory: Array) -> None:
         """In place. PyTorch's own allocator would round the size up to a power of two."""
-        runtime = torch.cuda.cudart()
-        with torch.cuda.device(self._device):
+        runtime, device = torch.cuda.cudart(), self._device
+        with torch.cuda.device(device):
             torch.cuda.check_error(runtime.cudaHostRegister(memory.ctypes.data, memory.nbytes, 0))
-        weakref.finalize(self, lambda: runtime.cudaHostUnregister(memory.ctypes.data))
+
+        def unpin() -> None:
+            with torch.cuda.device(device):
+                runtime.cudaHostUnregister(memory.ctypes.data)
+
+        # At exit there is no need, and CUDA may be the very thing that failed.
+        weakref.finalize(self, unpin).atexit = False

@@ -128,6 +128,7 @@ class Exchange:
         """What the others did next, or None if this worker is level with them."""
         if not self.ring.behind and self.ring.name in self.ring.members:
             return None
+        self._bridge.flush()  # A backward pass that raised may have left copies under way.
         return self._persist(lambda: next(self.ring.catch_up(refusals=True), None))
 
     def averages(

@@ -10,6 +10,7 @@ import ringsum
 import torch
 from launching import DEVICES, assert_identical
 from ringsum.torch import DataParallel, Diverged, Unsupported
+from support import until
 from torch import nn
 from torch.optim.lr_scheduler import StepLR
 from torch.utils.checkpoint import checkpoint
@@ -34,6 +35,16 @@ def wrap(job):
     job.each(filter(None, (model() for model in models)), DataParallel.close)
 
 
+def one_thread_each(worker):
+    """Backward passes on a GPU share one thread, where a worker that waits would block the rest."""
+
+    def run(rank):
+        with torch.autograd.set_multithreading_enabled(False):
+            return worker(rank)
+
+    return run
+
+
 def network():
     return nn.Sequential(nn.Linear(WIDTH, WIDTH), nn.BatchNorm1d(WIDTH), nn.Linear(WIDTH, WIDTH))
 
@@ -52,6 +63,7 @@ def test_a_resumed_run_continues_bit_for_bit(job, wrap, device):
     start = network()
 
     def train(name, last_step, saved=None):
+        @one_thread_each
         def worker(rank):
             module = copy.deepcopy(start).to(device)
             optimizer = torch.optim.AdamW(module.parameters(), lr=0.01)
@@ -71,8 +83,7 @@ def test_a_resumed_run_continues_bit_for_bit(job, wrap, device):
                 states[model.step] = torch.load(io.BytesIO(file.getvalue()))
             return states
 
-        # Backward passes on a GPU share one thread, where a worker that waits would block the rest.
-        return job.each(range(2), torch.autograd.set_multithreading_enabled(False)(worker))
+        return job.each(range(2), worker)
 
     def tensors(state):
         weights = dict(state["model"])
@@ -197,6 +208,51 @@ def test_a_joiner_copies_what_also_names(job, wrap):
     stepping.result()
     assert_identical([average.state_dict(), copied.state_dict()])
     assert first.step == second.step
+
+
+def accumulating(model, rank, step, midway=lambda: None):
+    with model.no_sync():
+        loss(model, rank, step).backward()
+    midway()
+    loss(model, rank + 10, step).backward()
+
+
+def in_one_backward_pass(model, rank, step, midway=lambda: None):
+    first = loss(model, rank, step)
+    midway()
+    (first + loss(model, rank + 10, step)).backward()
+
+
+@pytest.mark.parametrize("device", DEVICES)
+@pytest.mark.parametrize("compute", [accumulating, in_one_backward_pass])
+def test_a_copy_that_arrives_between_two_forward_passes_voids_that_gradient(
+    job, wrap, compute, device
+):
+    settings = {"workers": 3, "bits": 32, "history": 0, "step_timeout": 5}
+    workers = job.each(range(3), lambda r: wrap(network().to(device), rank=r, **settings))
+    late, _ = workers[2]
+
+    @one_thread_each
+    def train(rank):
+        model, optimizer = workers[rank]
+        counted = []
+        while counted[-1:] != [0b111]:
+            model.weigh(2**rank)  # So that the sum of the weights tells who counted.
+            if model is late and not counted:
+                compute(model, rank, 0, lambda: until(lambda: model.ring.behind))
+            else:
+                if model.step == 1 and model is not late:
+                    # The ring stands still, so the late worker is a member of the very next step.
+                    until(lambda: not [*model.ring.catch_up()] and len(model.ring.members) == 3)
+                compute(model, rank, model.step)
+            counted.append(int(model.last_step.sums["(weight)"][0]))
+            optimizer.step()
+            optimizer.zero_grad()
+        return counted
+
+    survivor, _, returned = job.each(range(3), train)
+    assert (survivor, returned) == ([0b011, 0b011, 0b111], [0b011, 0b111])
+    assert_identical([model.module.state_dict() for model, _ in workers])
 
 
 def test_sparse_and_dense_optimizers_keep_compressed_replicas_identical(job, wrap):

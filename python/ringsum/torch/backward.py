@@ -1,6 +1,7 @@
 """What we need from autograd beyond hooks on parameters. All use of its private calls is here."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import ExitStack, contextmanager
 from typing import Any
 
 import torch
@@ -23,6 +24,15 @@ def call_at_end(callback: Callable[[], None]) -> None:
             outer.register_hook(lambda *_: call_at_end(callback))
 
     torch.autograd.Variable._execution_engine.queue_callback(at_end)
+
+
+@contextmanager
+def unnoticed(tensors: Iterable[torch.Tensor]) -> Iterator[None]:
+    """Graphs that have saved these tensors still run, although the block changes them in place."""
+    with ExitStack() as stack:
+        for tensor in tensors:
+            stack.enter_context(torch.autograd.grad_mode._unsafe_preserve_version_counter(tensor))
+        yield
 
 
 def cut_off(outputs: Any, inputs: Any, reached: Callable[[torch.Tensor], None]) -> Any:

@@ -171,7 +171,9 @@ class DataParallel(nn.Module):
             self._replica.start()
 
     def _load(self, data: bytes) -> None:
-        self._replica.load(data)
+        # The script may yet run backward through an earlier forward pass. It will not count.
+        with backward.unnoticed([*self.module.parameters(), *self.module.buffers()]):
+            self._replica.load(data)
         if self._replica.started:
             self._is_stale = True
             self._exchange.discard()

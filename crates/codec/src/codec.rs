@@ -94,9 +94,13 @@ impl Codec {
         with_standard_floats(|| decode::decode(self, step, blocks, message, sums));
     }
 
-    /// Of this attempt, by tensor.
+    /// Of this attempt, by tensor. An exact tensor measures zero: errors are relative to what was
+    /// rounded, and a count of frames can outweigh a whole gradient.
     pub fn measures(&self) -> Vec<Measure> {
-        (0..self.measures.len()).map(|tensor| *self.measure(tensor)).collect()
+        let tensors = self.layout.tensors().iter().enumerate();
+        tensors
+            .map(|(i, spec)| if spec.exact { Measure::default() } else { *self.measure(i) })
+            .collect()
     }
 
     /// Folds what `decode` saw into the row and column scales.

@@ -6,7 +6,7 @@
 //! - `engine` moves one attempt's chunks through the codec.
 //! - `net` is connections and what travels on them.
 //! - `residual` keeps the residual where it outlives the process.
-//! - `status` shows a job to an [`Observer`].
+//! - `observer` looks at a job from outside, and `status` is what it sees.
 
 mod config;
 mod engine;
@@ -17,6 +17,7 @@ mod history;
 mod log;
 mod net;
 mod node;
+mod observer;
 mod registry;
 mod report;
 mod residual;
@@ -28,9 +29,10 @@ pub use config::Config;
 pub use engine::{Floats, Gradient, Refusal};
 pub use error::{CallerError, Error};
 pub use log::{Level, Log};
+pub use observer::Observer;
 pub use report::Report;
 pub use ring::{Caller, Checkpoint, Ring, Step};
-pub use status::{Observer, Status};
+pub use status::Status;
 
 /// Workers of one job must run the same version.
 pub const VERSION: &str = env!("CARGO_PKG_VERSION");

@@ -98,7 +98,7 @@ pub enum Answer {
         pieces: Vec<Piece>,
         next_turn: u64,
     },
-    Snapshot(Snapshot),
+    Snapshot(SnapshotHeader),
     Bytes(ByteBuf),
 }
 
@@ -111,9 +111,9 @@ pub struct Standing {
     pub blocked: Option<String>,
 }
 
-/// Describes a copy of a member's state, which is the model's bytes and then the codec's.
+/// Describes a snapshot, whose bytes are the model's and then the codec's.
 #[derive(Clone, Copy, Serialize, Deserialize)]
-pub struct Snapshot {
+pub struct SnapshotHeader {
     pub id: u64,
     /// The donor's ring when it answered.
     pub ring: RingId,

@@ -11,7 +11,7 @@ mod link;
 mod links;
 mod meter;
 
-pub use call::{Answer, Ask, BULK_BYTES, Phone, Snapshot, Standing, answer, next_ask};
+pub use call::{Answer, Ask, BULK_BYTES, Phone, SnapshotHeader, Standing, answer, next_ask};
 pub use door::{DialError, Door, Identity, Purpose, Visitor};
 pub use frame::{Frame, Label, Pass, Pool};
 pub use link::{Link, Listen};

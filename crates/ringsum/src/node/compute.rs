@@ -70,6 +70,7 @@ impl Node {
     fn chunk_values(&self, state: &State) -> usize {
         self.layout.buffer_len() / state.routing.as_ref().map_or(1, |routing| routing.chunks.len())
     }
+
     pub(super) fn start_computing(&self) {
         for _ in 0..self.compute_threads {
             let node = self.this.upgrade().expect("we are being called through it");
@@ -140,7 +141,9 @@ impl Node {
             }
             let found = residual.settle(Stamp { run: record.run, account }, seated, codec)?;
             if seated && !found && account != Account::default() {
-                self.say(Level::Error, "the residual that the record names is not here, so it is lost, and this worker goes on from zero".to_owned());
+                let line = "the residual that the record names is not here, so it is lost, and \
+                            this worker goes on from zero";
+                self.say(Level::Error, line.to_owned());
             }
             std::io::Result::Ok(record.ring)
         });

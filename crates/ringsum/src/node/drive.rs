@@ -276,7 +276,7 @@ impl Node {
             state.history.clear();
         }
         let outcome = state.outcome.insert(Outcome { turn, measures, summary });
-        state.vitals.note(attempt.step, outcome, &self.layout, self.now());
+        state.vitals.note(attempt.step, outcome, self.now());
         if let Some(summary) = summary.filter(|summary| !summary.traffic.disturbed) {
             self.note_bottleneck(state, summary.bottleneck());
         }

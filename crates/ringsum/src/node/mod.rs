@@ -5,10 +5,13 @@
 //! everything that follows from the change happen before it returns.
 
 mod compute;
+mod donation;
 mod drive;
+mod gift;
 mod probe;
 mod serve;
 mod slow_link;
+mod vitals;
 mod watch;
 
 use std::collections::VecDeque;
@@ -23,8 +26,9 @@ use tokio::runtime::Handle;
 use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
 
-use self::serve::Donation;
+use self::donation::Donation;
 use self::slow_link::SlowLink;
+use self::vitals::Vitals;
 use self::watch::Watch;
 use crate::config::Config;
 use crate::engine::{Finished, Routing, Run, Submission, Workspace};
@@ -32,17 +36,19 @@ use crate::entry::{self, CatchUp};
 use crate::error::Error;
 use crate::history::{History, Turn};
 use crate::log::Level;
-use crate::net::{Door, Frame, Links, Phone, Pool};
+use crate::net::{Door, Frame, Links, Phone, Pool, Visitor};
 use crate::registry::Registry;
-use crate::status::Vitals;
+use crate::terms::Terms;
 
 pub struct Node {
     pub config: Config,
     pub layout: Layout,
+    /// Of our [`Terms`].
+    fingerprint: u64,
     pub phone: Phone,
     pub registry: Registry,
     pub bytes_sent: AtomicU64,
-    /// In answer to calls, and in probes.
+    /// On errands, which are answers to calls, and probes.
     pub errand_bytes_sent: AtomicU64,
     /// Of chunks and errands.
     bytes_received: AtomicU64,
@@ -96,9 +102,17 @@ pub struct State {
     /// We are leaving, or are being handed a residual, and so take no other.
     pub refuses_gifts: bool,
     pub write_offs: VecDeque<WriteOff>,
-    pub vitals: Vitals,
+    vitals: Vitals,
     pub slow_link: SlowLink,
     watch: Watch,
+}
+
+impl State {
+    /// Whether we have a seat, and all that the ring has committed.
+    pub fn is_level(&self) -> bool {
+        let caught_up = self.member.position().turn >= self.member.record().start.turn;
+        self.member.place().is_some() && caught_up && !self.catch_up.needs_snapshot
+    }
 }
 
 /// How far the residual has been brought into line with the current record.
@@ -138,11 +152,7 @@ pub struct Parts {
 
 impl Node {
     /// Must be called inside the runtime that is to run its tasks.
-    pub fn start(
-        parts: Parts,
-        record: Arc<Record>,
-        visitors: Vec<crate::net::Visitor>,
-    ) -> Arc<Self> {
+    pub fn start(parts: Parts, record: Arc<Record>, visitors: Vec<Visitor>) -> Arc<Self> {
         let Parts { config, workspace, phone, registry, door } = parts;
         let layout = workspace.codec.layout().clone();
         let mut member =
@@ -180,6 +190,7 @@ impl Node {
             };
             Self {
                 compute_threads: compute::thread_count(&config, &layout),
+                fingerprint: Terms::of(&config).fingerprint(),
                 config,
                 layout,
                 phone,

@@ -68,7 +68,8 @@ impl Residual {
         Ok(Self { slots: [first, second], current: None, gift, home })
     }
 
-    /// The versions that we could produce, the latest known to have committed first.
+    /// The versions that we could produce, the latest known to have committed first. If none is
+    /// known to have, zero comes first.
     pub fn holdings(&mut self) -> Vec<Stamp> {
         let mut held = Vec::from_iter(
             self.slots.iter_mut().filter_map(|slot| Some((slot.is_committed(), slot.stamp()?))),

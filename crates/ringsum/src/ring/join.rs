@@ -19,6 +19,8 @@ use crate::registry::Registry;
 
 /// Above this many values, sending and receiving each need a thread to fill a fast link.
 const TWO_NETWORK_THREADS_ABOVE: usize = 1 << 28;
+const NO_DONOR: &str =
+    "no member has handed over its state, which each does only inside a call to ringsum";
 
 impl Ring {
     /// Returns once the job's first ring has formed. If the job is already running, returns once
@@ -86,13 +88,14 @@ impl Ring {
             if !state.catch_up.needs_snapshot && state.settling == Settling::Done {
                 // A child that found us slow has asked another.
                 let since = has_state_since.get_or_insert_with(Instant::now);
-                let still_asked = state.donation.is_being_fetched() || since.elapsed() < config.dial_timeout();
+                let still_asked =
+                    state.donation.is_being_fetched() || since.elapsed() < config.dial_timeout();
                 if state.donation.given >= children || !still_asked {
                     return Some(Ok(()));
                 }
             }
             (Instant::now() >= deadline).then(|| {
-                let why = state.trouble().unwrap_or_else(|| "no member has handed over its state, which each does only inside a call to ringsum".to_owned());
+                let why = state.trouble().unwrap_or_else(|| NO_DONOR.to_owned());
                 let (job, seconds) = (&config.job, config.join_timeout.as_secs_f64());
                 Err(Error::Join(format!("could not join job '{job}' within {seconds} s: {why}")))
             })

@@ -9,14 +9,14 @@ use std::time::{Duration, Instant};
 use ringsum_protocol::{Account, Worker};
 use serde_bytes::ByteBuf;
 
-use super::step::Patience;
+use super::wait_limit::WaitLimit;
 use super::{Caller, Model, POLL_EVERY, Ring};
 use crate::error::Error;
 use crate::net::{Answer, Ask, BULK_BYTES};
 use crate::node::{Node, Settling};
 
 /// How long an heir has to get its record written, before another is tried.
-const HEIR_PATIENCE: Duration = Duration::from_secs(5);
+const HEIR_TIMEOUT: Duration = Duration::from_secs(5);
 
 impl Ring {
     /// Hands the residual to a member that stays, and ends this worker. After an error it has not
@@ -24,7 +24,7 @@ impl Ring {
     pub fn leave(&self, caller: &mut dyn Caller) -> Result<(), Error> {
         let node = &self.node;
         self.withdraw(&mut node.state.lock());
-        let mut patience = Patience::new(self);
+        let mut limit = WaitLimit::new(&self.node.config);
         self.wait(caller, Model::Unknown, |state| {
             // Once a record has passed our turn, it names the residual that counts.
             let passed = state.member.position().turn < state.member.record().start.turn;
@@ -33,7 +33,7 @@ impl Ring {
                     state.refuses_gifts = true;
                     Some(Ok(()))
                 }
-                false => patience.run_out(state).map(Err),
+                false => limit.reached(state).map(Err),
             }
         })?;
 
@@ -44,10 +44,11 @@ impl Ring {
             match record.find(&node.me().name) {
                 None if state.settling == Settling::Done => Some(Ok(())),
                 _ if offering.is_finished() => {
-                    let why = "no member stays to take this worker's residual; if the job is over, call close()";
+                    let why = "no member stays to take this worker's residual; if the job is \
+                               over, call close()";
                     Some(Err(Error::StepAborted(why.to_owned())))
                 }
-                _ => patience.run_out(state).map(Err),
+                _ => limit.reached(state).map(Err),
             }
         });
         offering.abort();
@@ -68,7 +69,7 @@ async fn offer_residual(node: Arc<Node>) {
             (Some(heir), Some(stamp))
                 if send_residual(&node, heir, stamp.account).await.is_some() =>
             {
-                _ = tokio::time::timeout(HEIR_PATIENCE, left_out(&node, heir)).await;
+                _ = tokio::time::timeout(HEIR_TIMEOUT, left_out(&node, heir)).await;
                 taken = Instant::now();
             }
             _ => tokio::time::sleep(Duration::from_millis(50)).await,

@@ -3,7 +3,9 @@
 mod checkpoint;
 mod join;
 mod leave;
+mod snapshot;
 mod step;
+mod wait_limit;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -136,8 +138,8 @@ impl Ring {
         let mut state = self.node.state.lock();
         let mut polled = Instant::now();
         loop {
-            let errands = model == Model::AtRest && state.failure.is_none();
-            if errands {
+            let at_rest = model == Model::AtRest && state.failure.is_none();
+            if at_rest {
                 state.catch_up.caller_seen = Some(Instant::now());
                 self.load_model(&mut state, caller)?;
                 self.donate_model(&mut state, caller)?;
@@ -148,7 +150,7 @@ impl Ring {
             if let Some(failure) = &state.failure {
                 return Err(failure.clone());
             }
-            if !(errands && state.has_errand()) {
+            if !(at_rest && state.needs_model()) {
                 self.node.news.wait_until(&mut state, polled + POLL_EVERY);
             }
             if polled.elapsed() >= POLL_EVERY {
@@ -157,61 +159,6 @@ impl Ring {
                 polled = Instant::now();
             }
         }
-    }
-
-    fn donate_model(
-        &self,
-        state: &mut MutexGuard<'_, State>,
-        caller: &mut dyn Caller,
-    ) -> Result<(), Error> {
-        if !state.may_donate() {
-            return Ok(());
-        }
-        let position = state.seen;
-        let codec = self.node.workspace.read().save_state(position.step);
-        let model = MutexGuard::unlocked(state, || caller.save_state());
-        state.donation.awaits_model = false;
-        let ring = state.member.record().ring;
-        state.donation.offer(ring, position, codec, model.map_err(Error::Caller)?);
-        Ok(())
-    }
-
-    fn load_model(
-        &self,
-        state: &mut MutexGuard<'_, State>,
-        caller: &mut dyn Caller,
-    ) -> Result<(), Error> {
-        let Some(copy) = state.catch_up.snapshot.clone() else { return Ok(()) };
-        state.submission = None;
-        MutexGuard::unlocked(state, || {
-            if self.node.config.shares_model {
-                caller.load_state(&copy.model).map_err(Error::Caller)?;
-            }
-            self.node
-                .workspace
-                .write()
-                .load_state(copy.position.step, &copy.codec)
-                .map_err(Error::Failed)
-        })?;
-        state.member.caught_up(copy.position);
-        (state.seen, state.outcome) = (copy.position, None);
-        (state.catch_up.snapshot, state.catch_up.needs_snapshot) = (None, false);
-        self.node.lagging.notify_one();
-        self.node.follow_up(state);
-        Ok(())
-    }
-}
-
-impl State {
-    /// The caller's model must be that of the ring's next turn, and our vote on that turn, which
-    /// asks the ring to keep it for the newcomer, must be still to come.
-    fn may_donate(&self) -> bool {
-        let in_time = !self.member.in_doubt() || self.member.is_stopped();
-        self.donation.awaits_model && self.is_level() && self.outcome.is_none() && in_time
-    }
-
-    fn has_errand(&self) -> bool {
-        self.catch_up.snapshot.is_some() || self.may_donate()
     }
 }
 

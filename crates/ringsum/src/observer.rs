@@ -8,10 +8,10 @@ use ringsum_protocol::{Account, Incarnation, Record, Worker};
 use ringsum_secure::{Secret, random};
 use ringsum_store::StoreError;
 
-use super::{AbsenteeView, MemberView, RingView, Status, Unanswered, WriteOffView};
 use crate::entry::{first_answer, shuffled};
 use crate::net::{Answer, Ask, DialError, Identity, Phone};
 use crate::registry::Registry;
+use crate::status::{AbsenteeView, MemberView, RingView, Status, Unanswered, WriteOffView};
 
 const MEMBERS_TRIED: usize = 8;
 const CALL_TIMEOUT: Duration = Duration::from_secs(2);

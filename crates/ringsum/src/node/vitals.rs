@@ -5,11 +5,10 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use ringsum_codec::Layout;
 use ringsum_protocol::{Flow, Summary, Traffic};
 
-use super::{Pulse, Sample};
-use crate::node::{Node, Outcome, State};
+use super::{Node, Outcome, State};
+use crate::status::{Pulse, Sample};
 
 const STEPS_KEPT: usize = 32;
 /// A step or a flow with fewer bytes than this takes the time of its hops, and says nothing of links.
@@ -33,7 +32,7 @@ struct Kept {
 }
 
 impl Vitals {
-    pub fn note(&mut self, step: u64, outcome: &Outcome, layout: &Layout, now: Duration) {
+    pub fn note(&mut self, step: u64, outcome: &Outcome, now: Duration) {
         let period = now - std::mem::replace(&mut self.last_commit, now);
         let Some(summary) = outcome.summary.filter(|_| outcome.turn.refusal.is_none()) else {
             return;
@@ -41,9 +40,7 @@ impl Vitals {
         if self.recent.len() == STEPS_KEPT {
             self.recent.pop_front();
         }
-        // A count of frames can outweigh a whole gradient.
-        let rounded = outcome.measures.iter().zip(layout.tensors()).filter(|(_, spec)| !spec.exact);
-        let sum_energy = rounded.map(|(measure, _)| measure.sum_energy).sum();
+        let sum_energy = outcome.measures.iter().map(|measure| measure.sum_energy).sum();
         let members = outcome.turn.members.clone();
         self.recent.push_back(Kept { step, period, members, summary, sum_energy });
     }
@@ -70,7 +67,7 @@ impl Kept {
 
 impl Node {
     /// What we have sent since our last vote.
-    pub(crate) fn traffic(&self, state: &mut State) -> Traffic {
+    pub(super) fn traffic(&self, state: &mut State) -> Traffic {
         let totals = [&self.bytes_sent, &self.errand_bytes_sent].map(|count| count.load(Relaxed));
         let told = std::mem::replace(&mut state.vitals.bytes_told, totals);
         let (sent_bytes, errand_bytes) = (totals[0] - told[0], totals[1] - told[1]);
@@ -85,7 +82,7 @@ impl Node {
         Traffic::new(sent_bytes, errand_bytes, flows)
     }
 
-    pub(crate) fn pulse(&self, state: &State, now: Duration) -> Pulse {
+    pub(super) fn pulse(&self, state: &State, now: Duration) -> Pulse {
         let (member, vitals) = (&state.member, &state.vitals);
         let position = member.position().max(member.record().start);
         let tensors = 0..self.layout.tensors().len();

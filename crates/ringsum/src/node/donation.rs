@@ -1,0 +1,95 @@
+//! Gives a snapshot, which is our model and codec between two turns, to a worker that cannot replay.
+//!
+//! Only the caller can save its model, so a snapshot with one waits for the caller's next call.
+
+use std::time::{Duration, Instant};
+
+use ringsum_protocol::{Position, RingId};
+
+use super::{Node, State};
+use crate::net::{BULK_BYTES, SnapshotHeader};
+
+/// A newcomer that has not called for this long has caught up, or has gone.
+const WANTED_FOR: Duration = Duration::from_secs(30);
+/// A snapshot that nobody has fetched from for this long is let go.
+const OFFERED_FOR: Duration = Duration::from_secs(3);
+
+#[derive(Default)]
+pub struct Donation {
+    /// When a worker that will have to replay last called.
+    wanted: Option<Instant>,
+    model_asked_for: Option<Instant>,
+    /// A newcomer waits for our caller to save its model.
+    pub awaits_model: bool,
+    offer: Option<Offer>,
+    /// How many snapshots have been fetched to the end.
+    pub given: usize,
+}
+
+struct Offer {
+    header: SnapshotHeader,
+    bytes: Vec<u8>,
+    fetched: Instant,
+}
+
+impl Donation {
+    pub(super) fn note_replayer(&mut self) {
+        self.wanted = Some(Instant::now());
+    }
+
+    /// Whether the ring should keep history for a worker that no record lists yet.
+    pub fn is_wanted(&self) -> bool {
+        self.wanted.is_some_and(|at| at.elapsed() < WANTED_FOR)
+    }
+
+    pub fn is_being_fetched(&self) -> bool {
+        self.awaits_model || self.offer.is_some()
+    }
+
+    pub fn offer(&mut self, ring: RingId, position: Position, codec: Vec<u8>, model: Vec<u8>) {
+        let (id, codec_bytes) = (ringsum_secure::random(), codec.len());
+        let mut bytes = model;
+        bytes.extend(codec);
+        let header = SnapshotHeader { id, ring, position, codec_bytes, bytes: bytes.len() };
+        self.offer = Some(Offer { header, bytes, fetched: Instant::now() });
+    }
+
+    pub(super) fn part(&mut self, id: u64, offset: usize) -> Option<Vec<u8>> {
+        let offer = self.offer.as_mut().filter(|offer| offer.header.id == id)?;
+        let rest = offer.bytes.get(offset..).unwrap_or_default();
+        offer.fetched = Instant::now();
+        self.given += usize::from(rest.len() <= BULK_BYTES);
+        Some(rest[..rest.len().min(BULK_BYTES)].to_vec())
+    }
+
+    pub(super) fn expire(&mut self) {
+        self.offer.take_if(|offer| offer.fetched.elapsed() >= OFFERED_FOR);
+        self.awaits_model &= self.model_asked_for.is_some_and(|at| at.elapsed() < WANTED_FOR);
+    }
+}
+
+impl Node {
+    /// A snapshot as of `turn` or later, if we have one yet. Without `model`, it is of this very turn.
+    pub(super) fn snapshot(
+        &self,
+        state: &mut State,
+        model: bool,
+        turn: u64,
+    ) -> Option<SnapshotHeader> {
+        let (ring, position) = (state.member.record().ring, state.member.position());
+        let donation = &mut state.donation;
+        let is_stale = |at: Position| at.turn < turn || (!model && at != position);
+        donation.offer.take_if(|offer| is_stale(offer.header.position));
+        if model {
+            donation.model_asked_for = Some(Instant::now());
+            donation.awaits_model = donation.offer.is_none();
+            self.news.notify_all();
+        } else if donation.offer.is_none() {
+            let codec = self.workspace.try_read()?.save_state(position.step);
+            donation.offer(ring, position, codec, Vec::new());
+        }
+        let offer = donation.offer.as_mut()?;
+        offer.fetched = Instant::now();
+        Some(SnapshotHeader { ring, ..offer.header })
+    }
+}

@@ -1,0 +1,64 @@
+//! Saving the caller's model for another worker, and loading another's into it.
+
+use parking_lot::MutexGuard;
+
+use super::{Caller, Ring};
+use crate::error::Error;
+use crate::node::State;
+
+impl Ring {
+    pub(super) fn donate_model(
+        &self,
+        state: &mut MutexGuard<'_, State>,
+        caller: &mut dyn Caller,
+    ) -> Result<(), Error> {
+        if !state.may_donate() {
+            return Ok(());
+        }
+        let position = state.seen;
+        let codec = self.node.workspace.read().save_state(position.step);
+        let model = MutexGuard::unlocked(state, || caller.save_state());
+        state.donation.awaits_model = false;
+        let ring = state.member.record().ring;
+        state.donation.offer(ring, position, codec, model.map_err(Error::Caller)?);
+        Ok(())
+    }
+
+    pub(super) fn load_model(
+        &self,
+        state: &mut MutexGuard<'_, State>,
+        caller: &mut dyn Caller,
+    ) -> Result<(), Error> {
+        let Some(snapshot) = state.catch_up.snapshot.clone() else { return Ok(()) };
+        state.submission = None;
+        MutexGuard::unlocked(state, || {
+            if self.node.config.shares_model {
+                caller.load_state(&snapshot.model).map_err(Error::Caller)?;
+            }
+            self.node
+                .workspace
+                .write()
+                .load_state(snapshot.position.step, &snapshot.codec)
+                .map_err(Error::Failed)
+        })?;
+        state.member.caught_up(snapshot.position);
+        (state.seen, state.outcome) = (snapshot.position, None);
+        (state.catch_up.snapshot, state.catch_up.needs_snapshot) = (None, false);
+        self.node.lagging.notify_one();
+        self.node.follow_up(state);
+        Ok(())
+    }
+}
+
+impl State {
+    /// The caller's model must be that of the ring's next turn, and our vote on that turn, which
+    /// asks the ring to keep it for the newcomer, must be still to come.
+    fn may_donate(&self) -> bool {
+        let in_time = !self.member.in_doubt() || self.member.is_stopped();
+        self.donation.awaits_model && self.is_level() && self.outcome.is_none() && in_time
+    }
+
+    pub(super) fn needs_model(&self) -> bool {
+        self.catch_up.snapshot.is_some() || self.may_donate()
+    }
+}

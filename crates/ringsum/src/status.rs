@@ -1,0 +1,101 @@
+//! A job as seen from outside. python/ringsum/watch/status.py mirrors these types, and explains them.
+//!
+//! Each commit tells every member the whole ring's figures. So an [`Observer`](crate::Observer) needs one read of the
+//! store and one call to any member, however large the job.
+
+use std::net::SocketAddr;
+
+use ringsum_protocol::Reason;
+use serde::{Deserialize, Serialize};
+
+#[derive(Default, Serialize)]
+pub struct Status {
+    pub ring: Option<RingView>,
+    /// `None` if no member answers.
+    pub pulse: Option<Pulse>,
+    pub lobby: Option<LobbyView>,
+    pub unanswered: Vec<Unanswered>,
+}
+
+/// From the record.
+#[derive(Serialize)]
+pub struct RingView {
+    pub number: u32,
+    pub workers: usize,
+    pub min_workers: usize,
+    pub members: Vec<MemberView>,
+    pub absent: Vec<AbsenteeView>,
+    pub write_offs: Vec<WriteOffView>,
+}
+
+#[derive(Serialize)]
+pub struct MemberView {
+    pub name: String,
+    pub rack: String,
+    pub address: SocketAddr,
+    pub slow: bool,
+}
+
+#[derive(Serialize)]
+pub struct AbsenteeView {
+    pub name: String,
+    pub rack: String,
+    pub address: SocketAddr,
+    pub reason: Reason,
+    pub why: String,
+    pub since_step: u64,
+    pub ever_counted: bool,
+}
+
+#[derive(Serialize)]
+pub struct WriteOffView {
+    pub worker: String,
+    pub norm: f64,
+    pub step: u64,
+}
+
+#[derive(Serialize)]
+pub struct Unanswered {
+    pub name: String,
+    pub address: SocketAddr,
+    pub gone: bool,
+    pub why: String,
+}
+
+/// From the host of a job that is still forming.
+#[derive(Serialize, Deserialize)]
+pub struct LobbyView {
+    pub workers: usize,
+    pub present: Vec<String>,
+    pub quarrel: Option<String>,
+}
+
+/// From one member.
+#[derive(Serialize, Deserialize)]
+pub struct Pulse {
+    pub step: u64,
+    pub refusals: u64,
+    pub seconds_since_commit: f32,
+    pub schedule: String,
+    pub bits: u8,
+    pub changing: bool,
+    pub blocked: Option<String>,
+    pub awaited: Vec<String>,
+    pub silent: Vec<String>,
+    /// Oldest first.
+    pub recent: Vec<Sample>,
+}
+
+/// One step, over all its members.
+#[derive(Serialize, Deserialize)]
+pub struct Sample {
+    pub step: u64,
+    pub period_s: f32,
+    pub exposed_s: f32,
+    pub compression: f32,
+    pub error: f64,
+    pub residual: f64,
+    pub last_in: String,
+    pub late_s: f32,
+    pub bottleneck: Option<(String, String)>,
+}

@@ -25,14 +25,36 @@ token bucket, which is 72 KiB or a millisecond of traffic, whichever is more: at
 
 Drawing heavy-tailed numbers costs 48 ns each, which is a minute for 1.2e9. Instead each worker
 draws 1 MiB of noise once, and each step multiplies pieces of it, from random offsets, by the scales
-of the model's rows: 1.1 s for 1.2e9 values, and 4 ms for 3e6.
+of the model's rows. That takes 0.7 to 0.85 ns a value, where filling the same memory takes 0.55. It
+took 1.1 until we shrank NumPy's buffer, through which it copied every short row.
 
 ## Checking
 
-Agreement uses a CRC of every byte of every worker's result (1.2 s for 1.2e9 values). Exact sums of
-whole gradients would move more data than the sum under test, so error and conservation use 64 runs
-of 256 values, added in float64. That makes the error an estimate, and a fault that misses all the
-runs on all workers alike goes unseen here. The tests check every value, at smaller sizes.
+Agreement uses XXH3 of every byte of every worker's result, at 0.64 ns a value (zlib's CRC took 1).
+Exact sums of whole gradients would move more data than the sum under test, so error and conservation
+use 64 runs of 256 values, added in float64. That makes the error an estimate, and a fault that misses
+all the runs on all workers alike goes unseen here. The tests check every value, at smaller sizes.
 
 The leak is measured against the root of the terms' energy. Against the sum of their sizes, one
 lost gradient among a million would be 1e-6, too near to rounding; this way it is 1e-3.
+
+## Checking a fleet
+
+At first every worker sent its samples to the conductor in every step. On one machine that went over
+Unix sockets, unnoticed. On 256 machines the benchmark did not finish. We ran it as a fleet in the lab:
+96 workers, 25 Mbit/s, etcd, 1e5 values, 13 steps of ringsum and 13 of bare TCP, on a shared machine.
+
+| | received by the conductor's host | by a middling host | a worker's whole run |
+|---|--:|--:|--:|
+| samples to the conductor, in every step | 230 MB | 2.0 MB | 140 s |
+| **books kept by each worker, and merged along a tree** | 13 MB | 1.7 MB | 18 s |
+
+Conservation is a sum over workers and steps, so each worker can add up its own samples and send them
+once, after the last step. A step then needs only the slowest time and a count of each digest. Those
+merge, so a tree in which each worker has 16 below it bounds what any link carries: 11 of those 13 MB
+are 16 sets of books for each backend, at any size of fleet. Sending samples up the same tree in every
+step would have been bounded too, but at 16 x 64 KiB would take longer than many steps.
+
+The price is that the error is now the last step's alone, and that a start which is relayed comes a
+hop's delay late, which can only lengthen the others' time. On one machine there is no tree, since
+those channels cross no link.

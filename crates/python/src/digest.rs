@@ -4,7 +4,7 @@ use numpy::{PyArrayDyn, PyArrayMethods};
 use pyo3::prelude::*;
 use xxhash_rust::xxh3::Xxh3;
 
-/// Of their bytes, in order. It is several times as fast as the hashes that come with Python.
+/// Of their bytes, in order. It keeps up with memory, which Python's own hashes do not.
 #[pyfunction]
 pub fn digest(arrays: Vec<Bound<'_, PyArrayDyn<f32>>>) -> PyResult<u64> {
     let mut hasher = Xxh3::new();

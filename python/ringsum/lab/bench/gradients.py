@@ -15,6 +15,8 @@ RUN_VALUES = 256
 _RUNS = 64
 # The noise is twice this long, and stays in the cache.
 _PIECE_VALUES = 1 << 17
+# NumPy copies rows that are shorter than its buffer before it scales them, at half as much again.
+_BUFFER_VALUES = 128
 _MODEL_SEED = 0
 
 
@@ -39,12 +41,14 @@ class Gradients:
             self._row_scales[name] = scales.astype(np.float32)
 
     def refresh(self) -> None:
+        usual = np.setbufsize(_BUFFER_VALUES)
         for name, tensor in self.tensors.items():
             scales = self._row_scales[name]
             if name == SPARSE_TENSOR:
                 scales = scales * self._touched_rows(len(scales))
             if tensor.size:
                 self._fill(tensor.reshape(len(scales), -1), scales)
+        np.setbufsize(usual)
 
     def _fill(self, matrix: Floats, scales: Floats) -> None:
         rows, columns = matrix.shape

@@ -35,11 +35,15 @@ def _time_against_workers(axes: Axes, result: RowResult) -> None:
         if counts := [n for n in SCALING_WORKERS if f"{n}{suffix}" in result.runs]:
             seconds = [result.figure(f"{n}{suffix}", "median_seconds") for n in counts]
             axes.plot(counts, seconds, marker="o", label=f"ringsum{suffix}")
-    floors = {
-        runs[0]["job"]["workers"]: runs[0]["median_seconds"] / runs[0]["floor_multiple"]
-        for runs in result.runs.values()
-    }
-    axes.plot(list(floors), list(floors.values()), "--", color="0.5", label="wire floor")
+    counts = [n for n in SCALING_WORKERS if str(n) in result.runs]
+    floors = [
+        result.figure(str(n), "median_seconds") / result.figure(str(n), "floor_multiple")
+        for n in counts
+    ]
+    axes.plot(counts, floors, "--", color="0.5", label="wire floor")
+    cores = result.machine["cores"]
+    busy = [n * result.figure(str(n), "cpu_seconds") / cores for n in counts]
+    axes.plot(counts, busy, ":", color="0.5", label=f"all workers' CPU time over {cores} cores")
     axes.set_xscale("log")
     axes.set_xticks(SCALING_WORKERS, labels=[str(count) for count in SCALING_WORKERS])
     axes.minorticks_off()

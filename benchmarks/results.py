@@ -20,7 +20,7 @@ BASELINE_SUFFIX = " (baseline)"
 
 @dataclass
 class RowResult:
-    machine: dict[str, object]
+    machine: dict[str, Any]
     commands: dict[str, str] = field(default_factory=dict)
     runs: dict[str, list[Run]] = field(default_factory=dict)
     failed: list[str] = field(default_factory=list)
@@ -62,7 +62,7 @@ def measure(row: Row, repeats: int, peers: bool, baseline_python: Path | None) -
     return result
 
 
-def _describe_machine() -> dict[str, object]:
+def _describe_machine() -> dict[str, Any]:
     git = ["git", "describe", "--always", "--dirty"]
     return {
         "commit": subprocess.run(git, capture_output=True, text=True).stdout.strip(),

@@ -39,3 +39,24 @@ cores, and adds the last chunk's journey. We first thought of fitting a formula 
 workers, but uneven racks and the bits of each hop are already in the plan, so nothing is fitted but the
 CPU's costs. Where the wire is the limit it gave 2.91 s for a run of 2.92 s (256 workers, 20 Mbit/s).
 [docs/benchmarks.md](../docs/benchmarks.md) has its error elsewhere.
+
+Where cores were the limit, it was first out by -42% to -52%. We suspected its costs for sockets, TLS
+and the kernel, and took each cost apart from differences between a worker's CPU times in the lab, on a
+Xeon that other work shared. None of these runs is a published row.
+
+| runs, at 16 workers | CPU a step, ms | gives |
+|---|---|---|
+| 1e6 values, as a speech model and as one tensor | 12.1, 9.3 | 8 us a tensor |
+| 12e6 and 48e6 values, in the same 256 chunks | 54.7, 145.8 | 2.53 ns a value with its bytes; the rest is 45 us a message |
+| 6e6 values at 32 bits, so without the codec | 94.1 | 1.35 ns a byte |
+| the codec's own benchmark | | 1.9 ns a value, which is also what the rows above leave |
+
+The suspicion was wrong: the model had 40 us and 1.5 ns, and lacked only the tensors. Its fault was that
+a slower core made only the codec slower, and that we gave it the codec's speed on an idle machine. With
+all its cores busy, the EPYC takes 1.8 to 2.2 times the Xeon's time in every run, whether values or
+messages are most of the work. So one number, the slowness, now scales all four costs, and `--measure`
+takes it with a worker on every core. On loopback the Xeon itself takes 0.79 of the model's time, which
+`--measure` allows for. It has not been tried on another machine.
+
+We left out a term for memory, which a busy machine's CPU time already holds, and a smooth maximum of
+links and cores, whose shape could only have been fitted to the rows that are meant to test it.

@@ -1,5 +1,7 @@
 """`ringsum plan` counts what a real step sends, and blames the right resource."""
 
+import json
+import os
 import subprocess
 import sys
 
@@ -19,9 +21,25 @@ def test_the_forecast_counts_the_bytes_that_are_really_sent(job: Job, schedule: 
 
 @pytest.mark.parametrize(
     ("options", "limit"),
-    [("", "links"), ("--oversubscription 32", "uplinks"), ("--cores 1", "cores")],
+    [
+        ("", "links"),
+        ("--oversubscription 32", "uplinks"),
+        ("--cores 1", "cores"),
+        ("--slowness 2", "cores"),
+    ],
 )
 def test_the_command_names_what_limits_the_reference_job(options: str, limit: str) -> None:
     arguments = f"plan -n 256 --values 1.2e9 --rate 10gbit {options}".split()
     output = subprocess.check_output([sys.executable, "-m", "ringsum", *arguments], text=True)
     assert f"limited by  {limit} (" in output
+
+
+def test_a_measured_slowness_scales_every_cost_of_the_cpu() -> None:
+    cores = ",".join(map(str, sorted(os.sched_getaffinity(0))[:2]))
+    command = ["taskset", "-c", cores, sys.executable, "-m", "ringsum", "plan", "--json"]
+    # So few values that messages, and not the codec, are most of the cost.
+    command += ["-n256", "--values=3e6", "--rate=25mbit"]
+    usual = json.loads(subprocess.check_output(command))
+    measured = json.loads(subprocess.check_output([*command, "--measure"]))
+    assert measured["slowness"] != usual["slowness"] == 1
+    assert measured["core_seconds"] == pytest.approx(usual["core_seconds"] * measured["slowness"])

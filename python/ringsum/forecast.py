@@ -11,9 +11,12 @@ from ringsum import _core
 
 # A full Ethernet frame, and the TCP payload that it carries.
 _FRAME_OVER_PAYLOAD = 1514 / 1448
-# The CPU for a byte's TLS and TCP, at both ends together, and the same for a message.
-_SECONDS_PER_BYTE = 1.5e-9
-_SECONDS_PER_MESSAGE = 40e-6
+# What a core of an Emerald Rapids Xeon spends; journal/machines-and-scale.md has the runs.
+# A byte pays for TLS and TCP, and a message for system calls and wake-ups, at both ends together.
+_SECONDS_PER_VALUE = 1.9e-9
+_SECONDS_PER_BYTE = 1.35e-9
+_SECONDS_PER_MESSAGE = 45e-6
+_SECONDS_PER_TENSOR = 8e-6
 _VOTE_FAN_OUT = 16
 
 
@@ -23,12 +26,13 @@ class Fleet:
     values: int
     rate: float
     """Bits a second on each worker's link."""
+    tensors: int = 360
     rack_size: int = 16
     oversubscription: float = 1.0
     cores: float = 8.0
     """That each worker can spare."""
-    seconds_per_value: float = 2e-9
-    """For one core to encode and decode."""
+    slowness: float = 1.0
+    """The time that a core takes, while all its neighbours are busy too, over the Xeon's."""
     round_trip: float = 200e-6
     bits: int = 2
     schedule: str = "auto"
@@ -64,10 +68,11 @@ def forecast(fleet: Fleet) -> Forecast:
 
     seconds_per_byte = 8 * _FRAME_OVER_PAYLOAD / fleet.rate
     messages = 2 * cost.chunks * (fleet.workers - 1) / fleet.workers
-    core_seconds = (
-        fleet.values * fleet.seconds_per_value
+    core_seconds = fleet.slowness * (
+        fleet.values * _SECONDS_PER_VALUE
         + cost.mean_bytes * _SECONDS_PER_BYTE
         + messages * _SECONDS_PER_MESSAGE
+        + fleet.tensors * _SECONDS_PER_TENSOR
     )
     uplink_links = fleet.rack_size / fleet.oversubscription
     limits = {

@@ -14,12 +14,16 @@ def plan(
     workers: Annotated[int, typer.Option("--workers", "-n", min=2)],
     values: Annotated[float, typer.Option(min=1, help="In a gradient.")],
     rate: options.Rate,
+    tensors: Annotated[int, typer.Option(min=1, help="In a gradient.")] = Fleet.tensors,
     rack_size: options.RackSize = Fleet.rack_size,
     oversubscription: options.Oversubscription = Fleet.oversubscription,
     cores: Annotated[float, typer.Option(min=0.01, help="For each worker's sum.")] = Fleet.cores,
-    nanoseconds: Annotated[
-        float, typer.Option(min=0, help="For one core to encode and decode a value.")
-    ] = Fleet.seconds_per_value * 1e9,
+    slowness: Annotated[
+        float, typer.Option(min=0, help="A busy core's time over an Emerald Rapids Xeon's.")
+    ] = Fleet.slowness,
+    measure: Annotated[
+        bool, typer.Option("--measure", help="Find --slowness by keeping this machine busy.")
+    ] = False,
     round_trip_ms: Annotated[float, typer.Option(min=0)] = Fleet.round_trip * 1e3,
     backward: Annotated[float, typer.Option(min=0, help="Seconds that the sum can overlap.")] = 0,
     bits: int = Fleet.bits,
@@ -28,14 +32,19 @@ def plan(
 ) -> None:
     """Predict the time of a step, and say what limits it."""
     assert rate is not None
+    if measure:
+        from ringsum.lab.bench.slowness import measure_slowness
+
+        slowness = measure_slowness()
     fleet = Fleet(
         workers=workers,
         values=int(values),
         rate=rate,
+        tensors=tensors,
         rack_size=rack_size,
         oversubscription=oversubscription,
         cores=cores,
-        seconds_per_value=nanoseconds * 1e-9,
+        slowness=slowness,
         round_trip=round_trip_ms * 1e-3,
         bits=bits,
         schedule=schedule,
@@ -47,6 +56,7 @@ def plan(
     cost, exposed = step.cost, step.exposed(backward)
     if as_json:
         figures = {"seconds": step.seconds, "exposed_seconds": exposed, "floor_seconds": step.floor}
+        figures |= {"core_seconds": step.core_seconds, "slowness": slowness}
         typer.echo(json.dumps(figures | {"limited_by": step.limited_by, "hops": cost.hops}))
         return
 
@@ -57,7 +67,8 @@ def plan(
         "limited by": f"{step.limited_by} ({limits})",
         "exposed": f"{exposed:.3g} s, after {backward:g} s of backward pass",
         "a float32 ring": f"{step.floor * 32 / bits:.3g} s at best",
-        "each worker": f"{step.core_seconds:.2g} core-seconds a step, {cost.sockets} connections, "
+        "CPU": f"{step.core_seconds:.2g} core-seconds a step, at a slowness of {slowness:.2f}",
+        "each worker": f"{cost.sockets} connections, and "
         f"{memory_needed(values) / 1e9:.3g} GB beside its gradient",
     }
     for name, text in lines.items():

@@ -39,3 +39,10 @@ Namespaces clean themselves up, but workers and their shared memory do not. `PR_
 tied to the thread that made the child, and misses grandchildren. So a small janitor process waits
 on a pipe from the launcher; when that closes, it kills the remaining process groups and removes the
 state directory.
+
+## A lock that Ctrl-C could leave held
+
+Under load, the test that signals a launcher hung twice. The launcher and the supervisor's thread
+shared a `Condition`. Its `__enter__` is Python code, so the signal's exception could come after the
+lock was taken and before the `with` block would release it. No child was then ever reaped. Signalling
+a launcher just as its workers print hung 2 runs of 48. With a queue in place of the lock, none of 96 did.

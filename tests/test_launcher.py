@@ -5,6 +5,7 @@ import select
 import signal
 import subprocess
 import sys
+import threading
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -90,15 +91,32 @@ def test_a_coordinator_without_a_secret_refuses_to_listen_beyond_loopback(monkey
 
 
 def test_killing_together_waits_for_no_worker_before_it_strikes_the_next():
-    with Fleet(["sleep", "600"], 3) as fleet, ThreadPoolExecutor() as pool:
-        fleet.start()
+    held, released = threading.Event(), threading.Event()
+
+    def hold_the_supervisor(*line):
+        """Meanwhile, nobody is told that a worker has ended."""
+        held.set()
+        released.wait()
+
+    command = ["sh", "-c", "echo started; exec sleep 600"]
+    with Fleet(command, 3, output=hold_the_supervisor) as fleet, ThreadPoolExecutor() as pool:
         workers = list(fleet.workers.values())
-        # While this is held, nobody is told that a worker has ended.
-        with fleet.site.supervisor.exits:
+        try:
+            fleet.start()
+            held.wait()
             killing = pool.submit(kill_together, workers)
             until(lambda: all(process_state(worker.pid) == "Z" for worker in workers))
+        finally:
+            released.set()
         killing.result()
         assert [worker.returncode for worker in workers] == [-signal.SIGKILL] * 3
+
+
+def test_a_line_that_cannot_be_printed_does_not_hang_the_launcher(monkeypatch):
+    monkeypatch.setenv("PYTHONIOENCODING", "ascii")
+    done = run(r"printf '\377\nnext\n'", "-n", "1")
+    assert (done.returncode, done.stdout) == (0, "[w0] next\n")
+    assert "cannot relay" in done.stderr
 
 
 def test_a_missing_program_is_named():

@@ -78,11 +78,10 @@ class Fleet:
         for good, as a shell would give it.
         """
         waiting = [worker for worker in self.workers.values() if worker.starts]
-        exits = self.site.supervisor.exits
         first_failure = 0
         while waiting:
-            with exits:
-                ended = exits.wait_for(lambda: [w for w in waiting if not w.running])
+            while not (ended := [worker for worker in waiting if not worker.running]):
+                self.site.supervisor.exits.get()
             for worker in ended:
                 code = worker.returncode or 0
                 # Once a worker has finished, the job is over and there is no ring to come back to.

@@ -1,5 +1,6 @@
 """Starts child processes, relays their output, notices their ends, and lets none outlive us."""
 
+import logging
 import os
 import selectors
 import shutil
@@ -13,6 +14,7 @@ from collections.abc import Callable, Mapping, Sequence
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
+from queue import SimpleQueue
 from typing import IO
 
 from ringsum.lab import janitor
@@ -42,20 +44,24 @@ class Child:
 
 
 class Supervisor:
-    """One thread serves all the children, so that a thousand of them cost little."""
+    """One thread serves all the children, so that a thousand of them cost little.
+
+    It takes no lock that a launcher waits on. Ctrl-C raises at any point in the launcher's thread,
+    and so could leave that lock held, and no child would ever be reaped.
+    """
 
     def __init__(self) -> None:
         self.directory = Path(tempfile.mkdtemp(prefix="ringsum-", dir=_scratch_parent()))
         """Private scratch space, removed at the end."""
-        self.exits = threading.Condition()
-        """Notified whenever a child ends."""
+        self.exits: SimpleQueue[Child] = SimpleQueue()
+        """Each child, once it has ended."""
         self._janitor = subprocess.Popen(
             [sys.executable, "-I", "-S", janitor.__file__, self.directory],
             stdin=subprocess.PIPE,
             bufsize=0,
             start_new_session=True,
         )
-        self._children: set[Child] = set()
+        self._children: list[Child] = []
         self._selector = selectors.EpollSelector()
         self._closing = os.eventfd(0)
         self._selector.register(self._closing, selectors.EVENT_READ)
@@ -79,26 +85,23 @@ class Supervisor:
         self._tell_janitor(f"+{popen.pid}")
         pipes = [_Pipe(popen.stdout, on_line, False), _Pipe(popen.stderr, on_line, True)]
         exit_watch = os.pidfd_open(popen.pid)
-        with self.exits:
-            self._children.add(child)
-            for pipe in pipes:
-                self._selector.register(pipe.file, selectors.EVENT_READ, partial(self._relay, pipe))
-            reap = partial(self._reap, child, exit_watch, pipes)
-            self._selector.register(exit_watch, selectors.EVENT_READ, reap)
+        for pipe in pipes:
+            self._selector.register(pipe.file, selectors.EVENT_READ, partial(self._relay, pipe))
+        reap = partial(self._reap, child, exit_watch, pipes)
+        self._selector.register(exit_watch, selectors.EVENT_READ, reap)
+        self._children.append(child)
         return child
 
     def close(self) -> None:
         """Asks every child to end, kills those that don't, and removes the directory."""
-        with self.exits:
-            children = list(self._children)
-        for child in children:
+        for child in self._children:
             child.signal(signal.SIGTERM)
             child.signal(signal.SIGCONT)
         deadline = time.monotonic() + _GRACE_SECONDS
-        for child in children:
+        for child in self._children:
             if not child.ended.wait(max(0.0, deadline - time.monotonic())):
                 child.signal(signal.SIGKILL)
-        for child in children:
+        for child in self._children:
             child.ended.wait()
         os.eventfd_write(self._closing, 1)
         self._thread.join()
@@ -111,8 +114,7 @@ class Supervisor:
             for key, _ in self._selector.select():
                 if key.fd == self._closing:
                     return
-                with self.exits:
-                    key.data()
+                key.data()
 
     def _relay(self, pipe: "_Pipe") -> None:
         if not pipe.file.closed and pipe.read() == b"":
@@ -132,9 +134,8 @@ class Supervisor:
         child.popen.wait()
         self._selector.unregister(exit_watch)
         os.close(exit_watch)
-        self._children.remove(child)
         child.ended.set()
-        self.exits.notify_all()
+        self.exits.put(child)
 
     def _tell_janitor(self, line: str) -> None:
         assert self._janitor.stdin
@@ -175,9 +176,13 @@ class _Pipe:
         self.file.close()
 
     def _emit(self, line: bytes) -> None:
-        # Whoever read our output may be gone, as after `| head`. The job goes on regardless.
-        with suppress(OSError):
+        try:
             self._on_line(line.rstrip(b"\r\n").decode(errors="replace"), self._is_error)
+        except OSError:
+            pass  # Whoever read our output may be gone, as after `| head`. The job goes on.
+        except Exception:
+            # Were this thread to end, no child would be reaped, and the launcher would never end.
+            logging.getLogger("ringsum").exception("cannot relay the line %r", line)
 
 
 def _scratch_parent() -> Path | None:

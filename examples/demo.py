@@ -48,7 +48,8 @@ def work(directory):
     delivered = np.zeros(VALUES)
     with ringsum.join(SHAPES) as ring:
         while True:
-            time.sleep(COMPUTE_SECONDS)
+            # A worker that is behind is given the steps that it missed, and must gain on the rest.
+            time.sleep(0 if ring.behind else COMPUTE_SECONDS)
             weight, bias = np.split(gradient(rank, ring.next_step), [-2048])
             step = ring.allreduce(
                 {"encoder.weight": weight.reshape(2048, 2048), "encoder.bias": bias}

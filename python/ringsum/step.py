@@ -16,6 +16,8 @@ if TYPE_CHECKING:
 Array = NDArray[np.float32]
 
 _WORST_LISTED = 5
+# The energies that are measured for each tensor. All members' totals of the first two are known.
+_ERROR, _RESIDUAL, _SUM = range(3)
 
 
 class TensorReport(NamedTuple):
@@ -45,18 +47,20 @@ class Report:
     @property
     def error(self) -> float:
         """The estimated squared error of this step's sums. Later steps make up for it."""
-        return self._relative(0)
+        return self._relative(_ERROR)
 
     @property
     def residual(self) -> float:
         """The energy of all members' residuals: what has been submitted and not yet delivered."""
-        return self._relative(1)
+        return self._relative(_RESIDUAL)
 
     @property
     def last_in(self) -> tuple[str, float] | None:
         """The member that handed in its gradient last, and how many seconds after the first."""
-        summary = self._raw.summary
-        return None if summary is None else (self._raw.members[summary[2]], summary[3])
+        if self._raw.summary is None:
+            return None
+        _, _, place, seconds = self._raw.summary
+        return self._raw.members[place], seconds
 
     @cached_property
     def worst(self) -> list[TensorReport]:
@@ -68,21 +72,18 @@ class Report:
         harmed = (report for report in reports if report.error > 0)
         return heapq.nlargest(_WORST_LISTED, harmed, key=lambda report: report.error)
 
-    @property
-    def _measures(self) -> NDArray[np.float64]:
-        return self._raw.measures.reshape(-1, 3)
-
     def _relative(self, column: int) -> float:
-        totals = self._measures.sum(axis=0)
+        totals = self._raw.measures.reshape(-1, 3).sum(axis=0)
         if self._raw.summary is not None:
             energy = float(self._raw.summary[column])
         elif self.attempts:
+            # Without the members' totals, we take the others to be like us.
             energy = float(totals[column]) * len(self._raw.members)
         else:
             return math.nan
-        if totals[2] == 0:
+        if totals[_SUM] == 0:
             return math.inf if energy else 0.0
-        return energy / float(totals[2])
+        return energy / float(totals[_SUM])
 
     def __repr__(self) -> str:
         return f"Report(error={self.error:.3g}, residual={self.residual:.3g})"

@@ -23,7 +23,8 @@ logger = logging.getLogger("ringsum")
 T = TypeVar("T")
 Outcome = Step | BadInput
 Notes = Mapping[str, Array]
-"""Small vectors that are summed exactly. A name in brackets sorts first, and so is sent last."""
+"""Small vectors that ride in the step, summed exactly: "(weight)" in the average, which parameters
+were "(used)", and so on. A name in brackets sorts first, and so is sent last."""
 
 
 class Exchange:

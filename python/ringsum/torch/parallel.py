@@ -86,8 +86,8 @@ class DataParallel(nn.Module):
         """The next outcome, if the others reached it without us."""
         self._is_stale = False
         """The model was replaced since the last outcome, so `.grad` may hold anything."""
-        self._unfit: Exception | None = None
-        """Why an optimizer must not use `.grad`."""
+        self._objection: Exception | None = None
+        """What to raise if an optimizer is about to use `.grad`."""
 
         notes = {"(buffers)": self._shared_buffers.float_count, "(fingerprint)": FINGERPRINT_BITS}
         settings |= {"save_state": self._replica.save, "load_state": self._load, "same_start": True}
@@ -197,7 +197,9 @@ class DataParallel(nn.Module):
     @torch.compiler.disable
     def _on_gradient(self, leaf: Tensor) -> None:
         if not (self._forward_syncs and self.require_backward_grad_sync):
-            self._unfit = Unsupported("the last backward pass before a step was inside no_sync()")
+            self._objection = Unsupported(
+                "the last backward pass before a step was inside no_sync()"
+            )
             return
         if not self._in_step:
             self._begin()
@@ -208,7 +210,7 @@ class DataParallel(nn.Module):
     def _begin(self) -> None:
         self._start()
         self._in_step = True
-        self._unfit = Unsupported("the last backward pass raised, so its gradients were not summed")
+        self._objection = Unsupported("the last backward pass raised, and so was not summed")
         backward.call_at_end(self._finish)
         if self._missed is None:
             self._exchange.begin(0 if self._is_stale else self._weight, self._replica.loss_scale())
@@ -220,8 +222,8 @@ class DataParallel(nn.Module):
             self._deliver(self._missed)
             return
         for parameter in self._summed:
-            # It was used only in an earlier pass, inside no_sync().
             if parameter.grad is not None and not self._exchange.has(parameter):
+                # It was used only in an earlier pass, inside no_sync().
                 self._exchange.add(parameter, parameter.grad)
         self._deliver(self._exchange.finish(self._notes))
 
@@ -251,18 +253,19 @@ class DataParallel(nn.Module):
         self._replica.step += 1
         self._weight, self._missed, self._is_stale = 1.0, None, False
         self.last_step = outcome if isinstance(outcome, Step) else None
-        self._unfit = outcome if isinstance(outcome, BadInput) else None
-        if self._unfit is not None and self._replica.scaler is None:
-            refusal, self._unfit = self._unfit, None
-            raise refusal
+        self._objection = None
+        if isinstance(outcome, BadInput):
+            if self._replica.scaler is None:
+                raise outcome
+            self._objection = outcome
 
     @torch.compiler.disable
     def _before_update(self, optimizer: Optimizer, *_: object) -> None:
         check_optimizers([optimizer], set(self._summed))
         # A scaler calls a fused optimizer even after an overflow, and tells it so.
-        is_skipping = isinstance(self._unfit, BadInput) and hasattr(optimizer, "found_inf")
-        if self._unfit and not is_skipping and any(p.grad is not None for p in self._summed):
-            raise self._unfit
+        is_skipping = isinstance(self._objection, BadInput) and hasattr(optimizer, "found_inf")
+        if self._objection and not is_skipping and any(p.grad is not None for p in self._summed):
+            raise self._objection
 
 
 def _reusable_gradients(parameters: Sequence[nn.Parameter]) -> dict[Tensor, Tensor]:

@@ -39,3 +39,12 @@ pub enum Error {
     #[error("{0}")]
     Caller(CallerError),
 }
+
+impl Error {
+    /// The members have told us what cannot be. `what` completes "the members ...".
+    pub(crate) fn contradiction(what: String) -> Self {
+        Self::Failed(format!(
+            "the members {what}; suspect a machine's memory, or else this is a bug, so please report it"
+        ))
+    }
+}

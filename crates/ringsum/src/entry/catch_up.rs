@@ -295,6 +295,9 @@ impl Chase<'_> {
         let mut state = node.state.lock();
         match fetched {
             Ok(()) => Ok(true),
+            Err(Lacking::Disputed(turn)) => {
+                Err(Error::contradiction(format!("hold different results for turn {turn}")))
+            }
             Err(Lacking::ForNow) if !(needed && node.config.shares_model) => Ok(false),
             // What has been fetched is replayed first, since the caller may be in the middle of it.
             Err(_) if !state.catch_up.missed.is_empty() => Ok(false),

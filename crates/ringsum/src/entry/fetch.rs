@@ -25,6 +25,8 @@ pub enum Lacking {
     Forgotten,
     /// One of them may, but did not answer or was not that far yet.
     ForNow,
+    /// They hold different results for this turn, which breaks the promise of agreement.
+    Disputed(u64),
 }
 
 /// Delivers the first of these turns, and more in order for as long as there is room for them.
@@ -69,10 +71,9 @@ async fn batch(
     while let Some(pieces) = fetched.try_next().await? {
         whole.truncate(pieces.len());
         for (whole, piece) in whole.iter_mut().zip(pieces) {
-            assert_eq!(
-                whole.turn.verdict, piece.turn.verdict,
-                "two members committed different results"
-            );
+            if whole.turn.verdict != piece.turn.verdict {
+                return Err(Lacking::Disputed(piece.turn.number));
+            }
             whole.bytes.extend(piece.bytes);
         }
     }
@@ -97,13 +98,20 @@ async fn share(
         Vec::from_iter(keepers.filter(|&keeper| *keeper != phone.identity.me).take(KEEPERS_TRIED));
     for keeper in keepers {
         match phone.ask(keeper, &Ask::History { turns: turns.clone(), share }).await {
-            Ok(Answer::History { pieces, .. }) if !pieces.is_empty() => return Ok(pieces),
+            Ok(Answer::History { pieces, .. }) if are_first_of(&pieces, &turns) => {
+                return Ok(pieces);
+            }
             Ok(Answer::History { next_turn, .. }) if next_turn > turns.start => {}
             Err(DialError::Gone) => {}
             _ => lacking = Lacking::ForNow,
         }
     }
     Err(lacking)
+}
+
+fn are_first_of(pieces: &[Piece], turns: &Range<u64>) -> bool {
+    let numbers = pieces.iter().map(|piece| piece.turn.number);
+    !pieces.is_empty() && numbers.eq(turns.clone().take(pieces.len()))
 }
 
 /// A member's state between two turns.

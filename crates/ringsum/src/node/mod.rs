@@ -113,6 +113,16 @@ impl State {
         let caught_up = self.member.position().turn >= self.member.record().start.turn;
         self.member.place().is_some() && caught_up && !self.catch_up.needs_snapshot
     }
+
+    /// Takes the members' word that the ring has come this far without us.
+    pub fn catch_up_to(&mut self, position: Position) -> Result<(), Error> {
+        if self.member.place().is_some() && position.turn > self.member.record().start.turn {
+            let what = format!("claim to have reached step {} without a member", position.step);
+            return Err(Error::contradiction(what));
+        }
+        self.member.caught_up(position);
+        Ok(())
+    }
 }
 
 /// How far the residual has been brought into line with the current record.

@@ -41,7 +41,9 @@ impl Ring {
                 .load_state(snapshot.position.step, &snapshot.codec)
                 .map_err(Error::Failed)
         })?;
-        state.member.caught_up(snapshot.position);
+        state
+            .catch_up_to(snapshot.position)
+            .inspect_err(|error| self.node.fail(state, error.clone()))?;
         (state.seen, state.outcome) = (snapshot.position, None);
         (state.catch_up.snapshot, state.catch_up.needs_snapshot) = (None, false);
         self.node.lagging.notify_one();

@@ -134,18 +134,20 @@ impl Ring {
                 None => workspace.replay(position.step, &piece.bytes, self.node.threads()),
             })
         });
-        match measures {
+        let replayed = match measures {
             Some(measures) => {
-                state.catch_up.missed.pop_front();
-                state.member.caught_up(position.after(turn.ring, turn.verdict));
-                state.outcome = Some(Outcome { turn: turn.clone(), measures, summary: None });
+                state.catch_up_to(position.after(turn.ring, turn.verdict)).map(|()| {
+                    state.catch_up.missed.pop_front();
+                    state.outcome = Some(Outcome { turn: turn.clone(), measures, summary: None });
+                })
             }
             None => {
                 let why = "the codec's state is not that which the members had for";
-                if let Err(error) = state.fall_back_on_snapshot(&self.node, why) {
-                    self.node.fail(state, error);
-                }
+                state.fall_back_on_snapshot(&self.node, why)
             }
+        };
+        if let Err(error) = replayed {
+            self.node.fail(state, error);
         }
         if state.catch_up.missed.len() < 2 {
             self.node.lagging.notify_one();

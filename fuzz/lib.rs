@@ -1,5 +1,7 @@
 //! A real coordinator and a real worker on loopback, for the targets that attack them.
 
+pub mod proxy;
+
 use std::net::SocketAddr;
 use std::path::Path;
 use std::sync::LazyLock;
@@ -14,6 +16,8 @@ use tokio::io::{AsyncWriteExt, copy, sink};
 use tokio::runtime::Runtime;
 
 pub static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
+    // SAFETY: no handler is installed. Python and an ordinary Rust program do the same.
+    unsafe { libc::signal(libc::SIGPIPE, libc::SIG_IGN) };
     let mut builder = tokio::runtime::Builder::new_multi_thread();
     builder.worker_threads(1).enable_all().build().unwrap()
 });
@@ -34,8 +38,12 @@ pub fn coordinator_url() -> String {
 
 /// Founds a job whose only worker is named "w".
 pub fn join_alone(job: &str, state_dir: &Path) -> Ring {
+    Ring::join(&config(job, state_dir), &mut NoModel).unwrap()
+}
+
+pub fn config(job: &str, state_dir: &Path) -> Config {
     let forever = Duration::from_secs(3_600);
-    let config = Config {
+    Config {
         tensors: vec![TensorSpec { name: "weight".into(), shape: vec![4, 8], exact: false }],
         codec: Settings::new(2).unwrap(),
         schedule: Default::default(),
@@ -56,8 +64,7 @@ pub fn join_alone(job: &str, state_dir: &Path) -> Ring {
         state_dir: Some(state_dir.into()),
         threads: None,
         log: Log::channel().0,
-    };
-    Ring::join(&config, &mut NoModel).unwrap()
+    }
 }
 
 /// Sends `bytes`, and waits until the other end has dealt with them and hung up.

@@ -93,13 +93,9 @@ def test_a_kill_while_the_store_is_down_is_dealt_with_once_it_is_back(
     survive(replace(LOOPBACK, store=store, outage=1), ["kill-in-outage"] * 2, tmp_path)
 
 
-def test_a_kill_in_mid_commit_with_an_empty_coordinator_is_survived_or_refused_aloud(
+def test_a_kill_in_mid_commit_with_an_empty_coordinator_is_survived(
     tmp_path: Path,
 ) -> None:
-    def refused() -> bool:
-        logged = NO_RESTORATION in (tmp_path / "log.txt").read_text()
-        return logged and bool(History.read(tmp_path).entries("unknown"))
-
     with Scene(replace(LOOPBACK, bad_input=0), tmp_path, seed=0) as scene:
         scene.fleet.start()
         scene.until_whole()
@@ -111,9 +107,7 @@ def test_a_kill_in_mid_commit_with_an_empty_coordinator_is_survived_or_refused_a
             scene.until_ended([victim], "the victim to die")
             scene.fleet.store.start()
             victim.start()
-            scene.until_whole(unless=refused)
-            if refused():
-                break
+            scene.until_whole()
     assert check(tmp_path).violations == []
 
 

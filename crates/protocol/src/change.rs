@@ -4,6 +4,8 @@ use std::time::Duration;
 
 use crate::decide::Blocked;
 use crate::record::Reason;
+use crate::set::MemberSet;
+use crate::succession::Successor;
 use crate::tally::{Fault, Tally};
 
 /// Gossip is repeated this often even without news, in case a link has mended.
@@ -13,6 +15,8 @@ const PROBE_EVERY: Duration = Duration::from_millis(100);
 const HEAD_START: Duration = Duration::from_millis(250);
 /// Lets the reports of the accused overtake the accusations, where they are alive after all.
 const SETTLE: Duration = Duration::from_millis(20);
+/// How long it takes an absent worker to see that the ring has stopped, and to ask for a seat.
+const TIME_TO_ASK: Duration = Duration::from_millis(600);
 
 /// One member's view of its stopped ring.
 #[derive(Clone, Debug)]
@@ -20,8 +24,7 @@ pub struct Change {
     pub tally: Tally,
     /// The tally has news for our neighbours.
     pub unsent: bool,
-    /// Someone has said that the store is not as we last saw it.
-    pub check_store: bool,
+    pub successor: Option<Successor>,
     pub blocked: Option<Blocked>,
     me: usize,
     members: usize,
@@ -32,8 +35,6 @@ pub struct Change {
     probed: Duration,
     probes: usize,
     tried_store: Option<Duration>,
-    /// When we last saw that the store had forgotten, and its version then.
-    witnessed: Option<(Duration, u64)>,
 }
 
 impl Change {
@@ -41,7 +42,7 @@ impl Change {
         Self {
             tally: Tally::default(),
             unsent: true,
-            check_store: false,
+            successor: None,
             blocked: None,
             me,
             members,
@@ -51,7 +52,6 @@ impl Change {
             probed: now,
             probes: 0,
             tried_store: None,
-            witnessed: None,
         }
     }
 
@@ -66,8 +66,8 @@ impl Change {
         }
     }
 
-    pub fn is_complete(&self) -> bool {
-        self.complete_since.is_some()
+    pub fn absent_had_time(&self, now: Duration) -> bool {
+        self.complete_since.is_some_and(|since| now >= since + TIME_TO_ASK)
     }
 
     /// Whether to send the tally to our neighbours now. News is batched, more so in a large ring.
@@ -91,10 +91,10 @@ impl Change {
         // Multiples of the golden ratio spread evenly, and in time reach every distance.
         let distance = (self.probes as f64 * 0.618_033_988_75).fract() * self.members as f64;
         let member = (self.me + distance as usize) % self.members;
-        // A witness needs more than a report, and whoever passed that on may have died since.
-        let heard = match self.witnessed {
-            Some((_, version)) => self.tally.witnesses[&version].contains(member),
-            None => self.tally.reporters().contains(member),
+        // Whoever passed on a report may have died before it could pass on a successor.
+        let heard = match &self.successor {
+            Some(ours) => self.tally.backers[&ours.record.ring].contains(member),
+            None => self.tally.backers.is_empty() && self.tally.reporters().contains(member),
         };
         (!heard).then_some(member)
     }
@@ -103,8 +103,6 @@ impl Change {
     /// before their time comes. If it cannot, twice as many try, and so on.
     pub fn try_store(&mut self, now: Duration) -> bool {
         let due = match (self.tried_store, self.complete_since) {
-            (Some(at), _) if self.check_store => now >= at + HEAD_START,
-            (None, _) if self.check_store => true,
             (_, None) => false,
             (Some(at), _) => {
                 now >= at + HEAD_START + Duration::from_millis(20) * self.writers_ahead()
@@ -118,21 +116,18 @@ impl Change {
             }
         };
         if due {
-            (self.tried_store, self.check_store) = (Some(now), false);
+            self.tried_store = Some(now);
         }
         due
     }
 
-    /// Joins the witnesses that the store has lost the record. Returns whether to restore it now:
-    /// only witnesses get a seat, so the other reporters are given time to look for themselves.
-    pub fn witness(&mut self, version: u64, now: Duration) -> bool {
-        let reporters = self.tally.reporters();
-        let witnesses = self.tally.witnesses.entry(version).or_default();
-        if witnesses.insert(self.me) {
-            (self.unsent, self.witnessed) = (true, Some((now, version)));
-        }
-        witnesses.len() >= reporters.len()
-            || self.witnessed.is_some_and(|(at, _)| now >= at + 4 * HEAD_START)
+    /// Whether to write a successor. One that is on its way to us must not be given a rival.
+    pub fn may_write(&self) -> bool {
+        let accused = self.tally.accused();
+        let mut backers = self.tally.backers.values().flat_map(MemberSet::iter);
+        self.complete_since.is_some()
+            && self.successor.is_none()
+            && backers.all(|b| accused.contains(b))
     }
 
     /// A writer never cuts itself off, so those at the end of most cuts write last.

@@ -5,13 +5,13 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::predecessor::{Predecessor, witnesses_needed};
 use crate::record::{
-    Absentee, Account, Incarnation, Position, Quorum, Reason, Record, RingId, Seat, Worker,
-    WriteOff,
+    Absentee, Account, Attempt, Incarnation, Position, Quorum, Reason, Record, RingId, Seat,
+    Worker, WriteOff,
 };
 use crate::set::MemberSet;
-use crate::tally::{Accusation, Fault, Progress, Tally};
+use crate::succession::check_backing;
+use crate::tally::{Progress, Tally};
 
 const WRITE_OFFS_KEPT: usize = 1024;
 
@@ -51,7 +51,8 @@ pub enum Blocked {
     TooFew { present: usize, needed: usize, missing: Vec<String> },
     NobodyLevel,
     TooManySilent { silent: usize },
-    StoreForgot { witnesses: usize, members: usize },
+    StoreForgot { backers: usize, members: usize },
+    LeftOut,
     StoreUnreachable(String),
 }
 
@@ -91,11 +92,14 @@ impl fmt::Display for Blocked {
                  workers cannot take their places; mend the network or, if they are gone for \
                  good, restart the job from a checkpoint"
             ),
-            Self::StoreForgot { witnesses, members } => write!(
+            Self::StoreForgot { backers, members } => write!(
                 f,
-                "the coordinator has lost the ring's record, and the {witnesses} of {members} \
+                "the coordinator has lost the ring's record, and the {backers} of {members} \
                  members within reach cannot rule out a later one; if the others are gone for \
                  good, restart the job from a checkpoint"
+            ),
+            Self::LeftOut => f.write_str(
+                "this worker has been left out, and cannot reach any member of the ring",
             ),
             Self::StoreUnreachable(error) => write!(f, "a new ring needs the store: {error}"),
         }
@@ -113,6 +117,8 @@ pub struct Decision<'a> {
     pub version: u64,
     /// The store has lost `record`.
     pub restoring: bool,
+    /// Absent workers have had time to ask for a seat.
+    pub absent_had_time: bool,
     /// Stands in for a residual norm that no survivor heard.
     pub typical_norm: f64,
 }
@@ -120,48 +126,36 @@ pub struct Decision<'a> {
 impl Decision<'_> {
     pub fn next_record(&self) -> Result<Record, Blocked> {
         let (record, quorum) = (self.record, self.record.quorum);
-        let completion = self.completion();
-        let end = completion.as_ref().map_or_else(|| self.fate(), |&(end, _)| end);
-        let present = self.present(end)?;
+        let (end, present) = (self.fate(), self.tally.reporters());
         let candidates = self.candidates(&present);
-        if end.turn == record.start.turn {
-            self.check_predecessor()?;
-        }
-
-        let predecessor = Predecessor::new(record, |place| self.is_dead(place));
         let seats = |left_out: &BTreeMap<usize, Reason>| {
             record.members.len() - left_out.len() + candidates.len()
-        };
-        let supersedes = |left_out: &BTreeMap<usize, Reason>, leaver: Option<Incarnation>| {
-            let stay = (0..record.members.len()).filter(|place| !left_out.contains_key(place));
-            let stay = stay.map(|place| self.incarnation(place));
-            predecessor.check_superseded(stay.filter(|&worker| Some(worker) != leaver))
         };
         // A ring with a slow or doubtful member may yet commit, and no ring never does.
         let mut left_out = self.left_out(&present, end);
         for place in present.iter().filter(|&place| self.is_slow(place)) {
             left_out.entry(place).or_insert(Reason::Slow);
         }
-        let level = match completion {
-            Some((_, holders)) => holders,
-            None => self.tally.reporters_where(|r| r.position.turn >= record.start.turn),
-        };
+        let level = self.tally.reporters_where(|r| r.position.turn >= record.start.turn);
         let keeps_level = |left_out: &BTreeMap<usize, Reason>| {
             level.iter().any(|place| !left_out.contains_key(&place))
         };
-        for doubt in [Reason::Slow, Reason::Cut, Reason::Idle, Reason::Diverged] {
-            if seats(&left_out) < quorum.min_workers
-                || supersedes(&left_out, None).is_err()
-                || !keeps_level(&left_out)
-            {
+        // But one that keeps both ends of a cut may fail too soon for anyone to come to its aid.
+        let awaits_aid =
+            !self.absent_had_time && record.absent.iter().any(|a| a.reason.may_return());
+        let doubts = [Reason::Slow, Reason::Cut, Reason::Idle, Reason::Diverged];
+        for doubt in doubts.into_iter().filter(|&doubt| !(awaits_aid && doubt == Reason::Cut)) {
+            if seats(&left_out) < quorum.min_workers || !keeps_level(&left_out) {
                 left_out.retain(|_, reason| *reason != doubt);
             }
         }
-        // An empty store is restored even with a short ring, since witnesses heed nothing else.
-        if seats(&left_out) < quorum.min_workers && !self.restoring {
+        let backing =
+            check_backing(record, self.restoring, &self.likely_backers(), &self.tally.dead());
+        // More workers are no cure for a store that has forgotten.
+        if seats(&left_out) < quorum.min_workers && (backing.is_ok() || !self.restoring) {
             return Err(Blocked::too_few(record, seats(&left_out), left_out.into_keys()));
         }
-        supersedes(&left_out, None)?;
+        backing?;
         let stays = |place: usize| !left_out.contains_key(&place);
         if !keeps_level(&left_out) {
             return Err(Blocked::NobodyLevel);
@@ -171,11 +165,10 @@ impl Decision<'_> {
         if let Some((leaver, account)) = self.leaver(end)
             && stays(self.writer)
             && level.contains(self.writer)
-            && supersedes(&left_out, Some(leaver)).is_ok()
         {
             next.hand_over(leaver, account, self.incarnation(self.writer));
         }
-        next.predecessor = Some(predecessor);
+        next.restored = self.restoring;
         for candidate in candidates {
             next.admit(candidate);
         }
@@ -200,56 +193,10 @@ impl Decision<'_> {
         }
     }
 
-    /// Commits an attempt that only some witnesses are ready with, and returns those too.
-    ///
-    /// A lost record may have committed it, so it must not abort. It can commit, since a member is
-    /// ready only once all have staged and sent everything; the rest replay it. So many must be
-    /// ready that, should this record be lost as well, the next witnesses include one of them.
-    fn completion(&self) -> Option<(Position, MemberSet)> {
-        let witnesses = self.tally.witnesses.get(&self.version).filter(|_| self.restoring)?;
-        let [(sent, _), (ready, holders)] = Vec::from_iter(&self.tally.reports)[..] else {
-            return None;
-        };
-        let Progress::Ready(verdict) = ready.progress else { return None };
-        let holders =
-            MemberSet::from_iter(holders.iter().filter(|&place| witnesses.contains(place)));
-        let enough = holders.len() + witnesses_needed(self.record) > self.record.members.len();
-        (enough && (sent.position, sent.progress) == (ready.position, Progress::Sent))
-            .then(|| (ready.position.after(self.record.ring, verdict), holders))
-    }
-
-    /// The members that may have a seat in the next ring.
-    ///
-    /// A store that has lost our record may have lost a later one too. Given enough witnesses, that
-    /// ring includes one, so it never committed anything and never will. What remains to be ruled
-    /// out is that its record committed an attempt that we abort.
-    fn present(&self, end: Position) -> Result<MemberSet, Blocked> {
-        if !self.restoring {
-            return Ok(self.tally.reporters());
-        }
-        let witnesses = self.tally.witnesses.get(&self.version).cloned().unwrap_or_default();
-        let needed = witnesses_needed(self.record);
-        let sent = self.tally.reporters_where(|r| r.progress == Progress::Sent);
-        let unready = witnesses.iter().filter(|&place| sent.contains(place)).count();
-        let may_have_committed = !self.tally.dooms(end.turn) && unready < needed;
-
-        let (count, members) = (witnesses.len(), self.record.members.len());
-        if count < needed || (may_have_committed && count < members) {
-            return Err(Blocked::StoreForgot { witnesses: count, members });
-        }
-        Ok(witnesses)
-    }
-
-    /// A ring that has committed nothing must show that enough of the last ring ever heard of it.
-    fn check_predecessor(&self) -> Result<(), Blocked> {
-        let Some(predecessor) = &self.record.predecessor else { return Ok(()) };
-        let mut members = self.tally.reporters();
-        // Once the store has forgotten, the dead may have restored the last ring before they died.
-        if !self.restoring {
-            members.merge(&self.tally.accused_of(Fault::Gone));
-        }
-        let members = members.iter().map(|place| self.incarnation(place));
-        predecessor.check_superseded(members.chain(self.applicants().map(|c| c.worker.incarnation)))
+    /// A record is written only if it can take effect, since its backers can back no other.
+    fn likely_backers(&self) -> MemberSet {
+        let (tally, reporters) = (self.tally, self.tally.reporters());
+        reporters.iter().filter(|&m| !tally.has_closed(m) && !tally.backs_a_successor(m)).collect()
     }
 
     fn applicants(&self) -> impl Iterator<Item = &Candidate> {
@@ -263,25 +210,16 @@ impl Decision<'_> {
     fn candidates(&self, present: &MemberSet) -> Vec<&Candidate> {
         let mut by_name = BTreeMap::new();
         by_name.extend(self.applicants().map(|c| (c.worker.name.as_str(), c)));
-        for place in present.iter().filter(|&place| !self.has_closed(place)) {
+        for place in present.iter().filter(|&place| !self.tally.has_closed(place)) {
             by_name.remove(self.record.name(place));
         }
         by_name.into_values().collect()
-    }
-
-    fn has_closed(&self, place: usize) -> bool {
-        self.tally.excused.get(&place) == Some(&Reason::Closed)
     }
 
     fn is_slow(&self, place: usize) -> bool {
         let recovered = self.requests.contains(&Request::Recovered { of: self.incarnation(place) });
         self.tally.excused.get(&place) == Some(&Reason::Slow)
             || (self.record.members[place].slow && !recovered)
-    }
-
-    fn is_dead(&self, place: usize) -> bool {
-        let gone = |a: &Accusation| a.accused == place && a.fault == Fault::Gone;
-        self.has_closed(place) || self.tally.accusations.iter().any(gone)
     }
 
     fn incarnation(&self, place: usize) -> Incarnation {
@@ -299,10 +237,10 @@ impl Decision<'_> {
     }
 
     fn left_out(&self, present: &MemberSet, end: Position) -> BTreeMap<usize, Reason> {
-        let mut left_out = self.tally.excused.clone();
+        let (mut left_out, dead) = (self.tally.excused.clone(), self.tally.dead());
         for place in (0..self.record.members.len()).filter(|&place| !present.contains(place)) {
-            if !self.has_closed(place) {
-                let reason = if self.is_dead(place) { Reason::Died } else { Reason::Silent };
+            if !self.tally.has_closed(place) {
+                let reason = if dead.contains(place) { Reason::Died } else { Reason::Silent };
                 left_out.insert(place, reason);
             }
         }
@@ -358,7 +296,7 @@ pub fn account_of(record: &Record, worker: Incarnation, position: Position) -> O
 /// The first ring of a job, or of a job all of whose workers have restarted.
 ///
 /// If any candidate holds a residual of the `previous` record's run, that run goes on from the last
-/// sum that any of them committed. Otherwise, or if `previous` is out of date, this is a new one,
+/// sum that any of them committed. Otherwise, or if `previous` is in doubt, this is a new one,
 /// called `run`.
 pub fn found(
     candidates: &[Candidate],
@@ -369,7 +307,7 @@ pub fn found(
 ) -> Record {
     let last_sum = candidates.iter().filter_map(|c| c.holds.first()?.counted).max();
     let mut next = match (previous, last_sum) {
-        (Some(previous), Some(sum)) if sum.ring.number <= previous.ring.number => {
+        (Some(previous), Some(sum)) if previous.is_borne_out_by(sum) => {
             // An earlier restart, which its holder missed, may have undone a sum of an earlier ring.
             let (turn, step) = (sum.turn + 1, sum.step + 1);
             let after = Position { turn, step, digest: 0, last_sum: Some(sum) };
@@ -394,7 +332,7 @@ pub fn found(
             members: Vec::new(),
             absent: Vec::new(),
             write_offs: Vec::new(),
-            predecessor: None,
+            restored: false,
         },
     };
     candidates.iter().for_each(|candidate| next.admit(candidate));
@@ -408,9 +346,14 @@ fn nonce(version: u64) -> u32 {
 
 /// The edits that build the next record.
 impl Record {
+    /// Whether the last sum that anyone committed leaves no room for a later record, or a rival.
+    fn is_borne_out_by(&self, sum: Attempt) -> bool {
+        sum.ring == self.ring || (sum.ring.number < self.ring.number && !self.restored)
+    }
+
     fn emptied(&self, version: u64, start: Position) -> Self {
         let ring = RingId { number: self.ring.number + 1, nonce: nonce(version) };
-        Self { ring, start, members: Vec::new(), predecessor: None, ..self.clone() }
+        Self { ring, start, members: Vec::new(), restored: false, ..self.clone() }
     }
 
     fn hand_over(&mut self, leaver: Incarnation, gift: Account, heir: Incarnation) {

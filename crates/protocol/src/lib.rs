@@ -6,8 +6,8 @@
 //!
 //! - `ballot`: a healthy turn. Votes go up a tree, and the commit comes down.
 //! - `tally`: after a fault, members stop for good and gossip where they stood.
-//! - `decide`: from a tally to the next [`Record`], which one compare-and-swap makes true.
-//! - `predecessor`: why a store that forgets cannot bring an old ring back to life.
+//! - `decide`: from a tally to the next [`Record`], which one compare-and-swap proposes.
+//! - `succession`: when that record takes effect, so that a store that forgets can do no harm.
 //! - `change`: when to gossip, whom to probe, and whose turn it is to try the store.
 //! - `lateness`: who has yet to hand in a gradient.
 //! - `traffic`: which flow, if any, held a turn up.
@@ -19,9 +19,9 @@ mod decide;
 mod lateness;
 mod member;
 mod message;
-mod predecessor;
 mod record;
 mod set;
+mod succession;
 mod tally;
 mod traffic;
 

@@ -36,6 +36,10 @@ pub enum Body {
     Stopped(Tally),
     /// Only names the sender's ring. Records are large, so they are pulled and not flooded.
     Announce,
+    /// Asks for a later record than the sender's.
     WantRecord,
+    /// One that has taken effect.
     Record(Arc<Record>),
+    /// One that the sender backs, and that may never take effect.
+    Successor(Arc<Record>),
 }

@@ -5,8 +5,6 @@ use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
 
-use crate::predecessor::Predecessor;
-
 /// One life of a worker, from `join` to its end. A restarted worker draws a new one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Incarnation(pub u64);
@@ -178,8 +176,8 @@ pub struct Record {
     pub absent: Vec<Absentee>,
     /// The most recent, oldest first.
     pub write_offs: Vec<WriteOff>,
-    /// `None` for a ring of workers that all started together.
-    pub(crate) predecessor: Option<Predecessor>,
+    /// It was written to a store that had lost the record before it.
+    pub(crate) restored: bool,
 }
 
 impl Record {

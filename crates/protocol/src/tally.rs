@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use crate::record::{Position, Reason, Verdict};
+use crate::record::{Position, Reason, RingId, Verdict};
 use crate::set::MemberSet;
 
 /// How far a member has come in the attempt at its next turn.
@@ -57,9 +57,8 @@ pub struct Tally {
     pub sponsors: MemberSet,
     /// The residual norms of the accused and the excused, from whoever last heard them.
     pub norms: BTreeMap<usize, f64>,
-    /// For each version of a store that has lost the record, the members that have seen that for
-    /// themselves. They have promised to take no record from anyone but the store.
-    pub witnesses: BTreeMap<u64, MemberSet>,
+    /// The members that back each successor to this ring. A member backs one at most.
+    pub backers: BTreeMap<RingId, MemberSet>,
     /// Someone is waiting for the next ring.
     pub wanted: bool,
 }
@@ -81,8 +80,8 @@ impl Tally {
         for (&report, members) in &other.reports {
             grew |= self.reports.entry(report).or_default().merge(members);
         }
-        for (&version, members) in &other.witnesses {
-            grew |= self.witnesses.entry(version).or_default().merge(members);
+        for (&successor, members) in &other.backers {
+            grew |= self.backers.entry(successor).or_default().merge(members);
         }
         grew || self.entries() > entries
     }
@@ -93,7 +92,7 @@ impl Tally {
 
     /// Whether it names only places in a ring of this size.
     pub fn fits(&self, members: usize) -> bool {
-        let sets = self.reports.values().chain(self.witnesses.values()).chain([&self.sponsors]);
+        let sets = self.reports.values().chain(self.backers.values()).chain([&self.sponsors]);
         let accusations = self.accusations.iter().flat_map(|a| [&a.accused, &a.accuser]);
         let mut places = accusations.chain(self.excused.keys()).chain(self.norms.keys());
         sets.into_iter().all(|set| set.fits(members)) && places.all(|&place| place < members)
@@ -111,14 +110,28 @@ impl Tally {
         found
     }
 
-    pub fn accused_of(&self, fault: Fault) -> MemberSet {
-        self.accusations.iter().filter(|a| a.fault == fault).map(|a| a.accused).collect()
+    pub fn accused(&self) -> MemberSet {
+        self.accusations.iter().map(|accusation| accusation.accused).collect()
+    }
+
+    pub fn has_closed(&self, member: usize) -> bool {
+        self.excused.get(&member) == Some(&Reason::Closed)
+    }
+
+    /// The members whose processes are gone, or are going.
+    pub fn dead(&self) -> MemberSet {
+        let gone = self.accusations.iter().filter(|a| a.fault == Fault::Gone).map(|a| a.accused);
+        gone.chain(self.excused.keys().copied().filter(|&member| self.has_closed(member))).collect()
+    }
+
+    pub fn backs_a_successor(&self, member: usize) -> bool {
+        self.backers.values().any(|backers| backers.contains(member))
     }
 
     /// Whether every member has reported, or been found dead or silent.
     pub fn accounts_for(&self, members: usize) -> bool {
         let mut accounted = self.reporters();
-        accounted.merge(&self.accusations.iter().map(|a| a.accused).collect());
+        accounted.merge(&self.accused());
         accounted.len() == members
     }
 

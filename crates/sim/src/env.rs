@@ -69,7 +69,7 @@ impl Env {
         let scenario = Scenario::draw(&mut rng);
         Self {
             network: Network::new(scenario.latency, scenario.timing.patience),
-            store: Store::empty(rng.bits()),
+            store: Store::empty(rng.bits(), Duration::ZERO),
             scenario,
             rng,
             agenda: Agenda::default(),
@@ -115,11 +115,16 @@ impl Env {
         self.hosts[host_of(worker)].running == Some(worker)
     }
 
-    /// Whether a call from `us` to `peer` would be answered now.
-    pub fn answers(&self, peer: Incarnation, us: Incarnation) -> bool {
+    /// Whether a call from a host to `peer` would be answered now.
+    fn answers(&self, peer: Incarnation, host: usize) -> bool {
         self.is_alive(peer)
             && !self.hosts[host_of(peer)].paused.contains(&self.now())
-            && self.network.connects(host_of(us), host_of(peer), self.now())
+            && self.network.connects(host, host_of(peer), self.now())
+    }
+
+    pub fn answering_members(&self, record: &Record, host: usize) -> Vec<Incarnation> {
+        let members = record.members.iter().map(|seat| seat.worker.incarnation);
+        members.filter(|&peer| host_of(peer) != host && self.answers(peer, host)).collect()
     }
 
     /// What heartbeats and redialling would tell `us` about `peer`.

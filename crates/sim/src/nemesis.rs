@@ -172,7 +172,7 @@ impl World {
             }
             Harm::StoreForgets => {
                 let down_until = if env.rng.percent(50) { during.end } else { during.start };
-                env.store = Store { down_until, ..Store::empty(env.rng.bits()) };
+                env.store = Store::empty(env.rng.bits(), down_until);
                 if env.rng.percent(50) {
                     note!(env, "      and moves to the other side of any split");
                     env.network.move_store();

@@ -4,7 +4,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use ringsum_protocol::Seat;
+use ringsum_protocol::{Record, Seat};
 
 use crate::agenda::{Event, Input, Order};
 use crate::checker::promise;
@@ -116,31 +116,39 @@ impl World {
             && record.members.iter().all(settled)
     }
 
-    /// Nothing is promised once all members that hold the latest step are dead.
+    /// The latest record that a living worker has acted on.
+    fn known_record(&self) -> &Record {
+        let known = self.processes.values().map(|process| process.member.record());
+        let latest = known.max_by_key(|record| record.ring.number);
+        latest.unwrap_or(self.env.checker.newest_record())
+    }
+
+    /// Nothing is promised once all members that hold the latest step are dead. A worker that has
+    /// been given a seat is not a member while nobody is left to tell it so.
     fn is_dead_end(&self) -> bool {
-        let record = self.env.checker.newest_record();
+        let written = self.env.store.record.iter().chain([self.env.checker.newest_record()]);
+        let record = written.max_by_key(|record| record.ring.number).expect("there is a newest");
+        let mut seated = self.processes.values().filter(|process| process.member.place().is_some());
+        let can_be_told = seated.any(|p| p.member.record().ring.number + 1 >= record.ring.number);
         let mut living = record.members.iter().filter_map(|s| self.running(s.worker.incarnation));
-        !living.any(|process| {
-            process.member.record().ring != record.ring
-                || process.member.position().turn >= record.start.turn
+        !living.any(|process| match process.member.record().ring == record.ring {
+            true => process.member.position().turn >= record.start.turn,
+            false => can_be_told,
         })
     }
 
-    /// Nor if the store has lost a record, and its members who are dead or never heard of it may
-    /// have gone on: to a ring of their own, or with a step whose fate the rest do not know.
+    /// Nor if the store has lost the record, and enough members are dead to have gone on without
+    /// the rest. Nor if it has lost a successor too, and the living are split between that and a rival.
     fn cannot_restore(&self) -> bool {
-        let record = self.env.checker.newest_record();
+        let record = self.known_record();
         let living = record.members.iter().filter_map(|s| self.running(s.worker.incarnation));
-        let present = Vec::from_iter(living.filter(|process| process.member.record() == record));
+        let present = living.filter(|process| process.member.record().ring == record.ring).count();
         let (members, quorum) = (record.members.len(), record.quorum);
-        let others = quorum.workers.max(members + record.absent.len()) - present.len();
+        let others = quorum.workers.max(members + record.absent.len()) - present;
 
-        let outnumbered = present.len() * 2 <= members || others >= quorum.min_workers;
-        let untried = present.iter().all(|process| process.member.position() <= record.start);
-        let in_doubt = present.iter().any(|process| process.member.in_doubt());
-        self.env.store.record.is_none()
-            && present.len() < members
-            && (outnumbered || untried || in_doubt)
+        let outnumbered = present * 2 <= members || others >= quorum.min_workers;
+        let is_lost = self.env.store.has_forgotten_since(record.ring);
+        (is_lost && present < members && outnumbered) || self.env.checker.has_rivals(record.ring)
     }
 
     fn restart_job(&mut self) {

@@ -15,12 +15,18 @@ pub struct Store {
     pub record: Option<Arc<Record>>,
     /// Left by a member that found the record gone, so that newcomers can still find the ring.
     pub signpost: Option<Arc<Record>>,
+    /// What has been written to it since it was last empty.
+    written: Vec<RingId>,
     pub down_until: Duration,
 }
 
 impl Store {
-    pub fn empty(version: u64) -> Self {
-        Self { version, record: None, signpost: None, down_until: Duration::ZERO }
+    pub fn empty(version: u64, down_until: Duration) -> Self {
+        Self { version, record: None, signpost: None, written: Vec::new(), down_until }
+    }
+
+    pub fn has_forgotten_since(&self, ring: RingId) -> bool {
+        !self.written.contains(&ring)
     }
 
     pub fn look_up(&self) -> Option<Arc<Record>> {
@@ -94,9 +100,8 @@ impl Env {
             Operation::Swap { version, record, parent } => {
                 let current = version == self.store.version;
                 if current {
-                    let was_empty = self.store.record.is_none();
-                    self.stats.restorations += u64::from(was_empty);
-                    self.checker.stored(&record, parent, was_empty);
+                    self.stats.restorations += u64::from(self.store.record.is_none());
+                    self.checker.stored(&record, parent);
                     self.write_record(record);
                     self.reached(Moment::Swap);
                 }
@@ -113,6 +118,7 @@ impl Env {
     pub fn write_record(&mut self, record: Arc<Record>) {
         note!(self, "store: {}", Brief(&record));
         self.stats.records += 1;
+        self.store.written.push(record.ring);
         (self.store.version, self.store.record) = (self.rng.bits(), Some(record));
     }
 

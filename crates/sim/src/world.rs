@@ -106,8 +106,11 @@ impl World {
         if self.processes.contains_key(&host) || self.env.hosts[host].retired {
             return;
         }
-        match self.env.store.look_up().filter(|_| self.env.reaches_store(host)) {
-            Some(record) => self.start_in(host, record),
+        // The store says whom to ask. Its record may never take effect.
+        let stored = self.env.store.look_up().filter(|_| self.env.reaches_store(host));
+        let members = stored.map_or(Vec::new(), |record| self.env.answering_members(&record, host));
+        match self.env.rng.pick(&members).and_then(|member| self.running(member)) {
+            Some(process) => self.start_in(host, process.member.record().clone()),
             None => self.env.agenda.after(START_AGAIN, Event::Start(host)),
         }
     }

@@ -1,5 +1,6 @@
 use super::*;
 use crate::record::Verdict;
+use crate::tally::{Accusation, Fault};
 
 const SUM: Verdict = Verdict { digest: 7, refused: false };
 const READY: Progress = Progress::Ready(SUM);
@@ -22,6 +23,7 @@ struct Stopped {
     position: Position,
     tally: Tally,
     requests: Vec<Request>,
+    absent_had_time: bool,
 }
 
 impl Stopped {
@@ -34,7 +36,8 @@ impl Stopped {
     }
 
     fn at_start_of(record: Record) -> Self {
-        Self { position: record.start, record, tally: Tally::default(), requests: Vec::new() }
+        let (tally, requests) = Default::default();
+        Self { position: record.start, record, tally, requests, absent_had_time: false }
     }
 
     /// The first members report this progress. The rest are silent.
@@ -61,17 +64,24 @@ impl Stopped {
     }
 
     fn decide(&self, restoring: bool) -> Result<Record, Blocked> {
-        let Self { record, tally, requests, .. } = self;
-        let (writer, version, typical_norm) = (0, VERSION, 1.0);
-        Decision { record, tally, requests, writer, version, restoring, typical_norm }.next_record()
+        let decision = Decision {
+            record: &self.record,
+            tally: &self.tally,
+            requests: &self.requests,
+            writer: 0,
+            version: VERSION,
+            restoring,
+            absent_had_time: self.absent_had_time,
+            typical_norm: 1.0,
+        };
+        decision.next_record()
     }
 
     fn next(&self) -> Record {
         self.decide(false).unwrap()
     }
 
-    fn restore(mut self) -> Result<Record, Blocked> {
-        self.tally.witnesses.insert(VERSION, self.tally.reporters());
+    fn restore(&self) -> Result<Record, Blocked> {
         self.decide(true)
     }
 }
@@ -146,6 +156,16 @@ fn both_ends_of_a_cut_stay_if_the_ring_needs_them() {
 }
 
 #[test]
+fn absent_workers_get_time_to_replace_one_end_of_a_cut() {
+    let without_c = Stopped::new(3, 2).reporting(&[READY; 2]).next();
+    let ring = || Stopped::at_start_of(without_c.clone()).reporting(&[Progress::Partial; 2]);
+    let cut = || ring().accusing(0, 1, Fault::Silent);
+    assert!(matches!(cut().decide(false), Err(Blocked::TooFew { .. })));
+    assert_eq!(names(&cut().admitting(candidate("c", 2, &[])).next()), "ac");
+    assert_eq!(names(&Stopped { absent_had_time: true, ..cut() }.next()), "ab");
+}
+
+#[test]
 fn a_restarted_worker_keeps_its_residual_only_if_it_holds_the_version_that_counts() {
     let ring = || Stopped::new(3, 2).reporting(&[Progress::Sent; 2]);
     let account = ring().account();
@@ -184,33 +204,33 @@ fn newcomers_may_replace_a_dead_majority_but_not_a_silent_one() {
 }
 
 #[test]
-fn a_ring_that_most_of_the_last_never_heard_of_cannot_go_on_without_them() {
-    let grown = Stopped::new(3, 2).reporting(&[READY; 3]).admitting(candidate("ax", 10, &[]));
-    let ring = Stopped::at_start_of(grown.next()).reporting(&[Progress::Partial; 2]);
-    assert_eq!(ring.decide(false), Err(Blocked::TooManySilent { silent: 2 }));
-}
-
-#[test]
 fn an_empty_store_is_restored_by_a_majority_and_not_by_fewer() {
     let restored = Stopped::new(5, 3).reporting(&[Progress::Partial; 3]).restore();
     assert_eq!(names(&restored.unwrap()), "abc");
     let refused = Stopped::new(5, 3).reporting(&[Progress::Partial; 2]).restore();
-    assert_eq!(refused, Err(Blocked::StoreForgot { witnesses: 2, members: 5 }));
+    assert_eq!(refused, Err(Blocked::StoreForgot { backers: 2, members: 5 }));
 }
 
 #[test]
-fn an_empty_store_is_not_restored_with_an_abort_that_a_lost_record_may_have_committed() {
-    let refused = Stopped::new(3, 2).reporting(&[READY, Progress::Sent]).restore();
-    assert_eq!(refused, Err(Blocked::StoreForgot { witnesses: 2, members: 3 }));
+fn an_empty_store_is_restored_however_near_the_attempt_came_to_committing() {
+    let ring = Stopped::new(3, 2).reporting(&[READY, Progress::Sent]);
+    assert_eq!(ring.restore().unwrap().start, ring.position);
 }
 
 #[test]
-fn an_empty_store_is_restored_with_a_commit_if_most_members_are_ready() {
-    let ring = Stopped::new(5, 3).reporting(&[READY, READY, READY, Progress::Sent]);
-    let aborted = ring.next();
-    let restored = ring.restore().unwrap();
-    assert_eq!(names(&restored), "abcd");
-    assert_eq!(restored.start.turn, aborted.start.turn + 1);
+fn members_that_back_a_lost_successor_do_not_count_towards_a_rival() {
+    let mut ring = Stopped::new(3, 2).reporting(&[READY, READY]);
+    ring.tally.backers.insert(ring.next().ring, MemberSet::from_iter([1]));
+    assert_eq!(ring.restore(), Err(Blocked::StoreForgot { backers: 1, members: 3 }));
+}
+
+#[test]
+fn a_restarted_job_does_not_go_on_from_a_record_that_may_have_had_a_rival() {
+    let ring = Stopped::new(3, 2).reporting(&[Progress::Partial; 3]);
+    let founders = [candidate("a", 10, &[ring.account()])];
+    let run_after =
+        |previous| found(&founders, Some(&previous), ring.record.quorum, 2, VERSION).run;
+    assert_eq!((run_after(ring.next()), run_after(ring.restore().unwrap())), (ring.record.run, 2));
 }
 
 #[test]

@@ -1,15 +1,16 @@
-//! A member whose ring is ending: stopping, reporting, writing the next record, and entering it.
+//! A member whose ring is ending: stopping, reporting, backing the next record, and entering it.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use super::{Member, Output, Phase, StoreCall, Stored};
+use super::{Member, Output, Phase};
 use crate::ballot::{self, Ballot};
 use crate::change::Change;
-use crate::decide::{Blocked, Decision, Request, account_of};
+use crate::decide::{Blocked, Request, account_of};
 use crate::message::Body;
 use crate::record::{Incarnation, Position, Reason, Record};
+use crate::set::MemberSet;
+use crate::succession::{Successor, check_backing};
 use crate::tally::{Accusation, Fault, Progress, Report, Tally};
 
 /// How long we wait for a record that we asked for, before we ask someone else.
@@ -106,8 +107,6 @@ impl Member {
         }
         let stranger = !self.neighbours.contains(&sender);
         let Some(change) = self.stop(now) else { return };
-        let known = &change.tally.witnesses;
-        change.check_store |= tally.witnesses.keys().any(|version| !known.contains_key(version));
         change.unsent |= change.tally.merge(tally);
 
         // A probe may be the only way across a gap, so its sender becomes a neighbour.
@@ -118,6 +117,10 @@ impl Member {
         if let Some(latest) = tally.latest() {
             self.commit_if_passed(latest);
         }
+        if self.successor().is_none() && tally.backs_a_successor(sender) {
+            self.ask_for_record(self.record.members[sender].worker.incarnation, now);
+        }
+        self.enter_if_backed(now);
     }
 
     /// If someone is one turn past the attempt that we are ready with, that attempt has committed.
@@ -163,140 +166,59 @@ impl Member {
         if try_store {
             self.read_store(now);
         }
+        self.enter_if_backed(now);
     }
 
-    pub(super) fn read_store(&mut self, now: Duration) {
-        if self.store_call.is_none() {
-            let (asked_in, held_requests) = (self.record.ring, !self.requests.is_empty());
-            self.store_call = Some(StoreCall::Read { asked_in, held_requests });
-            self.store_watched = now;
-            self.outputs.push_back(Output::ReadStore);
-        }
-    }
-
-    pub(super) fn swap_store(&mut self, version: u64, record: Arc<Record>) {
-        self.store_call = Some(StoreCall::Swap(record.clone()));
-        self.outputs.push_back(Output::SwapStore { version, record });
-    }
-
-    pub fn store_read(&mut self, result: Result<Stored, String>, now: Duration) {
-        let Some(StoreCall::Read { asked_in, held_requests }) = self.store_call.take() else {
-            return;
-        };
-        self.store_is_up = held_requests && result.is_ok();
-        let Stored { version, record } = match result {
-            Ok(stored) => stored,
-            Err(error) => return self.block(Blocked::StoreUnreachable(error)),
-        };
-        let ours = self.record.ring;
-        match record {
-            Some(record) if record.run != self.record.run => {
-                if self.is_stopped() {
-                    self.outputs.push_back(Output::Replaced);
-                }
-            }
-            Some(record) if record.ring.number > ours.number => self.enter(record, now),
-            // The answer may be older than the record that reached us meanwhile.
-            _ if asked_in != ours => {}
-            Some(record) if record.ring == ours => {
-                self.store_forgot = None;
-                self.write_next_record(version, false);
-            }
-            // Ours was written to a store that then lost it, and has been done over.
-            Some(record) if record.ring.number == ours.number => self.enter(record, now),
-            _ => self.witness(version, now),
-        }
-    }
-
-    pub fn store_swapped(&mut self, result: Result<bool, String>, now: Duration) {
-        let Some(StoreCall::Swap(record)) = self.store_call.take() else { return };
-        match result {
-            Ok(true) if record.ring.number > self.record.ring.number => self.enter(record, now),
-            Ok(true) => {}
-            Ok(false) => self.read_store(now),
-            Err(error) => self.block(Blocked::StoreUnreachable(error)),
-        }
-    }
-
-    /// We have seen for ourselves that the store, at this version, has lost our record.
-    fn witness(&mut self, version: u64, now: Duration) {
-        if self.store_forgot.is_none_or(|(seen, _)| seen != version) {
-            self.store_forgot = Some((version, self.position.turn));
-        }
-        let Phase::Stopped(change) = &mut self.phase else { return };
-        self.outputs.push_back(Output::StoreForgot);
-        if change.witness(version, now) {
-            self.write_next_record(version, true);
-        }
-    }
-
-    fn write_next_record(&mut self, version: u64, restoring: bool) {
-        let Phase::Stopped(change) = &self.phase else { return };
-        if !change.is_complete() {
-            return;
-        }
-        let decision = Decision {
-            record: &self.record,
-            tally: &change.tally,
-            requests: &self.requests,
-            writer: self.place,
-            version,
-            restoring,
-            typical_norm: self.own_norm(),
-        };
-        match decision.next_record() {
-            Ok(record) => self.swap_store(version, Arc::new(record)),
-            Err(blocked) => self.block(blocked),
-        }
-    }
-
-    fn block(&mut self, why: Blocked) {
-        let Phase::Stopped(change) = &mut self.phase else { return };
-        // A worker that is cut off from everyone should blame the cut, and not the store.
-        let present = change.tally.reporters();
-        let too_few = (present.len() < self.record.quorum.min_workers).then(|| {
-            let missing = (0..self.record.members.len()).filter(|&place| !present.contains(place));
-            Blocked::too_few(&self.record, present.len(), missing)
-        });
-        change.blocked = Some(match why {
-            Blocked::StoreUnreachable(_) => too_few.unwrap_or(why),
-            _ => why,
-        });
-    }
-
-    /// `from` is in a ring that we do not know.
-    pub(super) fn heard_of_ring(&mut self, from: Incarnation, number: u32, now: Duration) {
-        if number == self.record.ring.number || self.is_witness() {
-            self.check_store(now);
-        } else if self.asked_for_record.is_none_or(|at| now >= at + ASK_AGAIN) {
+    pub(super) fn ask_for_record(&mut self, holder: Incarnation, now: Duration) {
+        if self.asked_for_record.is_none_or(|at| now >= at + ASK_AGAIN) {
             self.asked_for_record = Some(now);
-            self.reply(from, Body::WantRecord);
+            self.reply(holder, Body::WantRecord);
         }
     }
 
-    /// Another worker has shown us a record.
-    pub fn offer(&mut self, record: Arc<Record>, now: Duration) {
-        let ours = self.record.ring;
-        if record.run != self.record.run || record.ring == ours || record.ring.number < ours.number
-        {
+    /// The record that we back.
+    pub(super) fn successor(&self) -> Option<&Arc<Record>> {
+        let Phase::Stopped(change) = &self.phase else { return None };
+        change.successor.as_ref().map(|successor| &successor.record)
+    }
+
+    /// Backs `record`, unless we back another. The store held it when the `buried` were dead.
+    pub(super) fn back(&mut self, record: Arc<Record>, buried: &MemberSet, now: Duration) {
+        let (me, ring) = (self.place, record.ring);
+        let follows = ring.number.checked_sub(1) == Some(self.record.ring.number);
+        if record.run != self.record.run || !follows {
             return;
         }
-        if record.ring.number == ours.number || self.is_witness() {
-            self.check_store(now);
-        } else {
-            self.enter(record, now);
+        // Others count a member that has closed among the dead.
+        let Some(change) = self.stop(now).filter(|change| !change.tally.has_closed(me)) else {
+            return;
+        };
+        let successor = Successor { record, since: now, buried: MemberSet::default() };
+        let ours = change.successor.get_or_insert(successor);
+        if ours.record.ring == ring {
+            ours.buried.merge(buried);
+            change.unsent |= change.tally.backers.entry(ring).or_default().insert(me);
+            self.asked_for_record = None;
+            self.enter_if_backed(now);
         }
     }
 
-    fn is_witness(&self) -> bool {
-        let Phase::Stopped(change) = &self.phase else { return false };
-        change.tally.witnesses.values().any(|witnesses| witnesses.contains(self.place))
+    fn enter_if_backed(&mut self, now: Duration) {
+        let Phase::Stopped(change) = &mut self.phase else { return };
+        let Some(Successor { record, since, buried }) = &change.successor else { return };
+        let (record, backers) = (record.clone(), &change.tally.backers[&record.ring]);
+        match check_backing(&self.record, record.restored, backers, buried) {
+            Ok(()) => self.enter(record, now),
+            Err(_) if now < *since + self.timing.patience / 2 => {}
+            Err(why) if record.place_of(self.me.incarnation).is_some() => self.block(why),
+            Err(_) => self.block(Blocked::LeftOut),
+        }
     }
 
-    fn check_store(&mut self, now: Duration) {
-        match &mut self.phase {
-            Phase::Stopped(change) => change.check_store = true,
-            _ => self.read_store(now),
+    /// Another worker has shown us the record of its ring.
+    pub fn offer(&mut self, record: Arc<Record>, now: Duration) {
+        if record.run == self.record.run && record.ring.number > self.record.ring.number {
+            self.enter(record, now);
         }
     }
 
@@ -315,10 +237,15 @@ impl Member {
             self.requests.retain(|request| !matches!(request, Request::HandOver { .. }));
         }
         self.unsettled = self.in_doubt() && self.position.turn < record.start.turn;
+        let told = Vec::from_iter(self.neighbours().map(|peer| peer.incarnation));
+        self.neighbours.clear();
         self.record = record.clone();
         self.progress = Progress::Partial;
         (self.lateness, self.store_forgot, self.asked_for_record) = (None, None, None);
-        self.neighbours = BTreeSet::new();
+        // Some may be waiting for our backing, and we may be about to leave.
+        for peer in told {
+            self.reply(peer, Body::Announce);
+        }
         self.norms.retain(|&worker, _| {
             worker == self.me.incarnation || record.place_of(worker).is_some()
         });

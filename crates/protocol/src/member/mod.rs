@@ -7,6 +7,7 @@
 
 mod changing;
 mod stepping;
+mod storing;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -18,6 +19,7 @@ use crate::decide::{Blocked, Request};
 use crate::lateness::Lateness;
 use crate::message::{Body, Message};
 use crate::record::{Attempt, Incarnation, Position, Record, RingId, Worker};
+use crate::set::MemberSet;
 use crate::tally::{Progress, Report};
 
 #[derive(Clone, Copy, Debug)]
@@ -59,6 +61,9 @@ pub enum Output {
         version: u64,
         record: Arc<Record>,
     },
+    /// The store holds this later record, which may not have taken effect. Ask its members for
+    /// theirs, and [`offer`](Member::offer) that.
+    Seek(Arc<Record>),
     /// The store has lost the record, so newcomers cannot find the ring through it.
     StoreForgot,
     /// The store holds another run of this job. This one can never change its ring again.
@@ -74,10 +79,11 @@ enum Phase {
     Outside,
 }
 
+/// `dead` are the members that we knew to be dead when we called.
 #[derive(Clone, Debug)]
 enum StoreCall {
-    Read { asked_in: RingId, held_requests: bool },
-    Swap(Arc<Record>),
+    Read { asked_in: RingId, held_requests: bool, dead: MemberSet },
+    Swap { record: Arc<Record>, dead: MemberSet },
 }
 
 #[derive(Clone, Debug)]
@@ -111,7 +117,8 @@ pub struct Member {
 }
 
 impl Member {
-    /// A worker that has just started. If `record` does not seat it, it is outside until one does.
+    /// A worker that has just started. If `record` does not seat it, it is outside until one does,
+    /// and must have had `record` from another worker: that in the store may never take effect.
     pub fn new(me: Worker, timing: Timing, record: Arc<Record>, now: Duration) -> Self {
         let mut member = Self {
             me,
@@ -235,18 +242,19 @@ impl Member {
         if run != self.record.run {
             return;
         }
+        // Whoever is in a ring knows that its record has taken effect.
+        if let Some(record) = self.successor().filter(|record| record.ring == ring) {
+            self.enter(record.clone(), now);
+        }
+        let (theirs, ours) = (ring.number, self.record.ring.number);
         let sender = self.record.place_of(from).filter(|_| ring == self.record.ring);
         match (body, sender) {
             (Body::Record(record), _) => self.offer(record, now),
-            (Body::WantRecord, _) => self.reply(from, Body::Record(self.record.clone())),
-            _ if ring.number < self.record.ring.number => self.reply(from, Body::Announce),
-            (body, _) if ring != self.record.ring => {
-                // Of two rings of one number, either may be the one that the store has lost.
-                if ring.number == self.record.ring.number && !matches!(body, Body::Announce) {
-                    self.reply(from, Body::Announce);
-                }
-                self.heard_of_ring(from, ring.number, now);
+            (Body::WantRecord, _) if theirs < ours => {
+                self.reply(from, Body::Record(self.record.clone()));
             }
+            _ if theirs < ours => self.reply(from, Body::Announce),
+            _ if theirs > ours => self.ask_for_record(from, now),
             (_, None) | (Body::Announce, _) => {}
             _ if self.place().is_none() => {}
             (Body::Vote { turn, vote, norm }, Some(sender)) => {
@@ -261,6 +269,12 @@ impl Member {
                     self.announce(vote, now);
                 }
             }
+            (Body::WantRecord, Some(_)) => {
+                if let Some(record) = self.successor() {
+                    self.reply(from, Body::Successor(record.clone()));
+                }
+            }
+            (Body::Successor(record), Some(_)) => self.back(record, &MemberSet::default(), now),
             (Body::Waiting(roll), Some(_)) => self.hear_roll(&roll, now),
             (Body::Stopped(tally), Some(sender)) => self.hear_tally(sender, &tally, now),
         }

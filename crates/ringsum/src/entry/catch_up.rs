@@ -7,7 +7,7 @@ use std::collections::{HashSet, VecDeque};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use ringsum_protocol::{Candidate, Fault, Incarnation, Position, Record, Worker};
+use ringsum_protocol::{Blocked, Candidate, Fault, Incarnation, Position, Record, Worker};
 use tokio::time::timeout;
 
 use super::fetch::{self, Copy, Lacking};
@@ -132,6 +132,21 @@ pub async fn keep_up(node: &Node) {
     }
 }
 
+/// Asks the members of a record in the store for the one that they know to have taken effect.
+pub async fn seek(node: &Node, stored: &Record) {
+    let members = shuffled(stored, node.me()).into_iter().take(MEMBERS_TRIED).collect();
+    let ours = node.state.lock().member.record().ring;
+    let later = first_answer(members, |member| async move {
+        match node.phone.ask(member, &Ask::Record).await {
+            Ok(Answer::Record(record)) if record.ring.number > ours.number => Some(record),
+            _ => None,
+        }
+    });
+    if let Some(record) = later.await {
+        node.update(|state, now| state.member.offer(record, now));
+    }
+}
+
 struct Chase<'a> {
     node: &'a Node,
     shares: Shares,
@@ -231,24 +246,19 @@ impl Chase<'_> {
     /// Nobody of the ring that we know answers, but there may be a later one.
     async fn ask_store(&mut self, record: &Record) -> Result<bool, Error> {
         let stored = self.node.registry.record().await.ok().and_then(|stored| stored.record);
-        self.node.update(|state, now| {
-            match stored {
-                Some(stored)
-                    if stored.run == record.run && stored.ring.number > record.ring.number =>
-                {
-                    state.member.offer(stored, now);
-                }
-                _ if !state.catch_up.ever_listed && state.catch_up.needs_snapshot => {
-                    return Err(Error::JobGone);
-                }
-                _ => {
-                    let trouble =
-                        "this worker has been left out, and cannot reach any member of the ring";
-                    state.catch_up.trouble = Some(trouble.to_owned());
-                }
-            }
-            Ok(false)
-        })
+        let later = stored.filter(|s| s.run == record.run && s.ring.number > record.ring.number);
+        if let Some(later) = later {
+            seek(self.node, &later).await;
+        }
+        let state = &mut *self.node.state.lock();
+        if state.member.record().ring != record.ring {
+            return Ok(true);
+        }
+        if !state.catch_up.ever_listed && state.catch_up.needs_snapshot {
+            return Err(Error::JobGone);
+        }
+        state.catch_up.trouble = Some(Blocked::LeftOut.to_string());
+        Ok(false)
     }
 
     async fn fetch_snapshot(&mut self, record: &Record, contact: Worker) {

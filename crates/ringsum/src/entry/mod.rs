@@ -11,7 +11,7 @@ use futures_util::stream::{FuturesUnordered, StreamExt};
 use ringsum_protocol::{Record, Worker};
 use ringsum_secure::random;
 
-pub use self::catch_up::{CatchUp, keep_up};
+pub use self::catch_up::{CatchUp, keep_up, seek};
 pub use self::lobby::find_job;
 use crate::error::Error;
 

@@ -10,6 +10,7 @@ use ringsum_protocol::{
 
 use super::{Alarm, Node, Outcome, Ready, Settling, State};
 use crate::engine::{Done, Finished, Routing, Run};
+use crate::entry::seek;
 use crate::error::Error;
 use crate::failpoint;
 use crate::history::Turn;
@@ -66,6 +67,7 @@ impl Node {
                 let swapped = swapped.map_err(|error| error.to_string());
                 node.update(|state, now| state.member.store_swapped(swapped, now));
             }),
+            Output::Seek(record) => self.spawn(|node| async move { seek(&node, &record).await }),
             Output::StoreForgot if state.watch.should_advertise() => {
                 self.spawn(|node| async move {
                     if let Ok((version, _)) = node.registry.host().await {

@@ -39,8 +39,8 @@ pub struct Checker {
     doubled: BTreeSet<Name>,
     /// The last sum that each worker's file shows as committed.
     recorded: BTreeMap<Name, Attempt>,
-    /// Rings whose successor the store lost, and that were ended a second time.
-    ended_twice: BTreeSet<RingId>,
+    /// How many successors to each ring have been written.
+    successors: BTreeMap<RingId, usize>,
 }
 
 impl Checker {
@@ -117,10 +117,8 @@ impl Checker {
     }
 
     fn check_not_disowned(&self, attempt: Attempt) {
-        if let Some(worker) = self.disowned.get(&attempt) {
-            let excused = self.ended_twice.contains(&attempt.ring);
-            promise!("abort", excused, "{worker:?} was told that {attempt:?} did not count");
-        }
+        let told = self.disowned.get(&attempt);
+        promise!("abort", told.is_none(), "{told:?} was told that {attempt:?} did not count");
     }
 
     fn check_contributions(&self, Outcome { attempt, sum, .. }: &Outcome) {
@@ -136,8 +134,7 @@ impl Checker {
             let fresh = gradient.turn == attempt.turn;
             promise!("exactly once", fresh, "{worker:?}'s stale {gradient:?} is in {attempt:?}");
             let withdrawn = self.withdrawn.contains(&gradient.id);
-            let excused = self.ended_twice.contains(&attempt.ring);
-            promise!("abort", !withdrawn || excused, "{worker:?} took back {gradient:?}");
+            promise!("abort", !withdrawn, "{worker:?} took back {gradient:?}");
         }
         let bad = given.values().any(|contribution| contribution.gradient.bad);
         promise!("refusal", bad == sum.is_none(), "{attempt:?} had bad input: {bad}");
@@ -159,19 +156,27 @@ impl Checker {
     }
 
     /// A member of `parent` has written a record.
-    pub fn stored(&mut self, record: &Arc<Record>, parent: RingId, store_was_empty: bool) {
+    pub fn stored(&mut self, record: &Record, parent: RingId) {
+        let successors = self.successors.entry(parent).or_default();
         if record.ring == parent {
-            let lost = self.newest_record().ring;
-            promise!("one side", lost == parent, "{parent:?} was put back over {lost:?}");
-            return;
+            promise!("one side", *successors == 0, "{parent:?} was put back over a successor");
+        } else {
+            *successors += 1;
         }
-        // The known corner: the store forgot a record before its members had all heard of it.
-        if self.newest_record().ring != parent {
-            promise!("one side", store_was_empty, "{parent:?} was ended twice in one store");
-            self.ended_twice.insert(parent);
-            self.forfeit_all();
+    }
+
+    /// Whether the store has been given rival successors to a ring.
+    pub fn has_rivals(&self, ring: RingId) -> bool {
+        self.successors.get(&ring).is_some_and(|&count| count > 1)
+    }
+
+    /// A worker acts on a record.
+    pub fn entered(&mut self, record: &Arc<Record>) {
+        if !self.records.contains_key(&record.ring) {
+            let (ring, newest) = (record.ring, self.newest_record().ring);
+            promise!("one side", ring.number == newest.number + 1, "{ring:?} follows {newest:?}");
+            self.announced(record);
         }
-        self.announced(record);
     }
 
     /// All workers have restarted, and go on from `record`.

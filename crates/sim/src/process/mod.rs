@@ -119,7 +119,7 @@ impl Process {
             Input::LookedUp(record) if record.run != self.member.record().run && !self.listed => {
                 self.exit();
             }
-            Input::LookedUp(record) => self.member.offer(record, now),
+            Input::LookedUp(record) => self.ask_member_of(&record, env),
             Input::Computed(id) => self.computed(id, env),
             Input::Order(order) => self.obey(order, env),
             Input::Tick(due) if due == self.next_tick => self.next_tick = Duration::MAX,
@@ -187,6 +187,7 @@ impl Process {
                     let parent = self.member.record().ring;
                     self.call_store(Operation::Swap { version, record, parent }, env);
                 }
+                Output::Seek(record) => self.ask_member_of(&record, env),
                 Output::StoreForgot => {
                     self.call_store(Operation::Signpost(self.member.record().clone()), env);
                 }
@@ -212,8 +213,11 @@ impl Process {
         env.reached(Moment::Commit);
     }
 
-    fn enter(&mut self, record: &Record, env: &mut Env) {
+    fn enter(&mut self, record: &Arc<Record>, env: &mut Env) {
         self.note(env, format_args!("enters ring {}.{:x}", record.ring.number, record.ring.nonce));
+        if !self.is_dead() {
+            env.checker.entered(record);
+        }
         self.follow_account(record, env);
         if let Some(place) = record.place_of(self.id()) {
             self.member.meet(env.routes(record).peers(place));

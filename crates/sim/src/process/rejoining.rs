@@ -27,18 +27,21 @@ impl Process {
     }
 
     fn answering_members(&self, env: &Env) -> Vec<Incarnation> {
-        let members = self.member.record().members.iter().map(|seat| seat.worker.incarnation);
-        members.filter(|&peer| peer != self.id() && env.answers(peer, self.id())).collect()
+        env.answering_members(self.member.record(), self.host())
+    }
+
+    pub(super) fn ask_member_of(&mut self, record: &Record, env: &mut Env) {
+        let members = env.answering_members(record, self.host());
+        if let Some(peer) = env.rng.pick(&members) {
+            self.send(peer, Packet::WantNews(self.member.position().turn), env);
+        }
     }
 
     pub(super) fn ask_for_news(&mut self, env: &mut Env) {
         if self.member.place().is_some() && !self.is_behind() {
             return;
         }
-        let members = self.answering_members(env);
-        if let Some(peer) = env.rng.pick(&members) {
-            self.send(peer, Packet::WantNews(self.member.position().turn), env);
-        }
+        self.ask_member_of(&self.member.record().clone(), env);
         if self.member.place().is_none() && env.rng.percent(30) {
             env.call_store(self.id(), Operation::LookUp);
         }

@@ -216,18 +216,10 @@ def store_outage(scene: Scene) -> None:
 
 
 def kill_in_outage(scene: Scene) -> None:
-    """The embedded coordinator comes back empty, to a ring that has already stopped.
-
-    If the victim died just as a step was about to commit, that ring must refuse to go on, which
-    would end the run (docs/guarantees.md). So with that store the victim dies while it computes.
-    """
+    """The embedded coordinator comes back empty, to a ring that has already stopped."""
     kill_store(scene)
     scene.linger(0.5)
-    victim = scene.pick_worker()
-    if scene.job.store is StoreKind.COORDINATOR:
-        scene.order(Order.HANG, victim.name)
-        scene.until(lambda: (victim.name, Order.HANG) in scene.obeyed, f"{victim.name} to hang")
-    victim.kill()
+    kill(scene)
     scene.linger(scene.job.outage)
 
 

@@ -1,0 +1,125 @@
+//! A member's calls to the store: reading it, and writing the next record to it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use super::{Member, Output, Phase, StoreCall, Stored};
+use crate::decide::{Blocked, Decision};
+use crate::record::Record;
+use crate::set::MemberSet;
+
+impl Member {
+    pub(super) fn read_store(&mut self, now: Duration) {
+        if self.store_call.is_none() {
+            let (asked_in, held_requests) = (self.record.ring, !self.requests.is_empty());
+            self.store_call = Some(StoreCall::Read { asked_in, held_requests, dead: self.dead() });
+            self.store_watched = now;
+            self.outputs.push_back(Output::ReadStore);
+        }
+    }
+
+    pub(super) fn swap_store(&mut self, version: u64, record: Arc<Record>) {
+        self.store_call = Some(StoreCall::Swap { record: record.clone(), dead: self.dead() });
+        self.outputs.push_back(Output::SwapStore { version, record });
+    }
+
+    fn dead(&self) -> MemberSet {
+        match &self.phase {
+            Phase::Stopped(change) => change.tally.dead(),
+            _ => MemberSet::default(),
+        }
+    }
+
+    pub fn store_read(&mut self, result: Result<Stored, String>, now: Duration) {
+        let Some(StoreCall::Read { asked_in, held_requests, dead }) = self.store_call.take() else {
+            return;
+        };
+        self.store_is_up = held_requests && result.is_ok();
+        let Stored { version, record } = match result {
+            Ok(stored) => stored,
+            Err(error) => return self.block(Blocked::StoreUnreachable(error)),
+        };
+        let ours = self.record.ring;
+        match record {
+            Some(record) if record.run != self.record.run => {
+                if self.is_stopped() {
+                    self.outputs.push_back(Output::Replaced);
+                }
+            }
+            // The answer may be older than the record that reached us meanwhile.
+            _ if asked_in != ours => {}
+            Some(record) if record.ring.number > ours.number => self.follow(record, &dead, now),
+            Some(record) if record.ring == ours => {
+                self.store_forgot = None;
+                self.write_next_record(version, false, now);
+            }
+            _ => self.restore(version, now),
+        }
+    }
+
+    pub fn store_swapped(&mut self, result: Result<bool, String>, now: Duration) {
+        let Some(StoreCall::Swap { record, dead }) = self.store_call.take() else { return };
+        match result {
+            Ok(true) => self.back(record, &dead, now),
+            Ok(false) => self.read_store(now),
+            Err(error) => self.block(Blocked::StoreUnreachable(error)),
+        }
+    }
+
+    /// The store holds a later record than ours.
+    fn follow(&mut self, record: Arc<Record>, dead: &MemberSet, now: Duration) {
+        self.stop(now);
+        let is_next = record.ring.number - 1 == self.record.ring.number;
+        // It may have taken effect among workers that we have never met.
+        if !is_next || self.successor().is_some() {
+            self.outputs.push_back(Output::Seek(record.clone()));
+        }
+        if is_next { self.back(record, dead, now) } else { self.block(Blocked::LeftOut) }
+    }
+
+    /// The store, at this version, has lost our record.
+    fn restore(&mut self, version: u64, now: Duration) {
+        if self.store_forgot.is_none_or(|(seen, _)| seen != version) {
+            self.store_forgot = Some((version, self.position.turn));
+        }
+        if self.is_stopped() {
+            self.outputs.push_back(Output::StoreForgot);
+            self.write_next_record(version, true, now);
+        }
+    }
+
+    fn write_next_record(&mut self, version: u64, restoring: bool, now: Duration) {
+        let Phase::Stopped(change) = &self.phase else { return };
+        if !change.may_write() {
+            return;
+        }
+        let decision = Decision {
+            record: &self.record,
+            tally: &change.tally,
+            requests: &self.requests,
+            writer: self.place,
+            version,
+            restoring,
+            absent_had_time: change.absent_had_time(now),
+            typical_norm: self.own_norm(),
+        };
+        match decision.next_record() {
+            Ok(record) => self.swap_store(version, Arc::new(record)),
+            Err(blocked) => self.block(blocked),
+        }
+    }
+
+    pub(super) fn block(&mut self, why: Blocked) {
+        let Phase::Stopped(change) = &mut self.phase else { return };
+        // A worker that is cut off from everyone should blame the cut, and not the store.
+        let present = change.tally.reporters();
+        let too_few = (present.len() < self.record.quorum.min_workers).then(|| {
+            let missing = (0..self.record.members.len()).filter(|&place| !present.contains(place));
+            Blocked::too_few(&self.record, present.len(), missing)
+        });
+        change.blocked = Some(match why {
+            Blocked::StoreUnreachable(_) => too_few.unwrap_or(why),
+            _ => why,
+        });
+    }
+}

@@ -210,6 +210,24 @@ def test_all_start_from_one_model_and_a_newcomer_is_given_a_copy(job: Job) -> No
     assert len({work(5), *(founder.result() for founder in founders)}) == 1
 
 
+def test_founders_start_from_the_model_as_it_was_joined_with_whoever_passes_it_on(job: Job) -> None:
+    """w3 is to have it from w1, which is held up until w3 has turned to a worker that has begun."""
+    models, loaded = [b"first", b"", b"", b""], {}
+
+    def work(rank: int) -> None:
+        def load(model: bytes) -> None:
+            loaded[rank] = models[rank] = model
+            until(lambda: rank != 1 or 3 in loaded)
+
+        callbacks = {"save_state": lambda: models[rank], "load_state": load}
+        ring = job.join(f"w{rank}", workers=4, same_start=True, **callbacks)
+        models[rank] = b"as the script has set it up since"
+        ring.allreduce(gradient(SHAPES, rank))
+
+    job.each(range(4), work)
+    assert loaded == {1: b"first", 2: b"first", 3: b"first"}
+
+
 def test_a_worker_too_far_behind_is_given_a_copy_of_the_model(job: Job) -> None:
     models = [Model(0) for _ in range(3)]
     settings = {"workers": 3, "step_timeout": 1, "history": 0}

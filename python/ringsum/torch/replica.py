@@ -17,6 +17,7 @@ from ringsum.torch.packing import bytes_of, pack, unpack
 from ringsum.torch.support import Unsupported
 
 FINGERPRINT_BITS = 32
+_WEIGHTS_SAMPLED = 8
 _VALUES_SAMPLED = 1024
 
 
@@ -110,9 +111,14 @@ class Replica:
             companion.load_state_dict(saved)
 
     def fingerprint(self) -> Array:
-        """The bits of a hash of a sample of one parameter, another one each step."""
-        values = self._weights[self.step % len(self._weights)].detach().reshape(-1)
-        sample = bytes_of(values[:: 1 + len(values) // _VALUES_SAMPLED]).cpu().numpy()
+        """The bits of a hash of a sample of a few parameters, other ones each step.
+
+        One is too few: it may get no gradient, as a bias before a normalization gets none.
+        """
+        stride = -(-len(self._weights) // _WEIGHTS_SAMPLED)
+        chosen = (w.detach().reshape(-1) for w in self._weights[self.step % stride :: stride])
+        samples = [bytes_of(values[:: 1 + len(values) // _VALUES_SAMPLED]) for values in chosen]
+        sample = torch.cat(samples).cpu().numpy()
         return (zlib.crc32(sample.data) >> np.arange(FINGERPRINT_BITS) & 1).astype(np.float32)
 
     def check(self, fingerprints: Array, members: int) -> None:

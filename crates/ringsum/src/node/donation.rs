@@ -22,6 +22,9 @@ pub struct Donation {
     /// A newcomer waits for our caller to save its model.
     pub awaits_model: bool,
     offer: Option<Offer>,
+    /// The state that we joined with, for the other founders, until the first turn commits. Their
+    /// scripts have yet to do what ours has done since, such as load a checkpoint.
+    founding: Option<Offer>,
     /// How many snapshots have been fetched to the end.
     pub given: usize,
 }
@@ -43,7 +46,7 @@ impl Donation {
     }
 
     pub fn is_being_fetched(&self) -> bool {
-        self.awaits_model || self.offer.is_some()
+        self.founding.as_ref().is_some_and(|offer| offer.fetched.elapsed() < OFFERED_FOR)
     }
 
     pub fn offer(&mut self, ring: RingId, position: Position, codec: Vec<u8>, model: Vec<u8>) {
@@ -54,8 +57,24 @@ impl Donation {
         self.offer = Some(Offer { header, bytes, fetched: Instant::now() });
     }
 
+    /// Returns whether there was an offer to keep.
+    pub fn keep_for_founders(&mut self) -> bool {
+        self.founding = self.offer.take();
+        self.founding.is_some()
+    }
+
+    pub(super) fn for_founder(&self, ring: RingId, turn: u64) -> Option<SnapshotHeader> {
+        let header = self.founding.as_ref()?.header;
+        (header.position.turn >= turn).then_some(SnapshotHeader { ring, ..header })
+    }
+
+    pub(super) fn end_founding(&mut self) {
+        self.founding = None;
+    }
+
     pub(super) fn part(&mut self, id: u64, offset: usize) -> Option<Vec<u8>> {
-        let offer = self.offer.as_mut().filter(|offer| offer.header.id == id)?;
+        let mut offers = self.offer.iter_mut().chain(&mut self.founding);
+        let offer = offers.find(|offer| offer.header.id == id)?;
         let rest = offer.bytes.get(offset..).unwrap_or_default();
         offer.fetched = Instant::now();
         self.given += usize::from(rest.len() <= BULK_BYTES);

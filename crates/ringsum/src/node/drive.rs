@@ -264,6 +264,7 @@ impl Node {
             workspace.codec.commit();
         }
         failpoint::reach("committed", attempt.step);
+        state.donation.end_founding();
 
         if keep_history {
             let for_newcomer = summary.map_or(state.donation.is_wanted(), |all| all.keep_history);

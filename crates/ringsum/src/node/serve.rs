@@ -72,7 +72,10 @@ impl Node {
                 }
             }
             Ask::Snapshot { model, turn } if state.is_level() => {
-                self.snapshot(state, model, turn).map_or(Answer::Later, Answer::Snapshot)
+                let first =
+                    record.place_of(from).and(state.donation.for_founder(record.ring, turn));
+                let header = first.or_else(|| self.snapshot(state, model, turn));
+                header.map_or(Answer::Later, Answer::Snapshot)
             }
             Ask::SnapshotPart { id, offset } => {
                 self.news.notify_all();

@@ -78,27 +78,40 @@ impl Ring {
             let state = self.node.state.lock();
             (state.member.record().clone(), state.member.place())
         };
-        // A founder stays to hand its model to its two children in the tree that it spreads down.
-        let founder = place.filter(|_| config.same_start);
-        let children =
-            founder.map_or(0, |place| first.members.len().saturating_sub(2 * place + 1).min(2));
-        let mut has_state_since = None;
-
         self.wait(caller, Model::AtRest, |state| {
             if !state.catch_up.needs_snapshot && state.settling == Settling::Done {
-                // A child that found us slow has asked another.
-                let since = has_state_since.get_or_insert_with(Instant::now);
-                let still_asked =
-                    state.donation.is_being_fetched() || since.elapsed() < config.dial_timeout();
-                if state.donation.given >= children || !still_asked {
-                    return Some(Ok(()));
-                }
+                return Some(Ok(()));
             }
             (Instant::now() >= deadline).then(|| {
                 let why = state.trouble().unwrap_or_else(|| NO_DONOR.to_owned());
                 let (job, seconds) = (&config.job, config.join_timeout.as_secs_f64());
                 Err(Error::Join(format!("could not join job '{job}' within {seconds} s: {why}")))
             })
+        })?;
+        match place.filter(|_| config.same_start && first.members.len() > 1) {
+            Some(place) => self.pass_model_on(first.members.len(), place, caller),
+            None => Ok(()),
+        }
+    }
+
+    /// The first model spreads down a binary tree. A founder stays for its children, in case its
+    /// script is about to end, but not for one that has found it slow and asked another.
+    fn pass_model_on(
+        &self,
+        founders: usize,
+        place: usize,
+        caller: &mut dyn Caller,
+    ) -> Result<(), Error> {
+        let mut state = self.node.state.lock();
+        while !state.donation.keep_for_founders() {
+            self.save_model(&mut state, caller)?;
+        }
+        drop(state);
+
+        let children = founders.saturating_sub(2 * place + 1).min(2);
+        self.wait(caller, Model::AtRest, |state| {
+            let donation = &state.donation;
+            (donation.given >= children || !donation.is_being_fetched()).then_some(Ok(()))
         })
     }
 }

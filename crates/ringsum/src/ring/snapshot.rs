@@ -12,9 +12,14 @@ impl Ring {
         state: &mut MutexGuard<'_, State>,
         caller: &mut dyn Caller,
     ) -> Result<(), Error> {
-        if !state.may_donate() {
-            return Ok(());
-        }
+        if state.may_donate() { self.save_model(state, caller) } else { Ok(()) }
+    }
+
+    pub(super) fn save_model(
+        &self,
+        state: &mut MutexGuard<'_, State>,
+        caller: &mut dyn Caller,
+    ) -> Result<(), Error> {
         let position = state.seen;
         let codec = self.node.workspace.read().save_state(position.step);
         let model = MutexGuard::unlocked(state, || caller.save_state());

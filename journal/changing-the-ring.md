@@ -39,18 +39,33 @@ distrust it anyway. Ours keeps none, and the members restore it.
   to commit. Every member voted in it, so none had stopped, so there is no later record to have been
   lost. It writes the record back. No step is delayed.
 - If the ring has stopped, a majority is not enough by itself, which was our first wrong guess. A
-  record may have been written, acted on by a member that we now cannot hear, and lost. Each member
-  that sees the empty store becomes a *witness*, and promises to take records only from the store.
-  With enough witnesses, no lost ring can commit. If the lost record may have committed the attempt in
-  flight where we would abort it, restoration is refused.
-  Real kills met that refusal about one time in nine. So if most members are ready, the attempt is
-  now committed instead, and the rest replay it. Only a near tie is still refused.
+  record may have been written, acted on by a member that we now cannot hear, and lost.
 
-We considered making every record take effect only once a majority has stored it. That never refuses,
-but it is Paxos, and a fleet that needs it should use etcd.
+We built two answers to that.
+
+| | witnesses (up to `9f688a3`) | **backers** |
+|---|---|---|
+| a record takes effect | when the store has it | when so many of the old ring back it that no rival can |
+| the second writer | must reason about what a lost record may have decided | need not: nobody has acted on it |
+| a call that raised `StepAborted` counts after all | 1 schedule in 400,000 | never, in 1.8 million |
+| a residual that exists is written off | allowed by the checker | never |
+| rules that the simulator's checker had to excuse | 3 | none |
+| schedules that end refused, of all | 3.06% | 2.06% |
+| real kills in mid-commit, with an empty coordinator, refused for good | 8 of 66 | see [fault-testing.md](fault-testing.md) |
+| cost to every change of ring | none | one more round of gossip |
+
+We had turned the second down as "Paxos, and a fleet that needs it should use etcd", and then spent
+three fixes narrowing the first's corner without closing it. That was the expensive wrong guess. Backing
+is far less than Paxos: a member backs one record for good, and there are no ballots, since the store
+nearly always offers only one. If it forgets at the worst moment the vote may split, and the job then
+refuses. It replaced three special cases in `decide.rs`.
+
+One thing still rests on the store. A majority that has died can back nothing, yet with etcd the job
+must survive that. So a member counts as harmless if it was dead while the store still held the record:
+it cannot have backed a rival, since none existed yet.
+
+The simulator found two bugs in the new rule within a minute. A worker that left took its backing with
+it before anyone had heard, and a job that restarted as a whole could go on from a rival that had lost.
 
 The second wrong guess was that `min_workers` makes any two rings overlap. Newcomers count towards it,
 so they need not. The simulator found that: see [simulator.md](simulator.md).
-
-The first test with real sockets found a third. Restoring as soon as there were enough witnesses left
-out a healthy member that had not yet looked at the store. The writer now gives the others a second.

@@ -55,8 +55,8 @@ Twice a job refused for ever after the embedded coordinator had come back empty.
 right, and are in [the guarantees](../docs/guarantees.md), so the tests were replaced.
 
 - A worker died in mid-commit during the outage (1 of 9 such faults). The lost record might have decided
-  that step. With that store `kill-in-outage` now kills a worker while it computes, and the job must
-  resume. A kill in mid-commit has a test of its own: the job resumes, or refuses in those very words.
+  that step. For a while the test let the job refuse. It was a flaw of the design after all, which
+  [backing a record](changing-the-ring.md) has removed, and the strict test is back.
 - A majority was killed within two seconds of the coordinator's return, before the members had restored
   it. The lab had taken the outage for over too soon. Now it is over only once the store holds the record
   again, and the run fails if that never happens.

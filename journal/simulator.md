@@ -38,7 +38,7 @@ makes a seed mean another run, so for the rarest bugs that command may have to s
 
 | promise | what happened | fix |
 |---|---|---|
-| agreement | **Two sides committed**, in 14 of 200,000 schedules. A minority made up `min_workers` with newcomers, or with workers restarted elsewhere. The store restarted empty, and the silent majority restored the old ring. | `predecessor.rs`; see below |
+| agreement | **Two sides committed**, in 14 of 200,000 schedules. A minority made up `min_workers` with newcomers, or with workers restarted elsewhere. The store restarted empty, and the silent majority restored the old ring. | `succession.rs`; see below |
 | conservation | An account *counted* gifts, so a gift that never took effect (from an old file, or a record that the store lost) passed for the one that did, and its tokens counted twice. | a sum of tags that name each gift |
 | conservation | A leaver with an unused account came back in the record that handed it over. The request fired again, and the heir started from zero, silently. | the request is dropped once it takes effect |
 | conservation | A whole job restarted without the one worker that had committed the last step, and then again with it. The undone step came back without its residuals. | only a sum of the previous record's ring moves the start |
@@ -105,9 +105,6 @@ Not fuzzed: the answers to calls, etcd's replies, and chunks that reach a runnin
 
 - The runtime is modelled, not run. The lobby, history limits, back-off and slow links are not in
   the model.
-- If the store forgets a record before its members have all heard of it, the ring before may be ended
-  a second time. The checker then allows a write-off, and an attempt to commit that some worker was
-  told had aborted. It never allows disagreement. This is the known corner.
 - A store that comes back with an *old* record is not simulated, nor one that uses a version again,
   as etcd does for a missing key if it is wiped twice.
 - A restart of the whole job assumes that all its old processes are dead, and `Fault::Gone` that a

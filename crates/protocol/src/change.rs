@@ -15,8 +15,8 @@ const PROBE_EVERY: Duration = Duration::from_millis(100);
 const HEAD_START: Duration = Duration::from_millis(250);
 /// Lets the reports of the accused overtake the accusations, where they are alive after all.
 const SETTLE: Duration = Duration::from_millis(20);
-/// How long it takes an absent worker to see that the ring has stopped, and to ask for a seat.
-const TIME_TO_ASK: Duration = Duration::from_millis(600);
+/// How long it takes an absent worker to see that the ring is stalled, and to ask for a seat.
+const TIME_TO_ASK: Duration = Duration::from_secs(1);
 
 /// One member's view of its stopped ring.
 #[derive(Clone, Debug)]
@@ -64,6 +64,10 @@ impl Change {
         if now >= self.deadline || self.tally.accounts_for(self.members) {
             self.complete_since.get_or_insert(now);
         }
+    }
+
+    pub fn is_stalled(&self, now: Duration) -> bool {
+        self.blocked.is_some() || self.complete_since.is_some_and(|at| now >= at + 2 * HEAD_START)
     }
 
     pub fn absent_had_time(&self, now: Duration) -> bool {

@@ -149,13 +149,11 @@ impl Decision<'_> {
                 left_out.retain(|_, reason| *reason != doubt);
             }
         }
-        let backing =
-            check_backing(record, self.restoring, &self.likely_backers(), &self.tally.dead());
-        // More workers are no cure for a store that has forgotten.
-        if seats(&left_out) < quorum.min_workers && (backing.is_ok() || !self.restoring) {
+        // A store that has forgotten is given even a short ring, so that absent workers find us.
+        if seats(&left_out) < quorum.min_workers && !self.restoring {
             return Err(Blocked::too_few(record, seats(&left_out), left_out.into_keys()));
         }
-        backing?;
+        check_backing(record, self.restoring, &self.likely_backers(), &self.tally.dead())?;
         let stays = |place: usize| !left_out.contains_key(&place);
         if !keeps_level(&left_out) {
             return Err(Blocked::NobodyLevel);

@@ -9,10 +9,12 @@
 //! - `decide`: from a tally to the next [`Record`], which one compare-and-swap proposes.
 //! - `succession`: when that record takes effect, so that a store that forgets can do no harm.
 //! - `change`: when to gossip, whom to probe, and whose turn it is to try the store.
+//! - `backoff`: how long a worker that keeps being left out stays away.
 //! - `lateness`: who has yet to hand in a gradient.
 //! - `traffic`: which flow, if any, held a turn up.
 //! - [`Member`] joins these. Events go in, and [`Output`]s come out.
 
+mod backoff;
 mod ballot;
 mod change;
 mod decide;

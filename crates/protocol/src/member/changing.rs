@@ -241,6 +241,7 @@ impl Member {
         self.neighbours.clear();
         self.record = record.clone();
         self.progress = Progress::Partial;
+        self.backoff.enter_ring(place.is_some(), now);
         (self.lateness, self.store_forgot, self.asked_for_record) = (None, None, None);
         // Some may be waiting for our backing, and we may be about to leave.
         for peer in told {

@@ -13,6 +13,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
+use crate::backoff::Backoff;
 use crate::ballot::{self, Ballot, Summary};
 use crate::change::Change;
 use crate::decide::{Blocked, Request};
@@ -103,6 +104,7 @@ pub struct Member {
     /// Since when our caller has been waiting for this turn.
     handed_in: Option<Duration>,
     lateness: Option<Lateness>,
+    backoff: Backoff,
     requests: Vec<Request>,
     /// The residual norms that we have heard, ours among them.
     norms: BTreeMap<Incarnation, f64>,
@@ -132,6 +134,7 @@ impl Member {
             unsettled: false,
             handed_in: None,
             lateness: None,
+            backoff: Backoff::default(),
             requests: Vec::new(),
             norms: BTreeMap::new(),
             store_call: None,
@@ -163,6 +166,16 @@ impl Member {
 
     pub fn is_stopped(&self) -> bool {
         matches!(self.phase, Phase::Stopped(_))
+    }
+
+    /// Whether our ring has stopped, and the next is overdue. It then needs every absent worker.
+    pub fn is_stalled(&self, now: Duration) -> bool {
+        matches!(&self.phase, Phase::Stopped(change) if change.is_stalled(now))
+    }
+
+    /// Whether we have stayed away for long enough to ask a ring that is not stalled for a seat.
+    pub fn is_rested(&self, now: Duration) -> bool {
+        self.backoff.is_over(now)
     }
 
     /// The attempt that we may send gradients for. The driver must send none while this is `None`.

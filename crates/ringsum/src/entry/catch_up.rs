@@ -24,9 +24,6 @@ const PREFETCH_BYTES: usize = 32 << 20;
 const MEMBERS_TRIED: usize = 8;
 /// A caller that has reached where the ring was this long ago will not keep it waiting for long.
 const LEVEL_WITHIN: Duration = Duration::from_secs(1);
-/// A worker that is left out again within this time of its return waits longer each time.
-const FLAPPING_WITHIN: Duration = Duration::from_secs(60);
-const LONGEST_BACKOFF: Duration = Duration::from_secs(15);
 
 #[derive(Default)]
 pub struct CatchUp {
@@ -48,9 +45,6 @@ pub struct CatchUp {
     useless_before: u64,
     listed: bool,
     ever_listed: bool,
-    seated_since: Option<Instant>,
-    evictions: u32,
-    return_after: Option<Instant>,
     /// Those that we could not reach in our last ring.
     unreachable: HashSet<Incarnation>,
 }
@@ -72,12 +66,7 @@ impl CatchUp {
         self.target = self.target.max(record.start);
         self.trouble = None;
         if record.place_of(me.incarnation).is_some() {
-            self.seated_since.get_or_insert_with(Instant::now);
             self.unreachable.clear();
-        } else if let Some(since) = self.seated_since.take() {
-            self.evictions = if since.elapsed() < FLAPPING_WITHIN { self.evictions + 1 } else { 1 };
-            let backoff = Duration::from_secs((1 << (self.evictions - 1).min(8)) - 1);
-            self.return_after = Some(Instant::now() + backoff.min(LONGEST_BACKOFF));
         }
         let listed = record.find(&me.name).is_some_and(|(worker, _)| worker == me);
         self.ever_listed |= listed;
@@ -351,8 +340,8 @@ impl Chase<'_> {
             };
             let wanted = catch_up.caller_seen.is_some_and(|at| at.elapsed() < LEVEL_WITHIN);
             // A ring that cannot go on needs us, however we have behaved.
-            let needed = standing.stopped;
-            let rested = needed || catch_up.return_after.is_none_or(|at| Instant::now() >= at);
+            let needed = standing.stalled;
+            let rested = needed || state.member.is_rested(node.now());
             let fit = standing.blocked.is_some() || !state.slow_link.is_slow();
             if state.member.place().is_some()
                 || !(level && wanted && rested && fit)
@@ -377,7 +366,7 @@ impl Chase<'_> {
             }
         }
 
-        if !standing.stopped && self.is_unreachable().await {
+        if !standing.stalled && self.is_unreachable().await {
             return;
         }
 

@@ -107,7 +107,7 @@ pub enum Answer {
 pub struct Standing {
     pub ring: RingId,
     pub position: Position,
-    pub stopped: bool,
+    pub stalled: bool,
     pub blocked: Option<String>,
 }
 

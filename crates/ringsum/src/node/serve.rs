@@ -61,7 +61,7 @@ impl Node {
             Ask::Standing => Answer::Standing(Standing {
                 ring: record.ring,
                 position: position.max(record.start),
-                stopped: state.member.is_stopped(),
+                stalled: state.member.is_stalled(now),
                 blocked: state.member.blocked().map(ToString::to_string),
             }),
             Ask::Status => Answer::Pulse(Box::new(self.pulse(state, now))),

@@ -19,6 +19,7 @@ pub struct News {
     turns: Vec<Rc<Outcome>>,
     /// Where a copy of its model stands.
     model: Position,
+    stalled: bool,
 }
 
 impl Process {
@@ -51,10 +52,15 @@ impl Process {
         let first = self.history.iter().position(|outcome| outcome.attempt.turn == from_turn);
         let turns = first.map_or(Vec::new(), |first| self.history[first..].to_vec());
         let (record, model) = (self.member.record().clone(), self.member.position());
-        self.send(to, Packet::News(News { record, turns, model }), env);
+        let stalled = self.member.is_stalled(env.now());
+        self.send(to, Packet::News(News { record, turns, model, stalled }), env);
     }
 
-    pub(super) fn hear_news(&mut self, News { record, turns, model }: News, env: &mut Env) {
+    pub(super) fn hear_news(
+        &mut self,
+        News { record, turns, model, stalled }: News,
+        env: &mut Env,
+    ) {
         if record.run != self.member.record().run {
             return;
         }
@@ -80,6 +86,7 @@ impl Process {
         }
 
         if !seated
+            && (stalled || self.member.is_rested(env.now()))
             && self.trainer.wants_seat(env.now())
             && let Some(&sponsor) = self.answering_members(env).first()
         {

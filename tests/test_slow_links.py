@@ -38,7 +38,7 @@ class Stage(Scene):
         with self.fleet.store.members["coordinator"].on_its_host():
             return look_until(observe(self.fleet, self.monkeypatch), condition)
 
-    def log(self) -> str:
+    def logged(self) -> str:
         return (self.folder / record.LOG).read_text()
 
     def bytes_a_step(self, name: str) -> float:
@@ -77,7 +77,7 @@ def test_a_slow_worker_is_left_out_once_and_returns_with_its_residual(running, s
         assert blames(stage.status(lambda s: s.ring.absent)) == {Cause.LINK: ["w2"]}
         stage.until_steps(20)
         assert stage.status().ring.number == 2
-        assert "w0: w2 left out" in stage.log() and "w2: this worker is slow" in stage.log()
+        assert "w0: w2 left out" in stage.logged() and "w2: this worker is slow" in stage.logged()
 
         stage.mend()
         stage.until_whole()
@@ -113,7 +113,7 @@ def test_a_slow_worker_that_must_stay_sends_half_as_much_until_it_is_healthy(run
 def test_a_slow_uplink_is_blamed_on_no_worker(running) -> None:
     racks = Topology(RATE, rack_size=4, oversubscription=32)
     with running(replace(JOB, workers=8, topology=racks)) as stage:
-        stage.until(lambda: "held a step up, but" in stage.log(), "a probe to acquit someone")
+        stage.until(lambda: "held a step up, but" in stage.logged(), "a probe to acquit someone")
         stage.until_steps()
         status = stage.status(lambda s: s.findings)
         assert (blames(status), status.ring.number) == ({Cause.NETWORK: []}, 1)
@@ -128,4 +128,4 @@ def test_a_worker_that_is_starved_of_its_processor_is_not_blamed_for_its_link(ru
             starved.resume()
             time.sleep(0.005)
         stage.until_steps()
-        assert stage.status().ring.number == 1 and "is slow" not in stage.log()
+        assert stage.status().ring.number == 1 and "is slow" not in stage.logged()

@@ -4,11 +4,14 @@
 //! - `entry` gets a worker into the ring: the lobby of a new job, and catching up with an old one.
 //! - `node` holds the state that all threads share, and carries out the protocol's outputs.
 //! - `engine` moves one attempt's chunks through the codec.
-//! - `net` is connections and what travels on them.
+//! - `call` is the questions that workers ask one another outside a step.
+//! - `net` is connections, and the frames that a step sends on them.
 //! - `residual` keeps the residual where it outlives the process.
 //! - `observer` looks at a job from outside, and `status` is what it sees.
 
+mod call;
 mod config;
+mod encoding;
 mod engine;
 mod entry;
 mod error;

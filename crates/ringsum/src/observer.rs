@@ -8,8 +8,8 @@ use ringsum_protocol::{Account, Incarnation, Record, Worker};
 use ringsum_secure::{Secret, random};
 use ringsum_store::StoreError;
 
-use crate::entry::{first_answer, shuffled};
-use crate::net::{Answer, Ask, DialError, Identity, Phone};
+use crate::call::{Answer, Ask, Phone, first_answer, shuffled};
+use crate::net::{DialError, Identity};
 use crate::registry::Registry;
 use crate::status::{AbsenteeView, MemberView, RingView, Status, Unanswered, WriteOffView};
 

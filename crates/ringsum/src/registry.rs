@@ -7,7 +7,7 @@ use ringsum_secure::Secret;
 use ringsum_store::{Store, StoreError};
 use serde::de::DeserializeOwned;
 
-use crate::terms::encode;
+use crate::encoding::encode;
 
 pub struct Registry {
     pub store: Store,

@@ -6,9 +6,9 @@ use ringsum_codec::{Settings, TensorSpec};
 use ringsum_plan::Schedule;
 use ringsum_protocol::Quorum;
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64;
 
 use crate::config::Config;
+use crate::encoding::digest;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Terms {
@@ -68,13 +68,4 @@ impl Terms {
         });
         settings.into_iter().map(|(key, value)| (key.to_owned(), value)).chain(tensors).collect()
     }
-}
-
-/// A hash that is the same on every machine.
-pub fn digest(value: &impl Serialize) -> u64 {
-    xxh3_64(&encode(value))
-}
-
-pub fn encode(value: &impl Serialize) -> Vec<u8> {
-    postcard::to_stdvec(value).expect("our types all serialize")
 }

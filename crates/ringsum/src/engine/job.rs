@@ -7,8 +7,8 @@ use ringsum_protocol::Attempt;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::{Gradient, Refusal, Routing, Workspace};
+use crate::encoding::encode;
 use crate::net::{Frame, Label, Pass, Pool};
-use crate::terms::encode;
 
 /// A run gives out each of its chunks' jobs once, and the next run starts only when they have ended.
 pub struct Job {

@@ -8,8 +8,8 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::Floats;
 use crate::config::Config;
+use crate::encoding::digest;
 use crate::residual::Residual;
-use crate::terms::digest;
 
 pub struct Workspace {
     pub codec: Codec,

@@ -10,13 +10,14 @@ use std::time::{Duration, Instant};
 use ringsum_protocol::{Blocked, Candidate, Fault, Incarnation, Position, Record, Worker};
 use tokio::time::timeout;
 
-use super::fetch::{self, Copy, Lacking};
-use super::{first_answer, name_taken, shuffled};
+use super::fetch::{self, Lacking, Snapshot};
+use super::name_taken;
+use crate::call::{Answer, Ask, Standing, first_answer, shuffled};
 use crate::config::Config;
 use crate::error::Error;
 use crate::history::{Piece, Shares};
 use crate::log::Level;
-use crate::net::{Answer, Ask, BULK_BYTES, Standing};
+use crate::net::BULK_BYTES;
 use crate::node::{Node, Settling, State};
 
 const POLL_EVERY: Duration = Duration::from_millis(100);
@@ -33,7 +34,7 @@ pub struct CatchUp {
     pub missed: VecDeque<Arc<Piece>>,
     pub needs_snapshot: bool,
     /// Ready to be loaded.
-    pub snapshot: Option<Arc<Copy>>,
+    pub snapshot: Option<Arc<Snapshot>>,
     /// Why we are getting no further.
     pub trouble: Option<String>,
     /// When the caller last showed that it wants to go on.
@@ -257,10 +258,10 @@ impl Chase<'_> {
             (catch_up.first_donor.take().unwrap_or(contact), catch_up.useless_before)
         };
         self.contact = None;
-        if let Some(copy) =
-            fetch::copy(&node.phone, record, &donor, node.config.shares_model, turn).await
+        if let Some(snapshot) =
+            fetch::snapshot(&node.phone, record, &donor, node.config.shares_model, turn).await
         {
-            node.state.lock().catch_up.snapshot = Some(Arc::new(copy));
+            node.state.lock().catch_up.snapshot = Some(Arc::new(snapshot));
             node.news.notify_all();
         }
     }

@@ -1,4 +1,4 @@
-//! Fetches from members what a worker has missed: turns to replay, or a copy of their state.
+//! Fetches from members what a worker has missed: turns to replay, or a snapshot.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -7,8 +7,9 @@ use futures_util::stream::{self, FuturesOrdered, StreamExt, TryStreamExt};
 use ringsum_protocol::{Position, Record, Worker};
 use tokio::sync::Semaphore;
 
+use crate::call::{Answer, Ask, Phone};
 use crate::history::{Piece, Shares};
-use crate::net::{Answer, Ask, DialError, Phone};
+use crate::net::DialError;
 
 /// How many shares are fetched at once.
 const AT_ONCE: usize = 12;
@@ -115,33 +116,33 @@ fn are_first_of(pieces: &[Piece], turns: &Range<u64>) -> bool {
 }
 
 /// A member's state between two turns.
-pub struct Copy {
+pub struct Snapshot {
     pub position: Position,
     pub model: Vec<u8>,
     pub codec: Vec<u8>,
 }
 
 /// `None` if the donor does not give one, or is no longer in the ring of `record`.
-pub async fn copy(
+pub async fn snapshot(
     phone: &Phone,
     record: &Record,
     donor: &Worker,
     model: bool,
     turn: u64,
-) -> Option<Copy> {
+) -> Option<Snapshot> {
     let mut tries = if model { DONOR_TRIES } else { 1 };
-    let snapshot = loop {
+    let header = loop {
         tries = tries.checked_sub(1)?;
         match phone.ask(donor, &Ask::Snapshot { model, turn }).await.ok()? {
-            Answer::Snapshot(snapshot) if snapshot.ring == record.ring => break snapshot,
+            Answer::Snapshot(header) if header.ring == record.ring => break header,
             Answer::Later => tokio::time::sleep(ASK_DONOR_EVERY).await,
             _ => return None,
         }
     };
     let mut bytes = Vec::new();
-    while bytes.len() < snapshot.bytes {
+    while bytes.len() < header.bytes {
         match phone
-            .ask(donor, &Ask::SnapshotPart { id: snapshot.id, offset: bytes.len() })
+            .ask(donor, &Ask::SnapshotPart { id: header.id, offset: bytes.len() })
             .await
             .ok()?
         {
@@ -149,6 +150,6 @@ pub async fn copy(
             _ => return None,
         }
     }
-    let codec = bytes.split_off(bytes.len().checked_sub(snapshot.codec_bytes)?);
-    Some(Copy { position: snapshot.position, model: bytes, codec })
+    let codec = bytes.split_off(bytes.len().checked_sub(header.codec_bytes)?);
+    Some(Snapshot { position: header.position, model: bytes, codec })
 }

@@ -10,16 +10,17 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use ringsum_protocol::{Candidate, Incarnation, Record, Stored, Worker, found};
+use ringsum_secure::random;
 use ringsum_store::StoreError;
 use tokio::sync::Notify;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
-use super::{first_answer, random, shuffled};
+use crate::call::{Answer, Ask, Phone, answer, first_answer, next_ask, shuffled};
 use crate::config::Config;
 use crate::error::Error;
 use crate::log::{Level, some_of};
-use crate::net::{Answer, Ask, DialError, Door, Phone, Purpose, Visitor, answer, next_ask};
+use crate::net::{DialError, Door, Purpose, Visitor};
 use crate::node::Parts;
 use crate::registry::Registry;
 use crate::residual::Stamp;

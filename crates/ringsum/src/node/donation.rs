@@ -7,7 +7,8 @@ use std::time::{Duration, Instant};
 use ringsum_protocol::{Position, RingId};
 
 use super::{Node, State};
-use crate::net::{BULK_BYTES, SnapshotHeader};
+use crate::call::SnapshotHeader;
+use crate::net::BULK_BYTES;
 
 /// A newcomer that has not called for this long has caught up, or has gone.
 const WANTED_FOR: Duration = Duration::from_secs(30);

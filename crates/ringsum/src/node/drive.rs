@@ -9,6 +9,7 @@ use ringsum_protocol::{
 };
 
 use super::{Alarm, Node, Outcome, Ready, Settling, State};
+use crate::encoding::digest;
 use crate::engine::{Done, Finished, Routing, Run};
 use crate::entry::seek;
 use crate::error::Error;
@@ -16,7 +17,6 @@ use crate::failpoint;
 use crate::history::Turn;
 use crate::net::{Frame, Link, Listen, Pool};
 use crate::report;
-use crate::terms::digest;
 
 impl Node {
     pub(super) fn advance(&self, state: &mut State) {

@@ -30,13 +30,14 @@ use self::donation::Donation;
 use self::slow_link::SlowLink;
 use self::vitals::Vitals;
 use self::watch::Watch;
+use crate::call::Phone;
 use crate::config::Config;
 use crate::engine::{Finished, Routing, Run, Submission, Workspace};
 use crate::entry::{self, CatchUp};
 use crate::error::Error;
 use crate::history::{History, Turn};
 use crate::log::Level;
-use crate::net::{Door, Frame, Links, Phone, Pool, Visitor};
+use crate::net::{Door, Frame, Links, Pool, Visitor};
 use crate::registry::Registry;
 use crate::terms::Terms;
 

@@ -18,8 +18,8 @@ use tokio::time::{sleep, timeout};
 use tokio_util::io::{InspectReader, InspectWriter};
 
 use super::Node;
-use crate::entry::shuffled;
-use crate::net::{Answer, Ask, Purpose};
+use crate::call::{Answer, Ask, shuffled};
+use crate::net::Purpose;
 
 /// Together they have room to spare, even if one is slow and all are busy.
 const PARTNERS: usize = 3;

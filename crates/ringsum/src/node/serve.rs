@@ -7,7 +7,8 @@ use ringsum_secure::Stream;
 use tokio::task::block_in_place;
 
 use super::{Node, State};
-use crate::net::{Answer, Ask, Door, Purpose, Standing, answer, next_ask};
+use crate::call::{Answer, Ask, Standing, answer, next_ask};
+use crate::net::{Door, Purpose};
 use crate::terms::Terms;
 
 impl Node {

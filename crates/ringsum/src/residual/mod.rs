@@ -15,9 +15,9 @@ use ringsum_protocol::{Account, Attempt};
 
 pub use self::slot::{Home, Slot, Stamp};
 use crate::config::Config;
+use crate::encoding::digest;
 use crate::engine::Floats;
 use crate::log::Level;
-use crate::terms::digest;
 
 pub const GIFT: &str = "gift";
 

@@ -12,8 +12,8 @@ use parking_lot::Mutex;
 use ringsum_protocol::Account;
 use serde::{Deserialize, Serialize};
 
+use crate::encoding::{digest, encode};
 use crate::engine::Floats;
-use crate::terms::{digest, encode};
 
 /// The seal follows the values, and has a page to itself.
 const SEAL_FLOATS: usize = 1024;

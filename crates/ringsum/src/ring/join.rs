@@ -9,11 +9,12 @@ use ringsum_secure::{Listener, random};
 use rustix::process::{Resource, getrlimit, setrlimit};
 
 use super::{Caller, Model, POLL_EVERY, Ring};
+use crate::call::Phone;
 use crate::config::Config;
 use crate::engine::Workspace;
 use crate::entry::find_job;
 use crate::error::Error;
-use crate::net::{Door, Identity, Phone};
+use crate::net::{Door, Identity};
 use crate::node::{Node, Parts, Settling};
 use crate::registry::Registry;
 

@@ -11,8 +11,9 @@ use serde_bytes::ByteBuf;
 
 use super::wait_limit::WaitLimit;
 use super::{Caller, Model, POLL_EVERY, Ring};
+use crate::call::{Answer, Ask, shuffled};
 use crate::error::Error;
-use crate::net::{Answer, Ask, BULK_BYTES};
+use crate::net::BULK_BYTES;
 use crate::node::{Node, Settling};
 
 /// How long an heir has to get its record written, before another is tried.
@@ -63,7 +64,7 @@ async fn offer_residual(node: Arc<Node>) {
     while taken.elapsed() < 2 * node.config.refuse_after() {
         let record = node.state.lock().member.record().clone();
         let stamp = node.workspace.try_read().and_then(|workspace| workspace.residual.stamp());
-        let heirs = crate::entry::shuffled(&record, node.me());
+        let heirs = shuffled(&record, node.me());
         match (heirs.first(), stamp) {
             (None, _) => return,
             (Some(heir), Some(stamp))

@@ -33,8 +33,15 @@ def test_a_streamed_step_is_right_and_its_trace_shows_every_worker(tmp_path):
     assert result["wrong"] == 0
     assert min(result["step_seconds"]) > 0
     events = json.loads(trace.read_text())["traceEvents"]
-    exposed = {(e["tid"], e["args"]["step"]) for e in events if e["name"] == "exposed"}
-    assert exposed == {(rank, step) for rank in range(2) for step in range(4)}
+    exposed = {(e["pid"], e["args"]["step"]): e for e in events if e["name"] == "exposed"}
+    assert exposed.keys() == {(process, step) for process in (1, 2) for step in range(4)}
+    for (process, number), span in exposed.items():
+        step = [e for e in events if e["pid"] == process and e["args"].get("step") == number]
+        assert {"add", "encode", "decode", "send message", "receive result"} <= {
+            e["name"] for e in step
+        }
+        (commit,) = (e for e in step if e["name"] == "commit")
+        assert span["ts"] < commit["ts"] < span["ts"] + span["dur"]
 
 
 def test_workers_of_a_fleet_find_one_another_and_just_one_reports():

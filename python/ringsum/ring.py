@@ -18,6 +18,7 @@ from ringsum.errors import BadInput, Error
 from ringsum.growth import GrowthWatch
 from ringsum.settings import Settings
 from ringsum.step import Array, Report, Step
+from ringsum.timeline import Event
 
 logger = logging.getLogger("ringsum")
 
@@ -141,6 +142,22 @@ class Ring:
     def write_offs(self) -> list[WriteOff]:
         """The residuals that the job has lost, oldest first. Every member is told of each."""
         return [WriteOff(*lost) for lost in self._core.write_offs()]
+
+    @contextmanager
+    def timeline(self, limit: int = 1_000_000) -> Iterator[list[Event]]:
+        """Records what this worker's threads do. The list is filled when the block ends.
+
+        Only the first `limit` events are kept. A step has about ten for each of its chunks.
+        """
+        events: list[Event] = []
+        origin = time.monotonic()
+        self._core.start_timeline(limit)
+        try:
+            yield events
+        finally:
+            for name, number, thread, start, seconds in self._core.stop_timeline():
+                subject = self._tensors[number] if name == "add" and number is not None else number
+                events.append(Event(name, subject, thread, origin + start, seconds))
 
     def residuals(self) -> dict[str, Array]:
         """A copy of what this worker has submitted and the job has yet to deliver."""

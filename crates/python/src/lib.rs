@@ -8,6 +8,7 @@ mod fork;
 mod observer;
 mod plan;
 mod ring;
+mod timeline;
 
 use pyo3::prelude::*;
 

@@ -14,6 +14,7 @@ use ringsum::{Floats, Gradient, Report, Step};
 use crate::caller::Callbacks;
 use crate::config::{Config, invalid};
 use crate::fork::Threaded;
+use crate::timeline::{RawEvent, raw_events};
 
 /// A contiguous array's values, and a reference that keeps them where they are.
 struct Borrowed {
@@ -191,6 +192,14 @@ impl Ring {
 
     fn bytes_sent(&self) -> u64 {
         self.ring.bytes_sent()
+    }
+
+    fn start_timeline(&self, limit: usize) {
+        self.ring.timeline().start(limit);
+    }
+
+    fn stop_timeline(&self) -> Vec<RawEvent> {
+        raw_events(self.ring.timeline().stop())
     }
 
     fn write_offs(&self, py: Python<'_>) -> Vec<(String, f64, u64)> {

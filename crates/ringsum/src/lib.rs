@@ -8,6 +8,7 @@
 //! - `net` is connections, and the frames that a step sends on them.
 //! - `residual` keeps the residual where it outlives the process.
 //! - `observer` looks at a job from outside, and `status` is what it sees.
+//! - `timeline` records what the threads do, when asked to.
 
 mod call;
 mod config;
@@ -27,6 +28,7 @@ mod residual;
 mod ring;
 mod status;
 mod terms;
+mod timeline;
 
 pub use config::Config;
 pub use engine::{Floats, Gradient, Refusal};
@@ -36,6 +38,7 @@ pub use observer::Observer;
 pub use report::Report;
 pub use ring::{Caller, Checkpoint, Ring, Step};
 pub use status::Status;
+pub use timeline::{Activity, Event, Timeline};
 
 /// Workers of one job must run the same version.
 pub const VERSION: &str = env!("CARGO_PKG_VERSION");

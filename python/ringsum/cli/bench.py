@@ -131,7 +131,7 @@ def _report(rows: "Iterable[tuple[Record, Result]]", as_json: bool, trace: Path 
         typer.echo(json.dumps(asdict(result)) if as_json else table.row(result))
         wrong += result.wrong or 0
         if trace:
-            events += trace_events(result.job, record, index)
+            events += trace_events(result.job, record, 1 + index * result.job.workers)
             trace.write_text(json.dumps({"traceEvents": events}))
     if wrong:
         raise LabError(f"{wrong} answers were wrong, so these times mean nothing")

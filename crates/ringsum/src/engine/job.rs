@@ -9,6 +9,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use super::{Gradient, Refusal, Routing, Workspace};
 use crate::encoding::encode;
 use crate::net::{Frame, Label, Pass, Pool};
+use crate::timeline::Activity;
 
 /// A run gives out each of its chunks' jobs once, and the next run starts only when they have ended.
 pub struct Job {
@@ -35,6 +36,13 @@ pub(super) enum Made {
 }
 
 impl Job {
+    pub fn activity(&self) -> Activity {
+        match self.work {
+            Work::Encode { .. } => Activity::Encode { chunk: self.chunk },
+            Work::Decode(_) => Activity::Decode { chunk: self.chunk },
+        }
+    }
+
     pub fn perform(self, workspace: &Workspace, pool: &Arc<Pool>) -> Done {
         let made = match &self.work {
             Work::Decode(result) => self.decode(result, workspace),

@@ -114,7 +114,9 @@ impl Node {
             }
             // Taken before the state is let go, so that no later attempt can slip in between.
             let workspace = self.workspace.read();
-            let done = MutexGuard::unlocked(state, move || job.perform(&workspace, &self.pool));
+            let done = MutexGuard::unlocked(state, move || {
+                self.timeline.span(job.activity(), || job.perform(&workspace, &self.pool))
+            });
             self.complete(state, done);
         }
         self.advance(state);

@@ -17,6 +17,7 @@ use crate::failpoint;
 use crate::history::Turn;
 use crate::net::{Frame, Link, Listen, Pool};
 use crate::report;
+use crate::timeline::Activity;
 
 impl Node {
     pub(super) fn advance(&self, state: &mut State) {
@@ -190,6 +191,7 @@ impl Node {
     fn send_chunks(&self, state: &mut State) {
         let (Some(run), Some(routing)) = (&mut state.run, &state.routing) else { return };
         for (place, frame) in run.outgoing.drain(..) {
+            self.timeline.mark(Activity::send(frame.label));
             state.links.send_chunk(&routing.record.members[place].worker, frame);
         }
     }
@@ -251,6 +253,7 @@ impl Node {
         let (ring, members) = (routing.record.ring, routing.names.clone());
         let turn = Turn { number, ring, verdict, members, refusal, state_digest };
         state.ready = Some(Ready { turn, finished, measures });
+        self.timeline.mark(Activity::Ready);
         state.member.ready(Vote { verdict, summary }, self.now());
     }
 
@@ -264,6 +267,7 @@ impl Node {
             workspace.codec.commit();
         }
         failpoint::reach("committed", attempt.step);
+        self.timeline.mark(Activity::Commit);
         state.donation.end_founding();
 
         if keep_history {
@@ -314,6 +318,7 @@ impl Listen for Node {
     }
 
     fn on_chunk(&self, from: Incarnation, frame: Frame) {
+        self.timeline.mark(Activity::receive(frame.label));
         self.bytes_received.fetch_add(frame.wire().len() as u64, Relaxed);
         let mut state = self.state.lock();
         self.take_chunk(&mut state, from, frame, self.now());
@@ -321,6 +326,7 @@ impl Listen for Node {
     }
 
     fn on_sent(&self, bytes: usize) {
+        self.timeline.mark(Activity::Write { bytes });
         self.bytes_sent.fetch_add(bytes as u64, Relaxed);
     }
 

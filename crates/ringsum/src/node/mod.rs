@@ -40,6 +40,7 @@ use crate::log::Level;
 use crate::net::{Door, Frame, Links, Pool, Visitor};
 use crate::registry::Registry;
 use crate::terms::Terms;
+use crate::timeline::Timeline;
 
 pub struct Node {
     pub config: Config,
@@ -53,6 +54,7 @@ pub struct Node {
     pub errand_bytes_sent: AtomicU64,
     /// Of chunks and errands.
     bytes_received: AtomicU64,
+    pub timeline: Timeline,
     /// Taken after `state`, if both are. While `state` is held, only for a moment.
     pub workspace: RwLock<Workspace>,
     pub state: Mutex<State>,
@@ -209,6 +211,7 @@ impl Node {
                 bytes_sent: AtomicU64::new(0),
                 errand_bytes_sent: AtomicU64::new(0),
                 bytes_received: AtomicU64::new(0),
+                timeline: Timeline::default(),
                 workspace: RwLock::new(workspace),
                 state: Mutex::new(state),
                 news: Condvar::new(),

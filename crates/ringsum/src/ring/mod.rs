@@ -23,6 +23,7 @@ use crate::engine::Floats;
 use crate::error::{CallerError, Error};
 use crate::node::{Node, State};
 use crate::residual::Residual;
+use crate::timeline::Timeline;
 
 /// How often a caller that waits is asked whether it has been interrupted.
 const POLL_EVERY: Duration = Duration::from_millis(100);
@@ -87,6 +88,10 @@ impl Ring {
     /// All that our links have handed to their sockets.
     pub fn bytes_sent(&self) -> u64 {
         self.node.bytes_sent.load(Relaxed)
+    }
+
+    pub fn timeline(&self) -> &Timeline {
+        &self.node.timeline
     }
 
     pub fn write_offs(&self) -> Vec<WriteOff> {

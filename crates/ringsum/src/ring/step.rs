@@ -14,6 +14,7 @@ use crate::engine::{Gradient, Refusal, Submission};
 use crate::error::Error;
 use crate::node::{Outcome, State};
 use crate::report::Report;
+use crate::timeline::Activity;
 
 /// A committed step. Its sums are in [`Ring::sums`].
 pub struct Step {
@@ -43,6 +44,7 @@ impl Ring {
             for (tensor, gradient) in gradients {
                 assert_eq!((*gradient).as_ref().len(), self.layout().tensor_values(tensor).len());
                 assert!(submission.gradients[tensor].replace(gradient).is_none(), "added twice");
+                self.node.timeline.mark(Activity::Add { tensor });
                 run.iter_mut().for_each(|run| run.supply(tensor));
             }
         });
@@ -60,6 +62,7 @@ impl Ring {
     /// Waits for the next turn's outcome.
     pub fn finish(&self, caller: &mut dyn Caller) -> Result<Step, Error> {
         let began = Instant::now();
+        self.node.timeline.mark(Activity::Finish);
         self.node.update(|state, now| {
             let Some(submission) = &mut state.submission else { return };
             submission.finished = Some(began);

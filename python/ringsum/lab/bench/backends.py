@@ -4,12 +4,13 @@ import socket
 import time
 from abc import ABC, abstractmethod
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import AbstractContextManager, nullcontext, suppress
 from dataclasses import dataclass
 
 import ringsum
 from ringsum.lab.bench.gradients import Gradients, Tensors
 from ringsum.lab.bench.job import Backend, Job
+from ringsum.timeline import Event
 
 _TCP_BUFFER_BYTES = 1 << 20
 
@@ -48,6 +49,10 @@ class Summer(ABC):
 
     def residuals(self) -> Tensors | None:
         return None
+
+    def timeline(self) -> AbstractContextManager[list[Event]]:
+        """As `Ring.timeline`. Empty where the job is not traced, or the insides cannot be seen."""
+        return nullcontext([])
 
 
 class Ringsum(Summer):
@@ -92,6 +97,9 @@ class Ringsum(Summer):
 
     def residuals(self) -> Tensors:
         return self._ring.residuals()
+
+    def timeline(self) -> AbstractContextManager[list[Event]]:
+        return self._ring.timeline() if self.job.traced else super().timeline()
 
 
 class Gloo(Summer):

@@ -3,6 +3,7 @@
 import secrets
 import time
 from dataclasses import asdict, dataclass
+from typing import Any
 
 from ringsum.lab.bench.audit import Books, disagreements
 from ringsum.lab.bench.job import Job
@@ -32,8 +33,8 @@ class Record:
     memory_bytes: int
     sockets: int
     books: Books
-    timelines: dict[int, list[tuple[float, float]]]
-    """If the job is traced: for each rank and step, its seconds and its CPU's."""
+    timelines: dict[int, list[tuple[float, float, list[list[Any]]]]]
+    """If the job is traced: for each rank and step, its seconds, its CPU's, and its `Event`s."""
 
 
 def conduct(job: Job, workers: Section) -> Record:

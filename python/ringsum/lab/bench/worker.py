@@ -57,16 +57,17 @@ def serve(conductor: Channel, rank: int) -> None:
     timeline = []
     for steps_left in reversed(range(job.warmup + job.steps)):
         start = conductor.receive()["start_in"] + time.monotonic()
-        sleep_until(start)
-        cpu_before = time.process_time()
-        sums = summer.step()
-        seconds = time.monotonic() - start
-        conductor.send(seconds=seconds)
+        with summer.timeline() as events:
+            sleep_until(start)
+            cpu_before = time.process_time()
+            sums = summer.step()
+            seconds = time.monotonic() - start
+            conductor.send(seconds=seconds)
 
-        # Checking waits for the slowest worker, or it would take the cores that that one needs.
-        conductor.receive()
-        cpu_seconds, sent = time.process_time() - cpu_before, summer.bytes_sent()
-        timeline.append((seconds, cpu_seconds))
+            # Checking waits for the slowest worker, or it would take the cores that that one needs.
+            conductor.receive()
+            cpu_seconds, sent = time.process_time() - cpu_before, summer.bytes_sent()
+        timeline.append((seconds, cpu_seconds, [e._replace(start=e.start - start) for e in events]))
         digest = _core.digest(list(sums.values()))
         if rank == 0:
             books.delivered(sampler.take(sums))

@@ -9,6 +9,7 @@ use ringsum_plan::Schedule;
 use ringsum_protocol::{Quorum, Timing};
 use ringsum_secure::Secret;
 
+use crate::error::Error;
 use crate::log::Log;
 
 #[derive(Clone)]
@@ -53,6 +54,11 @@ impl Config {
     /// `patience` suits open links, but not a handshake on a busy machine.
     pub(crate) fn dial_timeout(&self) -> Duration {
         self.timing.patience.max(Duration::from_secs(2))
+    }
+
+    pub(crate) fn join_timed_out(&self, why: &str) -> Error {
+        let (job, seconds) = (&self.job, self.join_timeout.as_secs_f64());
+        Error::Join(format!("could not join job '{job}' within {seconds} s: {why}"))
     }
 
     /// How long a call waits for enough workers before it is refused.

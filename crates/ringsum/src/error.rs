@@ -2,6 +2,8 @@
 
 use std::sync::Arc;
 
+use ringsum_protocol::Worker;
+
 use crate::engine::Refusal;
 
 /// Whatever went wrong in the caller's own code, such as an interrupt.
@@ -41,10 +43,17 @@ pub enum Error {
 }
 
 impl Error {
+    pub(crate) fn name_taken(Worker { name, address, .. }: &Worker) -> Self {
+        Self::Join(format!(
+            "a worker named {name} is already running, at {address}; give each worker its own name"
+        ))
+    }
+
     /// The members have told us what cannot be. `what` completes "the members ...".
     pub(crate) fn contradiction(what: String) -> Self {
         Self::Failed(format!(
-            "the members {what}; suspect a machine's memory, or else this is a bug, so please report it"
+            "the members {what}; suspect a machine's memory, or else this is a bug, so \
+             please report it"
         ))
     }
 }

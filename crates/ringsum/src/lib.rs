@@ -1,8 +1,9 @@
 //! The runtime: one worker's links, step engine and residual, around the protocol's state machine.
 //!
 //! - [`ring`](Ring) is what runs on the caller's thread: joining, stepping, replaying, leaving.
-//! - `entry` gets a worker into the ring: the lobby of a new job, and catching up with an old one.
-//! - `node` holds the state that all threads share, and carries out the protocol's outputs.
+//! - `lobby` finds the job, or waits with the other workers to found it.
+//! - `node` holds the state that all threads share, carries out the protocol's outputs, and
+//!   catches up with a ring that has gone on without us.
 //! - `engine` moves one attempt's chunks through the codec.
 //! - `call` is the questions that workers ask one another outside a step.
 //! - `net` is connections, and the frames that a step sends on them.
@@ -14,10 +15,10 @@ mod call;
 mod config;
 mod encoding;
 mod engine;
-mod entry;
 mod error;
 mod failpoint;
 mod history;
+mod lobby;
 mod log;
 mod net;
 mod node;

@@ -1,6 +1,6 @@
 //! A job as seen from outside. python/ringsum/watch/status.py mirrors these types, and explains them.
 //!
-//! Each commit tells every member the whole ring's figures. So an [`Observer`](crate::Observer) needs one read of the
+//! Each commit tells every member the whole ring's figures. So an observer needs one read of the
 //! store and one call to any member, however large the job.
 
 use std::net::SocketAddr;

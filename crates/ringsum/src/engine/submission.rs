@@ -25,7 +25,8 @@ impl fmt::Display for Refusal {
         let Self { worker, tensor, reason, .. } = self;
         write!(
             f,
-            "tensor '{tensor}' of worker {worker} {reason}; the step was refused on every member, and nothing changed"
+            "tensor '{tensor}' of worker {worker} {reason}; the step was refused on every \
+             member, and nothing changed"
         )
     }
 }

@@ -8,10 +8,10 @@ use ringsum_protocol::{
     Commit, Fault, Incarnation, Message, Output, Reason, Record, Summary, Verdict, Vote,
 };
 
+use super::catch_up::seek;
 use super::{Alarm, Node, Outcome, Ready, Settling, State};
 use crate::encoding::digest;
 use crate::engine::{Done, Finished, Routing, Run};
-use crate::entry::seek;
 use crate::error::Error;
 use crate::failpoint;
 use crate::history::Turn;
@@ -102,7 +102,9 @@ impl Node {
             .absentee(&me.name)
             .is_some_and(|a| a.worker == *me && a.reason == Reason::Diverged)
         {
-            let error = "this worker computed other bits than the rest of the ring; suspect its memory or processor, or a load_state_dict that was not made alike on every member";
+            let error = "this worker computed other bits than the rest of the ring; suspect its \
+                         memory or processor, or a load_state_dict that was not made alike on \
+                         every member";
             return self.fail(state, Error::Failed(error.to_owned()));
         }
 

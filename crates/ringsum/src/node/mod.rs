@@ -4,6 +4,7 @@
 //! its slow work outside the lock, and then changes the state through [`Node::update`], which lets
 //! everything that follows from the change happen before it returns.
 
+mod catch_up;
 mod compute;
 mod donation;
 mod drive;
@@ -26,6 +27,7 @@ use tokio::runtime::Handle;
 use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
 
+use self::catch_up::{CatchUp, keep_up};
 use self::donation::Donation;
 use self::slow_link::SlowLink;
 use self::vitals::Vitals;
@@ -33,7 +35,6 @@ use self::watch::Watch;
 use crate::call::Phone;
 use crate::config::Config;
 use crate::engine::{Finished, Routing, Run, Submission, Workspace};
-use crate::entry::{self, CatchUp};
 use crate::error::Error;
 use crate::history::{History, Turn};
 use crate::log::Level;
@@ -233,7 +234,7 @@ impl Node {
         });
         node.spawn(|node| async move { node.serve(door).await });
         node.spawn(|node| async move { node.keep_time().await });
-        node.spawn(|node| async move { entry::keep_up(&node).await });
+        node.spawn(|node| async move { keep_up(&node).await });
         node
     }
 

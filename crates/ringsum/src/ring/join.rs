@@ -12,8 +12,8 @@ use super::{Caller, Model, POLL_EVERY, Ring};
 use crate::call::Phone;
 use crate::config::Config;
 use crate::engine::Workspace;
-use crate::entry::find_job;
 use crate::error::Error;
+use crate::lobby::find_job;
 use crate::net::{Door, Identity};
 use crate::node::{Node, Parts, Settling};
 use crate::registry::Registry;
@@ -83,11 +83,8 @@ impl Ring {
             if !state.catch_up.needs_snapshot && state.settling == Settling::Done {
                 return Some(Ok(()));
             }
-            (Instant::now() >= deadline).then(|| {
-                let why = state.trouble().unwrap_or_else(|| NO_DONOR.to_owned());
-                let (job, seconds) = (&config.job, config.join_timeout.as_secs_f64());
-                Err(Error::Join(format!("could not join job '{job}' within {seconds} s: {why}")))
-            })
+            (Instant::now() >= deadline)
+                .then(|| Err(config.join_timed_out(state.trouble().as_deref().unwrap_or(NO_DONOR))))
         })?;
         match place.filter(|_| config.same_start && first.members.len() > 1) {
             Some(place) => self.pass_model_on(first.members.len(), place, caller),

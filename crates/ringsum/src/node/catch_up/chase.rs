@@ -1,97 +1,24 @@
 //! The task that brings a worker level with the ring, and then asks for its seat.
-//!
-//! It only fetches. What it fetches is applied on the caller's thread, one turn to a call, since the
-//! caller must see every turn. So the ring takes a worker back only once its caller is level too.
 
 use std::collections::{HashSet, VecDeque};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use ringsum_protocol::{Blocked, Candidate, Fault, Incarnation, Position, Record, Worker};
+use ringsum_protocol::{Blocked, Candidate, Incarnation, Record, Worker};
 use tokio::time::timeout;
 
-use super::fetch::{self, Lacking, Snapshot};
-use super::name_taken;
+use super::fetch::{self, Lacking};
 use crate::call::{Answer, Ask, Standing, first_answer, shuffled};
-use crate::config::Config;
 use crate::error::Error;
 use crate::history::{Piece, Shares};
 use crate::log::Level;
 use crate::net::BULK_BYTES;
-use crate::node::{Node, Settling, State};
+use crate::node::{Node, Settling};
 
 const POLL_EVERY: Duration = Duration::from_millis(100);
-const PREFETCH_BYTES: usize = 32 << 20;
 const MEMBERS_TRIED: usize = 8;
 /// A caller that has reached where the ring was this long ago will not keep it waiting for long.
 const LEVEL_WITHIN: Duration = Duration::from_secs(1);
-
-#[derive(Default)]
-pub struct CatchUp {
-    /// The furthest that we know the ring to have come.
-    pub target: Position,
-    /// The turns that follow our position, ready to be replayed.
-    pub missed: VecDeque<Arc<Piece>>,
-    pub needs_snapshot: bool,
-    /// Ready to be loaded.
-    pub snapshot: Option<Arc<Snapshot>>,
-    /// Why we are getting no further.
-    pub trouble: Option<String>,
-    /// When the caller last showed that it wants to go on.
-    pub caller_seen: Option<Instant>,
-
-    /// The founder whose model we start from.
-    first_donor: Option<Worker>,
-    /// A copy from before this turn would only lead us to a turn that we cannot replay.
-    useless_before: u64,
-    listed: bool,
-    ever_listed: bool,
-    /// Those that we could not reach in our last ring.
-    unreachable: HashSet<Incarnation>,
-}
-
-impl CatchUp {
-    pub fn new(config: &Config, record: &Record, place: Option<usize>) -> Self {
-        // The first model spreads down a binary tree.
-        let parent = place.filter(|_| config.same_start).and_then(|place| place.checked_sub(1));
-        let first_donor = parent.map(|before| record.members[before / 2].worker.clone());
-        Self {
-            needs_snapshot: place.is_none() || first_donor.is_some(),
-            first_donor,
-            ..Self::default()
-        }
-    }
-
-    /// Returns whether the last record listed us.
-    pub fn enter_ring(&mut self, record: &Record, me: &Worker) -> bool {
-        self.target = self.target.max(record.start);
-        self.trouble = None;
-        if record.place_of(me.incarnation).is_some() {
-            self.unreachable.clear();
-        }
-        let listed = record.find(&me.name).is_some_and(|(worker, _)| worker == me);
-        self.ever_listed |= listed;
-        std::mem::replace(&mut self.listed, listed)
-    }
-
-    /// Gives up replaying, for a copy of a member's state as of `turn` or later.
-    fn start_over(&mut self, turn: u64) {
-        self.missed.clear();
-        (self.needs_snapshot, self.useless_before) = (true, turn);
-    }
-
-    /// Whether to fetch more turns.
-    fn has_room(&self) -> bool {
-        let queued_bytes: usize = self.missed.iter().map(|piece| piece.bytes.len()).sum();
-        !self.needs_snapshot && (self.missed.len() < 2 || queued_bytes < PREFETCH_BYTES)
-    }
-
-    pub fn lost_touch(&mut self, peer: Incarnation, fault: Fault) {
-        if fault != Fault::Broken {
-            self.unreachable.insert(peer);
-        }
-    }
-}
 
 pub async fn keep_up(node: &Node) {
     let shares = node.state.lock().history.shares;
@@ -210,7 +137,7 @@ impl Chase<'_> {
             && self.cleared != Some(bearer.incarnation)
         {
             if self.node.phone.reaches(bearer).await {
-                return Err(name_taken(bearer));
+                return Err(Error::name_taken(bearer));
             }
             self.cleared = Some(bearer.incarnation);
         }
@@ -288,8 +215,9 @@ impl Chase<'_> {
                 tokio::time::sleep(POLL_EVERY).await;
             }
         };
+        let fetching = fetch::turns(&node.phone, record, self.shares, turns, has_room, deliver);
         let fetched = tokio::select! {
-            fetched = fetch::turns(&node.phone, record, self.shares, turns, has_room, deliver) => fetched,
+            fetched = fetching => fetched,
             () = ring_changed => return Ok(false),
         };
         let mut state = node.state.lock();
@@ -385,26 +313,5 @@ impl Chase<'_> {
             matches!(node.phone.ask(member, ask).await, Ok(Answer::Done)).then_some(())
         });
         self.asked = asked.await.map(|()| (Instant::now(), record.ring.number));
-    }
-}
-
-impl State {
-    /// Whether the ring may be waiting for us to catch up.
-    fn is_awaited(&self) -> bool {
-        self.member.place().is_some() || self.catch_up.trouble.is_some()
-    }
-
-    /// The next step cannot be replayed. `why` completes "... step N".
-    pub fn fall_back_on_snapshot(&mut self, node: &Node, why: &str) -> Result<(), Error> {
-        let why = format!("{why} step {}", self.member.position().step);
-        if !node.config.shares_model {
-            return Err(Error::TooFarBehind(format!(
-                "this worker cannot catch up, since {why}; restart it from a recent checkpoint, or \
-                 give join() save_state and load_state, or a longer history"
-            )));
-        }
-        node.say(Level::Warning, format!("fetching a copy of the model, since {why}"));
-        self.catch_up.start_over(self.member.position().turn + 1);
-        Ok(())
     }
 }

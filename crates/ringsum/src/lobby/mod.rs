@@ -4,18 +4,20 @@
 //! so the store sees a couple of reads from each worker, and one record. If the host goes, the first
 //! to notice takes over.
 
-use std::collections::BTreeMap;
+mod hall;
+
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use ringsum_protocol::{Candidate, Incarnation, Record, Stored, Worker, found};
+use ringsum_protocol::{Record, Stored, Worker, found};
 use ringsum_secure::random;
 use ringsum_store::StoreError;
 use tokio::sync::Notify;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
+use self::hall::Hall;
 use crate::call::{Answer, Ask, Phone, answer, first_answer, next_ask, shuffled};
 use crate::config::Config;
 use crate::error::Error;
@@ -24,15 +26,9 @@ use crate::net::{DialError, Door, Purpose, Visitor};
 use crate::node::Parts;
 use crate::registry::Registry;
 use crate::residual::Stamp;
-use crate::status::LobbyView;
 use crate::terms::Terms;
 
 const ENROL_EVERY: Duration = Duration::from_secs(2);
-/// A worker that has not enrolled again for this long has gone.
-const ENROLLED_FOR: Duration = Duration::from_secs(10);
-/// Once a worker has been refused the job is likely to stay one short, so the rest give up too,
-/// when nobody has arrived for this long.
-const AFTER_QUARREL: Duration = Duration::from_secs(10);
 const RETRY_AFTER: Duration = Duration::from_millis(100);
 /// How many members of the last ring must fail to answer before the job is taken for ended. Every
 /// worker of the new job finds the same of its own few.
@@ -44,23 +40,17 @@ pub async fn find_job(
     deadline: Instant,
 ) -> Result<(Arc<Record>, Vec<Visitor>), Error> {
     let Parts { config, workspace, phone, registry, door } = parts;
-    let hall = Hall {
-        terms: Terms::of(config),
-        guests: BTreeMap::new(),
-        quarrel: None,
-        arrival: Instant::now(),
-        hosting: false,
-    };
+    let terms = Terms::of(config);
     let lobby = Lobby {
         config,
         phone,
         registry,
         holds: workspace.residual.holdings(),
-        fingerprint: hall.terms.fingerprint(),
-        hall: Arc::new(Mutex::new(hall)),
-        news: Arc::default(),
+        fingerprint: terms.fingerprint(),
+        hall: Arc::new(Mutex::new(Hall::new(terms))),
+        full: Arc::default(),
         linked: Mutex::default(),
-        rung: Notify::new(),
+        newly_linked: Notify::new(),
         waiting_for: Mutex::new(format!(
             "the coordinator at {} does not answer",
             config.coordinator
@@ -72,70 +62,11 @@ pub async fn find_job(
         never = lobby.keep_door(door) => match never {},
         never = lobby.remind() => match never {},
         () = tokio::time::sleep_until(deadline.into()) => {
-            let (seconds, why) = (config.join_timeout.as_secs_f64(), lobby.waiting_for.lock());
-            return Err(Error::Join(format!("could not join job '{}' within {seconds} s: {why}", config.job)));
+            return Err(config.join_timed_out(&lobby.waiting_for.lock()));
         }
     };
     phone.hang_up();
     Ok((record, lobby.linked.into_inner()))
-}
-
-struct Guest {
-    worker: Worker,
-    holds: Vec<Stamp>,
-    enrolled: Instant,
-}
-
-/// What a host knows of those that wait with it.
-struct Hall {
-    terms: Terms,
-    hosting: bool,
-    guests: BTreeMap<String, Guest>,
-    quarrel: Option<String>,
-    arrival: Instant,
-}
-
-impl Hall {
-    fn enrol(
-        &mut self,
-        worker: &Worker,
-        holds: Vec<Stamp>,
-        fingerprint: u64,
-        replaces: Option<Incarnation>,
-    ) -> Answer {
-        if fingerprint != self.terms.fingerprint() {
-            self.refuse(format!(
-                "{} was refused, since its tensors or settings differ; its own error says how",
-                worker.name
-            ));
-            return Answer::OtherTerms(Box::new(self.terms.clone()));
-        }
-        match self.guests.get(&worker.name).map(|guest| guest.worker.clone()) {
-            Some(bearer) if bearer == *worker => {}
-            Some(bearer) if Some(bearer.incarnation) != replaces => {
-                self.refuse(format!("two workers are named {}", worker.name));
-                return Answer::NameTaken(bearer);
-            }
-            Some(_) => (self.arrival, self.quarrel) = (Instant::now(), None),
-            None => self.arrival = Instant::now(),
-        }
-        self.guests.insert(
-            worker.name.clone(),
-            Guest { worker: worker.clone(), holds, enrolled: Instant::now() },
-        );
-        let given_up = self.quarrel.is_some() && self.arrival.elapsed() >= AFTER_QUARREL;
-        Answer::Enrolled { present: self.guests.len(), quarrel: self.quarrel.clone(), given_up }
-    }
-
-    fn view(&self, workers: usize) -> Answer {
-        let present = self.guests.keys().cloned().collect();
-        let view = LobbyView { workers, present, quarrel: self.quarrel.clone() };
-        if self.hosting { Answer::Lobby(view) } else { Answer::Later }
-    }
-
-    fn refuse(&mut self, why: String) {
-        (self.quarrel, self.arrival) = (Some(why), Instant::now());
-    }
 }
 
 struct Lobby<'a> {
@@ -145,11 +76,11 @@ struct Lobby<'a> {
     holds: Vec<Stamp>,
     fingerprint: u64,
     hall: Arc<Mutex<Hall>>,
-    /// The hall is full.
-    news: Arc<Notify>,
-    /// Members that have opened links to us, and the news of another.
+    /// Wakes the host when the hall is full.
+    full: Arc<Notify>,
+    /// Members that have opened links to us.
     linked: Mutex<Vec<Visitor>>,
-    rung: Notify,
+    newly_linked: Notify,
     waiting_for: Mutex<String>,
 }
 
@@ -246,7 +177,7 @@ impl Lobby<'_> {
                     sleep(ENROL_EVERY).await;
                 }
                 Ok(Answer::NameTaken(bearer)) if self.phone.reaches(&bearer).await => {
-                    return Err(Setback::Refused(super::name_taken(&bearer)));
+                    return Err(Setback::Refused(Error::name_taken(&bearer)));
                 }
                 Ok(Answer::NameTaken(bearer)) => replaces = Some(bearer.incarnation),
                 Ok(Answer::OtherTerms(terms)) => return Err(self.differs(&terms, host)),
@@ -257,7 +188,8 @@ impl Lobby<'_> {
                 Err(DialError::Gone) => break,
                 Ok(_) | Err(DialError::Silent) => {
                     *self.waiting_for.lock() = format!(
-                        "{} is in the lobby at {}, which does not answer; check that workers can reach one another there, or set RINGSUM_ADVERTISE",
+                        "{} is in the lobby at {}, which does not answer; check that workers \
+                         can reach one another there, or set RINGSUM_ADVERTISE",
                         host.name, host.address
                     );
                     unanswered += 1;
@@ -274,20 +206,9 @@ impl Lobby<'_> {
         let previous = stored.record.as_deref();
         let (enrolled, candidates) = {
             let mut hall = self.hall.lock();
-            hall.guests.retain(|_, guest| {
-                guest.enrolled.elapsed() < ENROLLED_FOR
-                    && (guest.worker.name != me.name || guest.worker == *me)
-            });
+            hall.drop_the_gone(me);
             let enrolled = hall.enrol(me, self.holds.clone(), self.fingerprint, None);
-            let candidates = hall.guests.values().map(|Guest { worker, holds, .. }| {
-                let of_this_job =
-                    holds.iter().filter(|stamp| previous.is_some_and(|p| p.run == stamp.run));
-                Candidate {
-                    worker: worker.clone(),
-                    holds: of_this_job.map(|stamp| stamp.account).collect(),
-                }
-            });
-            (enrolled, Vec::from_iter(candidates))
+            (enrolled, hall.candidates(previous))
         };
         if candidates.len() >= quorum.workers {
             let record = found(&candidates, previous, quorum, random(), stored.version);
@@ -302,7 +223,7 @@ impl Lobby<'_> {
             }
             self.note_progress(present, quarrel, given_up, &some_of(&names))?;
         }
-        _ = timeout(ENROL_EVERY / 2, self.news.notified()).await;
+        _ = timeout(ENROL_EVERY / 2, self.full.notified()).await;
         Ok(None)
     }
 
@@ -338,11 +259,11 @@ impl Lobby<'_> {
             while calls.try_join_next().is_some() {}
             if visitor.purpose == Purpose::Link {
                 self.linked.lock().push(visitor);
-                self.rung.notify_one();
+                self.newly_linked.notify_one();
                 continue;
             }
-            let (hall, news, workers) =
-                (self.hall.clone(), self.news.clone(), self.config.quorum.workers);
+            let (hall, full, workers) =
+                (self.hall.clone(), self.full.clone(), self.config.quorum.workers);
             calls.spawn(async move {
                 loop {
                     let reply = match next_ask(&mut visitor.stream).await? {
@@ -354,7 +275,7 @@ impl Lobby<'_> {
                     };
                     answer(&mut visitor.stream, &reply).await?;
                     if matches!(reply, Answer::Enrolled { present, .. } if present + 1 >= workers) {
-                        news.notify_one();
+                        full.notify_one();
                     }
                 }
             });
@@ -364,7 +285,7 @@ impl Lobby<'_> {
     /// A member that opens a link to us has a record that seats us. It spreads so from the host.
     async fn hear_from_members(&self) -> Arc<Record> {
         loop {
-            self.rung.notified().await;
+            self.newly_linked.notified().await;
             let member = self.linked.lock().last().map(|visitor| visitor.worker.clone());
             if let Some(member) = member
                 && let Ok(Answer::Record(record)) = self.phone.ask(&member, &Ask::Record).await

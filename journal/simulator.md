@@ -88,18 +88,27 @@ restoration that aborts what a lost record committed, took 53,617 schedules.
 
 ## Fuzzers
 
-`make fuzz` has six targets, under AddressSanitizer. None has failed, in runs of only 30 to 120 s.
+`make fuzz` has eight targets, under AddressSanitizer. The runs were short: two or three minutes.
 
 | target | input | inputs in its longest run |
 |---|---|---|
 | `member` | messages, records and faults, fed to a `Member` | 1,157,092 |
 | `record` | a stored record and founders' claims | 1,653,315 |
-| `codec` | saved state, results and children's sums | 104,753 |
+| `codec` | saved state, results and children's sums | 218,623 |
 | `worker` | greetings, frames and calls, to a live worker | 13,562 |
-| `coordinator` | bytes before the handshake and after it | 8,143 |
+| `coordinator` | bytes before the handshake and after it | 13,148 |
 | `residual` | residual files, under a real `join` | 1,458 |
+| `store` | replies of a coordinator or of etcd: raw HTTP/2, gRPC statuses and bodies, logins | 5,414 |
+| `job` | a whole job's greetings, calls, answers, votes and chunks, altered by a proxy | 1,872 |
 
-Not fuzzed: the answers to calls, etcd's replies, and chunks that reach a running attempt.
+Random bytes never get as far as a replay or a running attempt, so `job` alters real traffic. At first
+its input listed the edits, and about 3,000 jobs found nothing: few edits hit a message, and the timing
+of threads made every input look new to the fuzzer. Now the input only seeds the proxy, which favours
+rare kinds of message. Within a minute that found two panics: on history for a turn other than the
+one asked for, and on a position beyond the ring's. The first is now ignored, and the second ends the
+worker with an error. No other target has failed.
+
+Not fuzzed: replies of etcd that come through TLS, and the slow-link probe's answers.
 
 ## What this does not show
 

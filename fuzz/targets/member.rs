@@ -32,7 +32,7 @@ fn founder(number: u64) -> Candidate {
 fuzz_target!(|bytes: &[u8]| {
     let Some((place, mut bytes)) = bytes.split_first() else { return };
     let founders = [0, 1, 2].map(founder);
-    let record = found(&founders, None, Quorum { workers: 3, min_workers: 2 }, 0, 0);
+    let record = found(&founders, None, Quorum { workers: 3, min_workers: 2 }, 0);
     let timing = Timing { patience: Duration::from_secs(1), step_timeout: Duration::from_secs(9) };
     let (mut now, mut held) = (Duration::ZERO, None);
     let me = founders[usize::from(place % 3)].worker.clone();

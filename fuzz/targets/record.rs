@@ -9,7 +9,7 @@ fuzz_target!(|bytes: &[u8]| {
     let parsed = postcard::from_bytes::<(Record, Candidate, Vec<Candidate>)>(bytes);
     let Ok((previous, first, mut founders)) = parsed else { return };
     founders.push(first);
-    let record = found(&founders, Some(&previous), previous.quorum, 0, 0);
+    let record = found(&founders, Some(&previous), previous.quorum, 0);
     assert_eq!((record.members.len(), record.absent.len()), (founders.len(), 0));
 
     let racks = Vec::from_iter(record.members.iter().map(|seat| seat.worker.rack.as_str()));

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::record::{
     Absentee, Account, Attempt, Incarnation, Position, Quorum, Reason, Record, RingId, Seat,
-    Worker, WriteOff,
+    Worker, WriteOff, fingerprint,
 };
 use crate::set::MemberSet;
 use crate::succession::check_backing;
@@ -113,8 +113,8 @@ pub struct Decision<'a> {
     pub requests: &'a [Request],
     /// The place of the member that will write it.
     pub writer: usize,
-    /// The version of the store that it will replace.
-    pub version: u64,
+    /// Unlike that of any other record that may be written for this ring.
+    pub nonce: u32,
     /// The store has lost `record`.
     pub restoring: bool,
     /// Absent workers have had time to ask for a seat.
@@ -128,6 +128,7 @@ impl Decision<'_> {
         let (record, quorum) = (self.record, self.record.quorum);
         let (end, present) = (self.fate(), self.tally.reporters());
         let candidates = self.candidates(&present);
+        let restoring = self.restoring || self.is_outdated(end);
         let seats = |left_out: &BTreeMap<usize, Reason>| {
             record.members.len() - left_out.len() + candidates.len()
         };
@@ -150,10 +151,10 @@ impl Decision<'_> {
             }
         }
         // A store that has forgotten is given even a short ring, so that absent workers find us.
-        if seats(&left_out) < quorum.min_workers && !self.restoring {
+        if seats(&left_out) < quorum.min_workers && !restoring {
             return Err(Blocked::too_few(record, seats(&left_out), left_out.into_keys()));
         }
-        check_backing(record, self.restoring, &self.likely_backers(), &self.tally.dead())?;
+        check_backing(record, restoring, &self.likely_backers(), &self.tally.dead())?;
         let stays = |place: usize| !left_out.contains_key(&place);
         if !keeps_level(&left_out) {
             return Err(Blocked::NobodyLevel);
@@ -166,7 +167,7 @@ impl Decision<'_> {
         {
             next.hand_over(leaver, account, self.incarnation(self.writer));
         }
-        next.restored = self.restoring;
+        next.restored = restoring;
         for candidate in candidates {
             next.admit(candidate);
         }
@@ -189,6 +190,17 @@ impl Decision<'_> {
             },
             _ => latest,
         }
+    }
+
+    /// Whether some applicant's residual shows that the job went on beyond `end`. The store then
+    /// holds our record only because it has come back old, and its word is worth nothing.
+    fn is_outdated(&self, end: Position) -> bool {
+        let ours = self.record.ring;
+        self.applicants().any(|Candidate { holds, .. }| {
+            let committed = holds.first().and_then(|account| account.counted);
+            committed.is_some_and(|sum| sum.ring == ours && sum.turn >= end.turn)
+                || holds.iter().filter_map(|a| a.counted).any(|sum| sum.ring.number > ours.number)
+        })
     }
 
     /// A record is written only if it can take effect, since its backers can back no other.
@@ -268,7 +280,7 @@ impl Decision<'_> {
 
     /// The same workers and accounts as of `end`, with those left out among the absent.
     fn successor(&self, end: Position, left_out: &BTreeMap<usize, Reason>) -> Record {
-        let mut next = self.record.emptied(self.version, end);
+        let mut next = self.record.emptied(self.nonce, end);
         for (place, seat) in self.record.members.iter().enumerate() {
             let (worker, account) = (seat.worker.clone(), self.record.account_at(place, end));
             match left_out.get(&place) {
@@ -295,14 +307,14 @@ pub fn account_of(record: &Record, worker: Incarnation, position: Position) -> O
 ///
 /// If any candidate holds a residual of the `previous` record's run, that run goes on from the last
 /// sum that any of them committed. Otherwise, or if `previous` is in doubt, this is a new one,
-/// called `run`.
+/// called `run`, which must be drawn at random either way.
 pub fn found(
     candidates: &[Candidate],
     previous: Option<&Record>,
     quorum: Quorum,
     run: u64,
-    version: u64,
 ) -> Record {
+    let nonce = fingerprint([run]);
     let last_sum = candidates.iter().filter_map(|c| c.holds.first()?.counted).max();
     let mut next = match (previous, last_sum) {
         (Some(previous), Some(sum)) if previous.is_borne_out_by(sum) => {
@@ -311,7 +323,7 @@ pub fn found(
             let after = Position { turn, step, digest: 0, last_sum: Some(sum) };
             let end =
                 if sum.ring == previous.ring { after.max(previous.start) } else { previous.start };
-            let mut next = Record { quorum, ..previous.emptied(version, end) };
+            let mut next = Record { quorum, ..previous.emptied(nonce, end) };
             next.absent.extend(previous.members.iter().enumerate().map(|(place, seat)| Absentee {
                 worker: seat.worker.clone(),
                 account: previous.account_at(place, end),
@@ -324,7 +336,7 @@ pub fn found(
         }
         _ => Record {
             run,
-            ring: RingId { number: 1, nonce: nonce(version) },
+            ring: RingId { number: 1, nonce },
             quorum,
             start: Position::default(),
             members: Vec::new(),
@@ -338,10 +350,6 @@ pub fn found(
     next.put_in_order()
 }
 
-fn nonce(version: u64) -> u32 {
-    (version ^ version >> 32) as u32
-}
-
 /// The edits that build the next record.
 impl Record {
     /// Whether the last sum that anyone committed leaves no room for a later record, or a rival.
@@ -349,8 +357,8 @@ impl Record {
         sum.ring == self.ring || (sum.ring.number < self.ring.number && !self.restored)
     }
 
-    fn emptied(&self, version: u64, start: Position) -> Self {
-        let ring = RingId { number: self.ring.number + 1, nonce: nonce(version) };
+    fn emptied(&self, nonce: u32, start: Position) -> Self {
+        let ring = RingId { number: self.ring.number + 1, nonce };
         Self { ring, start, members: Vec::new(), restored: false, ..self.clone() }
     }
 

@@ -20,8 +20,14 @@ pub struct Worker {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct RingId {
     pub number: u32,
-    /// Tells apart two rings of one number, of which a store that lost its memory may see two.
+    /// Tells apart rival records of one number. It owes nothing to the store, which is given rivals
+    /// only when it has lost its memory, and may then use a version again.
     pub nonce: u32,
+}
+
+pub(crate) fn fingerprint(words: impl IntoIterator<Item = u64>) -> u32 {
+    let mix = |hash: u64, word: u64| (hash ^ word).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+    (words.into_iter().fold(0, mix) >> 32) as u32
 }
 
 /// One ring's one try at a turn.
@@ -82,9 +88,7 @@ impl Account {
     /// Names this version of the residual of `giver`, as a gift.
     pub fn tag(self, giver: Incarnation) -> u32 {
         let turn = self.counted.map_or(u64::MAX, |attempt| attempt.turn);
-        let mix = |hash: u64, word: u64| (hash ^ word).wrapping_mul(0x9e37_79b9_7f4a_7c15);
-        let hash = [giver.0, turn, self.gifts.into()].into_iter().fold(0, mix);
-        (hash >> 32) as u32 | 1
+        fingerprint([giver.0, turn, self.gifts.into()]) | 1
     }
 
     pub fn with_gift(self, tag: u32) -> Self {

@@ -2,17 +2,17 @@
 
 use std::collections::BTreeSet;
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
-use ringsum_protocol::{Fault, Incarnation};
+use ringsum_protocol::{Fault, Incarnation, Record};
 
 use crate::agenda::{Event, Input, Order};
 use crate::env::{Moment, host_of};
 use crate::network::{Cut, Network, STORE, Side, Storm};
 use crate::process::{Process, ResidualFile};
-use crate::store::Store;
 use crate::tokens::Name;
-use crate::trace::note;
+use crate::trace::{Brief, note};
 use crate::world::World;
 
 const LONGEST_GAP: Duration = Duration::from_secs(2);
@@ -40,6 +40,8 @@ pub enum Harm {
     /// Some workers' calls reach the store, but its answers are lost.
     StoreUnheard,
     StoreForgets,
+    /// The store comes back with a record that it once held.
+    OldStore,
     BadGradient,
     Diverge,
     Hang,
@@ -53,12 +55,12 @@ pub enum Harm {
 
 impl Harm {
     #[rustfmt::skip]
-    pub const ALL: [Self; 23] = [
+    pub const ALL: [Self; 24] = [
         Self::Crash, Self::PowerLoss, Self::LostFile, Self::OldFile, Self::Double, Self::Pause,
         Self::Storm, Self::PairCut, Self::Split, Self::Flap, Self::FalseSuspicion,
-        Self::StoreOutage, Self::StoreUnheard, Self::StoreForgets, Self::BadGradient,
-        Self::Diverge, Self::Hang, Self::Withdraw, Self::Close, Self::Leave, Self::WriteOff,
-        Self::Newcomer, Self::JobRestart,
+        Self::StoreOutage, Self::StoreUnheard, Self::StoreForgets, Self::OldStore,
+        Self::BadGradient, Self::Diverge, Self::Hang, Self::Withdraw, Self::Close, Self::Leave,
+        Self::WriteOff, Self::Newcomer, Self::JobRestart,
     ];
 }
 
@@ -171,12 +173,19 @@ impl World {
                 self.env.network.cut(Cut { from, to, during }, true);
             }
             Harm::StoreForgets => {
-                let down_until = if env.rng.percent(50) { during.end } else { during.start };
-                env.store = Store::empty(env.rng.bits(), down_until);
-                if env.rng.percent(50) {
-                    note!(env, "      and moves to the other side of any split");
-                    env.network.move_store();
+                // etcd gives every missing key the same version.
+                let version = if env.rng.percent(50) { 0 } else { env.rng.bits() };
+                self.restart_store(version, None, during);
+            }
+            Harm::OldStore => {
+                let recent = env.store.backups.len().saturating_sub(env.rng.one_of([2, 3, 30]));
+                let backup = env.rng.pick(&env.store.backups[recent..]);
+                let (version, record) = backup.expect("the job has been founded");
+                note!(env, "      with {}", Brief(&record));
+                if version != env.store.version {
+                    env.checker.lineage.bring_back(record.ring);
                 }
+                self.restart_store(version, Some(record), during);
             }
             Harm::BadGradient => self.tell(victim, Input::Order(Order::BadGradient)),
             Harm::Diverge => self.tell(victim, Input::Order(Order::Diverge)),
@@ -206,6 +215,21 @@ impl World {
                 env.agenda.after(delay, Event::Found);
                 self.disturb_until(during.start + delay);
             }
+        }
+    }
+
+    fn restart_store(
+        &mut self,
+        version: u64,
+        record: Option<Arc<Record>>,
+        during: Range<Duration>,
+    ) {
+        let env = &mut self.env;
+        env.store.come_back_with(version, record);
+        env.store.down_until = if env.rng.percent(50) { during.end } else { during.start };
+        if env.rng.percent(50) {
+            note!(env, "      and moves to the other side of any split");
+            env.network.move_store();
         }
     }
 

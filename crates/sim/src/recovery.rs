@@ -4,7 +4,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use ringsum_protocol::{Record, Seat};
+use ringsum_protocol::{Member, Record, Seat};
 
 use crate::agenda::{Event, Input, Order};
 use crate::checker::promise;
@@ -81,7 +81,7 @@ impl World {
         if self.has_stepped(watch) && self.is_whole(&staff) {
             self.env.stats.slowest_healing = self.env.stats.slowest_healing.max(waited);
             self.inflict_lasting_fault(&staff);
-        } else if self.is_dead_end() {
+        } else if self.is_dead_end(self.env.checker.newest_record()) || self.awaits_dead_end() {
             self.env.stats.dead_ends += 1;
             self.restart_job();
         } else if waited > HEALING_BOUND / 4 && self.cannot_restore() {
@@ -125,30 +125,50 @@ impl World {
 
     /// Nothing is promised once all members that hold the latest step are dead. A worker that has
     /// been given a seat is not a member while nobody is left to tell it so.
-    fn is_dead_end(&self) -> bool {
-        let written = self.env.store.record.iter().chain([self.env.checker.newest_record()]);
-        let record = written.max_by_key(|record| record.ring.number).expect("there is a newest");
+    fn is_dead_end(&self, record: &Record) -> bool {
         let mut seated = self.processes.values().filter(|process| process.member.place().is_some());
         let can_be_told = seated.any(|p| p.member.record().ring.number + 1 >= record.ring.number);
-        let mut living = record.members.iter().filter_map(|s| self.running(s.worker.incarnation));
-        !living.any(|process| match process.member.record().ring == record.ring {
-            true => process.member.position().turn >= record.start.turn,
+        !self.living(record).any(|member| match member.record().ring == record.ring {
+            true => member.position().turn >= record.start.turn,
             false => can_be_told,
         })
     }
 
+    /// Whether the store holds a next record that is a dead end, and no living member backs another.
+    fn awaits_dead_end(&self) -> bool {
+        let newest = self.env.checker.newest_record();
+        self.env.store.record.as_ref().is_some_and(|next| {
+            let mut backed = self.living(newest).filter_map(Member::successor);
+            next.ring.number > newest.ring.number
+                && backed.all(|backed| backed.ring == next.ring)
+                && self.is_dead_end(next)
+        })
+    }
+
     /// Nor if the store has lost the record, and enough members are dead to have gone on without
-    /// the rest. Nor if it has lost a successor too, and the living are split between that and a rival.
+    /// the rest. Nor if the living are split between rival successors, and either some member has
+    /// died or the store lost the record before each. In both cases they must say that they refuse.
     fn cannot_restore(&self) -> bool {
         let record = self.known_record();
-        let living = record.members.iter().filter_map(|s| self.running(s.worker.incarnation));
-        let present = living.filter(|process| process.member.record().ring == record.ring).count();
+        let living = Vec::from_iter(self.living(record));
         let (members, quorum) = (record.members.len(), record.quorum);
-        let others = quorum.workers.max(members + record.absent.len()) - present;
-
-        let outnumbered = present * 2 <= members || others >= quorum.min_workers;
+        let some_died = living.len() < members;
+        let others = quorum.workers.max(members + record.absent.len()) - living.len();
+        let outnumbered = living.len() * 2 <= members || others >= quorum.min_workers;
         let is_lost = self.env.store.has_forgotten_since(record.ring);
-        (is_lost && present < members && outnumbered) || self.env.checker.has_rivals(record.ring)
+
+        let backed = living.iter().filter_map(|member| Some(member.successor()?.ring));
+        let is_split = BTreeSet::from_iter(backed).len() > 1;
+        let lost_twice = self.env.checker.lineage.was_restored_twice(record.ring);
+        let is_hopeless =
+            (is_lost && some_died && outnumbered) || (is_split && (some_died || lost_twice));
+        is_hopeless && living.iter().all(|member| member.blocked().is_some())
+    }
+
+    fn living<'a>(&'a self, record: &'a Record) -> impl Iterator<Item = &'a Member> {
+        let running =
+            record.members.iter().filter_map(|seat| self.running(seat.worker.incarnation));
+        running.map(|process| &process.member)
     }
 
     fn restart_job(&mut self) {

@@ -1,4 +1,5 @@
-//! The store: one value under compare-and-swap, which may be down, answer nobody, or forget.
+//! The store: one value under compare-and-swap, which may be down, answer nobody, forget, or
+//! come back from a backup.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -15,14 +16,22 @@ pub struct Store {
     pub record: Option<Arc<Record>>,
     /// Left by a member that found the record gone, so that newcomers can still find the ring.
     pub signpost: Option<Arc<Record>>,
-    /// What has been written to it since it was last empty.
+    /// What has been written to it since it last lost anything.
     written: Vec<RingId>,
+    /// Every version and record that it has held in this run of the job.
+    pub backups: Vec<(u64, Arc<Record>)>,
     pub down_until: Duration,
 }
 
 impl Store {
-    pub fn empty(version: u64, down_until: Duration) -> Self {
-        Self { version, record: None, signpost: None, written: Vec::new(), down_until }
+    pub fn empty(version: u64) -> Self {
+        let (record, signpost, written, backups, down_until) = Default::default();
+        Self { version, record, signpost, written, backups, down_until }
+    }
+
+    pub fn come_back_with(&mut self, version: u64, record: Option<Arc<Record>>) {
+        (self.version, self.record, self.signpost) = (version, record, None);
+        self.written.clear();
     }
 
     pub fn has_forgotten_since(&self, ring: RingId) -> bool {
@@ -101,7 +110,12 @@ impl Env {
                 let current = version == self.store.version;
                 if current {
                     self.stats.restorations += u64::from(self.store.record.is_none());
-                    self.checker.stored(&record, parent);
+                    self.checker.lineage.stored(
+                        &record,
+                        parent,
+                        version,
+                        self.store.record.as_deref(),
+                    );
                     self.write_record(record);
                     self.reached(Moment::Swap);
                 }
@@ -119,7 +133,10 @@ impl Env {
         note!(self, "store: {}", Brief(&record));
         self.stats.records += 1;
         self.store.written.push(record.ring);
-        (self.store.version, self.store.record) = (self.rng.bits(), Some(record));
+        self.store.version = self.rng.bits();
+        self.store.backups.retain(|(_, old)| old.run == record.run);
+        self.store.backups.push((self.store.version, record.clone()));
+        self.store.record = Some(record);
     }
 
     fn fail_call(&mut self, caller: Incarnation, failure: Option<Input>) {

@@ -37,7 +37,7 @@ impl World {
         world.found();
         world.plan_fault();
         world.inspect();
-        while !matches!(world.act, Act::Over) {
+        while !matches!(world.act, Act::Over) && world.env.stats.misled == 0 {
             world.env.stats.events += 1;
             match world.env.agenda.advance() {
                 Event::Process(to, input) => world.hand_to(to, input),
@@ -132,11 +132,10 @@ impl World {
         }));
 
         let env = &mut self.env;
-        let (quorum, version) = (env.scenario.quorum, env.store.version);
-        let record =
-            Arc::new(found(&candidates, previous.as_deref(), quorum, env.rng.bits(), version));
+        let quorum = env.scenario.quorum;
+        let record = Arc::new(found(&candidates, previous.as_deref(), quorum, env.rng.bits()));
         env.write_record(record.clone());
-        env.checker.founded(&record);
+        env.checker.founded(&record, previous.as_deref());
         for Candidate { worker, .. } in candidates {
             let mut process = Process::start(worker, record.clone(), env);
             process.load_model(record.start, env);

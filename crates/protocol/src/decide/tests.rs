@@ -4,7 +4,6 @@ use crate::tally::{Accusation, Fault};
 
 const SUM: Verdict = Verdict { digest: 7, refused: false };
 const READY: Progress = Progress::Ready(SUM);
-const VERSION: u64 = 9;
 
 fn candidate(name: &str, incarnation: u64, holds: &[Account]) -> Candidate {
     let (name, incarnation) = (name.to_owned(), Incarnation(incarnation));
@@ -31,7 +30,7 @@ impl Stopped {
     fn new(workers: usize, min_workers: usize) -> Self {
         let founders =
             ('a'..).zip(0..workers as u64).map(|(n, i)| candidate(&n.to_string(), i, &[]));
-        let record = found(&Vec::from_iter(founders), None, Quorum { workers, min_workers }, 1, 0);
+        let record = found(&Vec::from_iter(founders), None, Quorum { workers, min_workers }, 1);
         Self { position: record.start.after(record.ring, SUM), ..Self::at_start_of(record) }
     }
 
@@ -69,7 +68,7 @@ impl Stopped {
             tally: &self.tally,
             requests: &self.requests,
             writer: 0,
-            version: VERSION,
+            nonce: 9,
             restoring,
             absent_had_time: self.absent_had_time,
             typical_norm: 1.0,
@@ -225,11 +224,27 @@ fn members_that_back_a_lost_successor_do_not_count_towards_a_rival() {
 }
 
 #[test]
+fn an_old_store_is_not_believed_if_a_restarted_worker_has_been_further() {
+    let later = Stopped::new(3, 2).reporting(&[READY; 2]).next();
+    let stale = || {
+        let ring = Stopped::new(3, 2).reporting(&[Progress::Sent]);
+        ring.accusing(0, 1, Fault::Gone).accusing(0, 2, Fault::Gone)
+    };
+    let decide = |holds: &[Account]| stale().admitting(candidate("b", 10, holds)).decide(false);
+    let (ours, committed) = (stale().account(), later.members[1].account);
+    let staged = later.account_at(1, later.start.after(later.ring, SUM));
+
+    let refused = Err(Blocked::StoreForgot { backers: 1, members: 3 });
+    assert_eq!(decide(&[committed, ours]), refused);
+    assert_eq!(decide(&[ours, staged]), refused);
+    assert_eq!(names(&decide(&[ours, committed]).unwrap()), "ab");
+}
+
+#[test]
 fn a_restarted_job_does_not_go_on_from_a_record_that_may_have_had_a_rival() {
     let ring = Stopped::new(3, 2).reporting(&[Progress::Partial; 3]);
     let founders = [candidate("a", 10, &[ring.account()])];
-    let run_after =
-        |previous| found(&founders, Some(&previous), ring.record.quorum, 2, VERSION).run;
+    let run_after = |previous| found(&founders, Some(&previous), ring.record.quorum, 2).run;
     assert_eq!((run_after(ring.next()), run_after(ring.restore().unwrap())), (ring.record.run, 2));
 }
 
@@ -249,7 +264,7 @@ fn a_restarted_job_goes_on_from_the_last_sum_that_any_worker_committed() {
         candidate("b", 11, &[never, counted]),
         candidate("c", 12, &[]),
     ];
-    let next = found(&founders, Some(&ring.record), ring.record.quorum, 2, VERSION);
+    let next = found(&founders, Some(&ring.record), ring.record.quorum, 2);
     assert_eq!((next.run, next.start.step), (ring.record.run, 1));
     assert_eq!(Vec::from_iter(next.members.iter().map(|s| s.account)), [counted, counted, never]);
     assert_eq!(Vec::from_iter(next.write_offs.iter().map(|lost| &lost.worker)), ["c"]);
@@ -260,9 +275,9 @@ fn a_second_restart_does_not_revive_a_sum_that_the_first_undid() {
     let ring = Stopped::new(2, 1);
     let (quorum, first) = (ring.record.quorum, ring.account());
     let second = ring.record.account_at(1, ring.position.after(ring.record.ring, SUM));
-    let without_b = found(&[candidate("a", 10, &[first])], Some(&ring.record), quorum, 2, VERSION);
+    let without_b = found(&[candidate("a", 10, &[first])], Some(&ring.record), quorum, 2);
     let founders = [candidate("a", 20, &[first]), candidate("b", 21, &[second])];
-    assert_eq!(found(&founders, Some(&without_b), quorum, 3, VERSION).start.step, 1);
+    assert_eq!(found(&founders, Some(&without_b), quorum, 3).start.step, 1);
 }
 
 /// The ring of a, b and c that has kept b, although b asked to be left out for its slow link.

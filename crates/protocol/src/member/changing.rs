@@ -177,7 +177,7 @@ impl Member {
     }
 
     /// The record that we back.
-    pub(super) fn successor(&self) -> Option<&Arc<Record>> {
+    pub fn successor(&self) -> Option<&Arc<Record>> {
         let Phase::Stopped(change) = &self.phase else { return None };
         change.successor.as_ref().map(|successor| &successor.record)
     }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use super::{Member, Output, Phase, StoreCall, Stored};
 use crate::decide::{Blocked, Decision};
-use crate::record::Record;
+use crate::record::{Record, fingerprint};
 use crate::set::MemberSet;
 
 impl Member {
@@ -98,7 +98,7 @@ impl Member {
             tally: &change.tally,
             requests: &self.requests,
             writer: self.place,
-            version,
+            nonce: fingerprint([self.me.incarnation.0, now.as_nanos() as u64]),
             restoring,
             absent_had_time: change.absent_had_time(now),
             typical_norm: self.own_norm(),

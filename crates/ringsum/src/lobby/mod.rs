@@ -211,7 +211,7 @@ impl Lobby<'_> {
             (enrolled, hall.candidates(previous))
         };
         if candidates.len() >= quorum.workers {
-            let record = found(&candidates, previous, quorum, random(), stored.version);
+            let record = found(&candidates, previous, quorum, random());
             let won = self.registry.swap_record(stored.version, &record).await?;
             return Ok(won.then(|| Arc::new(record)));
         }

@@ -2,6 +2,7 @@
 //! tallies or accounts, and reads a record only for what it announces: members and write-offs.
 
 mod ledger;
+mod lineage;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
@@ -11,6 +12,7 @@ use ringsum_protocol::{Attempt, Incarnation, Position, Record, RingId};
 
 use crate::tokens::{Contribution, Gradient, Name, Outcome, Token};
 use ledger::{Holder, Ledger};
+use lineage::Lineage;
 
 /// Ends the run, if a promise is broken. The promise's name comes first.
 macro_rules! promise {
@@ -39,8 +41,7 @@ pub struct Checker {
     doubled: BTreeSet<Name>,
     /// The last sum that each worker's file shows as committed.
     recorded: BTreeMap<Name, Attempt>,
-    /// How many successors to each ring have been written.
-    successors: BTreeMap<RingId, usize>,
+    pub lineage: Lineage,
 }
 
 impl Checker {
@@ -155,32 +156,31 @@ impl Checker {
         });
     }
 
-    /// A member of `parent` has written a record.
-    pub fn stored(&mut self, record: &Record, parent: RingId) {
-        let successors = self.successors.entry(parent).or_default();
-        if record.ring == parent {
-            promise!("one side", *successors == 0, "{parent:?} was put back over a successor");
-        } else {
-            *successors += 1;
-        }
-    }
-
-    /// Whether the store has been given rival successors to a ring.
-    pub fn has_rivals(&self, ring: RingId) -> bool {
-        self.successors.get(&ring).is_some_and(|&count| count > 1)
+    /// Whether `record` is a rival to one that took effect, and an old store is to blame. That cannot
+    /// always be prevented, and nothing is promised afterwards.
+    pub fn is_excused_rival(&self, record: &Record) -> bool {
+        !self.records.contains_key(&record.ring)
+            && record.ring.number <= self.newest_record().ring.number
+            && self.lineage.is_clouded(record.ring)
     }
 
     /// A worker acts on a record.
     pub fn entered(&mut self, record: &Arc<Record>) {
-        if !self.records.contains_key(&record.ring) {
-            let (ring, newest) = (record.ring, self.newest_record().ring);
+        let (ring, newest) = (record.ring, self.newest_record().ring);
+        if let Some(known) = self.records.get(&ring) {
+            promise!(
+                "one side",
+                known == record || Arc::ptr_eq(known, record),
+                "two records are called {ring:?}"
+            );
+        } else {
             promise!("one side", ring.number == newest.number + 1, "{ring:?} follows {newest:?}");
             self.announced(record);
         }
     }
 
-    /// All workers have restarted, and go on from `record`.
-    pub fn founded(&mut self, record: &Arc<Record>) {
+    /// All workers have restarted, and go on from `record`. The store held `previous`.
+    pub fn founded(&mut self, record: &Arc<Record>, previous: Option<&Record>) {
         if self.newest.as_ref().is_none_or(|newest| newest.run != record.run) {
             *self = Self::default();
         }
@@ -190,7 +190,13 @@ impl Checker {
             promise!("agreement", remembered, "the restart undid {sum:?}, which {worker:?} holds");
         }
         self.turns.split_off(&start.turn);
-        if self.ledgers.extract_if(.., |(sum, _)| sum.turn >= start.turn).count() > 0 {
+        let undoes_sums =
+            self.ledgers.extract_if(.., |(sum, _)| sum.turn >= start.turn).count() > 0;
+        let undoes_records =
+            previous.zip(self.newest.as_ref()).is_some_and(|(previous, newest)| {
+                self.lineage.was_brought_back(previous.ring) && previous.ring != newest.ring
+            });
+        if undoes_sums || undoes_records {
             self.forfeit_all();
         }
         // The workers may all have died between committing a sum and handing it to their callers.

@@ -1,0 +1,62 @@
+//! Which records the store has been given for each ring, and which it has brought back.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use ringsum_protocol::{Record, RingId};
+
+use super::promise;
+
+#[derive(Default)]
+pub struct Lineage {
+    /// For each successor that has been written, its parent.
+    parents: BTreeMap<RingId, RingId>,
+    /// How many successors to each ring were written to a store that had lost it.
+    restorations: BTreeMap<RingId, usize>,
+    /// Records that the store has held again, after it had held a later one.
+    brought_back: BTreeSet<RingId>,
+}
+
+impl Lineage {
+    /// A member of `parent` has written `record` over `version` of the store, which held `replaced`.
+    pub fn stored(
+        &mut self,
+        record: &Record,
+        parent: RingId,
+        version: u64,
+        replaced: Option<&Record>,
+    ) {
+        let replaced = replaced.map(|replaced| replaced.ring);
+        let is_earlier = replaced.is_none_or(|ring| ring.number <= parent.number);
+        promise!("one side", is_earlier, "a member of {parent:?} wrote over {replaced:?}");
+        if record.ring != parent {
+            self.parents.insert(record.ring, parent);
+            *self.restorations.entry(parent).or_default() += usize::from(replaced != Some(parent));
+        } else if self.parents.values().any(|&ended| ended == parent) {
+            // A write that was delayed goes through only if the store has used its version again.
+            let is_reused = version == 0 || replaced.is_some_and(|r| self.was_brought_back(r));
+            promise!("one side", is_reused, "{parent:?} was put back over a successor");
+            self.bring_back(parent);
+        }
+    }
+
+    pub fn bring_back(&mut self, ring: RingId) {
+        self.brought_back.insert(ring);
+    }
+
+    pub fn was_brought_back(&self, ring: RingId) -> bool {
+        self.brought_back.contains(&ring)
+    }
+
+    /// Whether the store has brought back the parent of `ring`, or any successor to that parent.
+    pub fn is_clouded(&self, ring: RingId) -> bool {
+        self.parents.get(&ring).is_some_and(|parent| {
+            self.brought_back
+                .iter()
+                .any(|old| old == parent || self.parents.get(old) == Some(parent))
+        })
+    }
+
+    pub fn was_restored_twice(&self, ring: RingId) -> bool {
+        self.restorations.get(&ring).is_some_and(|&count| count > 1)
+    }
+}

@@ -102,7 +102,7 @@ restoration that aborts what a lost record committed, took 53,617 schedules.
 | `job` | a whole job's greetings, calls, answers, votes and chunks, altered by a proxy | 1,872 |
 
 Random bytes never get as far as a replay or a running attempt, so `job` alters real traffic. At first
-its input listed the edits, and about 3,000 jobs found nothing: few edits hit a message, and the timing
+its input listed the edits, and over 3,000 jobs found nothing: few edits hit a message, and the timing
 of threads made every input look new to the fuzzer. Now the input only seeds the proxy, which favours
 rare kinds of message. Within a minute that found two panics: on history for a turn other than the
 one asked for, and on a position beyond the ring's. The first is now ignored, and the second ends the

@@ -8,6 +8,7 @@ mod job;
 mod routing;
 mod run;
 mod submission;
+mod window;
 mod workspace;
 
 pub use floats::Floats;

@@ -1,22 +1,19 @@
 //! The state of one attempt: which chunks are waiting for what, and which job is due next.
 
-use std::cmp::Reverse;
-use std::collections::{BTreeSet, BinaryHeap, VecDeque};
+use std::collections::VecDeque;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use ringsum_protocol::{Attempt, Incarnation};
 
 use super::job::{Done, Job, Made, Work};
+use super::window::Window;
 use super::{Refusal, Routing, Submission};
 use crate::net::{Frame, Pass};
 
 /// This chunk is held back until the caller has finished. Nobody can then be ready before every
 /// caller has, and a caller can refuse its input up to the last.
 const SEAL: usize = 0;
-
-/// During the backward pass, chunks that have had no result for this long leave the window.
-const STALLED_AFTER: Duration = Duration::from_millis(50);
 
 /// A frame that a correct member would not have sent.
 #[derive(Debug)]
@@ -31,7 +28,9 @@ pub struct Finished {
 }
 
 struct ChunkState {
-    /// The tensors and children's messages that it lacks before it can be encoded.
+    /// The tensors that it lacks.
+    unsupplied: usize,
+    /// Those and the children's messages: all that it lacks before it can be encoded.
     lacking: usize,
     children: Vec<Option<Frame>>,
     result: Option<Arc<Frame>>,
@@ -46,12 +45,7 @@ pub struct Run {
 
     /// Chunks that others are waiting for us to pass on.
     relays: VecDeque<usize>,
-    /// Chunks that start with us, by rank.
-    leaves: BinaryHeap<Reverse<(usize, usize)>>,
-    /// The ranks of those that we have started, and whose results we are waiting for.
-    window: BTreeSet<usize>,
-    /// When the window last moved.
-    slid: Instant,
+    window: Window,
     decodes: VecDeque<usize>,
     /// Frames to send, and the places of the members to send them to.
     pub outgoing: Vec<(usize, Arc<Frame>)>,
@@ -65,10 +59,14 @@ pub struct Run {
 
 impl Run {
     pub fn new(attempt: Attempt, routing: Arc<Routing>, submission: &Submission) -> Self {
-        let chunks = routing.chunks.iter().enumerate().map(|(index, chunk)| ChunkState {
-            lacking: chunk.tensors.len() + chunk.route.children.len() + usize::from(index == SEAL),
-            children: chunk.route.children.iter().map(|_| None).collect(),
-            result: None,
+        let chunks = routing.chunks.iter().enumerate().map(|(index, chunk)| {
+            let unsupplied = chunk.tensors.len() + usize::from(index == SEAL);
+            ChunkState {
+                unsupplied,
+                lacking: unsupplied + chunk.route.children.len(),
+                children: chunk.route.children.iter().map(|_| None).collect(),
+                result: None,
+            }
         });
         let mut run = Self {
             attempt,
@@ -76,9 +74,7 @@ impl Run {
             supplied: vec![false; submission.gradients.len()],
             sealed: false,
             relays: VecDeque::new(),
-            leaves: BinaryHeap::new(),
-            window: BTreeSet::new(),
-            slid: Instant::now(),
+            window: Window::new(routing.window, routing.chunks.len(), Instant::now()),
             decodes: VecDeque::new(),
             outgoing: Vec::new(),
             unencoded: routing.chunks.len(),
@@ -99,13 +95,9 @@ impl Run {
 
     /// The submission now has this tensor.
     pub fn supply(&mut self, tensor: usize) {
-        // Another member may have skipped those tensors, and so hold them back until it finishes.
-        if self.slid.elapsed() > STALLED_AFTER {
-            self.window.clear();
-            self.slid = Instant::now();
-        }
         if !std::mem::replace(&mut self.supplied[tensor], true) {
-            self.routing.clone().chunks_of[tensor].iter().for_each(|&chunk| self.provide(chunk));
+            self.window.forget_stalled(Instant::now());
+            self.routing.clone().chunks_of[tensor].iter().for_each(|&chunk| self.feed(chunk));
         }
     }
 
@@ -113,10 +105,20 @@ impl Run {
     pub fn seal(&mut self) {
         if !std::mem::replace(&mut self.sealed, true) {
             (0..self.supplied.len()).for_each(|tensor| self.supply(tensor));
-            self.provide(SEAL);
+            self.feed(SEAL);
         }
     }
 
+    /// As [`Run::provide`], for something that comes from the caller.
+    fn feed(&mut self, index: usize) {
+        self.chunks[index].unsupplied -= 1;
+        if self.chunks[index].unsupplied == 0 {
+            self.window.open(self.routing.chunks[index].rank);
+        }
+        self.provide(index);
+    }
+
+    /// The chunk lacks one thing fewer.
     fn provide(&mut self, index: usize) {
         self.chunks[index].lacking -= 1;
         if self.chunks[index].lacking > 0 {
@@ -124,7 +126,7 @@ impl Run {
         }
         let chunk = &self.routing.chunks[index];
         if chunk.route.children.is_empty() {
-            self.leaves.push(Reverse((chunk.rank, index)));
+            self.window.queue(chunk.rank, index);
         } else {
             self.relays.push_back(index);
         }
@@ -174,32 +176,17 @@ impl Run {
         self.outgoing.extend(sinks.iter().map(|&place| (place, frame.clone())));
         self.chunks[index].result = Some(frame);
         self.decodes.push_back(index);
-        if self.window.remove(&self.routing.chunks[index].rank) {
-            self.slid = Instant::now();
-        }
+        self.window.close(self.routing.chunks[index].rank, Instant::now());
     }
 
     /// How many jobs [`Run::next_job`] is sure to give.
     pub fn jobs_due(&self) -> usize {
-        self.relays.len() + self.decodes.len() + usize::from(self.leaf_may_go())
-    }
-
-    /// A sliding window, from starting a chunk to getting its result, bounds every queue on the way.
-    /// It cannot deadlock: the first chunk that anyone lacks is near the front of everyone's order.
-    fn leaf_may_go(&self) -> bool {
-        let end = self.window.first().map_or(usize::MAX, |first| first + self.routing.window);
-        self.leaves.peek().is_some_and(|&Reverse((rank, _))| rank < end)
+        self.relays.len() + self.decodes.len() + usize::from(self.window.may_start())
     }
 
     /// What others wait for comes first, then what keeps our link busy, then what only we need.
     pub fn next_job(&mut self, submission: &Submission) -> Option<Job> {
-        let mut encode = self.relays.pop_front();
-        if encode.is_none() && self.leaf_may_go() {
-            let Reverse((rank, chunk)) = self.leaves.pop()?;
-            self.window.insert(rank);
-            encode = Some(chunk);
-        }
-        let (chunk, work) = match encode {
+        let (chunk, work) = match self.relays.pop_front().or_else(|| self.window.start()) {
             Some(chunk) => {
                 let gradients =
                     submission.gradients[self.routing.chunks[chunk].tensors.clone()].to_vec();

@@ -1,0 +1,123 @@
+//! Flow control: which of the chunks that start with us may go.
+//!
+//! A chunk is open from when we have its tensors until we have its result. One may start if few
+//! open chunks rank before it, and that bounds every queue on the way. It cannot deadlock: the
+//! first chunk that anyone lacks is near the front of everyone's order.
+//!
+//! Open chunks are counted, and not measured by the distance between ranks, since a backward pass
+//! need not follow the order of ranks. Each jump would wait for the whole pipeline to drain.
+
+use std::cmp::Reverse;
+use std::collections::{BinaryHeap, VecDeque};
+use std::time::{Duration, Instant};
+
+/// During the backward pass, chunks that have had no result for this long leave the window.
+const STALLED_AFTER: Duration = Duration::from_millis(50);
+
+pub struct Window {
+    size: usize,
+    /// Their ranks, sorted.
+    open: VecDeque<usize>,
+    /// Open chunks that start with us and have yet to, by rank.
+    waiting: BinaryHeap<Reverse<(usize, usize)>>,
+    /// When the first open chunk last left.
+    slid: Instant,
+}
+
+impl Window {
+    pub fn new(size: usize, chunks: usize, now: Instant) -> Self {
+        let (open, waiting) = (VecDeque::with_capacity(chunks), BinaryHeap::with_capacity(chunks));
+        Self { size, open, waiting, slid: now }
+    }
+
+    pub fn open(&mut self, rank: usize) {
+        self.open.insert(self.open.partition_point(|&other| other < rank), rank);
+    }
+
+    pub fn close(&mut self, rank: usize, now: Instant) {
+        if let Ok(place) = self.open.binary_search(&rank) {
+            self.open.remove(place);
+            if place == 0 {
+                self.slid = now;
+            }
+        }
+    }
+
+    /// This open chunk starts with us.
+    pub fn queue(&mut self, rank: usize, chunk: usize) {
+        self.waiting.push(Reverse((rank, chunk)));
+    }
+
+    pub fn may_start(&self) -> bool {
+        self.next_rank().is_some_and(|rank| self.open.get(self.size).is_none_or(|&end| rank < end))
+    }
+
+    /// Takes the next chunk that may start.
+    pub fn start(&mut self) -> Option<usize> {
+        let Reverse((_, chunk)) = self.may_start().then(|| self.waiting.pop())??;
+        Some(chunk)
+    }
+
+    /// Another member may have skipped some tensors, and so hold their chunks back until it
+    /// finishes. They would fill the window, and end all overlap.
+    pub fn forget_stalled(&mut self, now: Instant) {
+        if now - self.slid > STALLED_AFTER {
+            let next = self.next_rank().unwrap_or(usize::MAX);
+            self.open.retain(|&rank| rank >= next);
+            self.slid = now;
+        }
+    }
+
+    fn next_rank(&self) -> Option<usize> {
+        self.waiting.peek().map(|&Reverse((rank, _))| rank)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Queues a chunk of each rank, and returns all that may then start.
+    fn offer(window: &mut Window, ranks: impl IntoIterator<Item = usize>) -> Vec<usize> {
+        for rank in ranks {
+            window.open(rank);
+            window.queue(rank, rank);
+        }
+        std::iter::from_fn(|| window.start()).collect()
+    }
+
+    #[test]
+    fn chunks_start_by_rank_and_each_result_lets_one_more_go() {
+        let now = Instant::now();
+        let mut window = Window::new(3, 10, now);
+        assert_eq!(offer(&mut window, (0..10).rev()), [0, 1, 2]);
+        window.close(1, now);
+        assert_eq!(offer(&mut window, []), [3]);
+    }
+
+    #[test]
+    fn a_jump_in_rank_does_not_wait_for_the_chunks_in_flight() {
+        let mut window = Window::new(3, 100, Instant::now());
+        assert_eq!(offer(&mut window, [10, 11]), [10, 11]);
+        assert_eq!(offer(&mut window, [98, 99]), [98]);
+    }
+
+    #[test]
+    fn a_window_full_of_later_chunks_does_not_hold_up_the_one_that_others_wait_for() {
+        let mut window = Window::new(3, 10, Instant::now());
+        assert_eq!(offer(&mut window, 5..10), [5, 6, 7]);
+        assert_eq!(offer(&mut window, [0]), [0]);
+    }
+
+    #[test]
+    fn chunks_that_another_member_holds_back_give_up_their_room_while_others_still_move() {
+        let began = Instant::now();
+        let mut window = Window::new(3, 10, began);
+        assert_eq!(offer(&mut window, 0..10), [0, 1, 2]);
+        window.close(2, began + STALLED_AFTER);
+        window.forget_stalled(began + STALLED_AFTER);
+        assert_eq!(offer(&mut window, []), [3]);
+        window.forget_stalled(began + 2 * STALLED_AFTER);
+        assert_eq!(offer(&mut window, []), [4, 5, 6]);
+    }
+}

@@ -99,7 +99,7 @@ impl Job<'_> {
             ring.refuse("weight".into(), "is refused".into());
         }
         let gradient: Gradient = Arc::new(vec![1.0; ring.layout().tensor_values(0).len()]);
-        ring.add([(0, gradient)]);
+        ring.add(0, gradient);
         ring.finish(&mut self)
     }
 

@@ -107,14 +107,9 @@ impl Ring {
         self.callbacks.block(py, |caller| self.ring.begin(caller))
     }
 
-    fn add(
-        &self,
-        py: Python<'_>,
-        tensor: usize,
-        gradient: Bound<'_, PyArrayDyn<f32>>,
-    ) -> PyResult<()> {
-        let gradient = self.borrow(tensor, gradient)?;
-        py.detach(|| self.ring.add([gradient]));
+    fn add(&self, tensor: usize, gradient: Bound<'_, PyArrayDyn<f32>>) -> PyResult<()> {
+        let (tensor, gradient) = self.borrow(tensor, gradient)?;
+        self.ring.add(tensor, gradient);
         Ok(())
     }
 
@@ -135,11 +130,7 @@ impl Ring {
         let gradients =
             gradients.into_iter().enumerate().map(|(tensor, array)| self.borrow(tensor, array));
         let gradients = gradients.collect::<PyResult<Vec<_>>>()?;
-        let step = self.callbacks.block(py, |caller| {
-            self.ring.begin(caller)?;
-            self.ring.add(gradients);
-            self.ring.finish(caller)
-        })?;
+        let step = self.callbacks.block(py, |caller| self.ring.allreduce(gradients, caller))?;
         self.raw(py, step)
     }
 

@@ -9,6 +9,7 @@ mod compute;
 mod donation;
 mod drive;
 mod gift;
+mod inbox;
 mod probe;
 mod serve;
 mod slow_link;
@@ -29,6 +30,7 @@ use tokio_util::sync::CancellationToken;
 
 use self::catch_up::{CatchUp, keep_up};
 use self::donation::Donation;
+use self::inbox::Inbox;
 use self::slow_link::SlowLink;
 use self::vitals::Vitals;
 use self::watch::Watch;
@@ -56,6 +58,7 @@ pub struct Node {
     /// Of chunks and errands.
     bytes_received: AtomicU64,
     pub timeline: Timeline,
+    pub inbox: Inbox,
     /// Taken after `state`, if both are. While `state` is held, only for a moment.
     pub workspace: RwLock<Workspace>,
     pub state: Mutex<State>,
@@ -213,6 +216,7 @@ impl Node {
                 errand_bytes_sent: AtomicU64::new(0),
                 bytes_received: AtomicU64::new(0),
                 timeline: Timeline::default(),
+                inbox: Inbox::default(),
                 workspace: RwLock::new(workspace),
                 state: Mutex::new(state),
                 news: Condvar::new(),
@@ -234,6 +238,7 @@ impl Node {
         });
         node.spawn(|node| async move { node.serve(door).await });
         node.spawn(|node| async move { node.keep_time().await });
+        node.spawn(|node| async move { node.collect_tensors().await });
         node.spawn(|node| async move { keep_up(&node).await });
         node
     }
@@ -281,6 +286,7 @@ impl Node {
     pub fn end(&self, state: &mut State, why: Error) {
         state.failure.get_or_insert(why);
         (state.submission, state.run, state.ready) = (None, None, None);
+        self.inbox.close(state);
         state.early.clear();
         state.history.clear();
         self.stop.cancel();

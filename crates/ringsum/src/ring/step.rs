@@ -37,17 +37,27 @@ impl Ring {
         Ok(())
     }
 
-    /// Hands in tensors, each once. They must not change until [`Ring::finish`] has returned.
-    pub fn add(&self, gradients: impl IntoIterator<Item = (usize, Gradient)>) {
-        self.node.update(|State { submission, run, .. }, _| {
-            let Some(submission) = submission else { return };
-            for (tensor, gradient) in gradients {
-                assert_eq!((*gradient).as_ref().len(), self.layout().tensor_values(tensor).len());
-                assert!(submission.gradients[tensor].replace(gradient).is_none(), "added twice");
-                self.node.timeline.mark(Activity::Add { tensor });
-                run.iter_mut().for_each(|run| run.supply(tensor));
-            }
-        });
+    /// Hands in a tensor, once. It must not change until [`Ring::finish`] has returned.
+    pub fn add(&self, tensor: usize, gradient: Gradient) {
+        self.admit(tensor, &gradient);
+        self.node.inbox.put(tensor, gradient);
+    }
+
+    /// A whole turn, for a caller that has all its tensors.
+    pub fn allreduce(
+        &self,
+        gradients: Vec<(usize, Gradient)>,
+        caller: &mut dyn Caller,
+    ) -> Result<Step, Error> {
+        self.begin(caller)?;
+        gradients.iter().for_each(|(tensor, gradient)| self.admit(*tensor, gradient));
+        self.node.update(|state, _| state.supply(gradients));
+        self.finish(caller)
+    }
+
+    fn admit(&self, tensor: usize, gradient: &Gradient) {
+        assert_eq!((**gradient).as_ref().len(), self.layout().tensor_values(tensor).len());
+        self.node.timeline.mark(Activity::Add { tensor });
     }
 
     /// Makes this turn a refusal on every member. `reason` follows "tensor T of worker W".
@@ -64,6 +74,7 @@ impl Ring {
         let began = Instant::now();
         self.node.timeline.mark(Activity::Finish);
         self.node.update(|state, now| {
+            self.node.inbox.close(state);
             let Some(submission) = &mut state.submission else { return };
             submission.finished = Some(began);
             state.run.iter_mut().for_each(|run| run.seal());
@@ -99,7 +110,9 @@ impl Ring {
 
     /// Takes back the gradient, so that we never read it again.
     pub(super) fn withdraw(&self, state: &mut MutexGuard<'_, State>) {
-        if let Some(submission) = state.submission.take() {
+        let submission = state.submission.take();
+        self.node.inbox.close(state);
+        if let Some(submission) = submission {
             let underway =
                 submission.attempts > 0 && submission.turn == state.member.position().turn;
             state.run = None;

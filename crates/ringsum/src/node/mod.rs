@@ -286,7 +286,7 @@ impl Node {
     pub fn end(&self, state: &mut State, why: Error) {
         state.failure.get_or_insert(why);
         (state.submission, state.run, state.ready) = (None, None, None);
-        self.inbox.close(state);
+        self.inbox.collect(state);
         state.early.clear();
         state.history.clear();
         self.stop.cancel();

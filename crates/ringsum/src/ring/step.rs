@@ -51,7 +51,11 @@ impl Ring {
     ) -> Result<Step, Error> {
         self.begin(caller)?;
         gradients.iter().for_each(|(tensor, gradient)| self.admit(*tensor, gradient));
-        self.node.update(|state, _| state.supply(gradients));
+        self.node.update(|state, _| {
+            for (tensor, gradient) in gradients {
+                state.supply(tensor, gradient);
+            }
+        });
         self.finish(caller)
     }
 
@@ -74,7 +78,7 @@ impl Ring {
         let began = Instant::now();
         self.node.timeline.mark(Activity::Finish);
         self.node.update(|state, now| {
-            self.node.inbox.close(state);
+            self.node.inbox.collect(state);
             let Some(submission) = &mut state.submission else { return };
             submission.finished = Some(began);
             state.run.iter_mut().for_each(|run| run.seal());
@@ -111,7 +115,7 @@ impl Ring {
     /// Takes back the gradient, so that we never read it again.
     pub(super) fn withdraw(&self, state: &mut MutexGuard<'_, State>) {
         let submission = state.submission.take();
-        self.node.inbox.close(state);
+        self.node.inbox.collect(state);
         if let Some(submission) = submission {
             let underway =
                 submission.attempts > 0 && submission.turn == state.member.position().turn;

@@ -25,7 +25,6 @@ const LONGEST_LOOK_INTERVAL: Duration = Duration::from_secs(1);
 struct Watched {
     link: Arc<Link>,
     task: AbortHandle,
-    dialled: bool,
     silent_for: Duration,
     unused_for: Duration,
 }
@@ -55,33 +54,24 @@ impl<L: Listen> Links<L> {
     }
 
     pub fn accept(&mut self, peer: Incarnation, stream: Stream) {
-        self.start(peer, false, async { Ok(stream) });
+        self.start(peer, async { Ok(stream) });
     }
 
     /// Opens a link to this worker, unless there is one.
     pub fn connect(&mut self, to: &Worker) {
         if !self.peers.contains_key(&to.incarnation) {
-            self.dial(to);
+            let (identity, worker) = (self.identity.clone(), to.clone());
+            self.start(to.incarnation, async move { identity.dial(&worker, Purpose::Link).await });
         }
-    }
-
-    fn dial(&mut self, to: &Worker) {
-        let (identity, worker) = (self.identity.clone(), to.clone());
-        self.start(
-            to.incarnation,
-            true,
-            async move { identity.dial(&worker, Purpose::Link).await },
-        );
     }
 
     fn start(
         &mut self,
         peer: Incarnation,
-        dialled: bool,
         opening: impl Future<Output = Result<Stream, DialError>> + Send + 'static,
     ) {
         let Some(listener) = self.listener.upgrade() else { return };
-        let link = Arc::new(Link::new(peer, dialled && self.sinks.contains(&peer)));
+        let link = Arc::new(Link::new(peer, self.sinks.contains(&peer)));
         let carried = link.clone();
         let task = self.runtime.spawn(async move {
             let _alarm = listener.alarm();
@@ -96,16 +86,12 @@ impl<L: Listen> Links<L> {
             listener.on_end(&carried, fault);
         });
         let (silent_for, unused_for) = Default::default();
-        let watched = Watched { link, task: task.abort_handle(), dialled, silent_for, unused_for };
+        let watched = Watched { link, task: task.abort_handle(), silent_for, unused_for };
         self.peers.entry(peer).or_default().push(watched);
     }
 
     fn link(&self, peer: Incarnation) -> Option<&Link> {
         Some(&self.peers.get(&peer)?.first()?.link)
-    }
-
-    fn link_for_chunks(&self, peer: Incarnation) -> Option<&Link> {
-        Some(&self.peers.get(&peer)?.iter().find(|watched| watched.dialled)?.link)
     }
 
     /// The message is lost if there is no link.
@@ -117,10 +103,8 @@ impl<L: Listen> Links<L> {
     }
 
     pub fn send_chunk(&mut self, to: &Worker, frame: Arc<Frame>) {
-        if self.link_for_chunks(to.incarnation).is_none() {
-            self.dial(to);
-        }
-        if let Some(link) = self.link_for_chunks(to.incarnation) {
+        self.connect(to);
+        if let Some(link) = self.link(to.incarnation) {
             link.send_chunk(frame);
         }
     }
@@ -137,10 +121,7 @@ impl<L: Listen> Links<L> {
         for watched in self.peers.values().flatten() {
             // What it carried for the last ring says nothing about this one.
             watched.link.meter.take();
-            watched
-                .link
-                .carries_chunks
-                .store(watched.dialled && sinks.contains(&watched.link.peer), Relaxed);
+            watched.link.carries_chunks.store(sinks.contains(&watched.link.peer), Relaxed);
         }
         self.sinks = sinks;
     }
@@ -177,9 +158,7 @@ impl<L: Listen> Links<L> {
 
     /// What has been sent to each of our sinks since the last call.
     pub fn readings(&self) -> impl Iterator<Item = (Incarnation, Reading)> {
-        self.sinks
-            .iter()
-            .filter_map(|&peer| Some((peer, self.link_for_chunks(peer)?.meter.take()?)))
+        self.sinks.iter().filter_map(|&peer| Some((peer, self.link(peer)?.meter.take()?)))
     }
 
     /// Pings idle links, closes those that are not needed, and returns the peers that went silent.

@@ -53,7 +53,8 @@ enum Path {
     /// From each part to the next, always in the same direction.
     Ring,
     /// From each part to a neighbour, the shorter way round. Every hop rounds all that came before
-    /// it, so two short chains make less noise than one long one, from the same bytes.
+    /// it, so two short chains make less noise than one long one, from the same bytes. They also
+    /// take fewer hops.
     BothWays,
     /// Straight between the picked part and each of the others.
     Star,
@@ -66,6 +67,14 @@ impl Path {
             Self::BothWays if 2 * seat < size => seat - 1,
             Self::BothWays | Self::Ring => (seat + 1) % size,
             Self::Star => 0,
+        }
+    }
+
+    /// The seat that a result comes from, on its way from seat 0.
+    fn before(self, seat: usize, size: usize) -> usize {
+        match self {
+            Self::Ring => seat - 1,
+            Self::BothWays | Self::Star => self.next(seat, size),
         }
     }
 }
@@ -108,7 +117,9 @@ impl Plan {
         };
         let (tree, reduce, gather) = match schedule {
             Schedule::Flat => (Tree::flat(sites.len()), Path::Ring, Path::Ring),
-            Schedule::Nested | Schedule::Auto => (Tree::new(sites, 4), Path::BothWays, Path::Ring),
+            Schedule::Nested | Schedule::Auto => {
+                (Tree::new(sites, 4), Path::BothWays, Path::BothWays)
+            }
             Schedule::Direct if tiny => (Tree::new(sites, 16), Path::Star, Path::Star),
             Schedule::Direct => (Tree::new(sites, 16), Path::Star, Path::Ring),
         };
@@ -160,11 +171,11 @@ impl Plan {
 
     /// How far in its [`Plan::send_order`] a member may run ahead of the results that it has.
     ///
-    /// A chunk takes up to two hops for each part of each group on its way, and the window holds
-    /// half as much again. It also holds an eighth of the step, however fast the links are.
+    /// A chunk takes a hop or two for each part of each group on its way, and a real network needs
+    /// a few chunks in each hop to stay busy. It also holds an eighth of the step, for fast links.
     pub fn window(&self) -> usize {
         let parts: usize = (0..self.tree.level_count()).map(|level| self.picks.lap(level)).sum();
-        (3 * parts.max(16)).max(self.chunk_count() / 8)
+        (8 * parts.max(8)).max(self.chunk_count() / 8)
     }
 
     /// Describes the harm, if these settings are known to hurt training.
@@ -182,20 +193,14 @@ impl Plan {
             let seat = group.distance(picked, place);
             let at = |seat: usize| self.representative(group.parts[(picked + seat) % size], chunk);
 
-            let (source, sinks) = match self.gather {
-                Path::Ring | Path::BothWays => {
-                    (seat.saturating_sub(1), seat + 1..size.min(seat + 2))
-                }
-                Path::Star if seat == 0 => (0, 1..size),
-                Path::Star => (0, 0..0),
-            };
+            let sinks = (1..size).rev().filter(|&sink| self.gather.before(sink, size) == seat);
             let senders = (1..size).filter(|&sender| self.reduce.next(sender, size) == seat);
             route.children.extend(senders.map(at));
             route.result_to.splice(0..0, sinks.map(|seat| at(seat).member));
             if seat != 0 {
                 let receiver = self.reduce.next(seat, size);
                 route.parent = Some(Hop { member: at(receiver).member, bits: at(seat).bits });
-                route.result_from = Some(at(source).member);
+                route.result_from = Some(at(self.gather.before(seat, size)).member);
                 break;
             }
         }

@@ -108,8 +108,8 @@ impl Identity {
 /// Each of these only tunes, so a refusal is no error.
 fn tune(stream: &Stream) {
     let socket = SockRef::from(socket_of(stream));
-    // BBR slows rings by a third or more.
-    _ = socket.set_tcp_congestion(b"cubic");
+    // BBR slows rings by a third or more. Where it is the default, only Reno needs no privilege.
+    _ = socket.set_tcp_congestion(b"cubic").or_else(|_| socket.set_tcp_congestion(b"reno"));
     _ = socket.set_tcp_notsent_lowat(UNSENT_BYTES);
 }
 

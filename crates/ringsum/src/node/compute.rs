@@ -1,6 +1,7 @@
 //! The threads that encode and decode, and that settle the residual when the ring changes.
 
 use std::num::NonZero;
+use std::time::{Duration, Instant};
 
 use parking_lot::MutexGuard;
 use ringsum_codec::Layout;
@@ -19,6 +20,10 @@ const INLINE_VALUES: usize = 1 << 16;
 const LIGHT_CHUNK_VALUES: usize = 1 << 17;
 /// It does no more jobs than this before it goes back to its links.
 const LIGHT_JOBS: usize = 4;
+/// Nor does it spend more than this share of its time on jobs, but for a short burst. If it fell
+/// behind, the backlog would lie unseen in its sockets, and no other thread would be woken.
+const LIGHT_SHARE: f32 = 0.25;
+const LIGHT_BURST: Duration = Duration::from_millis(10);
 /// Each thread that is awake should have this many values waiting, before another is woken.
 const BACKLOG_VALUES: usize = 1 << 19;
 /// A model smaller than this for each thread would never keep them busy.
@@ -60,9 +65,13 @@ impl Node {
     /// at a time, and to do a small one's work at once costs less than to wake a thread for it.
     pub(super) fn pitch_in(&self, state: &mut MutexGuard<'_, State>) {
         self.advance(state);
-        if state.computing == 0 && self.chunk_values(state) <= LIGHT_CHUNK_VALUES {
+        let began = Instant::now();
+        let is_light = state.computing == 0 && self.chunk_values(state) <= LIGHT_CHUNK_VALUES;
+        if is_light && began + LIGHT_BURST >= state.pitch_in_from {
             _ = (0..LIGHT_JOBS)
                 .all(|_| state.settling == Settling::Done && self.compute_once(state));
+            state.pitch_in_from =
+                state.pitch_in_from.max(began) + began.elapsed().div_f32(LIGHT_SHARE);
         }
         self.hand_out_work(state);
     }

@@ -93,6 +93,8 @@ pub struct State {
     pub run: Option<Run>,
     /// How many compute threads are at work, or have been woken to it.
     computing: usize,
+    /// When the network threads will have made up for the time that they spent on jobs.
+    pitch_in_from: Instant,
     /// Frames of an attempt that we have yet to start.
     early: Vec<(Incarnation, Frame)>,
     early_bytes: usize,
@@ -190,6 +192,7 @@ impl Node {
                 submission: None,
                 run: None,
                 computing: 0,
+                pitch_in_from: Instant::now(),
                 early: Vec::new(),
                 early_bytes: 0,
                 ready: None,

@@ -4,12 +4,16 @@ use std::sync::Arc;
 
 use ringsum_codec::{BadValue, Cause, Encode, Message};
 use ringsum_protocol::Attempt;
+use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::{Gradient, Refusal, Routing, Workspace};
 use crate::encoding::encode;
 use crate::net::{Frame, Label, Pass, Pool};
 use crate::timeline::Activity;
+
+/// A chunk's tensors, or its children. It seldom has more, so a job seldom allocates.
+type Few<T> = SmallVec<[T; 16]>;
 
 /// A run gives out each of its chunks' jobs once, and the next run starts only when they have ended.
 pub struct Job {
@@ -19,8 +23,9 @@ pub struct Job {
     pub(super) work: Work,
 }
 
+#[expect(clippy::large_enum_variant, reason = "a box would be an allocation for each chunk")]
 pub(super) enum Work {
-    Encode { gradients: Vec<Option<Gradient>>, children: Vec<Frame>, refusal: Option<Refusal> },
+    Encode { gradients: Few<Option<Gradient>>, children: Few<Frame>, refusal: Option<Refusal> },
     Decode(Arc<Frame>),
 }
 
@@ -79,8 +84,8 @@ impl Job {
         let encoded = codec.encode(Encode {
             step: workspace.codec_step(self.attempt.step),
             blocks: chunk.blocks.clone(),
-            gradients: &Vec::from_iter(gradients),
-            children: &Vec::from_iter(messages),
+            gradients: &Few::from_iter(gradients),
+            children: &Few::from_iter(messages),
             residual: &residual[values.clone()],
             // SAFETY: chunks are disjoint, and this is the only job that encodes this one.
             staged: unsafe { workspace.residual.staged().slice_mut(values) },

@@ -14,6 +14,8 @@ pub struct Chunk {
     pub tensors: Range<usize>,
     /// Where its result lies in the whole step's.
     pub result_bytes: Range<usize>,
+    /// Where its children are, among those of all chunks.
+    pub children: Range<usize>,
     /// The length of each child's message.
     pub child_bytes: Vec<usize>,
     /// Chunks of lower rank are sent first.
@@ -49,7 +51,7 @@ impl Routing {
         let result_len = |blocks| layout.message_len(blocks, bits);
         let plan = Plan::new(&sites, schedule, bits, layout.block_count(), &result_len);
 
-        let mut chunks = Vec::new();
+        let mut chunks: Vec<Chunk> = Vec::new();
         let mut chunks_of = vec![Vec::new(); layout.tensors().len()];
         for (index, route) in leaves.routes(&plan, place).into_iter().enumerate() {
             let blocks = plan.blocks(index);
@@ -58,7 +60,17 @@ impl Routing {
             let child_len = |bits| layout.message_len(blocks.clone(), bits);
             let child_bytes = route.children.iter().map(|child| child_len(child.bits)).collect();
             let result_bytes = result_len(0..blocks.start)..result_len(0..blocks.end);
-            chunks.push(Chunk { route, blocks, tensors, result_bytes, child_bytes, rank: 0 });
+            let first_child = chunks.last().map_or(0, |last| last.children.end);
+            let children = first_child..first_child + route.children.len();
+            chunks.push(Chunk {
+                route,
+                blocks,
+                tensors,
+                result_bytes,
+                children,
+                child_bytes,
+                rank: 0,
+            });
         }
         for (rank, chunk) in leaves.send_order(&plan, place).into_iter().enumerate() {
             chunks[chunk].rank = rank;

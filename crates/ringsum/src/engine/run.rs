@@ -7,6 +7,7 @@ use std::time::Instant;
 use ringsum_protocol::{Attempt, Incarnation};
 
 use super::job::{Done, Job, Made, Work};
+use super::routing::Chunk;
 use super::window::Window;
 use super::{Refusal, Routing, Submission};
 use crate::net::{Frame, Pass};
@@ -32,7 +33,6 @@ struct ChunkState {
     unsupplied: usize,
     /// Those and the children's messages: all that it lacks before it can be encoded.
     lacking: usize,
-    children: Vec<Option<Frame>>,
     result: Option<Arc<Frame>>,
 }
 
@@ -40,6 +40,8 @@ pub struct Run {
     pub attempt: Attempt,
     routing: Arc<Routing>,
     chunks: Vec<ChunkState>,
+    /// Every chunk's children's, until they are encoded.
+    messages: Vec<Option<Frame>>,
     supplied: Vec<bool>,
     sealed: bool,
 
@@ -64,13 +66,14 @@ impl Run {
             ChunkState {
                 unsupplied,
                 lacking: unsupplied + chunk.route.children.len(),
-                children: chunk.route.children.iter().map(|_| None).collect(),
                 result: None,
             }
         });
+        let children = routing.chunks.last().map_or(0, |chunk| chunk.children.end);
         let mut run = Self {
             attempt,
             chunks: chunks.collect(),
+            messages: (0..children).map(|_| None).collect(),
             supplied: vec![false; submission.gradients.len()],
             sealed: false,
             relays: VecDeque::new(),
@@ -136,7 +139,7 @@ impl Run {
     pub fn receive(&mut self, from: Incarnation, frame: Frame) -> Result<(), Unexpected> {
         let index = frame.label.chunk;
         let (chunk, state) =
-            self.routing.chunks.get(index).zip(self.chunks.get_mut(index)).ok_or(Unexpected)?;
+            self.routing.chunks.get(index).zip(self.chunks.get(index)).ok_or(Unexpected)?;
         let is_sender = |place| self.routing.incarnation(place) == from;
         let fits = |len| {
             if frame.label.refused {
@@ -148,12 +151,13 @@ impl Run {
         match frame.label.pass {
             Pass::Reduce => {
                 let child = chunk.route.children.iter().position(|hop| is_sender(hop.member));
-                let is_due = |&child: &usize| matches!(state.children.get(child), Some(None));
+                let messages = &mut self.messages[chunk.children.clone()];
+                let is_due = |&child: &usize| state.lacking > 0 && messages[child].is_none();
                 let child = child
                     .filter(is_due)
                     .filter(|&c| fits(chunk.child_bytes[c]))
                     .ok_or(Unexpected)?;
-                state.children[child] = Some(frame);
+                messages[child] = Some(frame);
                 self.provide(index);
             }
             Pass::Gather => {
@@ -188,9 +192,10 @@ impl Run {
     pub fn next_job(&mut self, submission: &Submission) -> Option<Job> {
         let (chunk, work) = match self.relays.pop_front().or_else(|| self.window.start()) {
             Some(chunk) => {
-                let gradients =
-                    submission.gradients[self.routing.chunks[chunk].tensors.clone()].to_vec();
-                let children = self.chunks[chunk].children.drain(..).flatten().collect();
+                let Chunk { tensors, children, .. } = &self.routing.chunks[chunk];
+                let gradients = submission.gradients[tensors.clone()].into();
+                let children =
+                    self.messages[children.clone()].iter_mut().filter_map(Option::take).collect();
                 (chunk, Work::Encode { gradients, children, refusal: submission.refusal.clone() })
             }
             None => {

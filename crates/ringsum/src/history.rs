@@ -95,7 +95,7 @@ impl Shares {
 }
 
 /// A share is parts of the very frames that carried the result, so keeping it copies nothing.
-type Share = Vec<(Arc<Frame>, Range<usize>)>;
+type Share = Vec<(Frame, Range<usize>)>;
 
 struct Kept {
     turn: Turn,
@@ -120,7 +120,7 @@ impl History {
     pub fn keep(
         &mut self,
         turn: Turn,
-        results: &[Arc<Frame>],
+        results: &[Frame],
         routing: &Routing,
         for_newcomer: bool,
         whole: bool,

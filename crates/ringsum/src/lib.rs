@@ -17,6 +17,7 @@ mod encoding;
 mod engine;
 mod error;
 mod failpoint;
+mod floats;
 mod history;
 mod lobby;
 mod log;
@@ -32,8 +33,9 @@ mod terms;
 mod timeline;
 
 pub use config::Config;
-pub use engine::{Floats, Gradient, Refusal};
+pub use engine::{Gradient, Refusal};
 pub use error::{CallerError, Error};
+pub use floats::Floats;
 pub use log::{Level, Log};
 pub use observer::Observer;
 pub use report::Report;

@@ -26,7 +26,7 @@ pub struct Job {
 #[expect(clippy::large_enum_variant, reason = "a box would be an allocation for each chunk")]
 pub(super) enum Work {
     Encode { gradients: Few<Option<Gradient>>, children: Few<Frame>, refusal: Option<Refusal> },
-    Decode(Arc<Frame>),
+    Decode(Frame),
 }
 
 pub struct Done {
@@ -52,7 +52,7 @@ impl Job {
         let made = match &self.work {
             Work::Decode(result) => self.decode(result, workspace),
             Work::Encode { gradients, children, refusal } => {
-                let refusals = children.iter().filter_map(Frame::refusal).chain(refusal.clone());
+                let refusals = children.iter().filter_map(Refusal::in_frame).chain(refusal.clone());
                 let encoded = match refusals.min() {
                     Some(refusal) => Err(refusal),
                     None => self.encode(gradients, children, workspace, pool),
@@ -123,7 +123,7 @@ impl Job {
             codec.decode(workspace.codec_step(self.attempt.step), blocks, result.payload(), sums);
         }
         let digest = xxh3_64_with_seed(result.wire(), self.chunk as u64);
-        Made::Sums { digest, refusal: result.refusal() }
+        Made::Sums { digest, refusal: Refusal::in_frame(result) }
     }
 
     fn label(&self, refused: bool) -> Label {

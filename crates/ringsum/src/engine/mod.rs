@@ -3,15 +3,15 @@
 //! It touches no socket. [`Run`] takes frames and gradients, and says which job is due. A job is
 //! performed on any thread, and what it made goes back to the run, which says where to send it.
 
-mod floats;
 mod job;
 mod routing;
 mod run;
+#[cfg(test)]
+mod steady;
 mod submission;
 mod window;
 mod workspace;
 
-pub use floats::Floats;
 pub use job::Done;
 pub use routing::Routing;
 pub use run::{Finished, Run};

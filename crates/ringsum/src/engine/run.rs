@@ -23,7 +23,7 @@ pub struct Unexpected;
 /// The whole result of an attempt.
 pub struct Finished {
     pub routing: Arc<Routing>,
-    pub results: Vec<Arc<Frame>>,
+    pub results: Vec<Frame>,
     pub digest: u64,
     pub refusal: Option<Refusal>,
 }
@@ -33,7 +33,7 @@ struct ChunkState {
     unsupplied: usize,
     /// Those and the children's messages: all that it lacks before it can be encoded.
     lacking: usize,
-    result: Option<Arc<Frame>>,
+    result: Option<Frame>,
 }
 
 pub struct Run {
@@ -50,7 +50,7 @@ pub struct Run {
     window: Window,
     decodes: VecDeque<usize>,
     /// Frames to send, and the places of the members to send them to.
-    pub outgoing: Vec<(usize, Arc<Frame>)>,
+    pub outgoing: Vec<(usize, Frame)>,
 
     unencoded: usize,
     undecoded: usize,
@@ -143,7 +143,7 @@ impl Run {
         let is_sender = |place| self.routing.incarnation(place) == from;
         let fits = |len| {
             if frame.label.refused {
-                frame.refusal().is_some()
+                Refusal::in_frame(&frame).is_some()
             } else {
                 frame.payload().len() == len
             }
@@ -175,7 +175,6 @@ impl Run {
     }
 
     fn take_result(&mut self, index: usize, frame: Frame) {
-        let frame = Arc::new(frame);
         let sinks = &self.routing.chunks[index].route.result_to;
         self.outgoing.extend(sinks.iter().map(|&place| (place, frame.clone())));
         self.chunks[index].result = Some(frame);
@@ -212,7 +211,7 @@ impl Run {
         match made {
             Made::Message { frame, checksum } => {
                 match self.routing.chunks[chunk].route.parent {
-                    Some(parent) => self.outgoing.push((parent.member, Arc::new(frame))),
+                    Some(parent) => self.outgoing.push((parent.member, frame)),
                     None => self.take_result(chunk, frame),
                 }
                 self.checksum = self.checksum.wrapping_add(checksum);

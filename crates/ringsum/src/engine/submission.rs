@@ -6,6 +6,8 @@ use std::time::Instant;
 
 use serde::{Deserialize, Serialize};
 
+use crate::net::Frame;
+
 /// One tensor's values, in the caller's own memory.
 pub type Gradient = Arc<dyn AsRef<[f32]> + Send + Sync>;
 
@@ -18,6 +20,12 @@ pub struct Refusal {
     pub worker: String,
     pub tensor: String,
     pub reason: String,
+}
+
+impl Refusal {
+    pub(super) fn in_frame(frame: &Frame) -> Option<Self> {
+        frame.label.refused.then(|| postcard::from_bytes(frame.payload()).ok()).flatten()
+    }
 }
 
 impl fmt::Display for Refusal {

@@ -6,9 +6,9 @@ use std::sync::Arc;
 use ringsum_codec::{Codec, Measure};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::Floats;
 use crate::config::Config;
 use crate::encoding::digest;
+use crate::floats::Floats;
 use crate::residual::Residual;
 
 pub struct Workspace {

@@ -11,8 +11,6 @@ use parking_lot::Mutex;
 use ringsum_protocol::{Message, RingId};
 use tokio::io::{AsyncRead, AsyncReadExt};
 
-use crate::engine::Refusal;
-
 /// Far above the largest chunk or record.
 const PAYLOAD_LIMIT_BYTES: usize = 8 << 20;
 /// Every frame starts with its kind, and its payload's length.
@@ -39,14 +37,15 @@ pub struct Label {
     pub turn: u64,
     pub chunk: usize,
     pub pass: Pass,
-    /// The payload is a [`Refusal`], and not values.
+    /// The payload is a refusal, and not values.
     pub refused: bool,
 }
 
-/// One chunk's message or result, ready for the wire.
+/// One chunk's message or result, ready for the wire. Its clones share its bytes.
+#[derive(Clone)]
 pub struct Frame {
     pub label: Label,
-    buffer: Vec<u8>,
+    buffer: Arc<[u8]>,
     len: usize,
     pool: Arc<Pool>,
 }
@@ -61,11 +60,11 @@ impl Frame {
     }
 
     pub fn payload_mut(&mut self) -> &mut [u8] {
-        &mut self.buffer[HEADER_BYTES..self.len]
+        &mut self.wire_mut()[HEADER_BYTES..]
     }
 
-    pub fn refusal(&self) -> Option<Refusal> {
-        self.label.refused.then(|| postcard::from_bytes(self.payload()).ok()).flatten()
+    fn wire_mut(&mut self) -> &mut [u8] {
+        &mut Arc::get_mut(&mut self.buffer).expect("it is written before it is cloned")[..self.len]
     }
 
     /// The memory that it holds.
@@ -76,38 +75,62 @@ impl Frame {
 
 impl Drop for Frame {
     fn drop(&mut self) {
+        // Clones let go under the lock, so exactly one of them finds that it is the last.
+        let mut free = self.pool.free.lock();
         let buffer = std::mem::take(&mut self.buffer);
-        self.pool.free.lock().entry(buffer.len()).or_default().push(buffer);
+        if Arc::strong_count(&buffer) == 1 && free.bytes < self.pool.limit_bytes {
+            free.bytes += buffer.len();
+            free.by_size.entry(buffer.len()).or_default().push(buffer);
+        }
     }
 }
 
 /// Frames' buffers by size, used again from step to step so that a steady step faults in no page.
-#[derive(Default)]
 pub struct Pool {
-    free: Mutex<HashMap<usize, Vec<Vec<u8>>>>,
+    free: Mutex<Free>,
+    /// A peer chooses the sizes of the frames that it sends, and so could fill any pool.
+    limit_bytes: usize,
+}
+
+#[derive(Default)]
+struct Free {
+    by_size: HashMap<usize, Vec<Arc<[u8]>>>,
+    bytes: usize,
+}
+
+impl Free {
+    fn take(&mut self, size: usize) -> Option<Arc<[u8]>> {
+        self.by_size.get_mut(&size)?.pop().inspect(|_| self.bytes -= size)
+    }
 }
 
 impl Pool {
+    pub fn new(limit_bytes: usize) -> Self {
+        Self { free: Mutex::default(), limit_bytes }
+    }
+
     /// A frame whose payload is yet to be written.
     pub fn frame(self: &Arc<Self>, label: Label, payload_bytes: usize) -> Frame {
         let len = HEADER_BYTES + payload_bytes;
         let size = len.next_multiple_of(512);
-        let reused = self.free.lock().get_mut(&size).and_then(Vec::pop);
-        let mut buffer = reused.unwrap_or_else(|| vec![0; size]);
+        let reused = self.free.lock().take(size);
+        let buffer = reused.unwrap_or_else(|| std::iter::repeat_n(0, size).collect());
+        let mut frame = Frame { label, buffer, len, pool: self.clone() };
 
+        let header = frame.wire_mut();
         let gather = if label.pass == Pass::Gather { GATHER } else { 0 };
-        buffer[0] = CHUNK | gather | if label.refused { REFUSED } else { 0 };
-        buffer[1..5].copy_from_slice(&(payload_bytes as u32).to_le_bytes());
-        buffer[5..9].copy_from_slice(&label.ring.number.to_le_bytes());
-        buffer[9..13].copy_from_slice(&label.ring.nonce.to_le_bytes());
-        buffer[13..21].copy_from_slice(&label.turn.to_le_bytes());
-        buffer[21..25].copy_from_slice(&(label.chunk as u32).to_le_bytes());
-        Frame { label, buffer, len, pool: self.clone() }
+        header[0] = CHUNK | gather | if label.refused { REFUSED } else { 0 };
+        header[1..5].copy_from_slice(&(payload_bytes as u32).to_le_bytes());
+        header[5..9].copy_from_slice(&label.ring.number.to_le_bytes());
+        header[9..13].copy_from_slice(&label.ring.nonce.to_le_bytes());
+        header[13..21].copy_from_slice(&label.turn.to_le_bytes());
+        header[21..25].copy_from_slice(&(label.chunk as u32).to_le_bytes());
+        frame
     }
 
     /// Lets go of the free buffers, since a new ring's chunks have other sizes.
     pub fn clear(&self) {
-        self.free.lock().clear();
+        *self.free.lock() = Free::default();
     }
 }
 
@@ -155,5 +178,39 @@ pub async fn read(from: &mut (impl AsyncRead + Unpin), pool: &Arc<Pool>) -> io::
             Ok(Incoming::Chunk(frame))
         }
         _ => Err(ErrorKind::InvalidData.into()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const LABEL: Label = Label {
+        ring: RingId { number: 0, nonce: 0 },
+        turn: 0,
+        chunk: 0,
+        pass: Pass::Gather,
+        refused: false,
+    };
+
+    #[test]
+    fn a_buffer_is_used_again_only_once_its_last_clone_has_gone() {
+        let pool = Arc::new(Pool::new(usize::MAX));
+        let first = pool.frame(LABEL, 100);
+        let (clone, address) = (first.clone(), first.wire().as_ptr());
+        drop(first);
+        let other = pool.frame(LABEL, 100);
+        assert_ne!(other.wire().as_ptr(), address);
+        drop(clone);
+        assert_eq!(pool.free.lock().bytes, other.footprint());
+        assert_eq!(pool.frame(LABEL, 100).wire().as_ptr(), address);
+    }
+
+    #[test]
+    fn frames_of_ever_new_sizes_do_not_grow_the_pool_without_bound() {
+        let pool = Arc::new(Pool::new(1 << 20));
+        (0..200).for_each(|kibibytes| drop(pool.frame(LABEL, kibibytes << 10)));
+        let held: usize = pool.free.lock().by_size.values().flatten().map(|b| b.len()).sum();
+        assert!((1 << 20..2 << 20).contains(&held));
     }
 }

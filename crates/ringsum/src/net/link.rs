@@ -41,14 +41,14 @@ pub trait Listen: Send + Sync + 'static {
 
 enum Outgoing {
     Control(Vec<u8>),
-    Chunk(Arc<Frame>),
+    Chunk(Frame),
 }
 
 #[derive(Default)]
 struct Queue {
     /// Goes first.
     control: VecDeque<Vec<u8>>,
-    chunks: VecDeque<Arc<Frame>>,
+    chunks: VecDeque<Frame>,
     /// Nothing more will be queued.
     closing: bool,
 }
@@ -91,7 +91,7 @@ impl Link {
         self.send_control(frame::ping());
     }
 
-    pub(super) fn send_chunk(&self, frame: Arc<Frame>) {
+    pub(super) fn send_chunk(&self, frame: Frame) {
         self.queue.lock().chunks.push_back(frame);
         self.wake.notify_one();
     }

@@ -102,7 +102,7 @@ impl<L: Listen> Links<L> {
         }
     }
 
-    pub fn send_chunk(&mut self, to: &Worker, frame: Arc<Frame>) {
+    pub fn send_chunk(&mut self, to: &Worker, frame: Frame) {
         self.connect(to);
         if let Some(link) = self.link(to.incarnation) {
             link.send_chunk(frame);

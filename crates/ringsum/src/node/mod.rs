@@ -226,7 +226,8 @@ impl Node {
                 lagging: Notify::new(),
                 work: Condvar::new(),
                 hurry: Notify::new(),
-                pool: Arc::default(),
+                // A step holds its whole result, and the wider messages that are on their way.
+                pool: Arc::new(Pool::new(4 * result_bytes + (16 << 20))),
                 epoch: Instant::now(),
                 runtime: Handle::current(),
                 stop: CancellationToken::new(),

@@ -16,7 +16,7 @@ use ringsum_protocol::{Account, Attempt};
 pub use self::slot::{Home, Slot, Stamp};
 use crate::config::Config;
 use crate::encoding::digest;
-use crate::engine::Floats;
+use crate::floats::Floats;
 use crate::log::Level;
 
 pub const GIFT: &str = "gift";

@@ -13,7 +13,7 @@ use ringsum_protocol::Account;
 use serde::{Deserialize, Serialize};
 
 use crate::encoding::{digest, encode};
-use crate::engine::Floats;
+use crate::floats::Floats;
 
 /// The seal follows the values, and has a page to itself.
 const SEAL_FLOATS: usize = 1024;

@@ -19,8 +19,8 @@ use tokio::runtime::Runtime;
 
 pub use self::checkpoint::Checkpoint;
 pub use self::step::Step;
-use crate::engine::Floats;
 use crate::error::{CallerError, Error};
+use crate::floats::Floats;
 use crate::node::{Node, State};
 use crate::residual::Residual;
 use crate::timeline::Timeline;

@@ -1,0 +1,116 @@
+//! Joins a few members' engines by hand, to count what a steady step allocates.
+
+use std::alloc::{GlobalAlloc, Layout, System};
+use std::cell::Cell;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use ringsum_codec::{Settings, TensorSpec};
+use ringsum_plan::Schedule;
+use ringsum_protocol::{Candidate, Incarnation, Quorum, Record, Timing, Worker, found};
+use ringsum_secure::Secret;
+
+use super::{Routing, Run, Submission, Workspace};
+use crate::net::Pool;
+use crate::residual::Stamp;
+use crate::{Config, Log};
+
+const MEMBERS: usize = 6;
+const VALUES: usize = 1 << 17;
+
+thread_local!(static ALLOCATIONS: Cell<usize> = const { Cell::new(0) });
+
+struct Counting;
+
+// SAFETY: all the work is left to `System`.
+unsafe impl GlobalAlloc for Counting {
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        ALLOCATIONS.set(ALLOCATIONS.get() + 1);
+        // SAFETY: the caller's promises are passed on.
+        unsafe { System.alloc(layout) }
+    }
+
+    unsafe fn dealloc(&self, pointer: *mut u8, layout: Layout) {
+        // SAFETY: as above.
+        unsafe { System.dealloc(pointer, layout) }
+    }
+}
+
+#[global_allocator]
+static ALLOCATOR: Counting = Counting;
+
+fn first_record() -> Record {
+    let candidates = Vec::from_iter((0..MEMBERS).map(|place| {
+        let (name, incarnation) = (format!("w{place}"), Incarnation(place as _));
+        let address = ([127, 0, 0, 1], 0).into();
+        Candidate {
+            worker: Worker { name, rack: String::new(), address, incarnation },
+            holds: vec![],
+        }
+    }));
+    found(&candidates, None, Quorum { workers: MEMBERS, min_workers: MEMBERS }, 0)
+}
+
+fn member(record: &Arc<Record>, place: usize, dir: &std::path::Path) -> (Arc<Routing>, Workspace) {
+    let never = Duration::MAX;
+    let config = Config {
+        tensors: vec![TensorSpec { name: "weight".into(), shape: vec![VALUES], exact: false }],
+        codec: Settings::new(32).unwrap(),
+        schedule: Schedule::Nested,
+        coordinator: String::new(),
+        job: "steady".into(),
+        secret: Secret::new(None),
+        quorum: record.quorum,
+        name: record.members[place].worker.name.clone(),
+        rack: String::new(),
+        listen: None,
+        advertise: None,
+        timing: Timing { patience: never, step_timeout: never },
+        join_timeout: never,
+        write_off_after: never,
+        shares_model: false,
+        same_start: false,
+        history: 0,
+        state_dir: Some(dir.into()),
+        threads: None,
+        log: Log::channel().0,
+    };
+    let mut workspace = Workspace::open(&config).unwrap();
+    let Workspace { residual, codec, .. } = &mut workspace;
+    residual.settle(Stamp { run: record.run, account: Default::default() }, true, codec).unwrap();
+    let routing = Routing::new(record.clone(), place, config.schedule, 32, codec.layout());
+    (Arc::new(routing), workspace)
+}
+
+#[test]
+fn a_steady_step_allocates_nothing_for_each_chunk() {
+    let (record, dir) = (Arc::new(first_record()), tempfile::tempdir().unwrap());
+    let members = Vec::from_iter((0..MEMBERS).map(|place| member(&record, place, dir.path())));
+    let (pool, attempt) = (Arc::new(Pool::new(usize::MAX)), record.start.attempt(record.ring));
+    let mut submission = Submission::new(0, 1);
+    submission.gradients[0] = Some(Arc::new(vec![1.0; VALUES]));
+    submission.finished = Some(Instant::now());
+
+    let step = || {
+        let start =
+            |(routing, _): &(Arc<Routing>, _)| Run::new(attempt, routing.clone(), &submission);
+        let (mut runs, mut sent) = (Vec::from_iter(members.iter().map(start)), Vec::new());
+        while !runs.iter().all(Run::is_finished) {
+            for (place, (routing, workspace)) in members.iter().enumerate() {
+                while let Some(job) = runs[place].next_job(&submission) {
+                    runs[place].complete(job.perform(workspace, &pool));
+                }
+                sent.append(&mut runs[place].outgoing);
+                for (to, frame) in sent.drain(..) {
+                    runs[to].receive(routing.incarnation(place), frame).unwrap();
+                }
+            }
+        }
+    };
+    step();
+    let before = ALLOCATIONS.get();
+    step();
+    // All members together make fewer than one member would, at one for each chunk.
+    let (allocations, chunks) = (ALLOCATIONS.get() - before, members[0].0.chunks.len());
+    assert!(allocations < chunks, "{allocations} allocations for {chunks} chunks");
+}

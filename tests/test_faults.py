@@ -93,9 +93,7 @@ def test_a_kill_while_the_store_is_down_is_dealt_with_once_it_is_back(
     survive(replace(LOOPBACK, store=store, outage=1), ["kill-in-outage"] * 2, tmp_path)
 
 
-def test_a_kill_in_mid_commit_with_an_empty_coordinator_is_survived(
-    tmp_path: Path,
-) -> None:
+def test_a_kill_in_mid_commit_with_an_empty_coordinator_is_survived(tmp_path: Path) -> None:
     with Scene(replace(LOOPBACK, bad_input=0), tmp_path, seed=0) as scene:
         scene.fleet.start()
         scene.until_whole()
@@ -108,7 +106,9 @@ def test_a_kill_in_mid_commit_with_an_empty_coordinator_is_survived(
             scene.fleet.store.start()
             victim.start()
             scene.until_whole()
-    assert check(tmp_path).violations == []
+        scene.finish()
+    verdict = check(tmp_path)
+    assert verdict.violations == [] and verdict.history.write_offs == {}
 
 
 def test_a_majority_that_dies_before_the_coordinator_is_restored_is_refused_aloud(

@@ -81,3 +81,15 @@ impl Lateness {
         self.roll.late.iter().filter(|&member| !self.roll.arrived.contains(member))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_roll_is_repeated_even_without_news() {
+        let mut lateness = Lateness::new(0, Duration::ZERO);
+        let (second, repeat) = (Duration::from_secs(1), Duration::from_secs(2));
+        assert_eq!([0, 1, 2].map(|n| lateness.gossip(n * second, repeat)), [true, false, true]);
+    }
+}

@@ -9,6 +9,7 @@ use ringsum_protocol::{Member, Record, Seat};
 use crate::agenda::{Event, Input, Order};
 use crate::checker::promise;
 use crate::env::host_of;
+use crate::nemesis::Harm;
 use crate::tokens::Name;
 use crate::trace::{Brief, note};
 use crate::world::World;
@@ -116,9 +117,10 @@ impl World {
             && record.members.iter().all(settled)
     }
 
-    /// The latest record that a living worker has acted on.
+    /// The latest record that a living member has acted on. A worker with no seat tells nobody.
     fn known_record(&self) -> &Record {
-        let known = self.processes.values().map(|process| process.member.record());
+        let members = self.processes.values().map(|process| &process.member);
+        let known = members.filter(|member| member.place().is_some()).map(Member::record);
         let latest = known.max_by_key(|record| record.ring.number);
         latest.unwrap_or(self.env.checker.newest_record())
     }
@@ -152,7 +154,9 @@ impl World {
         let record = self.known_record();
         let living = Vec::from_iter(self.living(record));
         let (members, quorum) = (record.members.len(), record.quorum);
-        let some_died = living.len() < members;
+        // To leave is not to die, unless some other fault may have silenced the leaver's last words.
+        let is_gentle = |harm: &Harm| matches!(harm, Harm::Leave | Harm::StoreForgets);
+        let some_died = living.len() < members && !self.env.stats.faults.keys().all(is_gentle);
         let others = quorum.workers.max(members + record.absent.len()) - living.len();
         let outnumbered = living.len() * 2 <= members || others >= quorum.min_workers;
         let is_lost = self.env.store.has_forgotten_since(record.ring);

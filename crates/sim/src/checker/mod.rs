@@ -41,6 +41,8 @@ pub struct Checker {
     doubled: BTreeSet<Name>,
     /// The last sum that each worker's file shows as committed.
     recorded: BTreeMap<Name, Attempt>,
+    /// Workers that have since handed their residuals over, and deleted those files.
+    departed: BTreeSet<Name>,
     pub lineage: Lineage,
 }
 
@@ -93,6 +95,11 @@ impl Checker {
 
     pub fn recorded_commit(&mut self, worker: Name, attempt: Attempt) {
         self.recorded.insert(worker, attempt);
+        self.departed.remove(&worker);
+    }
+
+    pub fn departed(&mut self, worker: Name) {
+        self.departed.insert(worker);
     }
 
     pub fn loaded(&mut self, caller: Incarnation, position: Position) {
@@ -185,17 +192,20 @@ impl Checker {
             *self = Self::default();
         }
         let start = record.start;
+        let undoes_records =
+            previous.zip(self.newest.as_ref()).is_some_and(|(previous, newest)| {
+                let is_old = self.lineage.was_brought_back(previous.ring)
+                    || self.lineage.is_clouded(previous.ring);
+                is_old && previous.ring != newest.ring
+            });
         for (worker, sum) in self.recorded.iter().filter(|(w, _)| !self.doubled.contains(w)) {
-            let remembered = sum.turn < start.turn;
+            let remembered =
+                sum.turn < start.turn || (undoes_records && self.departed.contains(worker));
             promise!("agreement", remembered, "the restart undid {sum:?}, which {worker:?} holds");
         }
         self.turns.split_off(&start.turn);
         let undoes_sums =
             self.ledgers.extract_if(.., |(sum, _)| sum.turn >= start.turn).count() > 0;
-        let undoes_records =
-            previous.zip(self.newest.as_ref()).is_some_and(|(previous, newest)| {
-                self.lineage.was_brought_back(previous.ring) && previous.ring != newest.ring
-            });
         if undoes_sums || undoes_records {
             self.forfeit_all();
         }

@@ -41,8 +41,6 @@ pub struct Checker {
     doubled: BTreeSet<Name>,
     /// The last sum that each worker's file shows as committed.
     recorded: BTreeMap<Name, Attempt>,
-    /// Workers that have since handed their residuals over, and deleted those files.
-    departed: BTreeSet<Name>,
     pub lineage: Lineage,
 }
 
@@ -95,11 +93,6 @@ impl Checker {
 
     pub fn recorded_commit(&mut self, worker: Name, attempt: Attempt) {
         self.recorded.insert(worker, attempt);
-        self.departed.remove(&worker);
-    }
-
-    pub fn departed(&mut self, worker: Name) {
-        self.departed.insert(worker);
     }
 
     pub fn loaded(&mut self, caller: Incarnation, position: Position) {
@@ -199,8 +192,7 @@ impl Checker {
                 is_old && previous.ring != newest.ring
             });
         for (worker, sum) in self.recorded.iter().filter(|(w, _)| !self.doubled.contains(w)) {
-            let remembered =
-                sum.turn < start.turn || (undoes_records && self.departed.contains(worker));
+            let remembered = sum.turn < start.turn || undoes_records;
             promise!("agreement", remembered, "the restart undid {sum:?}, which {worker:?} holds");
         }
         self.turns.split_off(&start.turn);

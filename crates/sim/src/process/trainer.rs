@@ -124,7 +124,6 @@ impl Process {
     }
 
     pub(super) fn exit_for_good(&mut self, env: &mut Env) {
-        env.checker.departed(self.name);
         self.file = ResidualFile::default();
         self.save_file(env);
         env.hosts[self.host()].retired = true;

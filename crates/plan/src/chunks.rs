@@ -6,7 +6,8 @@ use std::ops::Range;
 const ENOUGH: usize = 256;
 /// Above this, a chunk's floats no longer stay in a core's cache.
 const LARGEST_BYTES: usize = 64 << 10;
-/// Below this, framing costs over half a percent: worth it only to have `ENOUGH` chunks.
+/// Below this, a chunk's system calls and wake-ups cost more than its arithmetic. That is worth it
+/// only to give each member of the innermost ring a chunk.
 const CHEAP_BYTES: usize = 8 << 10;
 /// Below this, a chunk costs more in framing and system calls than it gains.
 const SMALLEST_BYTES: usize = 2 << 10;
@@ -36,10 +37,10 @@ pub(crate) fn cut(
 
 /// The number of chunks: a multiple of the longest of `periods` that the step can afford.
 fn count(total_bytes: usize, periods: &[usize]) -> usize {
-    // A flat ring is idle in part unless it has a chunk for each member.
-    let enough = ENOUGH.max(periods.get(1).copied().unwrap_or(1));
-    let wanted = enough.max(total_bytes.div_ceil(LARGEST_BYTES));
-    let most = (total_bytes / CHEAP_BYTES).max(enough.min(total_bytes / SMALLEST_BYTES));
+    // A ring is idle in part unless it has a chunk for each member.
+    let lap = periods.get(1).copied().unwrap_or(1);
+    let wanted = ENOUGH.max(lap).max(total_bytes.div_ceil(LARGEST_BYTES));
+    let most = (total_bytes / CHEAP_BYTES).max(lap.min(total_bytes / SMALLEST_BYTES));
     let period = periods.iter().copied().rfind(|&period| period <= most).unwrap_or(1);
     wanted.next_multiple_of(period).min(most / period * period)
 }

@@ -175,7 +175,7 @@ impl Plan {
     /// a few chunks in each hop to stay busy. It also holds an eighth of the step, for fast links.
     pub fn window(&self) -> usize {
         let parts: usize = (0..self.tree.level_count()).map(|level| self.picks.lap(level)).sum();
-        (8 * parts.max(8)).max(self.chunk_count() / 8)
+        (5 * parts).max(64).max(self.chunk_count() / 8)
     }
 
     /// Describes the harm, if these settings are known to hurt training.

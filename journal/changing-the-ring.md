@@ -51,7 +51,7 @@ We built two answers to that.
 | a residual that exists is written off | allowed by the checker | never |
 | rules that the simulator's checker had to excuse | 3 | none |
 | schedules that end refused, of all | 3.06% | 2.06% |
-| real kills in mid-commit, with an empty coordinator, refused for good | 8 of 66 | see [fault-testing.md](fault-testing.md) |
+| real kills in mid-commit, with an empty coordinator, refused for good | 8 of 66 | [0 of 60](fault-testing.md) |
 | cost to every change of ring | none | one more round of gossip |
 
 We had turned the second down as "Paxos, and a fleet that needs it should use etcd", and then spent
@@ -66,6 +66,9 @@ it cannot have backed a rival, since none existed yet.
 
 The simulator found two bugs in the new rule within a minute. A worker that left took its backing with
 it before anyone had heard, and a job that restarted as a whole could go on from a rival that had lost.
+
+A review found a third, which gave wrong answers: a record's id came from the store's version, which etcd
+uses again. See [simulator.md](simulator.md#a-store-that-comes-back-old).
 
 The second wrong guess was that `min_workers` makes any two rings overlap. Newcomers count towards it,
 so they need not. The simulator found that: see [simulator.md](simulator.md).

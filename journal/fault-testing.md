@@ -99,3 +99,32 @@ was off by at most 1.4e-5 with gradients of size 1, and nothing was written off.
 | the lasting fault starts from a quiet ring | No sign that it hides anything: 200,000 schedules pass if it may start while members are stopped. |
 | a leaver gives up | Justified. Without it, of the first 20 failures, 17 had every worker leaving, and 3 had too few members. The real `leave()` raises in both cases, after 12 s and 6 s. So the simulator does not show that a hand-over ends; the real faults do. |
 | "aborted, then committed" is excused, as are write-offs, if the store forgot | **Real exceptions to promises 2 and 3**, which the guarantees had not stated. Without the excuses, 1 of 400,000 schedules fails on the first (seed 5051642), and 19 of 40,000 on the second. The excuse also applied to a store that had *not* forgotten; now it does not. |
+
+## A second audit, of backing
+
+Someone who had not written [the rule](changing-the-ring.md) reviewed it, and the tests that changed with it.
+
+**Kills aimed at the commit, with an empty coordinator: 0 of 60 were refused**, where 8 of 66 had been.
+Of 5 workers, the root of the votes or a leaf was killed at each of six stages, from `staged` to
+`committed`, five times, while the coordinator was down. `ringsum check` passed every run.
+
+| change | verdict |
+|---|---|
+| `kill-in-outage` kills at any moment | Stricter: it no longer steers round the commit. |
+| a kill in mid-commit must be survived | Stricter. It now also ends the job cleanly and allows no write-off. |
+| the checker's `entered` | Stricter: three excuses are gone. But it knew a record only by its id, and so could not see two records that shared one. Now it compares them. |
+| the checker's `stored` | **Laxer**: it no longer saw a successor being written over. That check is back. |
+| `cannot_restore` | **Too lax.** Any rival in the store excused a run, though all members lived and agreed. Living members that had yet to hear of their ring counted as dead, as did one that had merely left, which hid the bug of the leaver's backing. Nobody had to say why they refused. All four are tightened. |
+| `is_dead_end` | **A little lax**: a record in the store excused a run even while members backed its rival. Not any more. It also excuses a seated worker that nobody is left to tell, which is a real price of backing, and is now in the guarantees. |
+| the simulator's newcomers ask a member for the record | Justified: the lobby does. Only a founder takes its record from the store, and no later record seats a worker that is still in the lobby. |
+| the simulator's workers back off | Stricter, and it is the production code. |
+
+The guarantees had understated what restoring an empty store needs: workers that were left out count
+against it too, so a majority of the last ring is not always enough.
+
+Two of the audit's own checks failed, and were loosened. Both corners are in the guarantees.
+
+- It wanted a job to recover when only a worker without a seat knew the last ring (2 schedules). Such a
+  worker tells nobody. It could, but that takes an empty store and two deaths to matter.
+- It wanted a whole job that restarts on an *old* store to keep every step that a file shows (3 schedules).
+  That would take a record that names all its ancestors.

@@ -2,7 +2,7 @@
 
 The protocol had been reasoned about and never run. `crates/sim` was written by someone who had not
 written the protocol. It drives the production `Member` and the production plan, inside a model of
-the runtime, through 23 kinds of fault. Gradients are indivisible tokens, so conservation is checked
+the runtime, through 24 kinds of fault. Gradients are indivisible tokens, so conservation is checked
 exactly. The checker sees what callers hand in and get back, and what records announce.
 
 A schedule has three acts: up to ten faults, half of them lying in wait for a vote, a commit, a swap
@@ -32,8 +32,8 @@ job is held to the same promises. `cargo test` runs 20,000 schedules, in 21 s on
 
 ## Bugs
 
-All were in code that was already on main. Each fix has a seed in `tests/regressions.rs`, and
-`make planted-bugs` undoes it to show that the simulator notices. A change to the plan or to a timer
+All were in code that was already on main. `make planted-bugs` undoes the fixes to show that each is
+missed, and `tests/regressions.rs` keeps the seeds that it names. A change to the plan or to a timer
 makes a seed mean another run, so for the rarest bugs that command may have to search for minutes.
 
 | promise | what happened | fix |
@@ -48,13 +48,17 @@ makes a seed mean another run, so for the rarest bugs that command may have to s
 | recovery | A member whose neighbours had all moved on asked once, and waited for ever if the answer was lost. | the roll call is repeated |
 | recovery | A member of a ring that the store had lost got no answer from the rival ring of the same number. | it gets one |
 | recovery | A member that caught up after stopping was never seen to be level. | it reports again |
-| recovery | Witnesses on two sides of dead members never met, since probes went only to those who had not reported. | witnesses probe non-witnesses |
+| recovery | Backers on two sides of dead members never met, since probes went only to those who had not reported. | backers probe the rest |
 | recovery | Several hung trainers cost up to one `step_timeout` each. | all that the roll call named go together |
 | recovery | A request for a seat stopped a healthy ring while the store was down: 1,990 of 5,000 schedules, once the check existed. | the sponsor reads the store first |
+| recovery | A worker that left took its backing with it before anyone had heard. | it tells its old neighbours |
+| agreement | A whole job restarted from a rival that had lost. | `is_borne_out_by` |
+| recovery | Under lasting cuts between pairs, a ring of exactly `min_workers` changed every 150 ms without committing, and the workers that could have mended it stayed out. | absent workers get a second to ask, and skip their back-off only for a ring that has stalled |
+| agreement | **Two rivals shared one id**, so their backers were pooled and both took effect. | see below |
 
 Two of my own fixes were wrong at first. Leaving hung trainers out together made two members gossip
 at each other without end, so a run now fails if messages multiply. And a read of the store that was
-begun *before* a request vouched for it (seed 110618).
+begun *before* a request vouched for it.
 
 Three things were wrong in the model or in the stated contract, and right in the runtime:
 
@@ -77,14 +81,31 @@ may not restore, or they may not go on.
 
 The price: a **silent** majority can no longer be replaced by fresh workers, with etcd either. The
 job says so (`Blocked::TooManySilent`) and waits. Workers known to be dead can be replaced, and a low
-`min_workers` lets a minority go on, since it raises the number of witnesses needed.
+`min_workers` lets a minority go on, since it raises the number of backers needed.
+
+## A store that comes back old
+
+A record's id used to come from the version that it replaced. Our versions are random, but a backup
+brings one back, and etcd calls every missing key 0. Once the simulated store did both, 18 of 20,000
+schedules failed, one of them with no backup, by wipes alone. The id now comes from the writer and its clock.
+
+That left 25 failures in 100,000. In 22 a second successor took effect, and in 3 a whole job restarted on
+the old record and wrote off a residual. Neither can be cured. To members that have not heard that their
+ring has ended, an old store that holds that ring is the same as a current one, and a job must survive
+losing its majority on the word of a current one. Restarted workers can sometimes tell, since their
+residuals name a later ring, and now the members then refuse. That saved none of the 22: it is for a
+stale minority that meets a restarted majority, and only a unit test shows it.
+
+So the simulator ends such a run as *misled*, provided that the store did bring back that very ring or a
+successor to it. [The guarantees](../docs/guarantees.md#a-store-that-comes-back-old) state the corner.
 
 ## Planted bugs
 
-`make planted-bugs` plants 24 in a temporary copy: the 13 above, and 11 more, among them a double
-count (caught at seed 38), a residual applied on abort (1) and a commit without all votes (134). Each
-must break the promise that it is meant to, and each has been seen to. The hardest of the eleven, a
-restoration that aborts what a lost record committed, took 53,617 schedules.
+`make planted-bugs` plants 31 in a temporary copy, and all are caught: the fixes above undone, and others,
+among them a double count (caught at seed 45), a residual applied on abort (0) and a commit without all
+votes (3,421). The simulator catches 28, each by the promise that it is meant to break. Unit tests catch
+the other three, which no schedule was seen to reach: the check on restarted workers' residuals, and two
+fixes whose bugs later changes have made rarer, the repeated roll call and the second for absent workers.
 
 ## Fuzzers
 
@@ -112,9 +133,8 @@ Not fuzzed: replies of etcd that come through TLS, and the slow-link probe's ans
 
 ## What this does not show
 
-- The runtime is modelled, not run. The lobby, history limits, back-off and slow links are not in
-  the model.
-- A store that comes back with an *old* record is not simulated, nor one that uses a version again,
-  as etcd does for a missing key if it is wiped twice.
+- The runtime is modelled, not run. The lobby, history limits, slow links, and a returning worker's
+  check that its cut has healed are not in the model.
+- Nothing is checked after a run has been misled, and an old store never holds another run's record.
 - A restart of the whole job assumes that all its old processes are dead, and `Fault::Gone` that a
   refused connection means a dead process.

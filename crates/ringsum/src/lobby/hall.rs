@@ -10,8 +10,8 @@ use crate::residual::Stamp;
 use crate::status::LobbyView;
 use crate::terms::Terms;
 
-/// A worker that has not enrolled again for this long has gone.
-const ENROLLED_FOR: Duration = Duration::from_secs(10);
+/// A worker that has failed to enrol again this many times has gone.
+const ENROLMENTS_MISSED: u32 = 5;
 /// Once a worker has been refused the job is likely to stay one short, so the rest give up too,
 /// when nobody has arrived for this long.
 const AFTER_QUARREL: Duration = Duration::from_secs(10);
@@ -77,9 +77,10 @@ impl Hall {
     }
 
     /// Forgets those that have stopped enrolling, and any earlier bearer of the host's own name.
-    pub fn drop_the_gone(&mut self, host: &Worker) {
+    pub fn drop_the_gone(&mut self, host: &Worker, enrol_every: Duration) {
         self.guests.retain(|_, Guest { worker, enrolled, .. }| {
-            enrolled.elapsed() < ENROLLED_FOR && (worker.name != host.name || worker == host)
+            enrolled.elapsed() < ENROLMENTS_MISSED * enrol_every
+                && (worker.name != host.name || worker == host)
         });
     }
 

@@ -22,17 +22,22 @@ use crate::call::{Answer, Ask, Phone, answer, first_answer, next_ask, shuffled};
 use crate::config::Config;
 use crate::error::Error;
 use crate::log::{Level, some_of};
-use crate::net::{DialError, Door, Purpose, Visitor};
+use crate::net::{DialError, Door, Identity, Purpose, Visitor};
 use crate::node::Parts;
 use crate::registry::Registry;
 use crate::residual::Stamp;
 use crate::terms::Terms;
 
-const ENROL_EVERY: Duration = Duration::from_secs(2);
+const HOST_LOOKS_EVERY: Duration = Duration::from_secs(1);
 const RETRY_AFTER: Duration = Duration::from_millis(100);
 /// How many members of the last ring must fail to answer before the job is taken for ended. Every
 /// worker of the new job finds the same of its own few.
 const MEMBERS_TRIED: usize = 16;
+
+/// Each enrolment costs the host a handshake, and it is spared more than a hundred a second.
+fn enrol_every(workers: usize) -> Duration {
+    Duration::from_millis(10 * workers as u64).max(Duration::from_secs(2))
+}
 
 /// Returns the job's record, and the members that have already opened links to us.
 pub async fn find_job(
@@ -41,9 +46,14 @@ pub async fn find_job(
 ) -> Result<(Arc<Record>, Vec<Visitor>), Error> {
     let Parts { config, workspace, phone, registry, door } = parts;
     let terms = Terms::of(config);
+    let enrol_every = enrol_every(config.quorum.workers);
+    // Guests that gave up on a busy host and dialled again would only make it busier.
+    let dial_timeout = phone.identity.dial_timeout.max(enrol_every);
     let lobby = Lobby {
         config,
         phone,
+        host_phone: Phone::new(Identity { dial_timeout, ..phone.identity.clone() }),
+        enrol_every,
         registry,
         holds: workspace.residual.holdings(),
         fingerprint: terms.fingerprint(),
@@ -72,6 +82,8 @@ pub async fn find_job(
 struct Lobby<'a> {
     config: &'a Config,
     phone: &'a Phone,
+    host_phone: Phone,
+    enrol_every: Duration,
     registry: &'a Registry,
     holds: Vec<Stamp>,
     fingerprint: u64,
@@ -164,7 +176,7 @@ impl Lobby<'_> {
         while unanswered < 3 {
             let ask =
                 Ask::Enrol { holds: self.holds.clone(), fingerprint: self.fingerprint, replaces };
-            match self.phone.ask(host, &ask).await {
+            match self.host_phone.ask(host, &ask).await {
                 Ok(Answer::Enrolled { present, quarrel, given_up }) => {
                     self.note_progress(
                         present,
@@ -173,8 +185,8 @@ impl Lobby<'_> {
                         &format!("{} has the list", host.name),
                     )?;
                     unanswered = 0;
-                    self.phone.hang_up();
-                    sleep(ENROL_EVERY).await;
+                    self.host_phone.hang_up();
+                    sleep(self.enrol_every).await;
                 }
                 Ok(Answer::NameTaken(bearer)) if self.phone.reaches(&bearer).await => {
                     return Err(Setback::Refused(Error::name_taken(&bearer)));
@@ -206,7 +218,7 @@ impl Lobby<'_> {
         let previous = stored.record.as_deref();
         let (enrolled, candidates) = {
             let mut hall = self.hall.lock();
-            hall.drop_the_gone(me);
+            hall.drop_the_gone(me, self.enrol_every);
             let enrolled = hall.enrol(me, self.holds.clone(), self.fingerprint, None);
             (enrolled, hall.candidates(previous))
         };
@@ -219,11 +231,11 @@ impl Lobby<'_> {
             let names = Vec::from_iter(candidates.iter().map(|c| c.worker.name.as_str()));
             if given_up {
                 // Long enough for every guest to hear why.
-                sleep(ENROL_EVERY + RETRY_AFTER).await;
+                sleep(self.enrol_every + RETRY_AFTER).await;
             }
             self.note_progress(present, quarrel, given_up, &some_of(&names))?;
         }
-        _ = timeout(ENROL_EVERY / 2, self.full.notified()).await;
+        _ = timeout(HOST_LOOKS_EVERY, self.full.notified()).await;
         Ok(None)
     }
 

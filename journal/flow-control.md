@@ -75,8 +75,9 @@ machines. Why two directions cost so much with the same bytes is not known.
 ## Deadlock, and skipped tensors
 
 A window that counts chunks deadlocks when members stream tensors in different orders: each fills its
-window with chunks that another has not started. Ours slides over an order that all members nearly
-share, so the first chunk that anyone lacks is always inside everyone's window.
+window with chunks that another has not started. Ours follows an order that all members nearly
+share, so the first chunk that anyone lacks is always inside everyone's window. It first slid over that
+order, and now counts only the chunks that come earlier in it: see [overlap.md](overlap.md).
 
 A member that skips a tensor holds its chunks back until `finish()`. They would fill the others'
 windows and end all overlap. So during the backward pass, a window that has not moved for 50 ms is emptied.

@@ -33,7 +33,7 @@ chunk is the refusal. The verdict is then a function of the result's bytes, whic
 - **Chunk 0 is held until `finish()`.** Otherwise a streaming caller could have sent everything
   before it adds a tensor twice, with nothing left to carry the refusal. It also means that nobody is
   ready, and so nothing can commit, until every caller has finished. The cost is that a step's last
-  chunk cannot overlap the backward pass, which it could not anyway.
+  chunk cannot overlap the backward pass, which [costs a little](overlap.md#what-is-left).
 - A refused step costs a whole step's traffic, since the other chunks still flow. Refusals are a few
   in a thousand steps under a loss scaler, so we left it.
 - An overflow is found where a partial sum first grows too large, which need not be at the worker

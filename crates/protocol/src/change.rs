@@ -1,16 +1,14 @@
-//! The timing of a change of ring: when to gossip, whom to probe, and who tries the store first.
+//! The timing of a change of ring: whom to probe, and who tries the store first.
 
 use std::time::Duration;
 
 use crate::decide::Blocked;
+use crate::gossip::Gossip;
 use crate::record::Reason;
 use crate::set::MemberSet;
 use crate::succession::Successor;
-use crate::tally::{Fault, Tally};
+use crate::tally::Tally;
 
-/// Gossip is repeated this often even without news, in case a link has mended.
-const REPEAT: Duration = Duration::from_secs(1);
-const PROBE_EVERY: Duration = Duration::from_millis(100);
 /// The head start that each rank of writers gives the rank before it. Ranks double in size.
 const HEAD_START: Duration = Duration::from_millis(250);
 /// Lets the reports of the accused overtake the accusations, where they are alive after all.
@@ -22,8 +20,7 @@ const TIME_TO_ASK: Duration = Duration::from_secs(1);
 #[derive(Clone, Debug)]
 pub struct Change {
     pub tally: Tally,
-    /// The tally has news for our neighbours.
-    pub unsent: bool,
+    pub gossip: Gossip,
     pub successor: Option<Successor>,
     pub blocked: Option<Blocked>,
     me: usize,
@@ -31,7 +28,8 @@ pub struct Change {
     /// When we stop waiting for the members that nobody has heard from, or accused.
     deadline: Duration,
     complete_since: Option<Duration>,
-    gossiped: Option<Duration>,
+    /// A successor that we have heard of is left to spread by itself until then.
+    spreads_until: Option<Duration>,
     probed: Duration,
     probes: usize,
     tried_store: Option<Duration>,
@@ -41,14 +39,14 @@ impl Change {
     pub fn new(me: usize, members: usize, now: Duration, patience: Duration) -> Self {
         Self {
             tally: Tally::default(),
-            unsent: true,
+            gossip: Gossip::new(me, members),
             successor: None,
             blocked: None,
             me,
             members,
             deadline: now + patience,
             complete_since: None,
-            gossiped: None,
+            spreads_until: None,
             probed: now,
             probes: 0,
             tried_store: None,
@@ -58,37 +56,40 @@ impl Change {
     /// Notes the time at which the tally became as full as it is likely to get.
     pub fn observe(&mut self, now: Duration, patience: Duration) {
         // Whoever went silent with the accused has already had its `patience`.
-        if self.tally.accusations.iter().any(|a| a.fault == Fault::Silent) {
+        if !self.tally.accusations.is_empty() {
             self.deadline = self.deadline.min(now + patience / 4);
         }
         if now >= self.deadline || self.tally.accounts_for(self.members) {
             self.complete_since.get_or_insert(now);
         }
+        if !self.tally.backers.is_empty() {
+            self.spreads_until.get_or_insert(now + 5 * self.probe_interval());
+        }
+    }
+
+    /// Whether a successor is on its way round the ring, which probes and reads would only slow.
+    pub fn is_spreading(&self, now: Duration) -> bool {
+        !self.tally.backers.is_empty() && self.spreads_until.is_none_or(|until| now < until)
+    }
+
+    /// Each probe may open a connection, and a large ring's gossip takes longer to make it needless.
+    fn probe_interval(&self) -> Duration {
+        Duration::from_micros(100_000 + 400 * self.members as u64)
     }
 
     pub fn is_stalled(&self, now: Duration) -> bool {
-        self.blocked.is_some() || self.complete_since.is_some_and(|at| now >= at + 2 * HEAD_START)
+        let is_overdue = self.complete_since.is_some_and(|at| now >= at + 2 * HEAD_START);
+        self.blocked.is_some() || (is_overdue && !self.is_spreading(now))
     }
 
     pub fn absent_had_time(&self, now: Duration) -> bool {
         self.complete_since.is_some_and(|since| now >= since + TIME_TO_ASK)
     }
 
-    /// Whether to send the tally to our neighbours now. News is batched, more so in a large ring.
-    pub fn gossip(&mut self, now: Duration) -> bool {
-        let batch = Duration::from_micros(5_000 + 25 * self.members as u64);
-        let due =
-            self.gossiped.is_none_or(|at| now >= at + if self.unsent { batch } else { REPEAT });
-        if due {
-            (self.gossiped, self.unsent) = (Some(now), false);
-        }
-        due
-    }
-
     /// A member to call on, since its own neighbours may all be dead. Every member looks the same
     /// distance round the ring, so that no one is called by many at once.
     pub fn probe(&mut self, now: Duration) -> Option<usize> {
-        if now < self.probed + PROBE_EVERY {
+        if now < self.probed + self.probe_interval() {
             return None;
         }
         (self.probed, self.probes) = (now, self.probes + 1);
@@ -100,7 +101,7 @@ impl Change {
             Some(ours) => self.tally.backers[&ours.record.ring].contains(member),
             None => self.tally.backers.is_empty() && self.tally.reporters().contains(member),
         };
-        (!heard).then_some(member)
+        (!heard && !self.tally.gone.contains(member)).then_some(member)
     }
 
     /// Whether to go to the store now. Usually one member does, and the rest hear of its record
@@ -112,8 +113,7 @@ impl Change {
                 now >= at + HEAD_START + Duration::from_millis(20) * self.writers_ahead()
             }
             (None, Some(since)) => {
-                let settle =
-                    if self.tally.accusations.is_empty() { Duration::ZERO } else { SETTLE };
+                let settle = if self.tally.accused().len() == 0 { Duration::ZERO } else { SETTLE };
                 now >= since
                     + settle
                     + HEAD_START * (u32::BITS - self.writers_ahead().leading_zeros())
@@ -137,7 +137,8 @@ impl Change {
     /// A writer never cuts itself off, so those at the end of most cuts write last.
     fn writers_ahead(&self) -> u32 {
         let (tally, reporters) = (&self.tally, self.tally.reporters());
-        let willing = |member| reporters.contains(member) && !tally.excused.contains_key(&member);
+        let willing =
+            |m| reporters.contains(m) && !tally.gone.contains(m) && !tally.excused.contains_key(&m);
         let mut cuts = vec![0; self.members];
         tally.cuts(willing).flatten().for_each(|end| cuts[end] += 1);
         let rank = |member: usize| (cuts[member], !tally.sponsors.contains(member), member);

@@ -205,8 +205,11 @@ impl Decision<'_> {
 
     /// A record is written only if it can take effect, since its backers can back no other.
     fn likely_backers(&self) -> MemberSet {
-        let (tally, reporters) = (self.tally, self.tally.reporters());
-        reporters.iter().filter(|&m| !tally.has_closed(m) && !tally.backs_a_successor(m)).collect()
+        let (reporters, dead) = (self.tally.reporters(), self.tally.dead());
+        reporters
+            .iter()
+            .filter(|&m| !dead.contains(m) && !self.tally.backs_a_successor(m))
+            .collect()
     }
 
     fn applicants(&self) -> impl Iterator<Item = &Candidate> {
@@ -216,11 +219,12 @@ impl Decision<'_> {
         })
     }
 
-    /// Those that ask for a seat, less any whose name a present member still bears.
+    /// Those that ask for a seat, less any whose name a present, living member still bears.
     fn candidates(&self, present: &MemberSet) -> Vec<&Candidate> {
         let mut by_name = BTreeMap::new();
         by_name.extend(self.applicants().map(|c| (c.worker.name.as_str(), c)));
-        for place in present.iter().filter(|&place| !self.tally.has_closed(place)) {
+        let dead = self.tally.dead();
+        for place in present.iter().filter(|&place| !dead.contains(place)) {
             by_name.remove(self.record.name(place));
         }
         by_name.into_values().collect()
@@ -247,11 +251,12 @@ impl Decision<'_> {
     }
 
     fn left_out(&self, present: &MemberSet, end: Position) -> BTreeMap<usize, Reason> {
-        let (mut left_out, dead) = (self.tally.excused.clone(), self.tally.dead());
-        for place in (0..self.record.members.len()).filter(|&place| !present.contains(place)) {
-            if !self.tally.has_closed(place) {
-                let reason = if dead.contains(place) { Reason::Died } else { Reason::Silent };
-                left_out.insert(place, reason);
+        let mut left_out = self.tally.excused.clone();
+        for place in (0..self.record.members.len()).filter(|&place| !self.tally.has_closed(place)) {
+            if self.tally.gone.contains(place) {
+                left_out.insert(place, Reason::Died);
+            } else if !present.contains(place) {
+                left_out.insert(place, Reason::Silent);
             }
         }
 

@@ -8,7 +8,7 @@
 //! - `tally`: after a fault, members stop for good and gossip where they stood.
 //! - `decide`: from a tally to the next [`Record`], which one compare-and-swap proposes.
 //! - `succession`: when that record takes effect, so that a store that forgets can do no harm.
-//! - `change`: when to gossip, whom to probe, and whose turn it is to try the store.
+//! - `gossip`, `change`: whom to tell, whom to probe, and whose turn it is to try the store.
 //! - `backoff`: how long a worker that keeps being left out stays away.
 //! - `lateness`: who has yet to hand in a gradient.
 //! - `traffic`: which flow, if any, held a turn up.
@@ -18,6 +18,7 @@ mod backoff;
 mod ballot;
 mod change;
 mod decide;
+mod gossip;
 mod lateness;
 mod member;
 mod message;

@@ -5,7 +5,6 @@
 //! the first successor that it sees, and no other, and says so in the tally.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use crate::decide::Blocked;
 use crate::record::Record;
@@ -15,7 +14,6 @@ use crate::set::MemberSet;
 #[derive(Clone, Debug)]
 pub struct Successor {
     pub record: Arc<Record>,
-    pub since: Duration,
     /// Members that were dead while the store still held this record, and so backed no rival.
     pub buried: MemberSet,
 }

@@ -39,11 +39,11 @@ pub enum Fault {
     Gone,
 }
 
+/// Says that one member has heard nothing from another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Accusation {
     pub accused: usize,
     pub accuser: usize,
-    pub fault: Fault,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -51,6 +51,8 @@ pub struct Tally {
     /// Members are never more than a turn apart, so there are few distinct reports.
     pub reports: BTreeMap<Report, MemberSet>,
     pub accusations: BTreeSet<Accusation>,
+    /// Members whose processes are gone. Who found that out does not matter, and would be news.
+    pub gone: MemberSet,
     /// Members that ask to be left out.
     pub excused: BTreeMap<usize, Reason>,
     /// Members that hold requests, and so should be the first to write.
@@ -76,7 +78,7 @@ impl Tally {
         }
         self.wanted |= other.wanted;
 
-        let mut grew = self.sponsors.merge(&other.sponsors);
+        let mut grew = self.sponsors.merge(&other.sponsors) | self.gone.merge(&other.gone);
         for (&report, members) in &other.reports {
             grew |= self.reports.entry(report).or_default().merge(members);
         }
@@ -92,7 +94,8 @@ impl Tally {
 
     /// Whether it names only places in a ring of this size.
     pub fn fits(&self, members: usize) -> bool {
-        let sets = self.reports.values().chain(self.backers.values()).chain([&self.sponsors]);
+        let sets =
+            self.reports.values().chain(self.backers.values()).chain([&self.sponsors, &self.gone]);
         let accusations = self.accusations.iter().flat_map(|a| [&a.accused, &a.accuser]);
         let mut places = accusations.chain(self.excused.keys()).chain(self.norms.keys());
         sets.into_iter().all(|set| set.fits(members)) && places.all(|&place| place < members)
@@ -110,8 +113,9 @@ impl Tally {
         found
     }
 
+    /// The members that have been found dead or silent.
     pub fn accused(&self) -> MemberSet {
-        self.accusations.iter().map(|accusation| accusation.accused).collect()
+        self.accusations.iter().map(|a| a.accused).chain(self.gone.iter()).collect()
     }
 
     pub fn has_closed(&self, member: usize) -> bool {
@@ -120,8 +124,8 @@ impl Tally {
 
     /// The members whose processes are gone, or are going.
     pub fn dead(&self) -> MemberSet {
-        let gone = self.accusations.iter().filter(|a| a.fault == Fault::Gone).map(|a| a.accused);
-        gone.chain(self.excused.keys().copied().filter(|&member| self.has_closed(member))).collect()
+        let closed = self.excused.keys().copied().filter(|&member| self.has_closed(member));
+        self.gone.iter().chain(closed).collect()
     }
 
     pub fn backs_a_successor(&self, member: usize) -> bool {

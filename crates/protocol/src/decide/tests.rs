@@ -49,7 +49,10 @@ impl Stopped {
     }
 
     fn accusing(mut self, accuser: usize, accused: usize, fault: Fault) -> Self {
-        self.tally.accusations.insert(Accusation { accused, accuser, fault });
+        match fault {
+            Fault::Gone => self.tally.gone.insert(accused),
+            _ => self.tally.accusations.insert(Accusation { accused, accuser }),
+        };
         self
     }
 
@@ -139,6 +142,13 @@ fn the_member_at_the_end_of_most_cuts_goes() {
     let ring = Stopped::new(4, 2).reporting(&[READY; 4]);
     let ring = ring.accusing(2, 1, Fault::Silent).accusing(3, 1, Fault::Silent);
     assert_eq!(names(&ring.next()), "acd");
+}
+
+#[test]
+fn a_member_that_died_after_reporting_gives_way_to_its_next_life() {
+    let ring = Stopped::new(2, 2).reporting(&[READY; 2]).accusing(0, 1, Fault::Gone);
+    let next = ring.admitting(candidate("b", 10, &[])).next();
+    assert_eq!(next.members[1].worker.incarnation, Incarnation(10));
 }
 
 #[test]

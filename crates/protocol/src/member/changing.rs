@@ -20,14 +20,21 @@ impl Member {
     /// Our link to `peer` has failed.
     pub fn suspect(&mut self, peer: Incarnation, fault: Fault, now: Duration) {
         let (Some(accused), accuser) = (self.record.place_of(peer), self.place) else { return };
+        let is_neighbour = self.neighbours.contains(&accused);
         let Some(change) = self.stop(now) else { return };
-        if fault == Fault::Broken {
+        let tally = &mut change.tally;
+        match fault {
             // The driver dials again, and so finds out whether the peer is gone.
-            let tally = Body::Stopped(change.tally.clone());
-            self.send(accused, tally);
-        } else {
-            change.unsent |=
-                change.tally.accusations.insert(Accusation { accused, accuser, fault });
+            Fault::Broken => {
+                let tally = Body::Stopped(tally.clone());
+                self.send(accused, tally);
+            }
+            Fault::Gone => change.gossip.has_news |= tally.gone.insert(accused),
+            // Every probe of a member that is known to be silent would otherwise be news.
+            Fault::Silent if !is_neighbour && tally.accused().contains(accused) => {}
+            Fault::Silent => {
+                change.gossip.has_news |= tally.accusations.insert(Accusation { accused, accuser });
+            }
         }
     }
 
@@ -107,11 +114,11 @@ impl Member {
         }
         let stranger = !self.neighbours.contains(&sender);
         let Some(change) = self.stop(now) else { return };
-        change.unsent |= change.tally.merge(tally);
+        change.gossip.has_news |= change.tally.merge(tally);
 
         // A probe may be the only way across a gap, so its sender becomes a neighbour.
         if stranger {
-            change.unsent = true;
+            change.gossip.has_news = true;
             self.neighbours.insert(sender);
         }
         if let Some(latest) = tally.latest() {
@@ -136,32 +143,28 @@ impl Member {
         let Phase::Stopped(change) = &mut self.phase else { return };
         let tally = &mut change.tally;
         if !self.requests.is_empty() {
-            change.unsent |= tally.sponsors.insert(self.place);
+            change.gossip.has_news |= tally.sponsors.insert(self.place);
         }
         if !tally.wanted && (self.handed_in.is_some() || !self.requests.is_empty()) {
-            (tally.wanted, change.unsent) = (true, true);
+            (tally.wanted, change.gossip.has_news) = (true, true);
         }
-        for accused in tally.accusations.iter().map(|accusation| accusation.accused) {
+        for accused in tally.accused().iter() {
             if let Some(&norm) = self.norms.get(&self.record.members[accused].worker.incarnation) {
                 tally.norms.entry(accused).or_insert_with(|| {
-                    change.unsent = true;
+                    change.gossip.has_news = true;
                     norm
                 });
             }
         }
         change.observe(now, self.timing.patience);
 
-        let active = !change.is_winding_down();
-        let (gossip, probe) = (change.gossip(now), change.probe(now).filter(|_| active));
+        let active = !change.is_winding_down() && !change.is_spreading(now);
+        let mut told = change.gossip.round(&self.neighbours, now);
+        told.extend(change.probe(now).filter(|_| active));
         let try_store = active && self.store_call.is_none() && change.try_store(now);
-        if gossip || probe.is_some() {
+        if !told.is_empty() {
             let tally = Body::Stopped(change.tally.clone());
-            if let Some(place) = probe {
-                self.send(place, tally.clone());
-            }
-            if gossip {
-                self.gossip(&tally);
-            }
+            told.into_iter().for_each(|place| self.send(place, tally.clone()));
         }
         if try_store {
             self.read_store(now);
@@ -193,11 +196,11 @@ impl Member {
         let Some(change) = self.stop(now).filter(|change| !change.tally.has_closed(me)) else {
             return;
         };
-        let successor = Successor { record, since: now, buried: MemberSet::default() };
+        let successor = Successor { record, buried: MemberSet::default() };
         let ours = change.successor.get_or_insert(successor);
         if ours.record.ring == ring {
             ours.buried.merge(buried);
-            change.unsent |= change.tally.backers.entry(ring).or_default().insert(me);
+            change.gossip.has_news |= change.tally.backers.entry(ring).or_default().insert(me);
             self.asked_for_record = None;
             self.enter_if_backed(now);
         }
@@ -205,11 +208,12 @@ impl Member {
 
     fn enter_if_backed(&mut self, now: Duration) {
         let Phase::Stopped(change) = &mut self.phase else { return };
-        let Some(Successor { record, since, buried }) = &change.successor else { return };
+        let Some(Successor { record, buried }) = &change.successor else { return };
         let (record, backers) = (record.clone(), &change.tally.backers[&record.ring]);
         match check_backing(&self.record, record.restored, backers, buried) {
             Ok(()) => self.enter(record, now),
-            Err(_) if now < *since + self.timing.patience / 2 => {}
+            // A busy machine can make it late, which is no cause for alarm.
+            Err(_) if change.is_spreading(now.saturating_sub(self.timing.patience / 2)) => {}
             Err(why) if record.place_of(self.me.incarnation).is_some() => self.block(why),
             Err(_) => self.block(Blocked::LeftOut),
         }

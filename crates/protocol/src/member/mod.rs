@@ -246,7 +246,8 @@ impl Member {
         // The next ring needs a level member, and we may since have become the only one.
         if let Phase::Stopped(change) = &mut self.phase {
             let report = Report { position, progress: Progress::Partial };
-            change.unsent |= change.tally.reports.entry(report).or_default().insert(self.place);
+            change.gossip.has_news |=
+                change.tally.reports.entry(report).or_default().insert(self.place);
         }
     }
 

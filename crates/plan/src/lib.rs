@@ -150,7 +150,7 @@ impl Plan {
 
     /// All chunks, in the order in which a member should prefer to work on them.
     ///
-    /// The backward pass yields the last blocks first, so they come first, and chunk 0 comes last.
+    /// The last blocks come first, as they tend to in a backward pass, and chunk 0 comes last.
     /// Within each lap of its innermost group, a member starts with the chunk that has the longest
     /// way to go. At any moment, therefore, each member of the group works for a different owner.
     pub fn send_order(&self, member: usize) -> Vec<usize> {

@@ -78,6 +78,8 @@ class EtcdStore(Store):
             command = [
                 etcd,
                 f"--name={name}",
+                # With its default logger, etcd 3.4 crashes on a warning that a busy machine causes.
+                "--logger=zap",
                 f"--data-dir={site.supervisor.directory / name}",
                 f"--listen-client-urls=http://{self._clients[name]}",
                 f"--advertise-client-urls=http://{self._clients[name]}",

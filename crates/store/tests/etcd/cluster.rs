@@ -110,7 +110,7 @@ impl Cluster {
         let peer = |member: usize| format!("http://{}:{}", self.ip, FIRST_PEER_PORT + member);
         let (own, client) = (peer(member), self.client_url(member));
         let mut line = format!(
-            "etcd --name m{member} --initial-cluster m0={},m1={},m2={} \
+            "etcd --logger zap --name m{member} --initial-cluster m0={},m1={},m2={} \
              --listen-peer-urls {own} --initial-advertise-peer-urls {own} \
              --listen-client-urls {client} --advertise-client-urls {client}",
             peer(0),

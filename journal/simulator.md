@@ -11,21 +11,21 @@ the rest must survive. Each schedule draws from only a few kinds of fault, so th
 
 ## Numbers
 
-`make simulate`, seeds 0 to 999,999, with the fixes in the table below: **no promise broken**, in 43
-core-minutes. The next million seeds broke no promise of safety, but three missed the bound on
-recovery. In two, the only level survivor had been idle, and was left out for good: it now stays.
-**The third (seed 1309270) is open**: under lasting cuts between pairs, a ring of exactly `min_workers` changed
-every 150 ms without committing, and the two left-out workers that could have mended it stayed out.
+Seeds 0 to 999,999 broke no promise at `8d401c3`, where the store could only come back empty. The table is
+of seeds 0 to 899,999 at `b672cd6`, with a store that also comes back old and uses versions again. **One
+failed, and is open** (545276): etcd was wiped twice while a write of a job that had since been restarted
+was under way, and so came to hold another run's record. Steps went on, but no worker could join.
 
 | | |
 |---|---|
-| workers | 1 to 339: 90% have up to 7, 3% have 18 or more, 1 in 10,000 has 300 or more |
-| events, faults | 2.3 billion, 5.5 million |
-| turns, records | 16.2 million, 4.8 million |
-| hand-overs, write-offs, writes to an empty store | 129,285, 670,663, 228,723 |
-| slowest healing, in simulated time | 11.6 s (bound: 20 s) |
-| runs restarted as a whole: every level member was dead | 70,710 |
-| runs restarted as a whole: an empty store could not be restored | 30,569 |
+| workers | 1 to about 340: 90% have up to 7, 3% have 18 or more, 1 in 10,000 has 300 or more |
+| events | 1.9 billion |
+| turns, records | 13.4 million, 3.8 million |
+| hand-overs, write-offs, writes to an empty store | 99,306, 521,667, 195,913 |
+| slowest healing, in simulated time | 15.7 s (bound: 20 s) |
+| runs ended early: [an old store](#a-store-that-comes-back-old) let two rivals take effect | 195 |
+| runs restarted as a whole: every level member was dead | 56,460 |
+| runs restarted as a whole: a store could not be restored | 16,309 |
 
 The last two rows are allowed only under conditions that `recovery.rs` spells out, and the restarted
 job is held to the same promises. `cargo test` runs 20,000 schedules, in 21 s on two cores.

@@ -12,9 +12,13 @@ the rest must survive. Each schedule draws from only a few kinds of fault, so th
 ## Numbers
 
 Seeds 0 to 999,999 broke no promise at `8d401c3`, where the store could only come back empty. The table is
-of seeds 0 to 899,999 at `b672cd6`, with a store that also comes back old and uses versions again. **One
+of 800,000 of them at `b672cd6`, with a store that also comes back old and uses versions again. **One
 failed, and is open** (545276): etcd was wiped twice while a write of a job that had since been restarted
 was under way, and so came to hold another run's record. Steps went on, but no worker could join.
+
+Seeds 100,000 to 199,999 did not finish: one run spent minutes and gigabytes merging accusations, and
+was not traced. At `bd96d6e`, with less gossip, they all pass, but
+a seed there means another run.
 
 | | |
 |---|---|

@@ -23,6 +23,23 @@ record spreads over the same links, announced and then pulled, so each member re
 
 Requests to join or to hand a residual over are not gossiped. The member that holds them goes first.
 
+### The storm
+
+The table's "about 10 rounds of 300 bytes a link" was true of one death. The first time that 50 of 1,000
+workers really died at once, the ring never recovered. Each survivor that found a dead member added an
+accusation of its own, which was news, and each piece of news went to some 30 neighbours. By our estimate
+that was more than the links could carry, and the news of the next record waited behind it.
+
+Now the dead are one bitmap, whoever found them. News goes at once only along the tree of votes, and to
+other neighbours four at a time. While a record is spreading, nobody probes or reads the store.
+
+| 1,000 workers on one machine, one trial each | one killed | one silent | 50 killed at once |
+|---|---|---|---|
+| before | 2.6 s | 5.1 s | not in 120 s |
+| after (`ff03f03`) | 1.8 s | 4.4 s | 2.1 s |
+
+The simulator could not have shown it: its links have no limit on their rate.
+
 ## Not waiting twice
 
 Silence takes `patience` to detect. A gatherer that then waits `patience` for the silent to report

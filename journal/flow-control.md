@@ -68,9 +68,51 @@ hid the cost. One run each on an idle machine, 256 workers, 25 Mbit/s, 12e6 valu
 | **both ways, window 48** | **1.29** | 0.35 |
 
 One way is faster, but its speech gap was 0.30% against 0.23%, too near the gate of 0.4% for a cost that
-the backward pass hides. We kept both ways and halved the window. With the cores as the limit (100
-Mbit/s) that changed nothing: 1.60 against 1.59. We did not try a smaller one, nor this one on separate
-machines. Why two directions cost so much with the same bytes is not known.
+the backward pass hides. We kept both ways and halved the window, on the evidence of the lab alone.
+That was a mistake.
+
+## What separate machines said
+
+A model of the queues, with the real routes, gave about 1.19 for either path and almost any window, as
+long as a link lets a burst of 72 KiB through as the lab's do. With no burst it gave 1.49 at a window of
+48, and 1.29 at 96. So the lab hides the latency of a hop, and we went to 64 machines (100 Mbit/s, 12e6
+values, round trips of 1 to 2 ms), where a bare TCP ring with the same bytes took 1.35. Each figure is a run:
+
+| window | 48 | 64 | 72 to 80 | 96 | 128 | 256 |
+|---|---|---|---|---|---|---|
+| as it was | **1.51, 1.57** | | 1.35 | 1.30, 1.29 | 1.35 | 1.44 |
+| results also go both ways round each ring | | | | 1.29, 1.24 | 1.30 | |
+| and the window [counts open chunks](overlap.md) (other machines) | 1.26 | 1.23, 1.23 | 1.22, 1.22 | **1.20, 1.21** | 1.27 | |
+
+Sending results both ways cuts a chunk's journey from 20 hops to 16 at 256 workers, and changes no bit.
+Counting mattered more. A window that slid over ranks waited for its one slowest chunk, so every late
+chunk stalled the whole ring; one that counts does not, and its best size is no longer sharp. The lab
+still prefers it small (256 workers at 33 Mbit/s: 1.24 at 64, 1.27 at 128), so it is 80 at 256 workers.
+
+What we tried first, all of which assumed that TCP was at fault:
+
+| guess | lab, 256 workers, 33 Mbit/s | 64 machines |
+|---|---|---|
+| acknowledgements wait behind data, so use a connection for each direction (`b8914ce`), and give the outer rings priority | 1.32 to 1.29 | 1.30 to 1.31 |
+| a port's queue overflows, so cap each socket's buffer at 128 KiB | not run | 1.35 to 1.56 |
+| results wait behind new chunks, so with that cap send the oldest first | 1.34 to 1.35 | 1.35 to 1.66 |
+
+Under one packet in a thousand was being resent, which should have ruled out the second.
+
+## The size of a chunk
+
+A step had 256 chunks however small they came out, down to 2 KiB. But a chunk costs some 130 us of system
+calls and wake-ups in the lab, which is the arithmetic on 16 KiB. With 3e6 values, one run each:
+
+| chunks | 256 | 128 | 64 |
+|---|---|---|---|
+| 256 workers, 25 Mbit/s: a step, and a worker's CPU | 600, 46 ms | 604, 32 ms | 664, 23 ms |
+| 1,000 workers, 25 Mbit/s | | | 1,130, 33 ms |
+| 16 workers, 1 Gbit/s | 28, 27 ms | 26, 23 ms | 26, 20 ms |
+| 64 machines, 100 Mbit/s | 169 ms | 171 ms | 165 ms |
+
+Small chunks pay only on links far slower than any real one, so a chunk is now at least 8 KiB. The
+price is the tenth in the first row.
 
 ## Deadlock, and skipped tensors
 
@@ -89,3 +131,7 @@ that in waking a compute thread for each 12 KiB chunk and in rustls reading 4 Ki
 thread now does small jobs itself and wakes others only when it falls behind, and reads are buffered
 (`970a6fa`). TLS's ciphers are under 3% of a step's CPU, and its records 0.2% of the bytes, so
 encryption is always on.
+
+That had a flaw. A network thread that cannot keep up has its backlog in its sockets, where nothing sees
+it, so it never woke the others. With 16 workers, 30e6 values and 1 Gbit/s, a size that no benchmark had,
+a step took 1.43 and 1.45 times the floor. It now spends at most a quarter of its time on jobs: 1.20 and 1.18.

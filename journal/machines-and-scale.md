@@ -15,6 +15,10 @@ A founder that differs from the others is refused, and the job is then one short
 `join_timeout` would hide the cause for five minutes, and failing at once would let any stray worker
 kill a job. So the rest give up, with the reason, once nobody has arrived for 10 s.
 
+Guests enrolled every 2 s, each time with a handshake. With 1,000 on one machine the host fell behind,
+and guests gave up on it and dialled again. The interval and their patience now grow with the job, to
+10 s at 1,000. The ring does not wait for that, since its members dial the guests.
+
 On 250 machines, 1,000 workers began their first step 0.4 s after the last one started.
 
 ## Workers that share a machine

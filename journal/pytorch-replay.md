@@ -49,7 +49,9 @@ The first search used `gc.get_objects()`, and made *another thread* fail with a 
 list held a tuple that the thread was still building. `gc.get_referrers` on the classes does not.
 
 What we cannot find is a loop that depends on something local. So each step carries 32 bits of a hash
-of one parameter's sample, and a worker that differs from the majority stops.
+of a sample of its weights, and a worker that differs from the majority stops. The sample was of one
+parameter a step, until a test failed now and then: its parameter was a bias before a normalization, which
+gets no gradient, so a wrong learning rate often left it the same. It is now of eight.
 
 ## Mistakes that the tests found
 

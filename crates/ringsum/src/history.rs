@@ -68,9 +68,13 @@ impl Shares {
 
     /// Cuts `turns` into runs that each have one set of keepers, and fit in one answer.
     pub fn batches(self, turns: Range<u64>) -> impl Iterator<Item = Range<u64>> {
-        let fitting = (BULK_BYTES / self.bytes(0).len().max(1)).max(1) as u64;
-        // With one share every member keeps all, and answers with as much as fits.
-        let len = if self.count == 1 { u64::MAX } else { SPAN_TURNS.min(1 << fitting.ilog2()) };
+        let fitting = |bytes: usize| (bytes / self.bytes(0).len().max(1)).max(1) as u64;
+        let len = match self.count {
+            // Every member keeps all. Several are asked at once, since the ring fills their links,
+            // and any one could spare little more than the ring's own pace.
+            1 => fitting(SMALLEST_SHARE_BYTES),
+            _ => SPAN_TURNS.min(1 << fitting(BULK_BYTES).ilog2()),
+        };
         let batch =
             move |index: u64| turns.start.max(index * len)..turns.end.min((index + 1) * len);
         (turns.start / len..turns.end.div_ceil(len)).map(batch)

@@ -47,6 +47,10 @@ traffic pointed at innocent flows, whose ends then measured 23 to 24 of 25 Mbit/
 Waiting for the seat until all is fetched cost the worker time, but cut the ring's step at its return
 from 1.8 s to 1.3 s.
 
+A model under 2 million values was still fetched from one member at a time. Once the ring used its links
+better, that member could spare barely more than the ring's own pace, and a test's worker was not back
+after two minutes. Such steps now come from four members at once, and that whole test takes 27 s.
+
 ## Replay while slow
 
 The worker cannot keep up, so we thought of pausing its replay. It goes on, because that stretches

@@ -16,7 +16,7 @@ use crate::residual::Stamp;
 use crate::{Config, Log};
 
 const MEMBERS: usize = 6;
-const VALUES: usize = 1 << 17;
+const VALUES: usize = 1 << 19;
 
 thread_local!(static ALLOCATIONS: Cell<usize> = const { Cell::new(0) });
 

@@ -54,6 +54,8 @@ pub struct Process {
     history: Vec<Rc<Outcome>>,
     /// Some record has listed this incarnation.
     listed: bool,
+    /// The last ring in which we were asked for a seat, which that ring will stop to give.
+    asked_in: Option<RingId>,
     wants_to_leave: bool,
     diverges: bool,
     next_tick: Duration,
@@ -75,6 +77,7 @@ impl Process {
             unsettled: None,
             history: Vec::new(),
             listed: false,
+            asked_in: None,
             wants_to_leave: false,
             diverges: false,
             next_tick: Duration::MAX,
@@ -102,7 +105,8 @@ impl Process {
     pub fn is_untroubled(&self) -> bool {
         let doomed = self.fuse < u64::MAX / 2;
         let ordered = self.wants_to_leave || self.diverges || self.trainer.spoils_next;
-        !(doomed || ordered || self.member.is_stopped())
+        let will_stop = self.asked_in == Some(self.member.record().ring);
+        !(doomed || ordered || will_stop || self.member.is_stopped())
     }
 
     pub fn handle(&mut self, input: Input, env: &mut Env) {
@@ -147,6 +151,7 @@ impl Process {
             Packet::WantNews(turn) => self.tell_news(from, turn, env),
             Packet::News(news) => self.hear_news(news, env),
             Packet::Admit(candidate, ring) => {
+                self.asked_in = self.asked_in.max(Some(ring));
                 self.member.request(Request::Admit { candidate, ring }, env.now());
             }
             Packet::Gift(gift) => self.take_gift(from, gift, env),

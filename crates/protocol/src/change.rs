@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::decide::Blocked;
+use crate::blocked::Blocked;
 use crate::gossip::Gossip;
 use crate::record::Reason;
 use crate::set::MemberSet;

@@ -16,6 +16,7 @@
 
 mod backoff;
 mod ballot;
+mod blocked;
 mod change;
 mod decide;
 mod gossip;
@@ -29,7 +30,8 @@ mod tally;
 mod traffic;
 
 pub use ballot::{Summary, Vote};
-pub use decide::{Blocked, Candidate, Request, found};
+pub use blocked::Blocked;
+pub use decide::{Candidate, Request, found};
 pub use member::{Commit, Member, Output, Stored, Timing};
 pub use message::Message;
 pub use record::{

@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 
-use crate::decide::Blocked;
+use crate::blocked::Blocked;
 use crate::record::Record;
 use crate::set::MemberSet;
 

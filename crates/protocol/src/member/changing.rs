@@ -5,8 +5,9 @@ use std::time::Duration;
 
 use super::{Member, Output, Phase};
 use crate::ballot::{self, Ballot};
+use crate::blocked::Blocked;
 use crate::change::Change;
-use crate::decide::{Blocked, Request, account_of};
+use crate::decide::{Request, account_of};
 use crate::message::Body;
 use crate::record::{Incarnation, Position, Reason, Record};
 use crate::set::MemberSet;

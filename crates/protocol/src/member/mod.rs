@@ -15,8 +15,9 @@ use std::time::Duration;
 
 use crate::backoff::Backoff;
 use crate::ballot::{self, Ballot, Summary};
+use crate::blocked::Blocked;
 use crate::change::Change;
-use crate::decide::{Blocked, Request};
+use crate::decide::Request;
 use crate::lateness::Lateness;
 use crate::message::{Body, Message};
 use crate::record::{Attempt, Incarnation, Position, Record, RingId, Worker};

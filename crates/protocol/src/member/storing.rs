@@ -4,7 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::{Member, Output, Phase, StoreCall, Stored};
-use crate::decide::{Blocked, Decision};
+use crate::blocked::Blocked;
+use crate::decide::Decision;
 use crate::record::{Record, fingerprint};
 use crate::set::MemberSet;
 

@@ -44,7 +44,7 @@ BUGS = {
         "if let Some(slot) = exact && !self.slots[slot].is_committed() {"
         "    self.current = Some(1 - slot);"
         "    self.rewrite(wanted, codec, |new, old| new.copy_from_slice(old));"
-        "    return Ok(());"
+        "    return Ok(true);"
         "}",
         "conservation",
     ),

@@ -128,3 +128,53 @@ Two of the audit's own checks failed, and were loosened. Both corners are in the
   worker tells nobody. It could, but that takes an empty store and two deaths to matter.
 - It wanted a whole job that restarts on an *old* store to keep every step that a file shows (3 schedules).
   That would take a record that names all its ancestors.
+
+## A third audit, of the whole
+
+At `315d9df`, by someone who had written none of it, at load averages of up to 120 on 32 cores.
+
+- **The campaign:** `benchmarks.faults --seed 31`, 1,008 faults. `benchmarks.planted`: 5 of 5 caught.
+- **The simulator:** 200,000 schedules from seed 9,000,000, at `dc94a93`, whose protocol is the same.
+- **A throwaway harness** on the public interface: 69 jobs of 3 to 64 workers, on all three schedules, and
+  31,653 steps. It dealt 5,401 kills, of up to all workers but one at once, 142 exceptions in a `with` block,
+  98 Ctrl-Cs, 86 pauses and 86 leaves. The coordinator was restarted, or etcd wiped, 531 times, as
+  up to just under half of the workers died. 50 of the jobs were short, for faults at a `same_start`
+  founding. It did catch a planted bug.
+
+| promise | checked by | |
+|---|---|---|
+| the same number, members and bits everywhere; steps and refusals in order, with no gaps | both | kept |
+| one gradient from each member; none that was aborted, refused or stale | both | kept |
+| none from a replaced worker; at least `min_workers`; one side of a split | campaign | kept |
+| streaming in any order, with skipped tensors as zero | harness: 13,147 such calls were retried | kept |
+| conservation, across kills, failed `with` blocks and hand-overs | campaign, on samples; harness, on every value: off by 5e-05 at most | kept |
+| a call that does not count changes no residual | both | kept |
+| a lost residual is written off aloud, and no other is | campaign; harness: no write-off | kept |
+| recovery within its bound; brief pauses, slow compute and a store's outage remove nobody | campaign | kept |
+| an empty store is survived by a majority; fewer refuse, and say why | both | kept |
+| all founders start from one model | harness | kept |
+| recovery from a death at the founding | harness | **broken**: 1 below |
+| a call never alters its input | harness: 3,735 retried calls had been given `step.sums` | kept by those; **broken** by an abort: 2 below |
+| slow links; PyTorch's replay and copies | only `test_slow_links.py` and `test_survival.py` | pass |
+| the same bits across CPU types; residuals that drain; an old etcd | not by real faults | |
+
+The harness's longest wait between two steps was 4.0 s, and it saw no healthy worker left out. Findings:
+
+1. **With `same_start`, the death of the first founder hangs the rest**, if no other has its model yet. They
+   form a new ring, but each waits in `join` for a copy that none can give. We gave up after 120 s.
+   The jobs counted above spare that founder until it has given its model.
+2. **An aborted call overwrites an input that is the last `step.sums`**, in 6 of 7 aborted trials. The private
+   copy covers only retries within a call. A caller who calls again, as told to, submits partial results.
+3. `benchmarks.planted` had stopped compiling its fourth bug, and so `make faults` failed. Mended.
+
+The harness had two mistakes of its own, and was run again without them. Sums that were passed back grew
+until they overflowed. And three times it killed a majority along with the store, so the job rightly refused.
+
+| changed test | verdict |
+|---|---|
+| the store's tests read and swap, where they used `put` | As strict, and each swap must now succeed. But a stranger to etcd is now denied at the read, so its write is not tried. Both take one path. |
+| `test_killing_together_...` | As strict: it fails if each worker is waited for in turn. |
+| a run ends as *misled* | **Wider than the guarantees were.** It asks only that the store came back old. 3 of 45 such runs (9016718, 9040682, 9085353) met none of their three conditions, since a dead member counts for both rivals, whether or not it backed one. All 45 had a dead member, a low `min_workers`, or half of the ring on each side. |
+| `undoes_records` | A little wider in form, since it also excuses a store that is *ahead*. All 200,000 schedules pass without that. |
+| `known_record` | Laxer, by a corner that the guarantees state: workers without a seat do not help. |
+| `is_untroubled` waits for a worker that is about to be let in | As strict. Both planted bugs about seats and outages are still caught, one in 1,947 of 5,000 schedules. The guarantees now state the corner. |

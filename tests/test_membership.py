@@ -228,6 +228,29 @@ def test_founders_start_from_the_model_as_it_was_joined_with_whoever_passes_it_o
     assert loaded == {1: b"first", 2: b"first", 3: b"first"}
 
 
+@pytest.mark.parametrize(("workers", "min_workers"), [(2, 1), (5, 3), (5, 5)])
+def test_a_job_is_founded_anew_if_the_first_model_dies_before_anyone_has_it(
+    job: Job, workers: int, min_workers: int
+) -> None:
+    models = [f"of w{rank}".encode() for rank in range(workers)]
+
+    def die() -> bytes:
+        raise MemoryError
+
+    def work(rank: int) -> int:
+        settings = {"workers": workers, "min_workers": min_workers, "same_start": True}
+        settings["load_state"] = lambda model: models.__setitem__(rank, model)
+        if rank == 0:
+            with pytest.raises(MemoryError):
+                job.join("w0", save_state=die, **settings)
+            models[0] = b"of w0's next life"
+        ring = job.join(f"w{rank}", save_state=lambda: models[rank], **settings)
+        return len(ring.allreduce(gradient(SHAPES, rank)).members)
+
+    assert job.each(range(workers), work) == [workers] * workers
+    assert set(models) == {b"of w0's next life"}
+
+
 def test_a_worker_too_far_behind_is_given_a_copy_of_the_model(job: Job) -> None:
     models = [Model(0) for _ in range(3)]
     settings = {"workers": 3, "step_timeout": 1, "history": 0}

@@ -98,6 +98,8 @@ pub struct Standing {
     pub ring: RingId,
     pub position: Position,
     pub stalled: bool,
+    /// It has a model to give, or is about to load one.
+    pub has_model: bool,
     pub blocked: Option<String>,
 }
 

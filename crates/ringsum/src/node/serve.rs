@@ -62,6 +62,7 @@ impl Node {
             Ask::Standing => Answer::Standing(Standing {
                 ring: record.ring,
                 position: position.max(record.start),
+                has_model: !state.catch_up.needs_snapshot || state.catch_up.snapshot.is_some(),
                 stalled: state.member.is_stalled(now),
                 blocked: state.member.blocked().map(ToString::to_string),
             }),

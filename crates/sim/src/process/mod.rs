@@ -151,7 +151,9 @@ impl Process {
             Packet::WantNews(turn) => self.tell_news(from, turn, env),
             Packet::News(news) => self.hear_news(news, env),
             Packet::Admit(candidate, ring) => {
-                self.asked_in = self.asked_in.max(Some(ring));
+                if self.member.place().is_some() && ring == self.member.record().ring {
+                    self.asked_in = Some(ring);
+                }
                 self.member.request(Request::Admit { candidate, ring }, env.now());
             }
             Packet::Gift(gift) => self.take_gift(from, gift, env),

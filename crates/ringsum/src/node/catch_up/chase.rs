@@ -19,6 +19,8 @@ const POLL_EVERY: Duration = Duration::from_millis(100);
 const MEMBERS_TRIED: usize = 8;
 /// A caller that has reached where the ring was this long ago will not keep it waiting for long.
 const LEVEL_WITHIN: Duration = Duration::from_secs(1);
+/// If its origin is gone, and no member has the first model for this long, it has died with it.
+const FIRST_MODEL_SOUGHT_FOR: Duration = Duration::from_secs(3);
 
 pub async fn keep_up(node: &Node) {
     let shares = node.state.lock().history.shares;
@@ -30,6 +32,7 @@ pub async fn keep_up(node: &Node) {
         asked: None,
         cleared: None,
         told_unreachable: false,
+        sought_since: None,
     };
     loop {
         if node.state.lock().is_level() {
@@ -76,6 +79,7 @@ struct Chase<'a> {
     /// An earlier bearer of our name, which we have found dead or silent.
     cleared: Option<Incarnation>,
     told_unreachable: bool,
+    sought_since: Option<Instant>,
 }
 
 impl Chase<'_> {
@@ -84,7 +88,9 @@ impl Chase<'_> {
         let node = self.node;
         let record = node.state.lock().member.record().clone();
         self.check_name(&record).await?;
-        let Some((contact, standing)) = self.find_member(&record).await else {
+        let found = self.find_member(&record).await;
+        self.check_first_model(&record, found.as_ref().map(|(_, standing)| standing))?;
+        let Some((contact, standing)) = found else {
             return self.ask_store(&record).await;
         };
         if standing.ring != record.ring {
@@ -119,7 +125,7 @@ impl Chase<'_> {
             )
         };
         if wants_snapshot {
-            self.fetch_snapshot(&record, contact).await;
+            self.fetch_snapshot(&record, standing.has_model.then_some(contact)).await;
             return Ok(false);
         }
         self.ask_for_seat(&record, &standing).await;
@@ -128,6 +134,28 @@ impl Chase<'_> {
             return self.fetch_turns(&record, next_turn..standing.position.turn, needed).await;
         }
         Ok(false)
+    }
+
+    /// A founder that can get no model starts its `join` afresh. It must not go on with its own,
+    /// since the origin may only be cut off, and may have given its model to others.
+    fn check_first_model(
+        &mut self,
+        record: &Record,
+        asked: Option<&Standing>,
+    ) -> Result<(), Error> {
+        let Some(origin) = self.node.state.lock().catch_up.origin else { return Ok(()) };
+        let is_orphaned = record.place_of(origin).is_none() || asked.is_none_or(|s| s.stalled);
+        if !is_orphaned || asked.is_some_and(|standing| standing.has_model) {
+            self.sought_since = None;
+        } else if self.sought_since.get_or_insert_with(Instant::now).elapsed()
+            > FIRST_MODEL_SOUGHT_FOR
+        {
+            let line =
+                "the worker whose model all were to start from is gone, so the job is founded anew";
+            self.node.say(Level::Warning, line.to_owned());
+            return Err(Error::JobGone);
+        }
+        Ok(())
     }
 
     async fn check_name(&mut self, record: &Record) -> Result<(), Error> {
@@ -178,17 +206,19 @@ impl Chase<'_> {
         Ok(false)
     }
 
-    async fn fetch_snapshot(&mut self, record: &Record, contact: Worker) {
+    async fn fetch_snapshot(&mut self, record: &Record, contact: Option<Worker>) {
         let node = self.node;
         let (donor, turn) = {
             let catch_up = &mut node.state.lock().catch_up;
-            (catch_up.first_donor.take().unwrap_or(contact), catch_up.useless_before)
+            (catch_up.first_donor.take().or(contact), catch_up.useless_before)
         };
         self.contact = None;
+        let Some(donor) = donor else { return };
         if let Some(snapshot) =
             fetch::snapshot(&node.phone, record, &donor, node.config.shares_model, turn).await
         {
-            node.state.lock().catch_up.snapshot = Some(Arc::new(snapshot));
+            let catch_up = &mut node.state.lock().catch_up;
+            (catch_up.snapshot, catch_up.origin) = (Some(Arc::new(snapshot)), None);
             node.news.notify_all();
         }
     }

@@ -36,7 +36,9 @@ pub struct CatchUp {
     /// When the caller last showed that it wants to go on.
     pub caller_seen: Option<Instant>,
 
-    /// The founder whose model we start from.
+    /// The founder whose model all start from, until we have it.
+    origin: Option<Incarnation>,
+    /// The founder that is to pass it on to us.
     first_donor: Option<Worker>,
     /// A copy from before this turn would only lead us to a turn that we cannot replay.
     useless_before: u64,
@@ -53,6 +55,7 @@ impl CatchUp {
         let first_donor = parent.map(|before| record.members[before / 2].worker.clone());
         Self {
             needs_snapshot: place.is_none() || first_donor.is_some(),
+            origin: parent.map(|_| record.members[0].worker.incarnation),
             first_donor,
             ..Self::default()
         }

@@ -167,6 +167,10 @@ The harness's longest wait between two steps was 4.0 s, and it saw no healthy wo
    copy covers only retries within a call. A caller who calls again, as told to, submits partial results.
 3. `benchmarks.planted` had stopped compiling its fourth bug, and so `make faults` failed. Mended.
 
+The first two were then fixed. Founders that can get no model start their `join` afresh: going on from one of
+their own would have been quicker, but the first founder may only be cut off. Sums that a failed call may have
+spoilt are refused as bad input: writing them back was no cure, since that call's step may yet commit.
+
 The harness had two mistakes of its own, and was run again without them. Sums that were passed back grew
 until they overflowed. And three times it killed a majority along with the store, so the job rightly refused.
 

@@ -93,6 +93,32 @@ def test_the_last_sums_may_be_the_next_gradient_even_if_that_step_is_retried(job
     assert all((call.result().sums["weight"] == 3 + 3).all() for call in calls)
 
 
+def test_sums_that_a_failed_call_may_have_overwritten_are_not_taken_for_a_gradient(
+    job: Job,
+) -> None:
+    rings = job.found(2)
+    sums = job.each(rings, lambda ring: ring.allreduce(gradient(SHAPES, 0)).sums)
+    bad = {**gradient(SHAPES, 1), "gain": np.float32("nan")}
+    job.errors([sums[0], bad], lambda tensors: rings[tensors is bad].allreduce(tensors))
+
+    inputs = [sums[0], gradient(SHAPES, 1)]
+    for error in job.errors(range(2), lambda rank: rings[rank].allreduce(inputs[rank])):
+        assert isinstance(error, ringsum.BadInput) and "hand in a copy" in str(error)
+
+
+def test_a_streamed_step_takes_the_last_sums_only_under_their_own_names(job: Job) -> None:
+    (ring,) = job.found(1, {"a": (4,), "b": (4,)}, bits=32)
+    sums = ring.allreduce({"a": np.ones(4, np.float32), "b": np.zeros(4, np.float32)}).sums
+    pending = ring.begin()
+    pending.add("a", sums["a"])
+    assert pending.finish().sums["a"].tolist() == [1] * 4
+
+    pending = ring.begin()
+    pending.add("b", sums["a"])
+    with pytest.raises(ringsum.BadInput, match="hand in a copy"):
+        pending.finish()
+
+
 def test_bits_do_not_depend_on_threads_or_on_the_order_of_streaming(job: Job) -> None:
     shapes = {f"layer{i}": (50 + 90 * i, 64) for i in range(12)}
 

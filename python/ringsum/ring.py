@@ -23,6 +23,7 @@ from ringsum.timeline import Event
 logger = logging.getLogger("ringsum")
 
 _WASTED_BEFORE_WARNING = 10
+_OVERWRITTEN = "is part of step.sums, which a later step has begun to overwrite; hand in a copy"
 
 
 class WriteOff(NamedTuple):
@@ -48,7 +49,10 @@ class Ring:
         self._tensors = sorted(shapes)
         self._index = {name: index for index, name in enumerate(self._tensors)}
         self._places = core.places()
-        self._sums = self._split(core.sums())
+        self._all_sums = core.sums()
+        self._sums = self._split(self._all_sums)
+        self._sums_are_valid = True
+        """No step has begun since the last one was returned."""
         self._schedule = settings.schedule
         self._measured: dict[str, list[float]] = {}
         self._growth = GrowthWatch(self.name)
@@ -76,6 +80,7 @@ class Ring:
             return pending.finish()
         arrays = [_contiguous(gradients[name]) for name in self._tensors]
         with self._call():
+            self._sums_are_valid = False
             return self._answer(self._core.allreduce(arrays), began)
 
     def begin(self) -> "Pending":
@@ -86,7 +91,9 @@ class Ring:
         with self._call():
             self._core.begin()
             self._pending = token = object()
-        return Pending(self, token)
+            last_sums = self._sums if self._sums_are_valid else {}
+            self._sums_are_valid = False
+        return Pending(self, token, last_sums)
 
     @property
     def behind(self) -> int:
@@ -243,6 +250,7 @@ class Ring:
         return step
 
     def _step(self, raw: "_core.RawStep", began: float) -> Step:
+        self._sums_are_valid = True
         measured = {self._tensors[number]: figures for number, figures in raw.tensors}
         # A new dict, since earlier reports still look at the old one.
         self._measured = self._measured | measured
@@ -276,15 +284,18 @@ class Ring:
             return f"has dtype {values.dtype}, and not float32"
         if values.shape != self.shapes[name]:
             return f"has shape {values.shape}, and not {self.shapes[name]}"
+        if not self._sums_are_valid and np.may_share_memory(values, self._all_sums):
+            return _OVERWRITTEN
         return None
 
 
 class Pending:
     """A step that has begun. It gives the same bits as `allreduce`, whatever the order of `add`."""
 
-    def __init__(self, ring: Ring, token: object) -> None:
+    def __init__(self, ring: Ring, token: object, last_sums: Mapping[str, Array]) -> None:
         self._ring = ring
         self._token = token
+        self._last_sums = last_sums
         self._added: set[str] = set()
 
     def add(self, name: str, gradient: Array) -> None:
@@ -294,7 +305,8 @@ class Pending:
         """
         ring = self._open()
         reason = "was added twice" if name in self._added else ring._fault(name, gradient)
-        if reason:
+        # A tensor's own sum cannot be overwritten until that tensor has been handed in.
+        if reason and not (reason is _OVERWRITTEN and gradient is self._last_sums.get(name)):
             self.refuse(str(name), reason)
         else:
             self._added.add(name)

@@ -189,7 +189,8 @@ impl Checker {
             previous.zip(self.newest.as_ref()).is_some_and(|(previous, newest)| {
                 let is_old = self.lineage.was_brought_back(previous.ring)
                     || self.lineage.is_clouded(previous.ring);
-                is_old && previous.ring != newest.ring && previous.ring.number <= newest.ring.number
+                // It may have a higher number, if an earlier restart went on from a lower one.
+                is_old && previous.ring != newest.ring
             });
         for (worker, sum) in self.recorded.iter().filter(|(w, _)| !self.doubled.contains(w)) {
             let remembered = sum.turn < start.turn || undoes_records;

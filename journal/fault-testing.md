@@ -153,8 +153,8 @@ At `315d9df`, by someone who had written none of it, at load averages of up to 1
 | recovery within its bound; brief pauses, slow compute and a store's outage remove nobody | campaign | kept |
 | an empty store is survived by a majority; fewer refuse, and say why | both | kept |
 | all founders start from one model | harness | kept |
-| recovery from a death at the founding | harness | **broken**: 1 below |
-| a call never alters its input | harness: 3,735 retried calls had been given `step.sums` | kept by those; **broken** by an abort: 2 below |
+| recovery from a death at the founding | harness | **broken**: 1 below; since fixed |
+| a call never alters its input | harness: 3,735 retried calls had been given `step.sums` | kept by those; **broken** by an abort: 2 below; such input is now refused |
 | slow links; PyTorch's replay and copies | only `test_slow_links.py` and `test_survival.py` | pass |
 | the same bits across CPU types; residuals that drain; an old etcd | not by real faults | |
 
@@ -182,3 +182,23 @@ until they overflowed. And three times it killed a majority along with the store
 | `undoes_records` | A little wider in form, since it also excuses a store that is *ahead*. All 200,000 schedules pass without that. |
 | `known_record` | Laxer, by a corner that the guarantees state: workers without a seat do not help. |
 | `is_untroubled` waits for a worker that is about to be let in | As strict. Both planted bugs about seats and outages are still caught, one in 1,947 of 5,000 schedules. The guarantees now state the corner. |
+
+### The repeat, after the fixes
+
+At `59d8be3`, by the same auditor. The campaign (`--seed 47`, 1,008 faults) and 200,000 schedules from seed
+47,000,000 broke no promise. Nor did 13 jobs of the harness, with 429 kills and 114 restarts of an empty store.
+
+- **Finding 1 is fixed.** In 151 foundings of 2, 5 and 33 workers, the first founder was killed before, while or
+  just after it gave its model, in 31 of them with its first heir. Each became whole, with one model.
+- **Finding 2 is fixed.** In 29 trials, a call that had been given `step.sums` failed and was made again. All 56
+  callers whose step had aborted got `BadInput`. The two with an unknown outcome got the step that had committed.
+- **The first fix brought a new hang**, since it takes silence for death. If the only holder of the model is
+  paused, the others found the job anew and wait for it, while it wakes and waits for a seat in the old job.
+  With the first of five founders paused for 13 s, 4 of 4 jobs hung, and at `315d9df` none of 4. With that
+  founder dead and its heir paused for 8 to 13 s, 6 of 23 hung. Each had `min_workers` below `workers`. No job
+  stepped with two models, and restarting the stranded worker cured both jobs in which we tried it.
+
+| changed test | verdict |
+|---|---|
+| `asked_in` is set only by a request that the member takes on | Stricter: it excuses fewer states. Both planted bugs are caught as before, one in 1,947 of 5,000 schedules and one at seed 40,723. |
+| `undoes_records` no longer excuses a store that is ahead | Stricter. |

@@ -197,8 +197,9 @@ At `59d8be3`, by the same auditor. The campaign (`--seed 47`, 1,008 faults) and 
   With the first of five founders paused for 13 s, 4 of 4 jobs hung, and at `315d9df` none of 4. With that
   founder dead and its heir paused for 8 to 13 s, 6 of 23 hung. Each had `min_workers` below `workers`. No job
   stepped with two models, and restarting the stranded worker cured both jobs in which we tried it.
+  It is not fixed; the guarantees now state it.
 
 | changed test | verdict |
 |---|---|
 | `asked_in` is set only by a request that the member takes on | Stricter: it excuses fewer states. Both planted bugs are caught as before, one in 1,947 of 5,000 schedules and one at seed 40,723. |
-| `undoes_records` no longer excuses a store that is ahead | Stricter. |
+| `undoes_records` was narrowed as we had suggested, and put back in `a2f3ba9` | Rightly: our suggestion was wrong. In seeds 966098 and 4057777, a restart from an old store makes a second ring 2. The store then comes back with the earlier ring 3, and all restart again. That record is old despite its number, and the guarantees state the corner. |

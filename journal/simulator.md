@@ -11,25 +11,25 @@ the rest must survive. Each schedule draws from only a few kinds of fault, so th
 
 ## Numbers
 
-Seeds 0 to 999,999 broke no promise at `8d401c3`, where the store could only come back empty. The table is
-of 800,000 of them at `b672cd6`, with a store that also comes back old and uses versions again. **One
-failed, and is open** (545276): etcd was wiped twice while a write of a job that had since been restarted
-was under way, and so came to hold another run's record. Steps went on, but no worker could join.
+`make simulate`, seeds 0 to 999,999, on the final protocol (`59d8be3`). **One fails, and is open**
+(545276). etcd is wiped twice within 0.3 s, around a restart of the whole job, while a write of the old job
+is under way. A missing key always has version 0, so that write succeeds. Steps go on and are right, but no
+worker can join. The cure would be a random token in etcd for that write to compare with. Another (966098)
+failed a check that we had made too narrow, and passes with that undone.
 
-Seeds 100,000 to 199,999 did not finish: one run spent minutes and gigabytes merging accusations, and
-was not traced. At `bd96d6e`, with less gossip, they all pass, but
-a seed there means another run.
+An earlier sweep (`b672cd6`) had one run that spent minutes and gigabytes merging accusations. We did not
+trace it. None has since [gossip was cut down](changing-the-ring.md#the-storm).
 
 | | |
 |---|---|
-| workers | 1 to about 340: 90% have up to 7, 3% have 18 or more, 1 in 10,000 has 300 or more |
-| events | 1.9 billion |
-| turns, records | 13.4 million, 3.8 million |
-| hand-overs, write-offs, writes to an empty store | 99,306, 521,667, 195,913 |
-| slowest healing, in simulated time | 15.7 s (bound: 20 s) |
-| runs ended early: [an old store](#a-store-that-comes-back-old) let two rivals take effect | 195 |
-| runs restarted as a whole: every level member was dead | 56,460 |
-| runs restarted as a whole: a store could not be restored | 16,309 |
+| workers | 1 to 339: 90% have up to 7, 3% have 18 or more, 1 in 10,000 has 300 or more |
+| events | 2.3 billion |
+| turns, records | 16.8 million, 4.7 million |
+| hand-overs, write-offs, writes to an empty store | 124,141, 652,038, 242,383 |
+| slowest healing, in simulated time | 15.4 s (bound: 20 s) |
+| runs ended early: [an old store](#a-store-that-comes-back-old) let two rivals take effect | 205 |
+| runs restarted as a whole: every level member was dead | 70,131 |
+| runs restarted as a whole: a store could not be restored | 20,411 |
 
 The last two rows are allowed only under conditions that `recovery.rs` spells out, and the restarted
 job is held to the same promises. `cargo test` runs 20,000 schedules, in 21 s on two cores.

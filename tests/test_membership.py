@@ -2,6 +2,9 @@
 
 import contextlib
 import logging
+import signal
+import subprocess
+import sys
 from collections.abc import Callable
 
 import numpy as np
@@ -249,6 +252,43 @@ def test_a_job_is_founded_anew_if_the_first_model_dies_before_anyone_has_it(
 
     assert job.each(range(workers), work) == [workers] * workers
     assert set(models) == {b"of w0's next life"}
+
+
+STOPS_WHILE_SAVING = """
+import os, signal, sys, ringsum
+def save(first=[True]):
+    if first and first.pop():
+        os.kill(os.getpid(), signal.SIGSTOP)
+    return b"of w0"
+settings = {"name": "w0", "workers": 3, "same_start": True, "patience": 1, "state_dir": sys.argv[2]}
+with ringsum.join({}, sys.argv[1], save_state=save, load_state=print, **settings) as ring:
+    while len(ring.allreduce({}).members) < 3:
+        pass
+"""
+
+
+def test_a_first_model_whose_holder_is_only_paused_is_waited_for(
+    job: Job, caplog: pytest.LogCaptureFixture
+) -> None:
+    loaded: list[bytes] = []
+    callbacks = {"save_state": lambda: loaded[0], "load_state": loaded.append}
+
+    def work(name: str) -> None:
+        ring = job.join(name, {}, workers=3, same_start=True, patience=1, **callbacks)
+        while len(ring.allreduce({}).members) < 3:
+            pass
+
+    command = [sys.executable, "-c", STOPS_WHILE_SAVING, job.coordinator.url, str(job.state_dir)]
+    with subprocess.Popen(command) as first:
+        try:
+            others = [job.start(work, name) for name in ("w1", "w2")]
+            until(lambda: "first model" in caplog.text)
+            assert "founded anew" not in caplog.text
+            first.send_signal(signal.SIGCONT)
+            assert [other.result() for other in others] == [None, None]
+        finally:
+            first.kill()
+    assert loaded == [b"of w0"] * 2
 
 
 def test_a_worker_too_far_behind_is_given_a_copy_of_the_model(job: Job) -> None:

@@ -103,7 +103,7 @@ def test_sums_that_a_failed_call_may_have_overwritten_are_not_taken_for_a_gradie
 
     inputs = [sums[0], gradient(SHAPES, 1)]
     for error in job.errors(range(2), lambda rank: rings[rank].allreduce(inputs[rank])):
-        assert isinstance(error, ringsum.BadInput) and "hand in a copy" in str(error)
+        assert isinstance(error, ringsum.BadInput) and "begun to overwrite" in str(error)
 
 
 def test_a_streamed_step_takes_the_last_sums_only_under_their_own_names(job: Job) -> None:
@@ -115,7 +115,7 @@ def test_a_streamed_step_takes_the_last_sums_only_under_their_own_names(job: Job
 
     pending = ring.begin()
     pending.add("b", sums["a"])
-    with pytest.raises(ringsum.BadInput, match="hand in a copy"):
+    with pytest.raises(ringsum.BadInput, match="begun to overwrite"):
         pending.finish()
 
 

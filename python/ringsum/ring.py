@@ -23,7 +23,9 @@ from ringsum.timeline import Event
 logger = logging.getLogger("ringsum")
 
 _WASTED_BEFORE_WARNING = 10
-_OVERWRITTEN = "is part of step.sums, which a later step has begun to overwrite; hand in a copy"
+_OVERWRITTEN = (
+    "is part of step.sums, which a later step has begun to overwrite; copy it before that"
+)
 
 
 class WriteOff(NamedTuple):

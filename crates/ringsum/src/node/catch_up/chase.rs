@@ -19,7 +19,7 @@ const POLL_EVERY: Duration = Duration::from_millis(100);
 const MEMBERS_TRIED: usize = 8;
 /// A caller that has reached where the ring was this long ago will not keep it waiting for long.
 const LEVEL_WITHIN: Duration = Duration::from_secs(1);
-/// If its origin is gone, and no member has the first model for this long, it has died with it.
+/// How long the members must lack the first model, before we look whether it has died.
 const FIRST_MODEL_SOUGHT_FOR: Duration = Duration::from_secs(3);
 
 pub async fn keep_up(node: &Node) {
@@ -89,7 +89,7 @@ impl Chase<'_> {
         let record = node.state.lock().member.record().clone();
         self.check_name(&record).await?;
         let found = self.find_member(&record).await;
-        self.check_first_model(&record, found.as_ref().map(|(_, standing)| standing))?;
+        self.check_first_model(&record, found.as_ref().map(|(_, standing)| standing)).await?;
         let Some((contact, standing)) = found else {
             return self.ask_store(&record).await;
         };
@@ -136,26 +136,34 @@ impl Chase<'_> {
         Ok(false)
     }
 
-    /// A founder that can get no model starts its `join` afresh. It must not go on with its own,
-    /// since the origin may only be cut off, and may have given its model to others.
-    fn check_first_model(
+    /// A founder starts its `join` afresh if all that may have had the first model are dead. One that
+    /// is only silent is waited for, since it would come back to a job that had been abandoned.
+    async fn check_first_model(
         &mut self,
         record: &Record,
         asked: Option<&Standing>,
     ) -> Result<(), Error> {
-        let Some(origin) = self.node.state.lock().catch_up.origin else { return Ok(()) };
-        let is_orphaned = record.place_of(origin).is_none() || asked.is_none_or(|s| s.stalled);
+        let Some(origin) = self.node.state.lock().catch_up.origin.clone() else { return Ok(()) };
+        let is_orphaned =
+            record.place_of(origin.incarnation).is_none() || asked.is_none_or(|s| s.stalled);
         if !is_orphaned || asked.is_some_and(|standing| standing.has_model) {
             self.sought_since = None;
-        } else if self.sought_since.get_or_insert_with(Instant::now).elapsed()
-            > FIRST_MODEL_SOUGHT_FOR
-        {
-            let line =
-                "the worker whose model all were to start from is gone, so the job is founded anew";
-            self.node.say(Level::Warning, line.to_owned());
-            return Err(Error::JobGone);
+            return Ok(());
         }
-        Ok(())
+        if self.sought_since.get_or_insert_with(Instant::now).elapsed() < FIRST_MODEL_SOUGHT_FOR {
+            return Ok(());
+        }
+        for holder in record.absent.iter().map(|absentee| &absentee.worker).chain([&origin]) {
+            if !self.node.phone.finds_gone(holder).await {
+                let line = format!("waiting for {}, which may hold the first model", holder.name);
+                self.node.say(Level::Warning, line);
+                self.sought_since = None;
+                return Ok(());
+            }
+        }
+        let line = "the first model has died with its holders, so the job is founded anew";
+        self.node.say(Level::Warning, line.to_owned());
+        Err(Error::JobGone)
     }
 
     async fn check_name(&mut self, record: &Record) -> Result<(), Error> {

@@ -37,7 +37,7 @@ pub struct CatchUp {
     pub caller_seen: Option<Instant>,
 
     /// The founder whose model all start from, until we have it.
-    origin: Option<Incarnation>,
+    origin: Option<Worker>,
     /// The founder that is to pass it on to us.
     first_donor: Option<Worker>,
     /// A copy from before this turn would only lead us to a turn that we cannot replay.
@@ -55,7 +55,7 @@ impl CatchUp {
         let first_donor = parent.map(|before| record.members[before / 2].worker.clone());
         Self {
             needs_snapshot: place.is_none() || first_donor.is_some(),
-            origin: parent.map(|_| record.members[0].worker.incarnation),
+            origin: parent.map(|_| record.members[0].worker.clone()),
             first_donor,
             ..Self::default()
         }

@@ -20,5 +20,7 @@ def check(
     if verdict.recoveries:
         typer.echo("\n".join(report.recovery_table(verdict.recoveries)) + "\n")
     typer.echo("\n".join(report.summary(verdict)))
-    late = timed and any(recovery.is_late for recovery in verdict.recoveries)
-    raise typer.Exit(1 if verdict.violations or late else 0)
+    late = [recovery for recovery in verdict.recoveries if recovery.is_late]
+    for each in late:
+        typer.echo(f"{'LATE':8}{each.fault} took {each.seconds:.2f} s, against {each.within} s")
+    raise typer.Exit(1 if verdict.violations or (timed and late) else 0)

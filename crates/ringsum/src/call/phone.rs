@@ -66,11 +66,6 @@ impl Phone {
         self.identity.dial(whom, Purpose::Call).await.is_ok()
     }
 
-    /// Whether its host says that this very incarnation is no more.
-    pub async fn finds_gone(&self, whom: &Worker) -> bool {
-        matches!(self.identity.dial(whom, Purpose::Call).await, Err(DialError::Gone))
-    }
-
     pub fn hang_up(&self) {
         self.lines.lock().clear();
     }

@@ -13,6 +13,7 @@ use crate::error::Error;
 use crate::history::{Piece, Shares};
 use crate::log::Level;
 use crate::net::BULK_BYTES;
+use crate::net::DialError;
 use crate::node::{Node, Settling};
 
 const POLL_EVERY: Duration = Duration::from_millis(100);
@@ -153,8 +154,14 @@ impl Chase<'_> {
         if self.sought_since.get_or_insert_with(Instant::now).elapsed() < FIRST_MODEL_SOUGHT_FOR {
             return Ok(());
         }
-        for holder in record.absent.iter().map(|absentee| &absentee.worker).chain([&origin]) {
-            if !self.node.phone.finds_gone(holder).await {
+        let absent = record.absent.iter().map(|absentee| &absentee.worker);
+        for holder in Vec::from_iter(absent.chain([&origin]).filter(|&w| w != self.node.me())) {
+            let may_hold = match self.node.phone.ask(holder, &Ask::Standing).await {
+                Ok(Answer::Standing(standing)) => standing.has_model,
+                Err(DialError::Gone) => false,
+                _ => true,
+            };
+            if may_hold {
                 let line = format!("waiting for {}, which may hold the first model", holder.name);
                 self.node.say(Level::Warning, line);
                 self.sought_since = None;

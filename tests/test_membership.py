@@ -2,6 +2,7 @@
 
 import contextlib
 import logging
+import os
 import signal
 import subprocess
 import sys
@@ -289,6 +290,51 @@ def test_a_first_model_whose_holder_is_only_paused_is_waited_for(
         finally:
             first.kill()
     assert loaded == [b"of w0"] * 2
+
+
+STOPS_ONCE_SEATED = """
+import logging, os, signal, sys, ringsum
+def stop(record, first=[True]):
+    if "ring 1 has" in record.getMessage() and first and first.pop():
+        os.kill(os.getpid(), signal.SIGSTOP)
+logging.basicConfig(level=logging.INFO)
+logging.getLogger("ringsum").addFilter(stop)
+settings = {"name": "w4", "workers": 5, "same_start": True, "patience": 1, "state_dir": sys.argv[2]}
+with ringsum.join({}, sys.argv[1], save_state=bytes, load_state=len, **settings) as ring:
+    while len(ring.allreduce({}).members) < 5:
+        pass
+"""
+
+
+def test_a_founder_that_was_left_out_with_no_model_does_not_hold_up_founding_anew(
+    job: Job, caplog: pytest.LogCaptureFixture
+) -> None:
+    loaded: list[bytes] = []
+    settings = {"workers": 5, "same_start": True, "patience": 1, "load_state": loaded.append}
+
+    def die() -> bytes:
+        os.waitpid(last.pid, os.WUNTRACED)
+        raise MemoryError
+
+    def work(name: str) -> None:
+        if name == "w0":
+            with pytest.raises(MemoryError):
+                job.join(name, {}, save_state=die, **settings)
+        ring = job.join(name, {}, save_state=lambda: b"of w0's next life", **settings)
+        while len(ring.allreduce({}).members) < 5:
+            pass
+
+    command = [sys.executable, "-c", STOPS_ONCE_SEATED, job.coordinator.url, str(job.state_dir)]
+    with subprocess.Popen(command) as last:
+        try:
+            others = [job.start(work, f"w{rank}") for rank in range(4)]
+            until(lambda: "waiting for w4" in caplog.text)
+            last.send_signal(signal.SIGCONT)
+            until(lambda: "founded anew" in caplog.text)
+            assert [other.result() for other in others] == [None] * 4
+        finally:
+            last.kill()
+    assert loaded == [b"of w0's next life"] * 3
 
 
 def test_a_worker_too_far_behind_is_given_a_copy_of_the_model(job: Job) -> None:

@@ -214,7 +214,7 @@ impl Chase<'_> {
         if state.member.record().ring != record.ring {
             return Ok(true);
         }
-        if !state.catch_up.ever_listed && state.catch_up.needs_snapshot {
+        if !state.catch_up.ever_seated && state.catch_up.needs_snapshot {
             return Err(Error::JobGone);
         }
         state.catch_up.trouble = Some(Blocked::LeftOut.to_string());

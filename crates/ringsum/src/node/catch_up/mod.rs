@@ -43,7 +43,7 @@ pub struct CatchUp {
     /// A copy from before this turn would only lead us to a turn that we cannot replay.
     useless_before: u64,
     listed: bool,
-    ever_listed: bool,
+    ever_seated: bool,
     /// Those that we could not reach in our last ring.
     unreachable: HashSet<Incarnation>,
 }
@@ -66,10 +66,10 @@ impl CatchUp {
         self.target = self.target.max(record.start);
         self.trouble = None;
         if record.place_of(me.incarnation).is_some() {
+            self.ever_seated = true;
             self.unreachable.clear();
         }
         let listed = record.find(&me.name).is_some_and(|(worker, _)| worker == me);
-        self.ever_listed |= listed;
         std::mem::replace(&mut self.listed, listed)
     }
 

@@ -64,7 +64,7 @@ We built two answers to that.
 |---|---|---|
 | a record takes effect | when the store has it | when so many of the old ring back it that no rival can |
 | the second writer | must reason about what a lost record may have decided | need not: nobody has acted on it |
-| a call that raised `StepAborted` counts after all | 1 schedule in 400,000 | never, in 1.8 million |
+| a call that raised `StepAborted` counts after all | 1 schedule in 400,000 | never, in a million |
 | a residual that exists is written off | allowed by the checker | never |
 | rules that the simulator's checker had to excuse | 3 | none |
 | schedules that end refused, of all | 3.06% | 2.06% |

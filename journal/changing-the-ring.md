@@ -66,7 +66,7 @@ We built two answers to that.
 | the second writer | must reason about what a lost record may have decided | need not: nobody has acted on it |
 | a call that raised `StepAborted` counts after all | 1 schedule in 400,000 | never, in a million |
 | a residual that exists is written off | allowed by the checker | never |
-| rules that the simulator's checker had to excuse | 3 | none |
+| rules that the simulator's checker had to excuse, for an empty store | 3 | none |
 | schedules that end refused, of all | 3.06% | 2.06% |
 | real kills in mid-commit, with an empty coordinator, refused for good | 8 of 66 | [0 of 60](fault-testing.md) |
 | cost to every change of ring | none | one more round of gossip |

@@ -192,14 +192,32 @@ At `59d8be3`, by the same auditor. The campaign (`--seed 47`, 1,008 faults) and 
   just after it gave its model, in 31 of them with its first heir. Each became whole, with one model.
 - **Finding 2 is fixed.** In 29 trials, a call that had been given `step.sums` failed and was made again. All 56
   callers whose step had aborted got `BadInput`. The two with an unknown outcome got the step that had committed.
-- **The first fix brought a new hang**, since it takes silence for death. If the only holder of the model is
+- **The first fix brought a new hang**, since it took silence for death. If the only holder of the model is
   paused, the others found the job anew and wait for it, while it wakes and waits for a seat in the old job.
   With the first of five founders paused for 13 s, 4 of 4 jobs hung, and at `315d9df` none of 4. With that
   founder dead and its heir paused for 8 to 13 s, 6 of 23 hung. Each had `min_workers` below `workers`. No job
   stepped with two models, and restarting the stranded worker cured both jobs in which we tried it.
-  It is not fixed; the guarantees now state it.
+  It has since been fixed: see below.
 
 | changed test | verdict |
 |---|---|
 | `asked_in` is set only by a request that the member takes on | Stricter: it excuses fewer states. Both planted bugs are caught as before, one in 1,947 of 5,000 schedules and one at seed 40,723. |
 | `undoes_records` was narrowed as we had suggested, and put back in `a2f3ba9` | Rightly: our suggestion was wrong. In seeds 966098 and 4057777, a restart from an old store makes a second ring 2. The store then comes back with the earlier ring 3, and all restart again. That record is old despite its number, and the guarantees state the corner. |
+
+### The last repeat
+
+By another auditor, who had written none of the fixes. The first founder was killed or paused at a `same_start`
+founding, in some jobs along with a second worker. It took three commits to end the hangs:
+
+| commit | fix | what was then found |
+|---|---|---|
+| `3c3694e` | A silent holder of the model is waited for. | That hang was gone. But if the first founder died while one with no model was paused, all waited for that one, even once it was awake: 2 of 2 jobs that had left it out. |
+| `b46d05d` | An absentee is asked whether it has the model. | One that had been paused before it heard of the first ring stayed in the abandoned job: 1 of 1. |
+| `459c44f` | A worker that never had a seat looks for the job afresh. | No hang. |
+
+At `459c44f`, **all 58 foundings became whole, with one model**: 37 of 5 workers, and 21 of 33 beside the
+campaign. They included the faults behind each hang. The last fix has no test in the suite. A founder may still
+give up too soon, while a member has the model. It then enters the same job as a newcomer.
+
+The campaign (`--seed 53`, 1,008 faults) broke no promise there, and every recovery met its bound. Spared workers
+were left out 25 times: 20 around splits that stalled the job, 3 with `flap` and 2 with `storm`, which we did not trace.

@@ -64,3 +64,13 @@ takes it with a worker on every core. On loopback the Xeon itself takes 0.79 of 
 
 We left out a term for memory, which a busy machine's CPU time already holds, and a smooth maximum of
 links and cores, whose shape could only have been fitted to the rows that are meant to test it.
+
+## The first model
+
+With `same_start` one model spreads down a tree of founders. A founder whose parent was slow asked another,
+which might already have left `join` and loaded a checkpoint. The asker then took itself for a late joiner.
+We first blamed this for a flaky test, wrongly: 188 foundings never showed it, and only a test that holds
+the parent up does. Of the cures, a barrier costs every start a round of its own, and ignoring the difference
+would apply a scheduler's set-up twice. So each founder keeps the model as it joined with it until the first
+commit, and gives other founders only that. The price, not measured, is one more `save_state` on every
+founder, and a model's size in memory during the first step.

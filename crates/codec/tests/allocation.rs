@@ -1,30 +1,6 @@
-//! A steady step allocates nothing. This test has a process, and so an allocator, to itself.
-
-use std::alloc::{GlobalAlloc, Layout, System};
-use std::cell::Cell;
+//! A steady step allocates nothing.
 
 use ringsum_codec::{Codec, Encode, Message, Settings, TensorSpec};
-
-thread_local!(static ALLOCATIONS: Cell<usize> = const { Cell::new(0) });
-
-struct Counting;
-
-// SAFETY: all the work is left to `System`.
-unsafe impl GlobalAlloc for Counting {
-    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
-        ALLOCATIONS.set(ALLOCATIONS.get() + 1);
-        // SAFETY: the caller's promises are passed on.
-        unsafe { System.alloc(layout) }
-    }
-
-    unsafe fn dealloc(&self, pointer: *mut u8, layout: Layout) {
-        // SAFETY: as above.
-        unsafe { System.dealloc(pointer, layout) }
-    }
-}
-
-#[global_allocator]
-static ALLOCATOR: Counting = Counting;
 
 #[test]
 fn a_step_allocates_nothing() {
@@ -36,20 +12,21 @@ fn a_step_allocates_nothing() {
     let [child, mut message] =
         [(); 2].map(|()| vec![0x40; codec.layout().message_len(blocks.clone(), 2)]);
 
-    let before = ALLOCATIONS.get();
-    codec.begin();
-    let job = Encode {
-        step: 0,
-        blocks: blocks.clone(),
-        gradients: &[Some(&gradient), None],
-        children: &[Message { bits: 2, bytes: &child }],
-        residual: &residual,
-        staged: &mut staged,
-        bits: 2,
-        message: &mut message,
-    };
-    codec.encode(job).unwrap();
-    codec.decode(0, blocks, &message, &mut staged);
-    codec.commit();
-    assert_eq!(ALLOCATIONS.get(), before);
+    let allocations = allocation_counter::measure(|| {
+        codec.begin();
+        let job = Encode {
+            step: 0,
+            blocks: blocks.clone(),
+            gradients: &[Some(&gradient), None],
+            children: &[Message { bits: 2, bytes: &child }],
+            residual: &residual,
+            staged: &mut staged,
+            bits: 2,
+            message: &mut message,
+        };
+        codec.encode(job).unwrap();
+        codec.decode(0, blocks, &message, &mut staged);
+        codec.commit();
+    });
+    assert_eq!(allocations.count_total, 0);
 }

@@ -1,7 +1,5 @@
 //! Joins a few members' engines by hand, to count what a steady step allocates.
 
-use std::alloc::{GlobalAlloc, Layout, System};
-use std::cell::Cell;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -17,27 +15,6 @@ use crate::{Config, Log};
 
 const MEMBERS: usize = 6;
 const VALUES: usize = 1 << 19;
-
-thread_local!(static ALLOCATIONS: Cell<usize> = const { Cell::new(0) });
-
-struct Counting;
-
-// SAFETY: all the work is left to `System`.
-unsafe impl GlobalAlloc for Counting {
-    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
-        ALLOCATIONS.set(ALLOCATIONS.get() + 1);
-        // SAFETY: the caller's promises are passed on.
-        unsafe { System.alloc(layout) }
-    }
-
-    unsafe fn dealloc(&self, pointer: *mut u8, layout: Layout) {
-        // SAFETY: as above.
-        unsafe { System.dealloc(pointer, layout) }
-    }
-}
-
-#[global_allocator]
-static ALLOCATOR: Counting = Counting;
 
 fn first_record() -> Record {
     let candidates = Vec::from_iter((0..MEMBERS).map(|place| {
@@ -108,9 +85,8 @@ fn a_steady_step_allocates_nothing_for_each_chunk() {
         }
     };
     step();
-    let before = ALLOCATIONS.get();
-    step();
+    let allocations = allocation_counter::measure(step).count_total as usize;
     // All members together make fewer than one member would, at one for each chunk.
-    let (allocations, chunks) = (ALLOCATIONS.get() - before, members[0].0.chunks.len());
+    let chunks = members[0].0.chunks.len();
     assert!(allocations < chunks, "{allocations} allocations for {chunks} chunks");
 }

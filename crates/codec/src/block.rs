@@ -1,23 +1,17 @@
 //! Compresses one block, and expands it again.
 
-use crate::Codec;
+use crate::context::Context;
 use crate::grid::{self, Codes, Grid, with_constant_width};
 use crate::header::{self, Header};
 use crate::random::Key;
-use crate::rotation::Rotation;
-use crate::settings::{PLAIN_BITS, Scale};
+use crate::rotation::{Rotation, Tables};
+use crate::settings::Scale;
 use crate::simd::{LANES, Vector, inlined, rarely};
 use crate::vectors::{self, Dot, ORDINARY_ENERGY, Values, power_of_two, store, zeros};
 use crate::weights::Weights;
 
 /// Less energy than this is what a cancellation left over. It waits in the residual.
 const NEGLIGIBLE_ENERGY: f32 = power_of_two(-110) as f32;
-
-/// At 32 bits, a block is its padded values and has no header.
-#[inline(always)]
-pub fn message_len(vectors: usize, bits: u8) -> usize {
-    grid::packed_len(vectors, bits) + if bits == PLAIN_BITS { 0 } else { header::LEN }
-}
 
 /// What every member knows of one block at one step.
 #[derive(Clone, Copy)]
@@ -38,10 +32,10 @@ pub struct Compressor<const N: usize> {
 
 impl<const N: usize> Compressor<N> {
     /// At 32 bits it goes unused.
-    pub fn new(codec: &Codec, bits: u8) -> Self {
-        let gain = codec.tables.gain::<N>();
+    pub fn new(context: Context<'_>, bits: u8) -> Self {
+        let gain = context.tables.gain::<N>();
         let spacing = (gain / (N * LANES) as f32).sqrt() * grid::spacing(bits.min(8));
-        Self { bits, scale: codec.settings.scale, gain, spacing }
+        Self { bits, scale: context.settings.scale, gain, spacing }
     }
 }
 
@@ -74,8 +68,8 @@ impl<const N: usize> Outgoing<'_, N> {
 
 impl<'a, const N: usize> BlockCodec<'a, N> {
     #[inline(always)]
-    pub fn new(codec: &'a Codec, key: Key, weights: Weights<'a, N>) -> Self {
-        let rotation = Rotation::new(&codec.tables, key);
+    pub fn new(tables: &'a Tables, key: Key, weights: Weights<'a, N>) -> Self {
+        let rotation = Rotation::new(tables, key);
         Self { key, rotation, weights }
     }
 

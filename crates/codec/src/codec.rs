@@ -1,54 +1,55 @@
 //! One member's codec: its entry points, and the state that lasts from step to step.
 
 use std::ops::Range;
-use std::sync::{Mutex, MutexGuard, PoisonError};
 
 use crate::balance::{Balance, StateError};
+use crate::checksum;
+use crate::context::Context;
+use crate::decode::{self, Decode};
 use crate::encode::{self, BadValue, Encode};
 use crate::layout::{Layout, TensorSpec};
 use crate::matrix::Dimensions;
+use crate::measure::{Measure, Measures};
 use crate::random::Key;
 use crate::rotation::Tables;
 use crate::settings::Settings;
 use crate::simd::{self, Level, with_standard_floats};
 use crate::tally::Tallies;
-use crate::{checksum, decode};
-
-/// What one attempt did to one tensor. For reports only: the last bits depend on thread timing.
-#[derive(Clone, Copy, Debug, Default, PartialEq)]
-pub struct Measure {
-    /// `|staged - residual|²`: this member's part in the error of the sums.
-    pub error_energy: f64,
-    /// `|staged|²`
-    pub residual_energy: f64,
-    pub sum_energy: f64,
-}
 
 /// An attempt is `begin`, then `encode` and `decode` of every block from any threads, and then
 /// `commit` if the step commits.
 pub struct Codec {
-    pub(crate) layout: Layout,
-    pub(crate) settings: Settings,
-    pub(crate) tables: Box<Tables>,
-    pub(crate) balance: Balance,
-    pub(crate) tallies: Tallies,
-    pub(crate) level: Level,
+    layout: Layout,
+    settings: Settings,
+    tables: Box<Tables>,
+    balance: Balance,
+    tallies: Tallies,
+    level: Level,
     key: Key,
-    measures: Vec<Mutex<Measure>>,
+    measures: Measures,
 }
 
 impl Codec {
     /// All members of a job must give the same arguments.
     pub fn new(tensors: Vec<TensorSpec>, settings: Settings, seed: u64) -> Self {
+        Self::at_level(Level::chosen(), tensors, settings, seed)
+    }
+
+    pub(crate) fn at_level(
+        level: Level,
+        tensors: Vec<TensorSpec>,
+        settings: Settings,
+        seed: u64,
+    ) -> Self {
         let layout = Layout::new(tensors, settings.bits);
         let dimensions = Dimensions::of_tensors(&layout, &settings);
         with_standard_floats(|| Self {
             tables: Tables::new(Key(seed).child(0), settings.turns),
             balance: Balance::new(&dimensions, settings.scales_floor),
             tallies: Tallies::new(&dimensions),
-            level: Level::chosen(),
+            level,
             key: Key(seed).child(1),
-            measures: dimensions.iter().map(|_| Mutex::default()).collect(),
+            measures: Measures::new(dimensions.len()),
             layout,
             settings,
         })
@@ -65,7 +66,7 @@ impl Codec {
     /// Starts an attempt, and forgets whatever the last one measured.
     pub fn begin(&mut self) {
         self.tallies.clear();
-        self.measures.fill_with(Mutex::default);
+        self.measures.clear();
     }
 
     /// Writes `job.message` and `job.staged`, and returns the checksum of the latter. A message
@@ -83,7 +84,8 @@ impl Codec {
         assert_eq!(job.message.len(), self.layout.message_len(blocks(), job.bits));
         assert_eq!(job.residual.len(), self.layout.values(blocks()).len());
         assert_eq!(job.staged.len(), job.residual.len());
-        with_standard_floats(|| encode::encode(self, job))
+        let context = self.context(job.step);
+        with_standard_floats(|| encode::encode(self.level, context, &self.measures, job))
     }
 
     /// Decodes part of a step's result into `sums`, which is cut to `values(blocks)`. Each block
@@ -91,7 +93,9 @@ impl Codec {
     pub fn decode(&self, step: u64, blocks: Range<usize>, message: &[u8], sums: &mut [f32]) {
         assert_eq!(message.len(), self.layout.message_len(blocks.clone(), self.settings.bits));
         assert_eq!(sums.len(), self.layout.values(blocks.clone()).len());
-        with_standard_floats(|| decode::decode(self, step, blocks, message, sums));
+        let (context, job) = (self.context(step), Decode { blocks, message, sums });
+        let sheet = &mut self.tallies.sheet();
+        with_standard_floats(|| decode::decode(self.level, context, &self.measures, sheet, job));
     }
 
     /// Of this attempt, by tensor. An exact tensor measures zero: errors are relative to what was
@@ -99,7 +103,7 @@ impl Codec {
     pub fn measures(&self) -> Vec<Measure> {
         let tensors = self.layout.tensors().iter().enumerate();
         tensors
-            .map(|(i, spec)| if spec.exact { Measure::default() } else { *self.measure(i) })
+            .map(|(i, spec)| if spec.exact { Measure::default() } else { *self.measures.of(i) })
             .collect()
     }
 
@@ -131,18 +135,8 @@ impl Codec {
         with_standard_floats(|| simd::run(self.level, kernel))
     }
 
-    pub(crate) fn step_key(&self, step: u64) -> Key {
-        self.key.child(step)
-    }
-
-    pub(crate) fn record(&self, tensor: usize, part: Measure) {
-        let mut measure = self.measure(tensor);
-        measure.error_energy += part.error_energy;
-        measure.residual_energy += part.residual_energy;
-        measure.sum_energy += part.sum_energy;
-    }
-
-    fn measure(&self, tensor: usize) -> MutexGuard<'_, Measure> {
-        self.measures[tensor].lock().unwrap_or_else(PoisonError::into_inner)
+    fn context(&self, step: u64) -> Context<'_> {
+        let Self { layout, settings, tables, balance, .. } = self;
+        Context { layout, settings, tables, balance, key: self.key.child(step) }
     }
 }

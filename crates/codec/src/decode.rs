@@ -2,27 +2,39 @@
 
 use std::ops::Range;
 
-use crate::block::{self, BlockCodec};
+use crate::block::BlockCodec;
+use crate::context::Context;
 use crate::header::Header;
 use crate::layout::{Form, Offset, Run};
-use crate::simd::{self, Kernel, LANES, Vector, inlined, rarely};
-use crate::tally::{MatrixTally, Shape};
+use crate::measure::{Measure, Measures};
+use crate::simd::{self, Kernel, LANES, Level, Vector, inlined, rarely};
+use crate::tally::{MatrixTally, Shape, Sheet};
 use crate::vectors::{Aligned, blocks_mut, stream, with_lines, zeros};
 use crate::weights::Weigher;
-use crate::{Codec, Measure, plain};
+use crate::{message, plain};
 
-pub fn decode(codec: &Codec, step: u64, blocks: Range<usize>, message: &[u8], sums: &mut [f32]) {
-    let mut sheet = codec.tallies.sheet();
+pub struct Decode<'a> {
+    pub blocks: Range<usize>,
+    pub message: &'a [u8],
+    pub sums: &'a mut [f32],
+}
+
+pub fn decode(
+    level: Level,
+    context: Context<'_>,
+    measures: &Measures,
+    sheet: &mut Sheet,
+    job: Decode<'_>,
+) {
     let mut offset = Offset::default();
-    for run in codec.layout.runs(blocks) {
-        let message = &message[offset.bytes_of(&run, codec.settings.bits)];
-        let sums = &mut sums[offset.values_of(&run)];
+    for run in context.layout.runs(job.blocks) {
+        let message = &job.message[offset.bytes_of(&run, context.settings.bits)];
+        let sums = &mut job.sums[offset.values_of(&run)];
         let tally = sheet[run.tensor].as_mut();
-        let level = codec.level;
         let sum_energy = match run.form {
             Form::Plain => simd::run(level, plain::Deliver { run, message, sums }),
             Form::Compressed { vectors } => {
-                let delivery = Delivery { codec, step, run, tally, message, sums };
+                let delivery = Delivery { context, run, tally, message, sums };
                 match vectors {
                     4 => simd::run(level, Compressed::<4>(delivery)),
                     8 => simd::run(level, Compressed::<8>(delivery)),
@@ -30,15 +42,14 @@ pub fn decode(codec: &Codec, step: u64, blocks: Range<usize>, message: &[u8], su
                 }
             }
         };
-        codec.record(run.tensor, Measure { sum_energy, ..Measure::default() });
+        measures.add(run.tensor, Measure { sum_energy, ..Measure::default() });
         offset = offset.after(run);
     }
 }
 
 /// One run of the result.
 struct Delivery<'a> {
-    codec: &'a Codec,
-    step: u64,
+    context: Context<'a>,
     run: Run,
     tally: Option<&'a mut MatrixTally>,
     message: &'a [u8],
@@ -53,19 +64,18 @@ impl<const N: usize> Kernel for Compressed<'_, N> {
 
     #[inline(always)]
     fn run<V: Vector>(self) -> f64 {
-        let Delivery { codec, step, run, mut tally, message, sums } = self.0;
-        let bits = codec.settings.bits;
-        let step_key = codec.step_key(step);
-        let matrix = codec.balance.matrix(run.tensor);
+        let Delivery { context, run, mut tally, message, sums } = self.0;
+        let bits = context.settings.bits;
+        let matrix = context.balance.matrix(run.tensor);
         let mut weigher = Weigher::new(matrix, run);
         let mut sum_energy = 0.0;
         let (mut scratch, mut squares) = (zeros::<V, N>(), Aligned([[0.0; LANES]; _]));
 
-        let messages = message.chunks_exact(block::message_len(N, bits));
+        let messages = message.chunks_exact(message::block_len(N, bits));
         for (index, (message, sums)) in messages.zip(blocks_mut::<N>(sums)).enumerate() {
-            let key = step_key.child((run.first_block + index) as u64);
+            let key = context.key.child((run.first_block + index) as u64);
             let (segments, weights) = weigher.next_block::<V, N>(false);
-            let coder = BlockCodec::new(codec, key, weights);
+            let coder = BlockCodec::new(context.tables, key, weights);
             let header = Header::read(message);
             if header.is_zero() {
                 stream(&zeros::<V, N>(), sums);
@@ -101,7 +111,7 @@ impl<const N: usize> Kernel for Compressed<'_, N> {
             let shape = Shape { squares: &squares.0, energy: energy.sum(), scale: header.scale() };
             sum_energy += shape.block_energy();
             if let (Some(tally), Some(matrix), Some(segments)) = (&mut tally, matrix, segments) {
-                tally.add::<V>(matrix, segments, key, &shape);
+                tally.add::<V>(matrix.peak_energy, segments, key, &shape);
             }
         }
         sum_energy

@@ -2,17 +2,13 @@
 
 use std::ops::Range;
 
-use crate::hop::{Compressed, Hop};
+use crate::context::Context;
+use crate::hop::Hop;
 use crate::layout::{Form, Offset};
-use crate::{Codec, plain, simd};
-
-/// The encoded form of a range of blocks.
-#[derive(Clone, Copy, Debug)]
-pub struct Message<'a> {
-    /// 1 to 8, or 32.
-    pub bits: u8,
-    pub bytes: &'a [u8],
-}
+use crate::measure::Measures;
+use crate::message::Message;
+use crate::simd::{self, Level};
+use crate::{compressed, plain};
 
 #[derive(Debug)]
 pub struct Encode<'a> {
@@ -45,15 +41,19 @@ pub enum Cause {
     Overflow,
 }
 
-pub(crate) fn encode(codec: &Codec, job: Encode<'_>) -> Result<u64, BadValue> {
-    let first_tensor = codec.layout.tensors_in(job.blocks.clone()).start;
+pub(crate) fn encode(
+    level: Level,
+    context: Context<'_>,
+    measures: &Measures,
+    job: Encode<'_>,
+) -> Result<u64, BadValue> {
+    let first_tensor = context.layout.tensors_in(job.blocks.clone()).start;
     let mut offset = Offset::default();
     let mut checksum = 0_u64;
-    for run in codec.layout.runs(job.blocks) {
+    for run in context.layout.runs(job.blocks) {
         let gradient = job.gradients[run.tensor - first_tensor].map(|tensor| &tensor[run.values()]);
         let hop = Hop {
-            codec,
-            step: job.step,
+            context,
             run,
             gradient,
             children: job.children,
@@ -64,17 +64,17 @@ pub(crate) fn encode(codec: &Codec, job: Encode<'_>) -> Result<u64, BadValue> {
             message: &mut job.message[offset.bytes_of(&run, job.bits)],
         };
         let outcome = match run.form {
-            Form::Plain => simd::run(codec.level, plain::Sum(hop)),
-            Form::Compressed { vectors: 4 } => simd::run(codec.level, Compressed::<4>(hop)),
-            Form::Compressed { vectors: 8 } => simd::run(codec.level, Compressed::<8>(hop)),
-            Form::Compressed { .. } => simd::run(codec.level, Compressed::<16>(hop)),
+            Form::Plain => simd::run(level, plain::Sum(hop)),
+            Form::Compressed { vectors: 4 } => simd::run(level, compressed::Sum::<4>(hop)),
+            Form::Compressed { vectors: 8 } => simd::run(level, compressed::Sum::<8>(hop)),
+            Form::Compressed { .. } => simd::run(level, compressed::Sum::<16>(hop)),
         };
         let Some(outcome) = outcome else {
             let finite = gradient.unwrap_or_default().iter().all(|value| value.is_finite());
             let cause = if finite { Cause::Overflow } else { Cause::NotFinite };
             return Err(BadValue { tensor: run.tensor, cause });
         };
-        codec.record(run.tensor, outcome.measure);
+        measures.add(run.tensor, outcome.measure);
         checksum = checksum.wrapping_add(outcome.checksum);
         offset = offset.after(run);
     }

@@ -1,12 +1,13 @@
 //! Adds the children's messages to a block of the gradient.
 
-use crate::block::{self, BlockCodec};
+use crate::block::BlockCodec;
 use crate::header::Header;
 use crate::layout::Offset;
+use crate::message::{self, Message};
+use crate::plain;
 use crate::settings::PLAIN_BITS;
 use crate::simd::{Vector, inlined, rarely};
 use crate::vectors::{Values, add, energy, load, store};
-use crate::{Message, plain};
 
 /// A block of the gradient plus the children's messages.
 pub struct Input<'a, const N: usize> {
@@ -38,7 +39,7 @@ impl<'a, const N: usize> Input<'a, N> {
         loop {
             let mut any_left = false;
             for &Message { bits, bytes } in children {
-                let bytes = &bytes[offset.bytes(bits) + index * block::message_len(N, bits)..];
+                let bytes = &bytes[offset.bytes(bits) + index * message::block_len(N, bits)..];
                 let stale = bits != PLAIN_BITS && Header::read(bytes).is_stale();
                 if stale == fresh_energy.is_some() {
                     add_child(values, Message { bits, bytes }, coder, scratch);

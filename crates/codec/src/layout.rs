@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::block;
+use crate::message;
 use crate::settings::PLAIN_BITS;
 use crate::simd::LANES;
 
@@ -71,7 +71,7 @@ impl Run {
     pub fn block_message_len(&self, bits: u8) -> usize {
         match self.form {
             Form::Plain => self.block_len * size_of::<f32>(),
-            Form::Compressed { vectors } => block::message_len(vectors, bits),
+            Form::Compressed { vectors } => message::block_len(vectors, bits),
         }
     }
 }

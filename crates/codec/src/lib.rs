@@ -8,9 +8,9 @@
 //! staged  = residual + (input - decode(message))
 //! ```
 //!
-//! That is `hop`, which leaves the first line to `input` and the last to `stage`. The last is the
-//! whole of conservation, which holds whatever `compress` does, because sender and receiver decode a
-//! message to the very same bits (`docs/conservation.md`).
+//! That is `compressed`, which leaves the first line to `input` and the last to `stage`. The last is
+//! the whole of conservation, which holds whatever `compress` does, because sender and receiver
+//! decode a message to the very same bits (`docs/conservation.md`).
 //!
 //! To compress a block is to divide it by its row and column scales (`weights`, which `tally` and
 //! `balance` learn from past sums), rotate it until it looks Gaussian (`rotation`), round it to a
@@ -26,6 +26,8 @@ mod balance;
 mod block;
 mod checksum;
 mod codec;
+mod compressed;
+mod context;
 mod decode;
 mod encode;
 mod feedback;
@@ -35,6 +37,8 @@ mod hop;
 mod input;
 mod layout;
 mod matrix;
+mod measure;
+mod message;
 mod plain;
 mod random;
 mod rotation;
@@ -48,8 +52,10 @@ mod vectors;
 mod weights;
 
 pub use balance::StateError;
-pub use codec::{Codec, Measure};
-pub use encode::{BadValue, Cause, Encode, Message};
+pub use codec::Codec;
+pub use encode::{BadValue, Cause, Encode};
 pub use layout::{BLOCK_LEN, Layout, TensorSpec};
+pub use measure::Measure;
+pub use message::Message;
 pub use settings::{Scale, Settings, SettingsError};
 pub use simd::simd_level;

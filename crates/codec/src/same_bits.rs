@@ -3,6 +3,8 @@
 use std::ops::Range;
 use std::thread;
 
+use xxhash_rust::xxh3::xxh3_64;
+
 use crate::random::Key;
 use crate::simd::{LANES, Level, Line};
 use crate::{Codec, Encode, Message, Settings, TensorSpec};
@@ -40,8 +42,7 @@ fn transcript(level: Level, bits: u8, chunk_blocks: usize) -> Vec<u8> {
 /// Everything that a chain of workers sends, keeps and delivers, if they cut each step into chunks
 /// of this many blocks, and decode all of them at once.
 fn skewed_transcript(level: Level, bits: u8, chunk_blocks: usize, skew: usize) -> Vec<u8> {
-    let mut codec = Codec::new(tensors(), Settings::new(bits).unwrap(), 5);
-    codec.level = level;
+    let mut codec = Codec::at_level(level, tensors(), Settings::new(bits).unwrap(), 5);
     let layout = codec.layout().clone();
     let chunk = |start: usize| start..layout.block_count().min(start + chunk_blocks);
     let chunks: Vec<_> = (0..layout.block_count()).step_by(chunk_blocks).map(chunk).collect();
@@ -101,6 +102,23 @@ fn skewed_transcript(level: Level, bits: u8, chunk_blocks: usize, skew: usize) -
 }
 
 const WHOLE: usize = 1000;
+
+/// The other tests compare this build with itself. Members of one version may run other builds, on
+/// other kinds of processor, so a change to these digests needs a new version.
+#[test]
+fn every_build_gives_the_same_bits() {
+    let expected = [
+        (1, 0xb75b_12b4_1eaf_411f),
+        (2, 0x4220_6d46_a792_2667),
+        (3, 0x14e2_2ab1_f529_d466),
+        (4, 0x994c_a952_c373_1a3a),
+        (8, 0x9e5c_7f5c_c3f3_6063),
+        (32, 0xd5b1_6d62_070b_d5d3),
+    ];
+    for (bits, digest) in expected {
+        assert_eq!(xxh3_64(&transcript(Level::chosen(), bits, WHOLE)), digest, "at {bits} bits");
+    }
+}
 
 #[test]
 fn every_instruction_set_gives_the_same_bits() {

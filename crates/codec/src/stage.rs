@@ -1,9 +1,9 @@
 //! Writes the residual that a block leaves, and takes its checksum and measures on the way.
 
-use crate::Message;
 use crate::block::BlockCodec;
 use crate::checksum::{self, Checksum};
 use crate::hop::Outcome;
+use crate::message::Message;
 use crate::simd::{Vector, inlined};
 use crate::vectors::{Values, add, energy, load, store, stream, sub, with_lines};
 

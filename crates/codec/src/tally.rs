@@ -6,7 +6,6 @@
 use std::ops::Range;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
-use crate::balance::Matrix;
 use crate::layout::BLOCK_LEN;
 use crate::matrix::{Dimensions, Segment, Segments};
 use crate::random::Key;
@@ -87,7 +86,7 @@ impl MatrixTally {
     #[inline(always)]
     pub fn add<V: Vector>(
         &mut self,
-        matrix: &Matrix,
+        last_peak_energy: f64,
         segments: Segments,
         key: Key,
         shape: &Shape<'_>,
@@ -101,7 +100,7 @@ impl MatrixTally {
             self.add_to_columns::<V>(segments.clone(), shape);
         }
         if !self.rows.is_empty() {
-            self.add_to_rows::<V>(segments, shape, matrix.peak_energy);
+            self.add_to_rows::<V>(segments, shape, last_peak_energy);
         }
     }
 

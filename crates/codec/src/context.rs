@@ -1,0 +1,18 @@
+//! All that a kernel reads besides its blocks. It is the same on every member.
+
+use crate::balance::Balance;
+use crate::layout::Layout;
+use crate::random::Key;
+use crate::rotation::Tables;
+use crate::settings::Settings;
+
+/// Of one step.
+#[derive(Clone, Copy)]
+pub struct Context<'a> {
+    pub layout: &'a Layout,
+    pub settings: &'a Settings,
+    pub tables: &'a Tables,
+    pub balance: &'a Balance,
+    /// Its children are the keys of the blocks, by their numbers.
+    pub key: Key,
+}

@@ -11,7 +11,7 @@ from ringsum.lab import StoreKind, Topology
 from ringsum.lab.check import check, report
 from ringsum.lab.check.recovery import Recovery
 from ringsum.lab.faults import nemesis
-from ringsum.lab.faults.scene import Job
+from ringsum.lab.faults.scene import RecordedJob
 
 # Small gradients are encoded on the caller's thread and kept whole by every member. Large ones have
 # threads of their own, and are replayed in shares. Their links are slow, so faults hit them midway.
@@ -21,12 +21,12 @@ SIZES = [
     {"workers": 5, "values": 2_400_000, "topology": Topology(50e6, rack_size=2), "compute": 0.02},
 ]
 JOBS = [
-    Job(store=store, schedule=schedule, bad_input=0.05, **size)
+    RecordedJob(store=store, schedule=schedule, bad_input=0.05, **size)
     for size, schedule, store in itertools.product(SIZES, ["flat", "nested", "direct"], StoreKind)
 ]
 
 
-def run_lab(job: Job, count: int, seed: int, records: Path) -> tuple[bool, list[Recovery]]:
+def run_lab(job: RecordedJob, count: int, seed: int, records: Path) -> tuple[bool, list[Recovery]]:
     folder = records / f"{job.workers}-{job.schedule}-{job.store.value}"
     shutil.rmtree(folder, ignore_errors=True)
     nemesis.run(job, nemesis.draw(job, count, seed), folder, seed)

@@ -10,10 +10,10 @@ from ringsum.lab import StoreKind, Topology
 from ringsum.lab.check import check, report
 from ringsum.lab.check.recovery import Recovery
 from ringsum.lab.faults import nemesis
-from ringsum.lab.faults.scene import Job
+from ringsum.lab.faults.scene import RecordedJob
 
 # The reference job over 1,000: its wire floor is still 0.47 s.
-SCALED = Job(
+SCALED = RecordedJob(
     workers=64,
     store=StoreKind.ETCD,
     topology=Topology(10e6),
@@ -23,7 +23,7 @@ SCALED = Job(
 )
 OUTAGE = replace(SCALED, outage=30, bad_input=0.1)
 # Recording residuals would take these workers longer than their steps.
-THOUSAND = Job(
+THOUSAND = RecordedJob(
     workers=1000,
     topology=Topology(25e6),
     values=3_000_000,
@@ -37,7 +37,7 @@ THOUSAND = Job(
 @dataclass(frozen=True)
 class Row:
     faults: list[str]
-    job: Job = SCALED
+    job: RecordedJob = SCALED
     most_trials: int = sys.maxsize
     """For faults that take minutes each."""
     within: float | None = None

@@ -14,11 +14,11 @@ from ringsum.lab import Topology
 from ringsum.lab.check import check
 from ringsum.lab.check.history import History
 from ringsum.lab.faults import record
-from ringsum.lab.faults.scene import Job, Scene
+from ringsum.lab.faults.scene import RecordedJob, Scene
 
 # The reference job over 100. Steps follow one another at once, so nothing hides any delay.
 RATE = 100e6
-SCALED = Job(
+SCALED = RecordedJob(
     workers=256,
     topology=Topology(RATE),
     values=12_000_000,
@@ -124,7 +124,7 @@ def pause_figures(line: Timeline) -> Figures:
 class Row:
     strike: Callable[[Scene, str], None]
     figures: Callable[[Timeline], Figures]
-    job: Callable[[Job], Job] = lambda job: job
+    job: Callable[[RecordedJob], RecordedJob] = lambda job: job
 
 
 ROWS = {
@@ -135,7 +135,7 @@ ROWS = {
 }
 
 
-def run(row: Row, job: Job, trials: int, folder: Path) -> list[Trial]:
+def run(row: Row, job: RecordedJob, trials: int, folder: Path) -> list[Trial]:
     shutil.rmtree(folder, ignore_errors=True)
     done = []
     with Scene(job, folder, seed=0) as scene:

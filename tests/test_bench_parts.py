@@ -9,7 +9,7 @@ from ringsum import _core
 from ringsum.lab.bench.audit import Books, disagreements
 from ringsum.lab.bench.conductor import Record, StepRecord
 from ringsum.lab.bench.gradients import Gradients, Sampler
-from ringsum.lab.bench.job import Backend, Job, Mix
+from ringsum.lab.bench.job import Backend, BenchJob, Mix
 from ringsum.lab.bench.mixes import SPARSE_TENSOR, shapes_of, total_size
 from ringsum.lab.bench.reports import merge
 from ringsum.lab.bench.result import summarize
@@ -85,7 +85,7 @@ def result_of_a_job(fault=None, workers=200, steps=50):
         records.append(StepRecord(1.0, 0.0, 0, disagreements(report["digests"])))
     books[-1].held_back(residual)
     merged = Books(**reduce(merge, ({"books": vars(own)} for own in books))["books"])
-    job = Job(workers, residual.size, warmup=0, steps=steps)
+    job = BenchJob(workers, residual.size, warmup=0, steps=steps)
     return summarize(job, Record(None, 0.0, records, 0, 0, merged, {}), link_rate=None)
 
 
@@ -106,7 +106,7 @@ def test_a_merged_report_has_the_slowest_time_and_the_total_cost():
 
 
 def test_figures_leave_out_warmup_and_compute():
-    job = Job(2, 1_000_000, backend=Backend.TCP, warmup=1, steps=3, forward=0.5, backward=1.0)
+    job = BenchJob(2, 1_000_000, backend=Backend.TCP, warmup=1, steps=3, forward=0.5, backward=1.0)
     steps = [
         StepRecord(slowest, 0.4, 2 * sent, 0)
         for slowest, sent in [(99, 900_000), (1.7, 1_150_000), (1.6, 1_400_000), (2.5, 1_650_000)]

@@ -12,13 +12,13 @@ import pytest
 from ringsum.lab.check import check
 from ringsum.lab.faults import nemesis, record
 from ringsum.lab.faults.record import Entry, pack, unpack
-from ringsum.lab.faults.scene import Job
+from ringsum.lab.faults.scene import RecordedJob
 
 
 @pytest.fixture(scope="module")
 def true_record(tmp_path_factory: pytest.TempPathFactory) -> Path:
     folder = tmp_path_factory.mktemp("record")
-    job = Job(workers=3, topology=None, values=4000, bad_input=0.3)
+    job = RecordedJob(workers=3, topology=None, values=4000, bad_input=0.3)
     nemesis.run(job, ["intruder", "leave", "kill", "lost-state"], folder)
     return folder
 

@@ -9,16 +9,16 @@ from ringsum.lab.check import Verdict, check
 from ringsum.lab.check.history import History
 from ringsum.lab.faults import nemesis
 from ringsum.lab.faults.catalogue import STAGES, kill_store
-from ringsum.lab.faults.scene import Job, Scene
+from ringsum.lab.faults.scene import RecordedJob, Scene
 from support import needs_root
 
-LOOPBACK = Job(workers=5, topology=None, bad_input=0.1)
-LAB = Job(workers=7, topology=Topology(20e6, rack_size=3), bad_input=0.1)
+LOOPBACK = RecordedJob(workers=5, topology=None, bad_input=0.1)
+LAB = RecordedJob(workers=7, topology=Topology(20e6, rack_size=3), bad_input=0.1)
 SCHEDULES = ["flat", "nested", "direct"]
 NO_RESTORATION = "cannot rule out a later one"
 
 
-def survive(job: Job, faults: list[str], folder: Path) -> Verdict:
+def survive(job: RecordedJob, faults: list[str], folder: Path) -> Verdict:
     nemesis.run(job, faults, folder)
     verdict = check(folder)
     assert verdict.violations == [], f"the record and the workers' log are in {folder}"

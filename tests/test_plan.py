@@ -6,7 +6,7 @@ import subprocess
 import sys
 
 import pytest
-from ringsum.forecast import Fleet, forecast
+from ringsum.forecast import FleetSpec, forecast
 from threaded_job import Job, gradient
 
 
@@ -15,7 +15,7 @@ def test_the_forecast_counts_the_bytes_that_are_really_sent(job: Job, schedule: 
     shapes = {"weight": (2000, 1024)}
     rings, tensors = job.found(20, shapes, schedule=schedule), gradient(shapes, 0)
     job.each(rings, lambda ring: ring.allreduce(tensors))
-    cost = forecast(Fleet(20, 2000 * 1024, 1e9, rack_size=20, schedule=schedule)).cost
+    cost = forecast(FleetSpec(20, 2000 * 1024, 1e9, rack_size=20, schedule=schedule)).cost
     assert sum(ring.bytes_sent for ring in rings) / 20 == pytest.approx(cost.mean_bytes, rel=0.02)
 
 

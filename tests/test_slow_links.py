@@ -11,7 +11,7 @@ import pytest
 from ringsum.lab import Topology, shaping
 from ringsum.lab.check import check
 from ringsum.lab.faults import record
-from ringsum.lab.faults.scene import Job, Scene
+from ringsum.lab.faults.scene import RecordedJob, Scene
 from ringsum.watch import Cause, Status
 from support import needs_root
 from watching import blames, look_until, observe
@@ -20,7 +20,7 @@ pytestmark = needs_root
 
 RATE = 25e6
 # At a tenth of this rate a port's queue holds seconds, which must not be taken for silence.
-JOB = Job(
+JOB = RecordedJob(
     workers=6,
     topology=Topology(RATE),
     values=1_500_000,
@@ -55,7 +55,7 @@ class Stage(Scene):
 @pytest.fixture
 def running(tmp_path: Path, monkeypatch: pytest.MonkeyPatch):
     @contextmanager
-    def run(job: Job) -> Iterator[Stage]:
+    def run(job: RecordedJob) -> Iterator[Stage]:
         with Stage(job, tmp_path, seed=0) as stage:
             stage.monkeypatch = monkeypatch
             stage.fleet.start()

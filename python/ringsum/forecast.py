@@ -21,7 +21,7 @@ _VOTE_FAN_OUT = 16
 
 
 @dataclass(frozen=True)
-class Fleet:
+class FleetSpec:
     workers: int
     values: int
     rate: float
@@ -61,7 +61,7 @@ class Forecast:
         return max(self.seconds - backward, self.latency)
 
 
-def forecast(fleet: Fleet) -> Forecast:
+def forecast(fleet: FleetSpec) -> Forecast:
     full, rest = divmod(fleet.workers, fleet.rack_size)
     racks = [fleet.rack_size] * full + [rest] * (rest > 0)
     cost = _core.plan_cost(racks, fleet.schedule, fleet.bits, fleet.values)

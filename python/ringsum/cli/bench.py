@@ -13,7 +13,7 @@ import typer
 
 from ringsum.cli import options
 from ringsum.lab import LabError, StoreKind, Topology
-from ringsum.lab.bench.job import Backend, Job, Mix
+from ringsum.lab.bench.job import Backend, BenchJob, Mix
 
 if TYPE_CHECKING:
     from ringsum.lab.bench.conductor import Record
@@ -35,7 +35,7 @@ def bench(
     ] = None,
     mix: Annotated[
         Mix, typer.Option(help="A speech model's tensors, 600 equal ones, or one.")
-    ] = Job.mix,
+    ] = BenchJob.mix,
     backend: Annotated[
         list[Backend] | None,
         typer.Option(
@@ -43,11 +43,15 @@ def bench(
             help="May be repeated. `tcp` only moves bytes: as many as ringsum just did.",
         ),
     ] = None,
-    bits: Annotated[int, typer.Option(help="1, 2, 3, 4, 8, or 32 for none.")] = Job.bits,
-    schedule: Annotated[str, typer.Option(help="auto, flat, nested or direct.")] = Job.schedule,
+    bits: Annotated[int, typer.Option(help="1, 2, 3, 4, 8, or 32 for none.")] = BenchJob.bits,
+    schedule: Annotated[
+        str, typer.Option(help="auto, flat, nested or direct.")
+    ] = BenchJob.schedule,
     threads: Annotated[int | None, typer.Option(min=1, help="For each worker.")] = None,
-    steps: Annotated[int, typer.Option(min=1, help="Timed steps.")] = Job.steps,
-    warmup: Annotated[int, typer.Option(min=0, help="Untimed steps before them.")] = Job.warmup,
+    steps: Annotated[int, typer.Option(min=1, help="Timed steps.")] = BenchJob.steps,
+    warmup: Annotated[
+        int, typer.Option(min=0, help="Untimed steps before them.")
+    ] = BenchJob.warmup,
     forward: Annotated[float, typer.Option(min=0, help="Seconds of forward pass.")] = 0.0,
     backward: Annotated[
         float, typer.Option(min=0, help="Seconds of backward pass, which the sum overlaps.")
@@ -76,7 +80,7 @@ def bench(
     if (forward or backward) and set(backends) != {Backend.RINGSUM}:
         raise typer.BadParameter("only ringsum is overlapped here; time its peers without compute")
     with ExitStack() as stack:
-        run: Callable[[Job], Record | None]
+        run: Callable[[BenchJob], Record | None]
         if workers:
             topology = Topology(rate, rack_size, oversubscription, queue, mtu) if rate else None
             run = partial(run_locally, topology=topology, store=store, slow_link=slow_link)
@@ -85,7 +89,7 @@ def bench(
             run, workers = fleet.run, fleet.workers
         else:
             raise typer.BadParameter("give -n, or set RINGSUM_COORDINATOR to be one of a fleet")
-        job = Job(
+        job = BenchJob(
             workers,
             values=0,
             mix=mix,
@@ -104,7 +108,7 @@ def bench(
 
 
 def _measure(
-    jobs: Iterable[Job], run: "Callable[[Job], Record | None]", rate: float | None
+    jobs: Iterable[BenchJob], run: "Callable[[BenchJob], Record | None]", rate: float | None
 ) -> "Iterator[tuple[Record, Result]]":
     from ringsum.lab.bench.result import summarize
 

@@ -20,7 +20,7 @@ _STYLES = {
 
 def doctor(
     coordinator: options.Coordinator,
-    job: options.Job = None,
+    job: options.JobName = None,
     workers: Annotated[
         int, typer.Option(envvar=["RINGSUM_WORKERS", "WORLD_SIZE"], min=1, help="In the job.")
     ] = 1,

@@ -50,9 +50,9 @@ def lab(
     topology = Topology(rate, rack_size, oversubscription, queue, mtu)
     if record and not command:
         from ringsum.lab.faults import nemesis
-        from ringsum.lab.faults.scene import Job
+        from ringsum.lab.faults.scene import RecordedJob
 
-        job = Job(workers, store, topology, schedule, int(values), compute)
+        job = RecordedJob(workers, store, topology, schedule, int(values), compute)
         kinds = [*filter(None, faults.split(",")), *nemesis.draw(job, random_faults, seed)]
         nemesis.run(job, kinds, record, seed, lambda line: typer.echo(line, err=True))
         return check(record)

@@ -33,7 +33,7 @@ Coordinator = Annotated[
         help="ringsum://host:port, or etcd://a:2379,...",
     ),
 ]
-Job = Annotated[str | None, typer.Option(envvar="RINGSUM_JOB", help="As its workers have it.")]
+JobName = Annotated[str | None, typer.Option(envvar="RINGSUM_JOB", help="As its workers have it.")]
 Command = Annotated[list[str], typer.Argument(help="What each worker runs.", show_default=False)]
 Workers = Annotated[int, typer.Option("--workers", "-n", min=1, help="How many workers to start.")]
 Store = Annotated[

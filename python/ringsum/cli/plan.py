@@ -7,27 +7,29 @@ import typer
 
 from ringsum.cli import options
 from ringsum.doctor.machine import memory_needed
-from ringsum.forecast import Fleet, forecast
+from ringsum.forecast import FleetSpec, forecast
 
 
 def plan(
     workers: Annotated[int, typer.Option("--workers", "-n", min=2)],
     values: Annotated[float, typer.Option(min=1, help="In a gradient.")],
     rate: options.Rate,
-    tensors: Annotated[int, typer.Option(min=1, help="In a gradient.")] = Fleet.tensors,
-    rack_size: options.RackSize = Fleet.rack_size,
-    oversubscription: options.Oversubscription = Fleet.oversubscription,
-    cores: Annotated[float, typer.Option(min=0.01, help="For each worker's sum.")] = Fleet.cores,
+    tensors: Annotated[int, typer.Option(min=1, help="In a gradient.")] = FleetSpec.tensors,
+    rack_size: options.RackSize = FleetSpec.rack_size,
+    oversubscription: options.Oversubscription = FleetSpec.oversubscription,
+    cores: Annotated[
+        float, typer.Option(min=0.01, help="For each worker's sum.")
+    ] = FleetSpec.cores,
     slowness: Annotated[
         float, typer.Option(min=0, help="A busy core's time over an Emerald Rapids Xeon's.")
-    ] = Fleet.slowness,
+    ] = FleetSpec.slowness,
     measure: Annotated[
         bool, typer.Option("--measure", help="Find --slowness by keeping this machine busy.")
     ] = False,
-    round_trip_ms: Annotated[float, typer.Option(min=0)] = Fleet.round_trip * 1e3,
+    round_trip_ms: Annotated[float, typer.Option(min=0)] = FleetSpec.round_trip * 1e3,
     backward: Annotated[float, typer.Option(min=0, help="Seconds that the sum can overlap.")] = 0,
-    bits: int = Fleet.bits,
-    schedule: str = Fleet.schedule,
+    bits: int = FleetSpec.bits,
+    schedule: str = FleetSpec.schedule,
     as_json: Annotated[bool, typer.Option("--json")] = False,
 ) -> None:
     """Predict the time of a step, and say what limits it."""
@@ -36,7 +38,7 @@ def plan(
         from ringsum.lab.bench.slowness import measure_slowness
 
         slowness = measure_slowness()
-    fleet = Fleet(
+    fleet = FleetSpec(
         workers=workers,
         values=int(values),
         rate=rate,

@@ -19,7 +19,7 @@ from ringsum.watch.terminal import draw
 
 def status(
     coordinator: options.Coordinator,
-    job: options.Job = None,
+    job: options.JobName = None,
     watch: Annotated[bool, typer.Option("--watch", help="Look again every second.")] = False,
     as_json: Annotated[bool, typer.Option("--json", help="One line for each look.")] = False,
     serve: Annotated[

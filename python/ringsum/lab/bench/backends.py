@@ -9,7 +9,7 @@ from dataclasses import dataclass
 
 import ringsum
 from ringsum.lab.bench.gradients import Gradients, Tensors
-from ringsum.lab.bench.job import Backend, Job
+from ringsum.lab.bench.job import Backend, BenchJob
 from ringsum.timeline import Event
 
 _TCP_BUFFER_BYTES = 1 << 20
@@ -29,7 +29,7 @@ class Summer(ABC):
 
     schedule: str | None = None
 
-    def __init__(self, job: Job, rank: int, gradients: Gradients, port: socket.socket) -> None:
+    def __init__(self, job: BenchJob, rank: int, gradients: Gradients, port: socket.socket) -> None:
         self.job = job
         self.rank = rank
         self.gradients = gradients
@@ -105,7 +105,7 @@ class Ringsum(Summer):
 class Gloo(Summer):
     """Sums the whole gradient as one tensor, in place, which is Gloo's best case."""
 
-    def __init__(self, job: Job, rank: int, gradients: Gradients, port: socket.socket) -> None:
+    def __init__(self, job: BenchJob, rank: int, gradients: Gradients, port: socket.socket) -> None:
         super().__init__(job, rank, gradients, port)
         import torch
 
@@ -131,7 +131,7 @@ class Gloo(Summer):
 
 
 class Mpi(Summer):
-    def __init__(self, job: Job, rank: int, gradients: Gradients, port: socket.socket) -> None:
+    def __init__(self, job: BenchJob, rank: int, gradients: Gradients, port: socket.socket) -> None:
         super().__init__(job, rank, gradients, port)
         from mpi4py import MPI
 
@@ -152,7 +152,7 @@ class Mpi(Summer):
 class BareTcp(Summer):
     """Sends a step's bytes to the next worker and sums nothing: the best that the links allow."""
 
-    def __init__(self, job: Job, rank: int, gradients: Gradients, port: socket.socket) -> None:
+    def __init__(self, job: BenchJob, rank: int, gradients: Gradients, port: socket.socket) -> None:
         super().__init__(job, rank, gradients, port)
         self._step_bytes = round(job.float32_ring_bytes / (job.tcp_compression or 32 / job.bits))
         self._sent = 0

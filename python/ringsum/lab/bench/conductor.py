@@ -6,7 +6,7 @@ from dataclasses import asdict, dataclass
 from typing import Any
 
 from ringsum.lab.bench.audit import Books, disagreements
-from ringsum.lab.bench.job import Job
+from ringsum.lab.bench.job import BenchJob
 from ringsum.lab.bench.section import Section
 
 # Long enough for everyone to be told of the start, and to be asleep again, before it comes.
@@ -37,7 +37,7 @@ class Record:
     """If the job is traced: for each rank and step, its seconds, its CPU's, and its `Event`s."""
 
 
-def conduct(job: Job, workers: Section) -> Record:
+def conduct(job: BenchJob, workers: Section) -> Record:
     addresses = workers.ask(**asdict(job))["addresses"]
     joined = workers.ask(name=f"bench-{secrets.token_hex(4)}", addresses=addresses)
     steps = [_step(job, workers) for _ in range(job.warmup + job.steps)]
@@ -54,7 +54,7 @@ def conduct(job: Job, workers: Section) -> Record:
     )
 
 
-def _step(job: Job, workers: Section) -> StepRecord:
+def _step(job: BenchJob, workers: Section) -> StepRecord:
     # A worker that hears late starts late, which can only lengthen the others' time.
     notice = _NOTICE_SECONDS + _NOTICE_SECONDS_A_WORKER * job.workers
     timed = workers.start_at(time.monotonic() + notice)

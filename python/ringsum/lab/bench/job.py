@@ -21,7 +21,7 @@ class Mix(str, Enum):
 
 
 @dataclass(frozen=True)
-class Job:
+class BenchJob:
     workers: int
     values: int
     mix: Mix = Mix.SPEECH

@@ -6,7 +6,7 @@ from contextlib import closing
 from ringsum.lab import Fleet, Process, StoreKind, Topology
 from ringsum.lab.bench import worker
 from ringsum.lab.bench.conductor import Record, conduct
-from ringsum.lab.bench.job import Backend, Job
+from ringsum.lab.bench.job import Backend, BenchJob
 from ringsum.lab.bench.mpirun import mpirun
 from ringsum.lab.bench.section import Section
 from ringsum.lab.site import print_prefixed
@@ -17,7 +17,7 @@ _ENV = {"TORCH_CPP_LOG_LEVEL": "ERROR"}
 
 
 def run_locally(
-    job: Job, topology: Topology | None, store: StoreKind, slow_link: float | None
+    job: BenchJob, topology: Topology | None, store: StoreKind, slow_link: float | None
 ) -> Record:
     with (
         closing(Section()) as workers,
@@ -41,7 +41,7 @@ def run_locally(
         return record
 
 
-def _start(job: Job, fleet: Fleet, command: list[str]) -> list[Process]:
+def _start(job: BenchJob, fleet: Fleet, command: list[str]) -> list[Process]:
     if job.backend is Backend.RINGSUM:
         fleet.store.start()
     if job.backend is Backend.MPI:

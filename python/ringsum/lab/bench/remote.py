@@ -17,7 +17,7 @@ import ringsum
 from ringsum.lab.bench import worker
 from ringsum.lab.bench.channel import Channel
 from ringsum.lab.bench.conductor import Record, conduct
-from ringsum.lab.bench.job import Job
+from ringsum.lab.bench.job import BenchJob
 from ringsum.lab.bench.section import Section
 from ringsum.lab.errors import LabError
 from ringsum.settings import resolve
@@ -35,7 +35,7 @@ class RemoteFleet:
         self._listener = socket.create_server((worker.own_address(), 0))
         self._rank, self._addresses = _meet(self.workers, *self._listener.getsockname())
 
-    def run(self, job: Job) -> Record | None:
+    def run(self, job: BenchJob) -> Record | None:
         """Returns the record on the conductor's machine, and None on the others."""
         record = None
         # A new process for each job, so that its peak memory is its own.

@@ -5,7 +5,7 @@ import statistics
 from dataclasses import dataclass
 
 from ringsum.lab.bench.conductor import Record
-from ringsum.lab.bench.job import Backend, Job
+from ringsum.lab.bench.job import Backend, BenchJob
 
 # See Books for what a leak is. The bare TCP ring sums nothing, so there is nothing to check.
 _ALLOWED_LEAK = {
@@ -20,7 +20,7 @@ _ALLOWED_LEAK = {
 class Result:
     """Times are exposed times: from the common start to the last worker's end, less compute."""
 
-    job: Job
+    job: BenchJob
     link_rate: float | None
     schedule: str | None
     median_seconds: float
@@ -44,7 +44,7 @@ class Result:
     step_seconds: list[float]
 
 
-def summarize(job: Job, record: Record, link_rate: float | None) -> Result:
+def summarize(job: BenchJob, record: Record, link_rate: float | None) -> Result:
     timed = record.steps[job.warmup :]
     exposed = [step.seconds - job.forward - job.backward for step in timed]
     ranked = sorted(exposed)

@@ -3,9 +3,9 @@
 import math
 import os
 
-from ringsum.forecast import Fleet, forecast
+from ringsum.forecast import FleetSpec, forecast
 from ringsum.lab import StoreKind
-from ringsum.lab.bench.job import Job
+from ringsum.lab.bench.job import BenchJob
 from ringsum.lab.bench.local import run_locally
 from ringsum.lab.bench.result import summarize
 
@@ -18,7 +18,7 @@ _SHARE_ON_LOOPBACK = 0.79
 def measure_slowness() -> float:
     """Runs a worker on every core: they share caches, memory and often a core's other thread."""
     workers = max(2, len(os.sched_getaffinity(0)))
-    job = Job(workers, _VALUES, threads=1, warmup=2, steps=5)
+    job = BenchJob(workers, _VALUES, threads=1, warmup=2, steps=5)
     record = run_locally(job, topology=None, store=StoreKind.COORDINATOR, slow_link=None)
-    on_links = forecast(Fleet(workers, _VALUES, rate=math.inf, rack_size=workers)).core_seconds
+    on_links = forecast(FleetSpec(workers, _VALUES, rate=math.inf, rack_size=workers)).core_seconds
     return summarize(job, record, link_rate=None).cpu_seconds / (on_links * _SHARE_ON_LOOPBACK)

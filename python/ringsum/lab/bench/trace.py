@@ -3,14 +3,14 @@
 from collections.abc import Iterator
 
 from ringsum.lab.bench.conductor import Record
-from ringsum.lab.bench.job import Job
+from ringsum.lab.bench.job import BenchJob
 from ringsum.timeline import Event
 
 _PHASES = "step"
 _SUBJECTS = {"add": "tensor", "write": "bytes"}
 
 
-def trace_events(job: Job, record: Record, first_process: int) -> Iterator[dict[str, object]]:
+def trace_events(job: BenchJob, record: Record, first_process: int) -> Iterator[dict[str, object]]:
     """Steps are laid end to end, without the time spent on making and checking gradients."""
     for rank, timeline in record.timelines.items():
         process = first_process + rank
@@ -45,7 +45,7 @@ def trace_events(job: Job, record: Record, first_process: int) -> Iterator[dict[
             }
 
 
-def _phases(job: Job, seconds: float) -> Iterator[Event]:
+def _phases(job: BenchJob, seconds: float) -> Iterator[Event]:
     exposed = seconds - job.forward - job.backward
     start = 0.0
     for name, length in {

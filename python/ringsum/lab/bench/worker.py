@@ -14,7 +14,7 @@ from ringsum.lab.bench.audit import Books
 from ringsum.lab.bench.backends import SUMMERS, Meeting, Summer, sleep_until
 from ringsum.lab.bench.channel import Channel
 from ringsum.lab.bench.gradients import Gradients, Sampler
-from ringsum.lab.bench.job import Backend, Job, Mix
+from ringsum.lab.bench.job import Backend, BenchJob, Mix
 from ringsum.lab.bench.mixes import shapes_of
 
 
@@ -37,7 +37,7 @@ def own_address() -> str:
 def serve(conductor: Channel, rank: int) -> None:
     fields = conductor.receive()
     fields.update(mix=Mix(fields["mix"]), backend=Backend(fields["backend"]))
-    job = Job(**fields)
+    job = BenchJob(**fields)
     shapes = shapes_of(job.mix, job.values)
     gradients, sampler, books = Gradients(shapes, rank), Sampler(shapes), Books()
 

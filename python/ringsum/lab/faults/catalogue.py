@@ -8,7 +8,7 @@ from functools import partial
 from pathlib import Path
 
 from ringsum.lab.faults.intruder import pester
-from ringsum.lab.faults.scene import Job, Scene
+from ringsum.lab.faults.scene import RecordedJob, Scene
 from ringsum.lab.faults.workload import Order
 from ringsum.lab.process import kill_together
 from ringsum.lab.stores import EtcdStore, StoreKind
@@ -35,7 +35,7 @@ class Fault:
     needs_etcd: bool = False
     needs_workers: int = 0
 
-    def suits(self, job: Job) -> bool:
+    def suits(self, job: RecordedJob) -> bool:
         return (
             (job.store is StoreKind.ETCD or not self.needs_etcd)
             and (job.topology is not None or not self.needs_lab)

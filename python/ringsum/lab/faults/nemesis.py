@@ -10,12 +10,12 @@ from pathlib import Path
 from ringsum.lab.errors import LabError
 from ringsum.lab.faults import record
 from ringsum.lab.faults.catalogue import FAULTS, Promise
-from ringsum.lab.faults.scene import Job, Scene, Stuck
+from ringsum.lab.faults.scene import RecordedJob, Scene, Stuck
 
 _FEWEST_WORKERS = 3
 
 
-def draw(job: Job, count: int, seed: int) -> list[str]:
+def draw(job: RecordedJob, count: int, seed: int) -> list[str]:
     """Random faults that suit the job. Every kind comes once before any comes again."""
     kinds = [kind for kind, fault in FAULTS.items() if fault.suits(job)]
     chance = random.Random(seed)
@@ -24,7 +24,7 @@ def draw(job: Job, count: int, seed: int) -> list[str]:
 
 
 def run(
-    job: Job,
+    job: RecordedJob,
     kinds: Sequence[str],
     folder: Path,
     seed: int = 0,

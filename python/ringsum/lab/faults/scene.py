@@ -29,7 +29,7 @@ class Stuck(LabError):
 
 
 @dataclass(frozen=True)
-class Job:
+class RecordedJob:
     workers: int
     store: StoreKind = StoreKind.COORDINATOR
     topology: Topology | None = field(default_factory=Topology)
@@ -48,7 +48,7 @@ class Job:
 
 
 class Scene:
-    def __init__(self, job: Job, folder: Path, seed: int) -> None:
+    def __init__(self, job: RecordedJob, folder: Path, seed: int) -> None:
         if any(folder.glob(record.RUNS)):
             raise LabError(f"{folder} already holds a record; remove it, or choose another folder")
         folder.mkdir(parents=True, exist_ok=True)

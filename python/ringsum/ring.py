@@ -18,14 +18,12 @@ from ringsum.errors import BadInput, Error
 from ringsum.growth import GrowthWatch
 from ringsum.settings import Settings
 from ringsum.step import Array, Report, Step
+from ringsum.sums import OVERWRITTEN, Sums
 from ringsum.timeline import Event
 
 logger = logging.getLogger("ringsum")
 
 _WASTED_BEFORE_WARNING = 10
-_OVERWRITTEN = (
-    "is part of step.sums, which a later step has begun to overwrite; copy it before that"
-)
 
 
 class WriteOff(NamedTuple):
@@ -51,10 +49,8 @@ class Ring:
         self._tensors = sorted(shapes)
         self._index = {name: index for index, name in enumerate(self._tensors)}
         self._places = core.places()
-        self._all_sums = core.sums()
-        self._sums = self._split(self._all_sums)
-        self._sums_are_valid = True
-        """No step has begun since the last one was returned."""
+        buffer = core.sums()
+        self._sums = Sums(buffer, self._split(buffer))
         self._schedule = settings.schedule
         self._measured: dict[str, list[float]] = {}
         self._growth = GrowthWatch(self.name)
@@ -80,9 +76,9 @@ class Ring:
             pending = self.begin()
             pending.refuse(*fault)
             return pending.finish()
-        arrays = [_contiguous(gradients[name]) for name in self._tensors]
+        arrays = [self._sums.readable(gradients[name]) for name in self._tensors]
         with self._call():
-            self._sums_are_valid = False
+            self._sums.begin()
             return self._answer(self._core.allreduce(arrays), began)
 
     def begin(self) -> "Pending":
@@ -93,9 +89,8 @@ class Ring:
         with self._call():
             self._core.begin()
             self._pending = token = object()
-            last_sums = self._sums if self._sums_are_valid else {}
-            self._sums_are_valid = False
-        return Pending(self, token, last_sums)
+            self._sums.begin()
+        return Pending(self, token)
 
     @property
     def behind(self) -> int:
@@ -187,7 +182,7 @@ class Ring:
             raise ValueError("the residual of tensor '{}' {}".format(*fault))
         if not all(np.isfinite(residual).all() for residual in residuals.values()):
             raise ValueError("a residual holds a NaN or an infinity")
-        arrays = [_contiguous(residuals[name]) for name in self._tensors]
+        arrays = [self._sums.readable(residuals[name]) for name in self._tensors]
         with self._call():
             self._core.restore(arrays, state.get("codec"))
 
@@ -252,13 +247,12 @@ class Ring:
         return step
 
     def _step(self, raw: "_core.RawStep", began: float) -> Step:
-        self._sums_are_valid = True
         measured = {self._tensors[number]: figures for number, figures in raw.tensors}
         # A new dict, since earlier reports still look at the old one.
         self._measured = self._measured | measured
         report = Report(raw, self._measured, time.perf_counter() - began)
         self._growth.note(report)
-        return Step(raw.number, raw.members, dict(self._sums), report)
+        return Step(raw.number, raw.members, self._sums.deliver(), report)
 
     def _split(self, buffer: Array) -> dict[str, Array]:
         return {
@@ -277,7 +271,7 @@ class Ring:
             return next(name for name in self.shapes if name not in tensors), "is missing"
         return None
 
-    def _fault(self, name: str, values: object) -> str | None:
+    def _fault(self, name: str, values: object, *, streamed: bool = False) -> str | None:
         if name not in self.shapes:
             return "is not among the shapes given to join()"
         if not isinstance(values, np.ndarray | np.generic):
@@ -286,18 +280,17 @@ class Ring:
             return f"has dtype {values.dtype}, and not float32"
         if values.shape != self.shapes[name]:
             return f"has shape {values.shape}, and not {self.shapes[name]}"
-        if not self._sums_are_valid and np.may_share_memory(values, self._all_sums):
-            return _OVERWRITTEN
+        if self._sums.is_overwritten(values, name if streamed else None):
+            return OVERWRITTEN
         return None
 
 
 class Pending:
     """A step that has begun. It gives the same bits as `allreduce`, whatever the order of `add`."""
 
-    def __init__(self, ring: Ring, token: object, last_sums: Mapping[str, Array]) -> None:
+    def __init__(self, ring: Ring, token: object) -> None:
         self._ring = ring
         self._token = token
-        self._last_sums = last_sums
         self._added: set[str] = set()
 
     def add(self, name: str, gradient: Array) -> None:
@@ -306,13 +299,13 @@ class Pending:
         If it cannot be summed, `finish` raises `BadInput` on every member.
         """
         ring = self._open()
-        reason = "was added twice" if name in self._added else ring._fault(name, gradient)
-        # A tensor's own sum cannot be overwritten until that tensor has been handed in.
-        if reason and not (reason is _OVERWRITTEN and gradient is self._last_sums.get(name)):
+        if name in self._added:
+            self.refuse(name, "was added twice")
+        elif reason := ring._fault(name, gradient, streamed=True):
             self.refuse(str(name), reason)
         else:
             self._added.add(name)
-            ring._core.add(ring._index[name], _contiguous(gradient))
+            ring._core.add(ring._index[name], ring._sums.readable(gradient))
 
     def refuse(self, tensor: str, reason: str) -> None:
         """Makes this step a `BadInput` on every member: "tensor T of worker W <reason>"."""
@@ -329,13 +322,6 @@ class Pending:
         if self._ring._pending is not self._token:
             raise Error("this step is over; call ring.begin() for the next")
         return self._ring
-
-
-def _contiguous(values: Array) -> Array:
-    """The same memory where that will do, and otherwise a copy."""
-    if type(values) is np.ndarray and values.flags.c_contiguous and values.flags.aligned:
-        return values
-    return np.array(values, order="C")
 
 
 _open_rings: "weakref.WeakSet[Ring]" = weakref.WeakSet()

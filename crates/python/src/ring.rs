@@ -39,7 +39,8 @@ impl Borrowed {
 impl AsRef<[f32]> for Borrowed {
     fn as_ref(&self) -> &[f32] {
         // SAFETY: `new` checked the layout, and NumPy neither frees nor moves the values of an array
-        // that is referred to. The caller promises not to write to them during the step.
+        // that is referred to. The caller promises not to write to them during the step, and
+        // `ringsum.sums` copies any that the step itself would write to.
         unsafe { std::slice::from_raw_parts(self.address as *const f32, self.len) }
     }
 }
@@ -218,11 +219,6 @@ impl Ring {
         array: Bound<'_, PyArrayDyn<f32>>,
     ) -> PyResult<(usize, Gradient)> {
         let values = Borrowed::new(array, self.ring.layout().tensor_values(tensor))?;
-        let sums = self.ring.sums().as_ptr() as usize;
-        // An attempt overwrites the last step's sums, so a retry could not read them again.
-        if (sums..sums + 4 * self.ring.layout().buffer_len()).contains(&values.address) {
-            return Ok((tensor, Arc::new(values.as_ref().to_vec())));
-        }
         Ok((tensor, Arc::new(values)))
     }
 

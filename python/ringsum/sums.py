@@ -1,0 +1,40 @@
+"""The memory that every step's sums are written to, which a caller may hand back as a gradient."""
+
+import numpy as np
+
+from ringsum.step import Array
+
+OVERWRITTEN = "is part of step.sums, which a later step has begun to overwrite; copy it before that"
+
+
+class Sums:
+    """Hands a step a copy of any part of itself, for as long as that part is sure to be intact."""
+
+    def __init__(self, buffer: Array, by_name: dict[str, Array]) -> None:
+        self._buffer = buffer
+        self._by_name = by_name
+        self._steps_begun = 0
+        """Since the last one was delivered."""
+
+    def begin(self) -> None:
+        self._steps_begun += 1
+
+    def deliver(self) -> dict[str, Array]:
+        self._steps_begun = 0
+        return dict(self._by_name)
+
+    def is_overwritten(self, values: Array | np.generic, streamed_as: str | None = None) -> bool:
+        """Whether these values are sums that may no longer be those that were delivered."""
+        if self._steps_begun == 0 or not self._holds(values):
+            return False
+        # A step cannot overwrite a tensor's sum until that tensor has been handed in.
+        is_own = streamed_as is not None and values is self._by_name[streamed_as]
+        return not (is_own and self._steps_begun == 1)
+
+    def readable(self, values: Array) -> Array:
+        """The same memory if a step and its retries can read it in place, and otherwise a copy."""
+        is_plain = type(values) is np.ndarray and values.flags.c_contiguous and values.flags.aligned
+        return values if is_plain and not self._holds(values) else np.array(values, order="C")
+
+    def _holds(self, values: Array | np.generic) -> bool:
+        return values.base is not None and np.may_share_memory(values, self._buffer)

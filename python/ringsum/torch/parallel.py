@@ -17,7 +17,7 @@ from torch.amp.grad_scaler import GradScaler
 from torch.optim import Optimizer
 
 from ringsum.errors import BadInput
-from ringsum.step import Step
+from ringsum.step import Array, Step
 from ringsum.torch import backward
 from ringsum.torch.buffers import Buffers
 from ringsum.torch.exchange import Exchange, Notes, Outcome
@@ -140,7 +140,7 @@ class DataParallel(nn.Module):
         self._start()
         outcome = self._missed or self._exchange.next_missed()
         if outcome is not None:
-            self._deliver(outcome)
+            self._deliver(outcome, self._replica.fingerprint())
         return outcome is not None
 
     def close(self) -> None:
@@ -219,26 +219,35 @@ class DataParallel(nn.Module):
     def _finish(self) -> None:
         self._in_step = False
         if self._missed is not None:
-            self._deliver(self._missed)
+            self._deliver(self._missed, self._replica.fingerprint())
             return
         for parameter in self._summed:
             if parameter.grad is not None and not self._exchange.has(parameter):
                 # It was used only in an earlier pass, inside no_sync().
                 self._exchange.add(parameter, parameter.grad)
-        self._deliver(self._exchange.finish(self._notes))
+        taken = self._replica.fingerprint()
 
-    def _notes(self) -> Notes:
-        notes = {"(fingerprint)": self._replica.fingerprint()}
+        def fingerprint() -> Array:
+            """The model may be replaced while the step waits."""
+            return self._replica.fingerprint() if self._is_stale else taken
+
+        outcome = self._exchange.finish(lambda: self._notes(fingerprint()))
+        self._deliver(outcome, fingerprint())
+
+    def _notes(self, fingerprint: Array) -> Notes:
+        notes = {"(fingerprint)": fingerprint}
         if self.ring.members[0] == self.ring.name:
             notes["(buffers)"] = self._shared_buffers.encode()
         return notes
 
     @torch.no_grad()
-    def _deliver(self, outcome: Outcome) -> None:
+    def _deliver(self, outcome: Outcome, fingerprint: Array) -> None:
         gradients: dict[Tensor, Tensor] = {}
         if isinstance(outcome, Step):
             if self._checks_replicas:
-                self._replica.check(outcome.sums["(fingerprint)"], len(outcome.members))
+                self._replica.check(
+                    fingerprint, outcome.sums["(fingerprint)"], len(outcome.members)
+                )
             self._shared_buffers.adopt(outcome.sums["(buffers)"])
             scale = self._replica.loss_scale()
             gradients = self._exchange.averages(outcome, scale, _reusable_gradients(self._summed))

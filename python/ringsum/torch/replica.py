@@ -121,9 +121,9 @@ class Replica:
         sample = torch.cat(samples).cpu().numpy()
         return (zlib.crc32(sample.data) >> np.arange(FINGERPRINT_BITS) & 1).astype(np.float32)
 
-    def check(self, fingerprints: Array, members: int) -> None:
-        """Given the sum of the members' fingerprints, raises unless most agree with ours."""
-        agreeing = np.where(self.fingerprint(), fingerprints, members - fingerprints)
+    def check(self, ours: Array, fingerprints: Array, members: int) -> None:
+        """Given the sum of the members' fingerprints, raises unless most agree with `ours`."""
+        agreeing = np.where(ours, fingerprints, members - fingerprints)
         if 2 * agreeing.min() <= members:
             raise Diverged(
                 f"at step {self.step} this worker's weights differ from the others'. What follows "

@@ -58,6 +58,30 @@ def test_a_failing_worker_is_restarted_only_as_often_as_allowed(restarts, code):
     assert done.stdout.count("ran") == restarts + 1
 
 
+# w0 finishes at once, and the others go on when it is gone.
+AFTER_W0 = """
+    cd $RINGSUM_STATE_DIR
+    if [ $RINGSUM_RANK = 0 ]; then echo $$ > pid; exit 0; fi
+    until [ -s pid ] && [ ! -e /proc/$(cat pid) ]; do sleep 0.01; done
+"""
+
+
+def test_one_worker_leaving_does_not_stop_the_restarts_of_others():
+    script = f"""{AFTER_W0}
+        if [ $RINGSUM_RANK = 1 ]; then [ -e failed ] || {{ touch failed; exit 7; }}; touch back; fi
+        until [ -e back ]; do sleep 0.01; done
+    """
+    done = run(script, "-n", "3", "--restarts=1")
+    assert done.returncode == 0
+    assert "w1 exited with code 7; restart 1 of 1" in done.stderr
+
+
+def test_a_worker_that_fails_after_all_others_have_finished_is_not_restarted():
+    done = run(f"{AFTER_W0} echo ran; exit 7", "-n", "2", "--restarts=1")
+    assert (done.returncode, done.stdout) == (7, "[w1] ran\n")
+    assert "the job is over" in done.stderr
+
+
 @pytest.mark.parametrize("store", ["coordinator", "etcd"])
 def test_workers_need_no_settings_and_two_launches_give_the_same_bits(store):
     program = """

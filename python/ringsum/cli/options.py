@@ -40,7 +40,10 @@ Store = Annotated[
     StoreKind, typer.Option(help="The embedded coordinator, or three members of a real etcd.")
 ]
 Restarts = Annotated[
-    int, typer.Option(min=0, help="How many times a worker that fails is started again.")
+    int,
+    typer.Option(
+        min=0, help="How many times a worker that fails is started again, unless the job is over."
+    ),
 ]
 Rate = Annotated[
     float | None,

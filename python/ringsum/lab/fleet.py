@@ -84,17 +84,22 @@ class Fleet:
                 self.site.supervisor.exits.get()
             for worker in ended:
                 code = worker.returncode or 0
-                # Once a worker has finished, the job is over and there is no ring to come back to.
-                job_is_over = any(w.returncode == 0 for w in self.workers.values())
-                if code != 0 and worker.starts <= restarts and not job_is_over:
+                may_restart = code != 0 and worker.starts <= restarts
+                if may_restart and not self._is_over():
                     self._announce(worker, f"restart {worker.starts} of {restarts}")
                     worker.start()
                     continue
                 waiting.remove(worker)
                 if code != 0:
-                    self._announce(worker, f"{len(waiting)} still running")
+                    left = "the job is over" if may_restart else f"{len(waiting)} still running"
+                    self._announce(worker, left)
                     first_failure = first_failure or (code if code > 0 else 128 - code)
         return first_failure
+
+    def _is_over(self) -> bool:
+        """A restart needs a ring to come back to, or else all the workers to found a new one."""
+        workers = self.workers.values()
+        return any(w.returncode == 0 for w in workers) and not any(w.running for w in workers)
 
     def _announce(self, worker: Process, consequence: str) -> None:
         code = worker.returncode or 0

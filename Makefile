@@ -78,7 +78,7 @@ faults: build
 	$(PYTHON) -m benchmarks.planted
 	$(PYTHON) -m benchmarks.faults $(FAULTS)
 
-# Needs root, and an idle machine. `make recovery stragglers ROWS="kill split"` picks rows.
+# Needs root, and an idle machine. `make recovery ROWS="kill split"` picks rows.
 recovery: build
 	scripts/install-debian $(LAB_PACKAGES)
 	$(PYTHON) -m benchmarks.recovery $(ROWS)

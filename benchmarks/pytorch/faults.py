@@ -26,7 +26,9 @@ def train(seed: int, disturbed: bool) -> str:
     command = [sys.executable, "examples/speech/train.py", "--seed", str(seed)]
     with Fleet(command, WORKERS, env={"OMP_NUM_THREADS": "1"}, output=watch) as fleet:
         fleet.start()
-        if disturbed and under_way.wait(600):
+        if disturbed:
+            if not under_way.wait(600):
+                raise SystemExit("training never reached the step at which the faults strike")
             fleet.workers["w3"].restart()
             fleet.workers["w5"].pause()
             time.sleep(PAUSE_SECONDS)

@@ -390,11 +390,10 @@ def test_restarted_workers_that_the_ring_needs_get_in_although_their_copy_is_old
     settings = {"workers": 3, **callbacks}
     donor, first, second = job.found(**settings)
 
-    def step_with(members: int, ring: ringsum.Ring, since: int = 0) -> None:
+    def step_with(members: int, ring: ringsum.Ring) -> None:
         while True:
             with contextlib.suppress(ringsum.StepAborted):
-                step = ring.allreduce(gradient(SHAPES, 0))
-                if len(step.members) == members and step.number >= since:
+                if len(ring.allreduce(gradient(SHAPES, 0)).members) == members:
                     return
 
     # Only the donor is in a call, so the copy is its own, and it keeps that for a few seconds.
@@ -406,9 +405,8 @@ def test_restarted_workers_that_the_ring_needs_get_in_although_their_copy_is_old
     waiting.result()
 
     job.each([first, second], crash)
-    # The old copy may lead through an earlier step of two, which is only replayed.
-    waiting, since = job.start(step_with, 2, donor), donor.next_step
-    step_with(2, job.join("w1", join_timeout=30, **settings), since)
+    waiting = job.start(step_with, 2, donor)
+    step_with(2, job.join("w1", join_timeout=30, **settings))
     waiting.result()
 
 

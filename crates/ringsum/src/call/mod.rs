@@ -69,6 +69,8 @@ pub enum Answer {
     Done,
     /// Not now, or not from this worker.
     Later,
+    /// Not until this worker's caller makes its next call.
+    CallerAway,
     /// `quarrel` tells of a worker that was refused, and so may never come.
     Enrolled {
         present: usize,
@@ -100,6 +102,8 @@ pub struct Standing {
     pub stalled: bool,
     /// It has a model to give, or is about to load one.
     pub has_model: bool,
+    /// Its caller is in a call, and so could save that model now.
+    pub caller_is_in: bool,
     pub blocked: Option<String>,
 }
 

@@ -12,8 +12,10 @@ use crate::net::BULK_BYTES;
 
 /// A newcomer that has not called for this long has caught up, or has gone.
 const WANTED_FOR: Duration = Duration::from_secs(30);
-/// A snapshot that nobody has fetched from for this long is let go.
+/// A snapshot that nobody has asked for, or fetched from, for this long is let go.
 const OFFERED_FOR: Duration = Duration::from_secs(3);
+/// A caller that waits in a call shows itself more often than this.
+const CALLER_SEEN_EVERY: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
 pub struct Donation {
@@ -22,6 +24,7 @@ pub struct Donation {
     model_asked_for: Option<Instant>,
     /// A newcomer waits for our caller to save its model.
     pub awaits_model: bool,
+    pub is_saving: bool,
     offer: Option<Offer>,
     /// The state that we joined with, for the other founders, until the first turn commits. Their
     /// scripts have yet to do what ours has done since, such as load a checkpoint.
@@ -84,7 +87,14 @@ impl Donation {
 
     pub(super) fn expire(&mut self) {
         self.offer.take_if(|offer| offer.fetched.elapsed() >= OFFERED_FOR);
-        self.awaits_model &= self.model_asked_for.is_some_and(|at| at.elapsed() < WANTED_FOR);
+        self.awaits_model &= self.model_asked_for.is_some_and(|at| at.elapsed() < OFFERED_FOR);
+    }
+}
+
+impl State {
+    pub(super) fn caller_is_in(&self) -> bool {
+        let is_recent = |at: Instant| at.elapsed() < CALLER_SEEN_EVERY;
+        self.donation.is_saving || self.catch_up.caller_seen.is_some_and(is_recent)
     }
 }
 

@@ -108,6 +108,7 @@ impl Node {
             return self.fail(state, Error::Failed(error.to_owned()));
         }
 
+        state.skip_earlier_life(self, &record);
         let forget =
             (was_listed && listed.is_none()) || state.settling == Settling::Due { forget: true };
         state.settling = Settling::Due { forget };

@@ -63,6 +63,7 @@ impl Node {
                 ring: record.ring,
                 position: position.max(record.start),
                 has_model: !state.catch_up.needs_snapshot || state.catch_up.snapshot.is_some(),
+                caller_is_in: state.caller_is_in(),
                 stalled: state.member.is_stalled(now),
                 blocked: state.member.blocked().map(ToString::to_string),
             }),
@@ -76,8 +77,11 @@ impl Node {
             Ask::Snapshot { model, turn } if state.is_level() => {
                 let first =
                     record.place_of(from).and(state.donation.for_founder(record.ring, turn));
-                let header = first.or_else(|| self.snapshot(state, model, turn));
-                header.map_or(Answer::Later, Answer::Snapshot)
+                match first.or_else(|| self.snapshot(state, model, turn)) {
+                    Some(header) => Answer::Snapshot(header),
+                    None if model && !state.caller_is_in() => Answer::CallerAway,
+                    None => Answer::Later,
+                }
             }
             Ask::SnapshotPart { id, offset } => {
                 self.news.notify_all();

@@ -22,8 +22,9 @@ impl Ring {
     ) -> Result<(), Error> {
         let position = state.seen;
         let codec = self.node.workspace.read().save_state(position.step);
+        state.donation.is_saving = true;
         let model = MutexGuard::unlocked(state, || caller.save_state());
-        state.donation.awaits_model = false;
+        (state.donation.is_saving, state.donation.awaits_model) = (false, false);
         let ring = state.member.record().ring;
         state.donation.offer(ring, position, codec, model.map_err(Error::Caller)?);
         Ok(())
@@ -50,7 +51,7 @@ impl Ring {
             .catch_up_to(snapshot.position)
             .inspect_err(|error| self.node.fail(state, error.clone()))?;
         (state.seen, state.outcome) = (snapshot.position, None);
-        (state.catch_up.snapshot, state.catch_up.needs_snapshot) = (None, false);
+        state.catch_up.note_loaded(snapshot.position);
         self.node.lagging.notify_one();
         self.node.follow_up(state);
         Ok(())

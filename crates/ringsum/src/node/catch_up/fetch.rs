@@ -1,13 +1,14 @@
 //! Fetches from members what a worker has missed: turns to replay, or a snapshot.
 
 use std::ops::Range;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures_util::stream::{self, FuturesOrdered, StreamExt, TryStreamExt};
 use ringsum_protocol::{Position, Record, Worker};
 use tokio::sync::Semaphore;
+use tokio::time::{sleep, timeout};
 
-use crate::call::{Answer, Ask, Phone};
+use crate::call::{Answer, Ask, Phone, SnapshotHeader, shuffled};
 use crate::history::{Piece, Shares};
 use crate::net::DialError;
 
@@ -17,9 +18,11 @@ const AT_ONCE: usize = 12;
 const BATCHES_AT_ONCE: usize = 4;
 /// How far down the ranks a share is looked for. Members that came later may outrank its keepers.
 const KEEPERS_TRIED: usize = 24;
-/// How long one donor is given to save its model, before another is asked.
-const DONOR_TRIES: usize = 200;
+/// How long a donor is given to get and save its model, before another is asked.
+const DONOR_PATIENCE: Duration = Duration::from_secs(5);
 const ASK_DONOR_EVERY: Duration = Duration::from_millis(25);
+/// While a donor's caller is away, we look this often for a member whose caller is not.
+const LOOK_AROUND_EVERY: Duration = Duration::from_millis(100);
 
 pub enum Lacking {
     /// Those that would hold it say that they do not, or are dead.
@@ -122,7 +125,7 @@ pub struct Snapshot {
     pub codec: Vec<u8>,
 }
 
-/// `None` if the donor does not give one, or is no longer in the ring of `record`.
+/// `None` if neither the donor nor one in its stead gives one, in the ring of `record`.
 pub async fn snapshot(
     phone: &Phone,
     record: &Record,
@@ -130,15 +133,7 @@ pub async fn snapshot(
     model: bool,
     turn: u64,
 ) -> Option<Snapshot> {
-    let mut tries = if model { DONOR_TRIES } else { 1 };
-    let header = loop {
-        tries = tries.checked_sub(1)?;
-        match phone.ask(donor, &Ask::Snapshot { model, turn }).await.ok()? {
-            Answer::Snapshot(header) if header.ring == record.ring => break header,
-            Answer::Later => tokio::time::sleep(ASK_DONOR_EVERY).await,
-            _ => return None,
-        }
-    };
+    let (donor, header) = offer(phone, record, donor, model, turn).await?;
     let mut bytes = Vec::new();
     while bytes.len() < header.bytes {
         match phone
@@ -152,4 +147,43 @@ pub async fn snapshot(
     }
     let codec = bytes.split_off(bytes.len().checked_sub(header.codec_bytes)?);
     Some(Snapshot { position: header.position, model: bytes, codec })
+}
+
+/// Waits for a snapshot to be offered. Every member that is asked will stop to save its model, so
+/// a donor is given up only for one that can do so at once.
+async fn offer<'a>(
+    phone: &Phone,
+    record: &'a Record,
+    mut donor: &'a Worker,
+    model: bool,
+    turn: u64,
+) -> Option<(&'a Worker, SnapshotHeader)> {
+    let (began, mut stand_in) = (Instant::now(), None);
+    while began.elapsed() < DONOR_PATIENCE {
+        let answer = phone.ask(donor, &Ask::Snapshot { model, turn }).await.ok()?;
+        match (answer, stand_in.take()) {
+            (Answer::Snapshot(header), _) if header.ring == record.ring => {
+                return Some((donor, header));
+            }
+            (Answer::Later, _) if model => sleep(ASK_DONOR_EVERY).await,
+            (Answer::CallerAway, Some(member)) => donor = member,
+            // Callers come in at about the same time, so the donor's gets a moment more.
+            (Answer::CallerAway, None) => {
+                (stand_in, ()) = tokio::join!(ready_donor(phone, record), sleep(LOOK_AROUND_EVERY))
+            }
+            _ => return None,
+        }
+    }
+    None
+}
+
+/// A member at random, if it could save its model now.
+async fn ready_donor<'a>(phone: &Phone, record: &'a Record) -> Option<&'a Worker> {
+    let member = *shuffled(record, &phone.identity.me).first()?;
+    match timeout(DONOR_PATIENCE / 5, phone.ask(member, &Ask::Standing)).await {
+        Ok(Ok(Answer::Standing(standing))) if standing.has_model && standing.caller_is_in => {
+            Some(member)
+        }
+        _ => None,
+    }
 }

@@ -10,7 +10,7 @@ use std::collections::{HashSet, VecDeque};
 use std::sync::Arc;
 use std::time::Instant;
 
-use ringsum_protocol::{Fault, Incarnation, Position, Record, Worker};
+use ringsum_protocol::{Absentee, Fault, Incarnation, Position, Record, Worker};
 
 pub use self::chase::{keep_up, seek};
 use self::fetch::Snapshot;
@@ -40,7 +40,7 @@ pub struct CatchUp {
     origin: Option<Worker>,
     /// The founder that is to pass it on to us.
     first_donor: Option<Worker>,
-    /// A copy from before this turn would only lead us to a turn that we cannot replay.
+    /// A copy from before this turn would only lead us to a turn that we must not replay.
     useless_before: u64,
     listed: bool,
     ever_seated: bool,
@@ -79,6 +79,11 @@ impl CatchUp {
         (self.needs_snapshot, self.useless_before) = (true, turn);
     }
 
+    /// The caller has loaded a snapshot, which may have become too old since it was asked for.
+    pub fn note_loaded(&mut self, position: Position) {
+        (self.snapshot, self.needs_snapshot) = (None, position.turn < self.useless_before);
+    }
+
     /// Whether to fetch more turns.
     fn has_room(&self) -> bool {
         let queued_bytes: usize = self.missed.iter().map(|piece| piece.bytes.len()).sum();
@@ -96,6 +101,19 @@ impl State {
     /// Whether the ring may be waiting for us to catch up.
     fn is_awaited(&self) -> bool {
         self.member.place().is_some() || self.catch_up.trouble.is_some()
+    }
+
+    /// A restarted worker that replayed a step which had counted its earlier life would take the
+    /// name in that step for its own. So its copy of the model must be from after that life.
+    pub fn skip_earlier_life(&mut self, node: &Node, record: &Record) {
+        let me = node.me();
+        let earlier = record.absentee(&me.name).filter(|absentee| absentee.worker != *me);
+        if let Some(Absentee { ended, .. }) = earlier
+            && node.config.shares_model
+            && self.member.position().turn < ended.turn
+        {
+            self.catch_up.start_over(ended.turn);
+        }
     }
 
     /// The next step cannot be replayed. `why` completes "... step N".

@@ -1,7 +1,7 @@
 //! Recent turns, kept for workers that have missed them.
 //!
 //! Every member ends a turn holding its whole result, so spare copies cost no traffic. The result is
-//! cut into shares, and each is kept by the few members whose names hash highest with it. Whoever
+//! cut into shares, and each is kept by the members whose names hash highest with it. Whoever
 //! needs a share ranks the members the same way, which works however the ring has changed since.
 
 use std::collections::VecDeque;
@@ -15,7 +15,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use crate::engine::{Refusal, Routing};
 use crate::net::{BULK_BYTES, Frame};
 
-const COPIES: usize = 3;
+const FEWEST_COPIES: usize = 3;
 /// A smaller result is kept whole by every member.
 const SMALLEST_SHARE_BYTES: usize = 256 << 10;
 /// Enough shares that no one member's link feels a replay.
@@ -80,8 +80,15 @@ impl Shares {
         (turns.start / len..turns.end.div_ceil(len)).map(batch)
     }
 
+    /// How many members keep each share. In a large ring everyone keeps about one, which is no more
+    /// than in a small ring, so that many workers who return at once load all its links alike.
+    fn copies(self, record: &Record) -> usize {
+        let members = record.members.len();
+        members.div_ceil(self.count).max(FEWEST_COPIES).min(members)
+    }
+
     /// The places of all members, those most likely to hold this share first.
-    pub fn keepers(self, record: &Record, turn: u64, share: usize) -> Vec<usize> {
+    fn keepers(self, record: &Record, turn: u64, share: usize) -> Vec<usize> {
         let seed = turn / SPAN_TURNS * self.count as u64 + share as u64;
         let mut places = Vec::from_iter(0..record.members.len());
         places.sort_by_cached_key(|&place| xxh3_64_with_seed(record.name(place).as_bytes(), seed));
@@ -92,8 +99,8 @@ impl Shares {
     /// wants the same shares at the same time, and one member's link would hold up the ring.
     pub fn sources(self, record: &Record, turn: u64, share: usize) -> Vec<usize> {
         let mut places = self.keepers(record, turn, share);
-        let keeping = if self.count == 1 { places.len() } else { COPIES.min(places.len()) };
-        fastrand::Rng::with_seed(ringsum_secure::random()).shuffle(&mut places[..keeping]);
+        fastrand::Rng::with_seed(ringsum_secure::random())
+            .shuffle(&mut places[..self.copies(record)]);
         places
     }
 }
@@ -129,11 +136,10 @@ impl History {
         for_newcomer: bool,
         whole: bool,
     ) {
+        let (record, copies) = (&routing.record, self.shares.copies(&routing.record));
         let ours = |&share: &usize| {
-            let keepers = || self.shares.keepers(&routing.record, turn.number, share);
-            whole
-                || self.shares.count == 1
-                || keepers().iter().take(COPIES).any(|&p| p == routing.place)
+            let keepers = || self.shares.keepers(record, turn.number, share);
+            whole || copies == record.members.len() || keepers()[..copies].contains(&routing.place)
         };
         let cut = |share| {
             let wanted = if turn.refusal.is_some() { 0..0 } else { self.shares.bytes(share) };

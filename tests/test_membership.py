@@ -2,10 +2,6 @@
 
 import contextlib
 import logging
-import os
-import signal
-import subprocess
-import sys
 from collections.abc import Callable
 
 import numpy as np
@@ -214,129 +210,6 @@ def test_all_start_from_one_model_and_a_newcomer_is_given_a_copy(job: Job) -> No
     assert len({work(5), *(founder.result() for founder in founders)}) == 1
 
 
-def test_founders_start_from_the_model_as_it_was_joined_with_whoever_passes_it_on(job: Job) -> None:
-    """w3 is to have it from w1, which is held up until w3 has turned to a worker that has begun."""
-    models, loaded = [b"first", b"", b"", b""], {}
-
-    def work(rank: int) -> None:
-        def load(model: bytes) -> None:
-            loaded[rank] = models[rank] = model
-            until(lambda: rank != 1 or 3 in loaded)
-
-        callbacks = {"save_state": lambda: models[rank], "load_state": load}
-        ring = job.join(f"w{rank}", workers=4, same_start=True, **callbacks)
-        models[rank] = b"as the script has set it up since"
-        ring.allreduce(gradient(SHAPES, rank))
-
-    job.each(range(4), work)
-    assert loaded == {1: b"first", 2: b"first", 3: b"first"}
-
-
-@pytest.mark.parametrize(("workers", "min_workers"), [(2, 1), (5, 3), (5, 5)])
-def test_a_job_is_founded_anew_if_the_first_model_dies_before_anyone_has_it(
-    job: Job, workers: int, min_workers: int
-) -> None:
-    models = [f"of w{rank}".encode() for rank in range(workers)]
-
-    def die() -> bytes:
-        raise MemoryError
-
-    def work(rank: int) -> int:
-        settings = {"workers": workers, "min_workers": min_workers, "same_start": True}
-        settings["load_state"] = lambda model: models.__setitem__(rank, model)
-        if rank == 0:
-            with pytest.raises(MemoryError):
-                job.join("w0", save_state=die, **settings)
-            models[0] = b"of w0's next life"
-        ring = job.join(f"w{rank}", save_state=lambda: models[rank], **settings)
-        return len(ring.allreduce(gradient(SHAPES, rank)).members)
-
-    assert job.each(range(workers), work) == [workers] * workers
-    assert set(models) == {b"of w0's next life"}
-
-
-STOPS_WHILE_SAVING = """
-import os, signal, sys, ringsum
-def save(first=[True]):
-    if first and first.pop():
-        os.kill(os.getpid(), signal.SIGSTOP)
-    return b"of w0"
-settings = {"name": "w0", "workers": 3, "same_start": True, "patience": 1, "state_dir": sys.argv[2]}
-with ringsum.join({}, sys.argv[1], save_state=save, load_state=print, **settings) as ring:
-    while len(ring.allreduce({}).members) < 3:
-        pass
-"""
-
-
-def test_a_first_model_whose_holder_is_only_paused_is_waited_for(
-    job: Job, caplog: pytest.LogCaptureFixture
-) -> None:
-    loaded: list[bytes] = []
-    callbacks = {"save_state": lambda: loaded[0], "load_state": loaded.append}
-
-    def work(name: str) -> None:
-        ring = job.join(name, {}, workers=3, same_start=True, patience=1, **callbacks)
-        while len(ring.allreduce({}).members) < 3:
-            pass
-
-    command = [sys.executable, "-c", STOPS_WHILE_SAVING, job.coordinator.url, str(job.state_dir)]
-    with subprocess.Popen(command) as first:
-        try:
-            others = [job.start(work, name) for name in ("w1", "w2")]
-            until(lambda: "first model" in caplog.text)
-            assert "founded anew" not in caplog.text
-            first.send_signal(signal.SIGCONT)
-            assert [other.result() for other in others] == [None, None]
-        finally:
-            first.kill()
-    assert loaded == [b"of w0"] * 2
-
-
-STOPS_ONCE_SEATED = """
-import logging, os, signal, sys, ringsum
-def stop(record, first=[True]):
-    if "ring 1 has" in record.getMessage() and first and first.pop():
-        os.kill(os.getpid(), signal.SIGSTOP)
-logging.basicConfig(level=logging.INFO)
-logging.getLogger("ringsum").addFilter(stop)
-settings = {"name": "w4", "workers": 5, "same_start": True, "patience": 1, "state_dir": sys.argv[2]}
-with ringsum.join({}, sys.argv[1], save_state=bytes, load_state=len, **settings) as ring:
-    while len(ring.allreduce({}).members) < 5:
-        pass
-"""
-
-
-def test_a_founder_that_was_left_out_with_no_model_does_not_hold_up_founding_anew(
-    job: Job, caplog: pytest.LogCaptureFixture
-) -> None:
-    loaded: list[bytes] = []
-    settings = {"workers": 5, "same_start": True, "patience": 1, "load_state": loaded.append}
-
-    def die() -> bytes:
-        os.waitpid(last.pid, os.WUNTRACED)
-        raise MemoryError
-
-    def work(name: str) -> None:
-        if name == "w0":
-            with pytest.raises(MemoryError):
-                job.join(name, {}, save_state=die, **settings)
-        ring = job.join(name, {}, save_state=lambda: b"of w0's next life", **settings)
-        while len(ring.allreduce({}).members) < 5:
-            pass
-
-    command = [sys.executable, "-c", STOPS_ONCE_SEATED, job.coordinator.url, str(job.state_dir)]
-    with subprocess.Popen(command) as last:
-        try:
-            others = [job.start(work, f"w{rank}") for rank in range(4)]
-            until(lambda: "waiting for w4" in caplog.text)
-            last.send_signal(signal.SIGCONT)
-            until(lambda: "founded anew" in caplog.text)
-            assert [other.result() for other in others] == [None] * 4
-        finally:
-            last.kill()
-    assert loaded == [b"of w0's next life"] * 3
-
-
 def test_a_worker_too_far_behind_is_given_a_copy_of_the_model(job: Job) -> None:
     models = [Model(0) for _ in range(3)]
     settings = {"workers": 3, "step_timeout": 1, "history": 0}
@@ -408,6 +281,25 @@ def test_restarted_workers_that_the_ring_needs_get_in_although_their_copy_is_old
     waiting = job.start(step_with, 2, donor)
     step_with(2, job.join("w1", join_timeout=30, **settings))
     waiting.result()
+
+
+def test_a_restarted_worker_is_given_no_step_that_counted_its_earlier_life(job: Job) -> None:
+    callbacks = {"save_state": lambda: b"model", "load_state": lambda state: None}
+    settings = {"workers": 2, "min_workers": 1, **callbacks}
+    donor, victim = job.found(**settings)
+
+    def train() -> None:
+        while len(donor.allreduce(gradient(SHAPES, 0)).members) < 2:
+            pass
+
+    # Each life finds the donor still holding the copy that it made for the one before.
+    for _ in range(3):
+        crash(victim)
+        training = job.start(train)
+        victim = job.join("w1", **settings)
+        assert {step.members for step in victim.catch_up()} <= {("w0",)}
+        victim.allreduce(gradient(SHAPES, 1))
+        training.result()
 
 
 def test_a_worker_too_far_behind_with_no_model_to_load_says_so(job: Job) -> None:

@@ -28,6 +28,7 @@ use tokio::runtime::Handle;
 use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
 
+pub use self::catch_up::Snapshot;
 use self::catch_up::{CatchUp, keep_up};
 use self::donation::Donation;
 use self::inbox::Inbox;

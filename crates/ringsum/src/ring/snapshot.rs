@@ -1,10 +1,12 @@
 //! Saving the caller's model for another worker, and loading another's into it.
 
+use std::sync::Arc;
+
 use parking_lot::MutexGuard;
 
 use super::{Caller, Ring};
 use crate::error::Error;
-use crate::node::State;
+use crate::node::{Snapshot, State};
 
 impl Ring {
     pub(super) fn donate_model(
@@ -52,6 +54,13 @@ impl Ring {
             .inspect_err(|error| self.node.fail(state, error.clone()))?;
         (state.seen, state.outcome) = (snapshot.position, None);
         state.catch_up.note_loaded(snapshot.position);
+        // A founder passes on what it was given, and so need not save it again.
+        if state.member.place().is_some()
+            && let Some(Snapshot { position, model, codec }) = Arc::into_inner(snapshot)
+        {
+            let ring = state.member.record().ring;
+            state.donation.offer(ring, position, codec, model);
+        }
         self.node.lagging.notify_one();
         self.node.follow_up(state);
         Ok(())

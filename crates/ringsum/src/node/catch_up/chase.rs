@@ -8,23 +8,22 @@ use ringsum_protocol::{Blocked, Candidate, Incarnation, Record, Worker};
 use tokio::time::timeout;
 
 use super::fetch::{self, Lacking};
+use super::founding::Founding;
 use crate::call::{Answer, Ask, Standing, first_answer, shuffled};
 use crate::error::Error;
 use crate::history::{Piece, Shares};
 use crate::log::Level;
 use crate::net::BULK_BYTES;
-use crate::net::DialError;
 use crate::node::{Node, Settling};
 
 const POLL_EVERY: Duration = Duration::from_millis(100);
 const MEMBERS_TRIED: usize = 8;
 /// A caller that has reached where the ring was this long ago will not keep it waiting for long.
 const LEVEL_WITHIN: Duration = Duration::from_secs(1);
-/// How long the members must lack the first model, before we look whether it has died.
-const FIRST_MODEL_SOUGHT_FOR: Duration = Duration::from_secs(3);
 
 pub async fn keep_up(node: &Node) {
     let shares = node.state.lock().history.shares;
+    let founding = node.state.lock().catch_up.founding.take();
     let mut chase = Chase {
         node,
         shares,
@@ -33,7 +32,7 @@ pub async fn keep_up(node: &Node) {
         asked: None,
         cleared: None,
         told_unreachable: false,
-        sought_since: None,
+        founding,
     };
     loop {
         if node.state.lock().is_level() {
@@ -80,7 +79,8 @@ struct Chase<'a> {
     /// An earlier bearer of our name, which we have found dead or silent.
     cleared: Option<Incarnation>,
     told_unreachable: bool,
-    sought_since: Option<Instant>,
+    /// Until we have the first model.
+    founding: Option<Founding>,
 }
 
 impl Chase<'_> {
@@ -90,7 +90,9 @@ impl Chase<'_> {
         let record = node.state.lock().member.record().clone();
         self.check_name(&record).await?;
         let found = self.find_member(&record).await;
-        self.check_first_model(&record, found.as_ref().map(|(_, standing)| standing)).await?;
+        if let Some(founding) = &mut self.founding {
+            founding.check(node, &record, found.as_ref().map(|(_, standing)| standing)).await?;
+        }
         let Some((contact, standing)) = found else {
             return self.ask_store(&record).await;
         };
@@ -137,42 +139,6 @@ impl Chase<'_> {
         Ok(false)
     }
 
-    /// A founder starts its `join` afresh if all that may have had the first model are dead. One that
-    /// is only silent is waited for, since it would come back to a job that had been abandoned.
-    async fn check_first_model(
-        &mut self,
-        record: &Record,
-        asked: Option<&Standing>,
-    ) -> Result<(), Error> {
-        let Some(origin) = self.node.state.lock().catch_up.origin.clone() else { return Ok(()) };
-        let is_orphaned =
-            record.place_of(origin.incarnation).is_none() || asked.is_none_or(|s| s.stalled);
-        if !is_orphaned || asked.is_some_and(|standing| standing.has_model) {
-            self.sought_since = None;
-            return Ok(());
-        }
-        if self.sought_since.get_or_insert_with(Instant::now).elapsed() < FIRST_MODEL_SOUGHT_FOR {
-            return Ok(());
-        }
-        let absent = record.absent.iter().map(|absentee| &absentee.worker);
-        for holder in Vec::from_iter(absent.chain([&origin]).filter(|&w| w != self.node.me())) {
-            let may_hold = match self.node.phone.ask(holder, &Ask::Standing).await {
-                Ok(Answer::Standing(standing)) => standing.has_model,
-                Err(DialError::Gone) => false,
-                _ => true,
-            };
-            if may_hold {
-                let line = format!("waiting for {}, which may hold the first model", holder.name);
-                self.node.say(Level::Warning, line);
-                self.sought_since = None;
-                return Ok(());
-            }
-        }
-        let line = "the first model has died with its holders, so the job is founded anew";
-        self.node.say(Level::Warning, line.to_owned());
-        Err(Error::JobGone)
-    }
-
     async fn check_name(&mut self, record: &Record) -> Result<(), Error> {
         let me = self.node.me();
         if let Some((bearer, _)) = record.find(&me.name)
@@ -214,6 +180,7 @@ impl Chase<'_> {
         if state.member.record().ring != record.ring {
             return Ok(true);
         }
+        // A worker that never had a seat has nothing to lose, and the rest may be founding anew.
         if !state.catch_up.ever_seated && state.catch_up.needs_snapshot {
             return Err(Error::JobGone);
         }
@@ -223,17 +190,15 @@ impl Chase<'_> {
 
     async fn fetch_snapshot(&mut self, record: &Record, contact: Option<Worker>) {
         let node = self.node;
-        let (donor, turn) = {
-            let catch_up = &mut node.state.lock().catch_up;
-            (catch_up.first_donor.take().or(contact), catch_up.useless_before)
-        };
+        let parent = self.founding.as_mut().and_then(|founding| founding.parent.take());
         self.contact = None;
-        let Some(donor) = donor else { return };
+        let Some(donor) = parent.or(contact) else { return };
+        let turn = node.state.lock().catch_up.useless_before;
         if let Some(snapshot) =
             fetch::snapshot(&node.phone, record, &donor, node.config.shares_model, turn).await
         {
-            let catch_up = &mut node.state.lock().catch_up;
-            (catch_up.snapshot, catch_up.origin) = (Some(Arc::new(snapshot)), None);
+            self.founding = None;
+            node.state.lock().catch_up.snapshot = Some(Arc::new(snapshot));
             node.news.notify_all();
         }
     }

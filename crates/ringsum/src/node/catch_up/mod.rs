@@ -5,6 +5,7 @@
 
 mod chase;
 mod fetch;
+mod founding;
 
 use std::collections::{HashSet, VecDeque};
 use std::sync::Arc;
@@ -13,7 +14,8 @@ use std::time::Instant;
 use ringsum_protocol::{Absentee, Fault, Incarnation, Position, Record, Worker};
 
 pub use self::chase::{keep_up, seek};
-use self::fetch::Snapshot;
+pub use self::fetch::Snapshot;
+use self::founding::Founding;
 use super::{Node, State};
 use crate::config::Config;
 use crate::error::Error;
@@ -36,10 +38,8 @@ pub struct CatchUp {
     /// When the caller last showed that it wants to go on.
     pub caller_seen: Option<Instant>,
 
-    /// The founder whose model all start from, until we have it.
-    origin: Option<Worker>,
-    /// The founder that is to pass it on to us.
-    first_donor: Option<Worker>,
+    /// For the chase to take.
+    founding: Option<Founding>,
     /// A copy from before this turn would only lead us to a turn that we must not replay.
     useless_before: u64,
     listed: bool,
@@ -50,15 +50,9 @@ pub struct CatchUp {
 
 impl CatchUp {
     pub fn new(config: &Config, record: &Record, place: Option<usize>) -> Self {
-        // The first model spreads down a binary tree.
-        let parent = place.filter(|_| config.same_start).and_then(|place| place.checked_sub(1));
-        let first_donor = parent.map(|before| record.members[before / 2].worker.clone());
-        Self {
-            needs_snapshot: place.is_none() || first_donor.is_some(),
-            origin: parent.map(|_| record.members[0].worker.clone()),
-            first_donor,
-            ..Self::default()
-        }
+        let founding =
+            place.filter(|_| config.same_start).and_then(|place| Founding::new(record, place));
+        Self { needs_snapshot: place.is_none() || founding.is_some(), founding, ..Self::default() }
     }
 
     /// Returns whether the last record listed us.

@@ -1,0 +1,74 @@
+//! A founder's wait for the first model, which with `same_start` all must start from.
+//!
+//! The model spreads down a binary tree. If all that hold it die, the others start their `join`
+//! afresh. One that is only silent is waited for, since it would come back to an abandoned job.
+
+use std::time::{Duration, Instant};
+
+use ringsum_protocol::{Record, Worker};
+
+use crate::call::{Answer, Ask, Phone, Standing, first_answer, shuffled};
+use crate::error::Error;
+use crate::log::Level;
+use crate::net::DialError;
+use crate::node::Node;
+
+/// How long the members must lack the first model, before we ask everyone whether it has died.
+const SOUGHT_FOR: Duration = Duration::from_secs(3);
+
+pub struct Founding {
+    /// The founder whose model it is.
+    origin: Worker,
+    /// The founder that is to pass it on to us, until we have asked it.
+    pub parent: Option<Worker>,
+    /// When we last had reason to think that the model lives.
+    reassured: Instant,
+}
+
+impl Founding {
+    /// For the founder at `place`, unless the model is its own.
+    pub fn new(record: &Record, place: usize) -> Option<Self> {
+        let parent = Some(record.members[place.checked_sub(1)? / 2].worker.clone());
+        Some(Self { origin: record.members[0].worker.clone(), parent, reassured: Instant::now() })
+    }
+
+    /// Fails with `JobGone` if the model has died. `standing` is that of some member, if any answers.
+    pub async fn check(
+        &mut self,
+        node: &Node,
+        record: &Record,
+        standing: Option<&Standing>,
+    ) -> Result<(), Error> {
+        let origin_is_seated = record.place_of(self.origin.incarnation).is_some();
+        if standing.is_some_and(|s| s.has_model || (origin_is_seated && !s.stalled)) {
+            self.reassured = Instant::now();
+        }
+        if self.reassured.elapsed() < SOUGHT_FOR {
+            return Ok(());
+        }
+        let Some(holder) = self.possible_holder(&node.phone, record).await else {
+            let line = "the first model has died with its holders, so the job is founded anew";
+            node.say(Level::Warning, line.to_owned());
+            return Err(Error::JobGone);
+        };
+        node.say(Level::Warning, format!("waiting for {holder}, which may hold the first model"));
+        self.reassured = Instant::now();
+        Ok(())
+    }
+
+    /// The name of any worker that is not dead, and does not say that it lacks the model.
+    async fn possible_holder(&self, phone: &Phone, record: &Record) -> Option<String> {
+        let me = &phone.identity.me;
+        let absent = record.absent.iter().map(|absentee| &absentee.worker).filter(|&w| w != me);
+        let everyone = [&self.origin].into_iter().chain(absent).chain(shuffled(record, me));
+        first_answer(everyone.collect(), |worker| async move {
+            match phone.ask(worker, &Ask::Standing).await {
+                Ok(Answer::Standing(Standing { has_model: false, .. })) | Err(DialError::Gone) => {
+                    None
+                }
+                _ => Some(worker.name.clone()),
+            }
+        })
+        .await
+    }
+}

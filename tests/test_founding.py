@@ -1,0 +1,156 @@
+"""With `same_start` all founders begin from one model, whoever dies or is paused meanwhile."""
+
+import contextlib
+import os
+import signal
+import subprocess
+import sys
+from collections.abc import Iterator
+from typing import Any
+
+import pytest
+from ringsum.watch import Observer
+from support import until
+from threaded_job import SHAPES, Job, gradient
+from watching import look_until
+
+
+def test_the_first_model_is_saved_only_by_its_owner(job: Job) -> None:
+    savers, loaded = [], []
+
+    def work(name: str) -> None:
+        def save() -> bytes:
+            savers.append(name)
+            return name.encode()
+
+        take_part(job, name, 7, save_state=save, load_state=loaded.append)
+
+    job.each([f"w{rank}" for rank in range(7)], work)
+    assert (savers, loaded) == (["w0"], [b"w0"] * 6)
+
+
+def test_founders_start_from_the_model_as_it_was_joined_with_whoever_passes_it_on(job: Job) -> None:
+    """w3 is to have it from w1, which is held up until w3 has turned to a worker that has begun."""
+    models, loaded = [b"first", b"", b"", b""], {}
+
+    def work(rank: int) -> None:
+        def load(model: bytes) -> None:
+            loaded[rank] = models[rank] = model
+            until(lambda: rank != 1 or 3 in loaded)
+
+        callbacks = {"save_state": lambda: models[rank], "load_state": load}
+        ring = job.join(f"w{rank}", workers=4, same_start=True, **callbacks)
+        models[rank] = b"as the script has set it up since"
+        ring.allreduce(gradient(SHAPES, rank))
+
+    job.each(range(4), work)
+    assert loaded == {1: b"first", 2: b"first", 3: b"first"}
+
+
+@pytest.mark.parametrize(("workers", "min_workers"), [(2, 1), (5, 3), (5, 5)])
+def test_a_job_is_founded_anew_if_the_first_model_dies_before_anyone_has_it(
+    job: Job, workers: int, min_workers: int
+) -> None:
+    models = [f"of w{rank}".encode() for rank in range(workers)]
+
+    def die() -> bytes:
+        raise MemoryError
+
+    def work(rank: int) -> int:
+        settings = {"workers": workers, "min_workers": min_workers, "same_start": True}
+        settings["load_state"] = lambda model: models.__setitem__(rank, model)
+        if rank == 0:
+            with pytest.raises(MemoryError):
+                job.join("w0", save_state=die, **settings)
+            models[0] = b"of w0's next life"
+        ring = job.join(f"w{rank}", save_state=lambda: models[rank], **settings)
+        return len(ring.allreduce(gradient(SHAPES, rank)).members)
+
+    assert job.each(range(workers), work) == [workers] * workers
+    assert set(models) == {b"of w0's next life"}
+
+
+def take_part(job: Job, name: str, workers: int, **settings: Any) -> None:
+    """Until a step has everyone in it."""
+    ring = job.join(name, {}, workers=workers, same_start=True, **settings)
+    while len(ring.allreduce({}).members) < workers:
+        pass
+
+
+FOUNDER = """
+import logging, os, signal, sys, ringsum
+name, workers, stops, coordinator, state_dir = sys.argv[1:]
+def reach(moment):
+    global stops
+    if moment == stops:
+        stops = None
+        os.kill(os.getpid(), signal.SIGSTOP)
+logging.basicConfig(level=logging.INFO)
+logging.getLogger("ringsum").addFilter(lambda r: "ring 1 has" in r.getMessage() and reach("seated"))
+settings = {"name": name, "workers": int(workers), "patience": 1, "state_dir": state_dir}
+callbacks = {"save_state": lambda: reach("saving") or name.encode(), "load_state": len}
+with ringsum.join({}, coordinator, same_start=True, **callbacks, **settings) as ring:
+    while len(ring.allreduce({}).members) < int(workers):
+        pass
+"""
+
+
+@contextlib.contextmanager
+def founder(job: Job, name: str, workers: int, stops: str) -> Iterator[subprocess.Popen[bytes]]:
+    """A process of its own, which pauses itself once it is "seated", or when it is "saving"."""
+    words = [name, str(workers), stops, job.coordinator.url, str(job.state_dir)]
+    with subprocess.Popen([sys.executable, "-c", FOUNDER, *words]) as process:
+        try:
+            yield process
+        finally:
+            process.kill()
+
+
+def test_a_first_model_whose_holder_is_only_paused_is_waited_for(
+    job: Job, caplog: pytest.LogCaptureFixture
+) -> None:
+    loaded: list[bytes] = []
+    settings = {"patience": 1, "save_state": lambda: loaded[0], "load_state": loaded.append}
+    with founder(job, "w0", 3, stops="saving") as first:
+        others = [job.start(take_part, job, name, 3, **settings) for name in ("w1", "w2")]
+        until(lambda: "first model" in caplog.text)
+        assert "founded anew" not in caplog.text
+        first.send_signal(signal.SIGCONT)
+        assert [other.result() for other in others] == [None, None]
+    assert loaded == [b"w0"] * 2
+
+
+@pytest.mark.parametrize("stops", ["seated", "in the lobby"])
+def test_a_founder_that_was_left_out_with_no_model_does_not_hold_up_founding_anew(
+    job: Job, stops: str, caplog: pytest.LogCaptureFixture
+) -> None:
+    """One that was paused in the lobby never hears of the first ring, nor that it had a seat."""
+    loaded: list[bytes] = []
+    settings = {"patience": 1, "load_state": loaded.append}
+
+    def die() -> bytes:
+        os.waitpid(last.pid, os.WUNTRACED)
+        raise MemoryError
+
+    def work(name: str) -> None:
+        if name == "w0":
+            with pytest.raises(MemoryError):
+                take_part(job, name, 5, save_state=die, **settings)
+        take_part(job, name, 5, save_state=lambda: b"of w0's next life", **settings)
+
+    def until_arrived(count: int) -> None:
+        observer = Observer(job.coordinator.url, "default")
+        look_until(observer, lambda status: status.lobby and len(status.lobby.present) == count)
+
+    others = [job.start(work, name) for name in ("w1", "w2", "w3")]
+    until_arrived(3)
+    with founder(job, "w4", 5, stops) as last:
+        until_arrived(4)
+        if stops == "in the lobby":
+            last.send_signal(signal.SIGSTOP)
+        others.append(job.start(work, "w0"))
+        until(lambda: "waiting for w4, which may hold" in caplog.text)
+        last.send_signal(signal.SIGCONT)
+        until(lambda: "founded anew" in caplog.text)
+        assert [other.result() for other in others] == [None] * 4
+    assert loaded == [b"of w0's next life"] * 3

@@ -71,6 +71,8 @@ pub enum Answer {
     Later,
     /// Not until this worker's caller makes its next call.
     CallerAway,
+    /// It has the history that was asked for, but is sending some to another worker.
+    Busy,
     /// `quarrel` tells of a worker that was refused, and so may never come.
     Enrolled {
         present: usize,

@@ -25,7 +25,7 @@ use parking_lot::{Condvar, Mutex, MutexGuard, RwLock};
 use ringsum_codec::{Layout, Measure};
 use ringsum_protocol::{Incarnation, Member, Position, Record, Summary, Worker, WriteOff};
 use tokio::runtime::Handle;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, Semaphore};
 use tokio_util::sync::CancellationToken;
 
 pub use self::catch_up::Snapshot;
@@ -71,6 +71,8 @@ pub struct Node {
     work: Condvar,
     /// Wakes the task that keeps time.
     hurry: Notify,
+    /// History goes to one caller at a time.
+    serving_history: Semaphore,
     /// Zero for a model so small that waking a thread would cost more than the work.
     compute_threads: usize,
     pool: Arc<Pool>,
@@ -227,6 +229,7 @@ impl Node {
                 lagging: Notify::new(),
                 work: Condvar::new(),
                 hurry: Notify::new(),
+                serving_history: Semaphore::new(1),
                 // A step holds its whole result, and the wider messages that are on their way.
                 pool: Arc::new(Pool::new(4 * result_bytes + (16 << 20))),
                 epoch: Instant::now(),

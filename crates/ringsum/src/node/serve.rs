@@ -1,15 +1,23 @@
 //! Answers other workers' calls: for the record, for history, for a snapshot, for a seat.
 
+use std::pin::pin;
 use std::time::Duration;
 
 use ringsum_protocol::{Incarnation, Request};
 use ringsum_secure::Stream;
+use tokio::io::AsyncWrite;
 use tokio::task::block_in_place;
+use tokio::time::timeout;
 
 use super::{Node, State};
 use crate::call::{Answer, Ask, Standing, answer, next_ask};
 use crate::net::{Door, Purpose};
 use crate::terms::Terms;
+
+/// How long a caller waits its turn for history, before it is sent to another keeper.
+const QUEUE_FOR: Duration = Duration::from_millis(500);
+/// A caller that has stopped reading holds up the others for no longer than this.
+const LONGEST_TURN: Duration = Duration::from_secs(5);
 
 impl Node {
     pub(super) async fn serve(&self, mut door: Door) {
@@ -39,8 +47,32 @@ impl Node {
                 Ask::Probe => self.probe().await.map_or(Answer::Later, Answer::Rate),
                 ask => self.update(|state, now| self.reply(state, from, ask, now)),
             };
-            answer(&mut line, &reply).await?;
+            // The ring is idle while it waits for a member to catch up.
+            let is_member = || self.state.lock().member.record().place_of(from).is_some();
+            match &reply {
+                Answer::History { pieces, .. } if !pieces.is_empty() && !is_member() => {
+                    self.answer_in_turn(&mut line, &reply).await?
+                }
+                _ => answer(&mut line, &reply).await?,
+            }
         }
+    }
+
+    /// TCP shares a link equally among connections, so a crowd of callers would leave the ring none.
+    async fn answer_in_turn(
+        &self,
+        line: &mut (impl AsyncWrite + Unpin),
+        reply: &Answer,
+    ) -> Option<()> {
+        let Ok(turn) = timeout(QUEUE_FOR, self.serving_history.acquire()).await else {
+            return answer(line, &Answer::Busy).await;
+        };
+        let mut sending = pin!(answer(line, reply));
+        if let Ok(sent) = timeout(LONGEST_TURN, &mut sending).await {
+            return sent;
+        }
+        drop(turn);
+        sending.await
     }
 
     fn reply(&self, state: &mut State, from: Incarnation, ask: Ask, now: Duration) -> Answer {

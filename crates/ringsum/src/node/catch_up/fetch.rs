@@ -1,5 +1,6 @@
 //! Fetches from members what a worker has missed: turns to replay, or a snapshot.
 
+use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
@@ -98,14 +99,16 @@ async fn share(
         .sources(record, turns.start, share)
         .into_iter()
         .map(|place| &record.members[place].worker);
-    let keepers =
-        Vec::from_iter(keepers.filter(|&keeper| *keeper != phone.identity.me).take(KEEPERS_TRIED));
-    for keeper in keepers {
+    let mut keepers = VecDeque::from_iter(
+        keepers.filter(|&keeper| *keeper != phone.identity.me).take(KEEPERS_TRIED),
+    );
+    while let Some(keeper) = keepers.pop_front() {
         match phone.ask(keeper, &Ask::History { turns: turns.clone(), share }).await {
             Ok(Answer::History { pieces, .. }) if are_first_of(&pieces, &turns) => {
                 return Ok(pieces);
             }
             Ok(Answer::History { next_turn, .. }) if next_turn > turns.start => {}
+            Ok(Answer::Busy) => keepers.push_back(keeper),
             Err(DialError::Gone) => {}
             _ => lacking = Lacking::ForNow,
         }

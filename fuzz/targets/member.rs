@@ -17,9 +17,9 @@ enum Event {
     Receive(Incarnation, Message),
     Suspect(Incarnation, Fault),
     Admit(Candidate),
-    StoreHoldsOurs,
-    StoreHolds(Option<Arc<Record>>),
-    Swapped(bool),
+    StoreHoldsOurs { is_doubtful: bool },
+    StoreHolds { record: Option<Arc<Record>>, is_doubtful: bool },
+    Swapped,
     Ready(Vote),
 }
 
@@ -49,11 +49,13 @@ fuzz_target!(|bytes: &[u8]| {
             Event::Admit(candidate) => {
                 member.request(Request::Admit { candidate, ring: ours.ring }, now);
             }
-            Event::StoreHoldsOurs => {
-                member.store_read(Ok(Stored { version, record: Some(ours) }), now);
+            Event::StoreHoldsOurs { is_doubtful } => {
+                member.store_read(Ok(Stored { version, record: Some(ours), is_doubtful }), now);
             }
-            Event::StoreHolds(record) => member.store_read(Ok(Stored { version, record }), now),
-            Event::Swapped(won) => member.store_swapped(Ok(won), now),
+            Event::StoreHolds { record, is_doubtful } => {
+member.store_read(Ok(Stored { version, record, is_doubtful }), now);
+}
+            Event::Swapped => member.store_swapped(Ok(()), now),
             Event::Ready(vote) if held.is_none() && member.attempt().is_some() => {
                 held = member.attempt();
                 member.hand_in(now);

@@ -17,8 +17,8 @@ const JOB: &str = "worker";
 static TARGET: LazyLock<(Ring, Worker)> = LazyLock::new(|| {
     let ring = join_alone(JOB, tempfile::tempdir().unwrap().path());
     let store = Store::open(&coordinator_url(), &SECRET).unwrap();
-    let entry = RUNTIME.block_on(store.read(&format!("ringsum/{JOB}/ring"))).unwrap();
-    let mut record: Record = postcard::from_bytes(&entry.value.unwrap()).unwrap();
+    let value = RUNTIME.block_on(store.witnessed(&format!("ringsum/{JOB}/ring")).peek()).unwrap();
+    let mut record: Record = postcard::from_bytes(&value.unwrap()).unwrap();
     (ring, record.members.remove(0).worker)
 });
 

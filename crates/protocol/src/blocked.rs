@@ -53,9 +53,9 @@ impl fmt::Display for Blocked {
             ),
             Self::StoreForgot { backers, members } => write!(
                 f,
-                "the coordinator has lost the ring's record, and the {backers} of {members} \
-                 members within reach cannot rule out a later one; if the others are gone for \
-                 good, restart the job from a checkpoint"
+                "the coordinator's record of the ring is lost or in doubt after a restart, and the \
+                 {backers} of {members} members within reach cannot rule out a later one; if the \
+                 others are gone for good, restart the job from a checkpoint"
             ),
             Self::LeftOut => f.write_str(
                 "this worker has been left out, and cannot reach any member of the ring",

@@ -10,7 +10,7 @@ use crate::record::{
     Worker, WriteOff, fingerprint,
 };
 use crate::set::MemberSet;
-use crate::succession::check_backing;
+use crate::succession::{Standing, check_backing};
 use crate::tally::{Progress, Tally};
 
 const WRITE_OFFS_KEPT: usize = 1024;
@@ -54,7 +54,7 @@ pub struct Decision<'a> {
     pub writer: usize,
     /// Unlike that of any other record that may be written for this ring.
     pub nonce: u32,
-    /// The store has lost `record`.
+    /// The store has lost `record`, or cannot vouch that it is the latest.
     pub restoring: bool,
     /// Absent workers have had time to ask for a seat.
     pub absent_had_time: bool,
@@ -67,7 +67,6 @@ impl Decision<'_> {
         let (record, quorum) = (self.record, self.record.quorum);
         let (end, present) = (self.fate(), self.tally.reporters());
         let candidates = self.candidates(&present);
-        let restoring = self.restoring || self.is_outdated(end);
         let seats = |left_out: &BTreeMap<usize, Reason>| {
             record.members.len() - left_out.len() + candidates.len()
         };
@@ -90,10 +89,10 @@ impl Decision<'_> {
             }
         }
         // A store that has forgotten is given even a short ring, so that absent workers find us.
-        if seats(&left_out) < quorum.min_workers && !restoring {
+        if seats(&left_out) < quorum.min_workers && !self.restoring {
             return Err(Blocked::too_few(record, seats(&left_out), left_out.into_keys()));
         }
-        check_backing(record, restoring, &self.likely_backers(), &self.tally.dead())?;
+        check_backing(record, &self.standing(), &self.likely_backers())?;
         let stays = |place: usize| !left_out.contains_key(&place);
         if !keeps_level(&left_out) {
             return Err(Blocked::NobodyLevel);
@@ -106,7 +105,7 @@ impl Decision<'_> {
         {
             next.hand_over(leaver, account, self.incarnation(self.writer));
         }
-        next.restored = restoring;
+        next.restored = self.restoring;
         for candidate in candidates {
             next.admit(candidate);
         }
@@ -131,15 +130,12 @@ impl Decision<'_> {
         }
     }
 
-    /// Whether some applicant's residual shows that the job went on beyond `end`. The store then
-    /// holds our record only because it has come back old, and its word is worth nothing.
-    fn is_outdated(&self, end: Position) -> bool {
-        let ours = self.record.ring;
-        self.applicants().any(|Candidate { holds, .. }| {
-            let committed = holds.first().and_then(|account| account.counted);
-            committed.is_some_and(|sum| sum.ring == ours && sum.turn >= end.turn)
-                || holds.iter().filter_map(|a| a.counted).any(|sum| sum.ring.number > ours.number)
-        })
+    fn standing(&self) -> Standing {
+        if self.restoring {
+            Standing::Doubtful
+        } else {
+            Standing::First { buried: self.tally.dead() }
+        }
     }
 
     /// A record is written only if it can take effect, since its backers can back no other.

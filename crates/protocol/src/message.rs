@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::ballot::Vote;
 use crate::lateness::Roll;
 use crate::record::{Record, RingId};
+use crate::succession::Successor;
 use crate::tally::Tally;
 
 /// The connection that carries a message vouches for its job and its sender's incarnation.
@@ -41,5 +42,5 @@ pub enum Body {
     /// One that has taken effect.
     Record(Arc<Record>),
     /// One that the sender backs, and that may never take effect.
-    Successor(Arc<Record>),
+    Successor(Successor),
 }

@@ -180,8 +180,8 @@ pub struct Record {
     pub absent: Vec<Absentee>,
     /// The most recent, oldest first.
     pub write_offs: Vec<WriteOff>,
-    /// It was written to a store that had lost the record before it.
-    pub(crate) restored: bool,
+    /// It was written to a store that had lost the record before it, or could not vouch for that.
+    pub restored: bool,
 }
 
 impl Record {

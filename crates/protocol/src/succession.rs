@@ -1,41 +1,63 @@
 //! When a record takes effect: only once so many of the last ring back it that no rival ever can.
 //!
-//! The store makes rivals rare, but one that forgets can be given two successors to one ring. So
+//! The store makes rivals rare, but one that comes back empty or old can be given two successors to one ring. So
 //! nobody acts on a record merely because it was written. Each member of the stopped ring *backs*
 //! the first successor that it sees, and no other, and says so in the tally.
 
 use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
 
 use crate::blocked::Blocked;
 use crate::record::Record;
 use crate::set::MemberSet;
 
 /// The record that a member of a stopped ring backs.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Successor {
     pub record: Arc<Record>,
-    /// Members that were dead while the store still held this record, and so backed no rival.
-    pub buried: MemberSet,
+    pub standing: Standing,
+}
+
+/// What the store has shown about the rivals of a successor.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Standing {
+    /// The store may have lost an earlier one.
+    Doubtful,
+    /// It came before any. The `buried` were dead before there could be one, and so backed none.
+    First { buried: MemberSet },
+}
+
+impl Standing {
+    /// What has once been shown stays true, whatever becomes of the store.
+    pub fn merge(&mut self, other: Self) {
+        match (self, other) {
+            (Self::First { buried }, Self::First { buried: more }) => _ = buried.merge(&more),
+            (ours @ Self::Doubtful, other) => *ours = other,
+            (Self::First { .. }, Self::Doubtful) => {}
+        }
+    }
 }
 
 /// Succeeds if a successor to `ring` that has these `backers` is the only one that can take effect.
 ///
-/// One that was `restored`, or written to a store that had lost `ring`, needs a quorum. One that
-/// replaced `ring` in the store came before any rival, and need only leave no quorum for one.
+/// One in doubt needs a quorum. The first need only leave no quorum for the others.
 pub fn check_backing(
     ring: &Record,
-    restored: bool,
+    standing: &Standing,
     backers: &MemberSet,
-    buried: &MemberSet,
 ) -> Result<(), Blocked> {
     let members = ring.members.len();
-    let others = (0..members).filter(|&place| !backers.contains(place) && !buried.contains(place));
-    match (restored, backers.len(), others.count()) {
-        (true, backers, _) if backers < quorum(ring) => {
-            Err(Blocked::StoreForgot { backers, members })
+    match standing {
+        Standing::Doubtful if backers.len() < quorum(ring) => {
+            Err(Blocked::StoreForgot { backers: backers.len(), members })
         }
-        (false, _, silent) if silent >= quorum(ring) => Err(Blocked::TooManySilent { silent }),
-        _ => Ok(()),
+        Standing::Doubtful => Ok(()),
+        Standing::First { buried } => {
+            let silent =
+                (0..members).filter(|&m| !backers.contains(m) && !buried.contains(m)).count();
+            if silent >= quorum(ring) { Err(Blocked::TooManySilent { silent }) } else { Ok(()) }
+        }
     }
 }
 

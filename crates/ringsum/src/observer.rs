@@ -43,7 +43,7 @@ impl Observer {
 
     pub async fn look(&self) -> Result<Status, StoreError> {
         let mut status = Status::default();
-        if let Some(record) = self.registry.record().await?.record {
+        if let Some(record) = self.registry.peek_record().await? {
             status.ring = Some(view(&record));
             let last = self.contact.lock().take();
             let last = last.filter(|last| record.place_of(last.incarnation).is_some());

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use ringsum_protocol::{Record, Stored, Worker};
 use ringsum_secure::Secret;
-use ringsum_store::{Store, StoreError};
+use ringsum_store::{Reading, Store, StoreError};
 use serde::de::DeserializeOwned;
 
 use crate::encoding::encode;
@@ -21,31 +21,34 @@ impl Registry {
         Ok(Self { store: Store::open(url, secret)?, ring_key, lobby_key })
     }
 
+    /// The record, as a hint of whom to ask. It may be an old one.
+    pub async fn peek_record(&self) -> Result<Option<Arc<Record>>, StoreError> {
+        decode(&self.ring_key, self.store.witnessed(&self.ring_key).peek().await?)
+    }
+
+    /// The record, for one who may write the next. This costs etcd more.
     pub async fn record(&self) -> Result<Stored, StoreError> {
-        let (version, record) = self.read::<Record>(&self.ring_key).await?;
-        Ok(Stored { version, record: record.map(Arc::new) })
+        let Reading { version, value, is_doubtful } =
+            self.store.witnessed(&self.ring_key).read().await?;
+        Ok(Stored { version, record: decode(&self.ring_key, value)?, is_doubtful })
     }
 
     pub async fn swap_record(&self, version: u64, record: &Record) -> Result<bool, StoreError> {
-        self.store.swap(&self.ring_key, version, &encode(record)).await
+        self.store.witnessed(&self.ring_key).swap(version, &encode(record)).await
     }
 
     pub async fn host(&self) -> Result<(u64, Option<Worker>), StoreError> {
-        self.read(&self.lobby_key).await
+        let entry = self.store.read(&self.lobby_key).await?;
+        Ok((entry.version, decode(&self.lobby_key, entry.value)?))
     }
 
     pub async fn swap_host(&self, version: u64, host: &Worker) -> Result<bool, StoreError> {
         self.store.swap(&self.lobby_key, version, &encode(host)).await
     }
+}
 
-    async fn read<T: DeserializeOwned>(&self, key: &str) -> Result<(u64, Option<T>), StoreError> {
-        let entry = self.store.read(key).await?;
-        let value = entry.value.map(|bytes| postcard::from_bytes(&bytes)).transpose();
-        let foreign = |_| {
-            StoreError::Denied(format!(
-                "{key} was written by another version of ringsum; choose another job name"
-            ))
-        };
-        Ok((entry.version, value.map_err(foreign)?))
-    }
+fn decode<T: DeserializeOwned>(key: &str, value: Option<Vec<u8>>) -> Result<Option<T>, StoreError> {
+    value
+        .map(|bytes| postcard::from_bytes(&bytes).map_err(|_| StoreError::foreign(key)))
+        .transpose()
 }

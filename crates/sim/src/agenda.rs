@@ -29,7 +29,7 @@ pub enum Input {
     Packet(Incarnation, Packet),
     Suspect(Incarnation, Fault),
     Read(Result<Stored, String>),
-    Swapped(Result<bool, String>),
+    Swapped(Result<(), String>),
     LookedUp(Arc<Record>),
     /// The gradient of this id is ready.
     Computed(u64),

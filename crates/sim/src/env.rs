@@ -69,7 +69,7 @@ impl Env {
         let scenario = Scenario::draw(&mut rng);
         Self {
             network: Network::new(scenario.latency, scenario.timing.patience),
-            store: Store::empty(rng.bits()),
+            store: Store::default(),
             scenario,
             rng,
             agenda: Agenda::default(),

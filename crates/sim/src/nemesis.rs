@@ -2,15 +2,15 @@
 
 use std::collections::BTreeSet;
 use std::ops::Range;
-use std::sync::Arc;
 use std::time::Duration;
 
-use ringsum_protocol::{Fault, Incarnation, Record};
+use ringsum_protocol::{Fault, Incarnation};
 
 use crate::agenda::{Event, Input, Order};
 use crate::env::{Moment, host_of};
 use crate::network::{Cut, Network, STORE, Side, Storm};
 use crate::process::{Process, ResidualFile};
+use crate::store::Backup;
 use crate::tokens::Name;
 use crate::trace::{Brief, note};
 use crate::world::World;
@@ -172,20 +172,18 @@ impl World {
                 let (from, to) = (Side::Only([STORE].into()), Side::Only(self.some_hosts(victim)));
                 self.env.network.cut(Cut { from, to, during }, true);
             }
-            Harm::StoreForgets => {
-                // etcd gives every missing key the same version.
-                let version = if env.rng.percent(50) { 0 } else { env.rng.bits() };
-                self.restart_store(version, None, during);
-            }
+            Harm::StoreForgets => self.restart_store(Backup::default(), during),
             Harm::OldStore => {
                 let recent = env.store.backups.len().saturating_sub(env.rng.one_of([2, 3, 30]));
                 let backup = env.rng.pick(&env.store.backups[recent..]);
-                let (version, record) = backup.expect("the job has been founded");
-                note!(env, "      with {}", Brief(&record));
-                if version != env.store.version {
-                    env.checker.lineage.bring_back(record.ring);
+                let backup = backup.expect("the job has been founded");
+                if let Some(old) =
+                    backup.record.as_ref().filter(|old| Some(old.ring) != env.store.ring())
+                {
+                    note!(env, "      with {}", Brief(old));
+                    env.checker.lineage.bring_back(old.ring);
                 }
-                self.restart_store(version, Some(record), during);
+                self.restart_store(backup, during);
             }
             Harm::BadGradient => self.tell(victim, Input::Order(Order::BadGradient)),
             Harm::Diverge => self.tell(victim, Input::Order(Order::Diverge)),
@@ -218,14 +216,9 @@ impl World {
         }
     }
 
-    fn restart_store(
-        &mut self,
-        version: u64,
-        record: Option<Arc<Record>>,
-        during: Range<Duration>,
-    ) {
+    fn restart_store(&mut self, backup: Backup, during: Range<Duration>) {
         let env = &mut self.env;
-        env.store.come_back_with(version, record);
+        env.store.come_back_with(backup);
         env.store.down_until = if env.rng.percent(50) { during.end } else { during.start };
         if env.rng.percent(50) {
             note!(env, "      and moves to the other side of any split");

@@ -111,7 +111,7 @@ impl World {
         let settled = |seat: &Seat| {
             self.running(seat.worker.incarnation).is_some_and(|process| process.is_untroubled())
         };
-        self.env.store.record.as_ref().is_some_and(|stored| stored.ring == record.ring)
+        self.env.store.vouches_for(record.ring)
             && record.absent.is_empty()
             && record.members.len() == staff.len()
             && record.members.iter().all(settled)

@@ -23,8 +23,6 @@ pub struct Stats {
     pub dead_ends: u64,
     /// Runs that had to be restarted, since the survivors could not restore an empty store.
     pub refused_restorations: u64,
-    /// Runs that ended early, since a store that came back old let two rival records take effect.
-    pub misled: u64,
     /// From the end of the last fault to a step of all workers.
     pub slowest_healing: Duration,
     /// From a fault that lasts to the next step of those that it spares.
@@ -48,7 +46,6 @@ impl Stats {
         self.restorations += other.restorations;
         self.dead_ends += other.dead_ends;
         self.refused_restorations += other.refused_restorations;
-        self.misled += other.misled;
         self.slowest_healing = self.slowest_healing.max(other.slowest_healing);
         self.slowest_recovery = self.slowest_recovery.max(other.slowest_recovery);
     }

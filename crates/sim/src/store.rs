@@ -9,29 +9,59 @@ use ringsum_protocol::{Incarnation, Record, RingId, Stored};
 use crate::agenda::{Event, Input};
 use crate::env::{Env, Moment, host_of};
 use crate::network::{Fate, STORE};
+use crate::rng::Rng;
 use crate::trace::{Brief, note};
 
+#[derive(Default)]
 pub struct Store {
-    pub version: u64,
+    version: u64,
     pub record: Option<Arc<Record>>,
+    /// It has restarted, and has not been read since. A write that was delayed may still go through.
+    is_unwitnessed: bool,
+    is_doubtful: bool,
     /// Left by a member that found the record gone, so that newcomers can still find the ring.
     pub signpost: Option<Arc<Record>>,
     /// What has been written to it since it last lost anything.
     written: Vec<RingId>,
-    /// Every version and record that it has held in this run of the job.
-    pub backups: Vec<(u64, Arc<Record>)>,
+    /// Every state that it has been in during this run of the job.
+    pub backups: Vec<Backup>,
     pub down_until: Duration,
 }
 
+/// The default is an empty store.
+#[derive(Clone, Default)]
+pub struct Backup {
+    version: u64,
+    pub record: Option<Arc<Record>>,
+}
+
 impl Store {
-    pub fn empty(version: u64) -> Self {
-        let (record, signpost, written, backups, down_until) = Default::default();
-        Self { version, record, signpost, written, backups, down_until }
+    pub fn come_back_with(&mut self, Backup { version, record }: Backup) {
+        (self.version, self.record, self.signpost) = (version, record, None);
+        self.is_unwitnessed = true;
+        self.written.clear();
     }
 
-    pub fn come_back_with(&mut self, version: u64, record: Option<Arc<Record>>) {
-        (self.version, self.record, self.signpost) = (version, record, None);
-        self.written.clear();
+    /// As in `ringsum_store::Witnessed`, the first read after a restart casts doubt on the record.
+    pub fn read(&mut self, rng: &mut Rng) -> Stored {
+        if std::mem::take(&mut self.is_unwitnessed) {
+            self.is_doubtful = true;
+            self.hold(self.record.clone(), rng);
+        }
+        Stored { version: self.version, record: self.record.clone(), is_doubtful: self.is_doubtful }
+    }
+
+    fn hold(&mut self, record: Option<Arc<Record>>, rng: &mut Rng) {
+        (self.version, self.record) = (rng.bits(), record.clone());
+        self.backups.push(Backup { version: self.version, record });
+    }
+
+    pub fn ring(&self) -> Option<RingId> {
+        self.record.as_ref().map(|record| record.ring)
+    }
+
+    pub fn vouches_for(&self, ring: RingId) -> bool {
+        self.ring() == Some(ring) && !self.is_doubtful && !self.is_unwitnessed
     }
 
     pub fn has_forgotten_since(&self, ring: RingId) -> bool {
@@ -102,24 +132,21 @@ impl Env {
 
     fn apply(&mut self, operation: Operation) -> Option<Input> {
         match operation {
-            Operation::Read => {
-                let (version, record) = (self.store.version, self.store.record.clone());
-                Some(Input::Read(Ok(Stored { version, record })))
-            }
+            Operation::Read => Some(Input::Read(Ok(self.store.read(&mut self.rng)))),
             Operation::Swap { version, record, parent } => {
-                let current = version == self.store.version;
-                if current {
-                    self.stats.restorations += u64::from(self.store.record.is_none());
+                if version == self.store.version {
+                    let Store { record: replaced, is_unwitnessed, .. } = &self.store;
+                    self.stats.restorations += u64::from(self.store.is_doubtful);
                     self.checker.lineage.stored(
                         &record,
                         parent,
-                        version,
-                        self.store.record.as_deref(),
+                        replaced.as_deref(),
+                        *is_unwitnessed,
                     );
                     self.write_record(record);
                     self.reached(Moment::Swap);
                 }
-                Some(Input::Swapped(Ok(current)))
+                Some(Input::Swapped(Ok(())))
             }
             Operation::LookUp => self.store.look_up().map(Input::LookedUp),
             Operation::Signpost(record) => {
@@ -132,11 +159,12 @@ impl Env {
     pub fn write_record(&mut self, record: Arc<Record>) {
         note!(self, "store: {}", Brief(&record));
         self.stats.records += 1;
-        self.store.written.push(record.ring);
-        self.store.version = self.rng.bits();
-        self.store.backups.retain(|(_, old)| old.run == record.run);
-        self.store.backups.push((self.store.version, record.clone()));
-        self.store.record = Some(record);
+        let store = &mut self.store;
+        if !store.is_unwitnessed {
+            store.written.push(record.ring);
+        }
+        store.is_doubtful = false;
+        store.hold(Some(record), &mut self.rng);
     }
 
     fn fail_call(&mut self, caller: Incarnation, failure: Option<Input>) {

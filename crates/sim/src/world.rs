@@ -37,7 +37,7 @@ impl World {
         world.found();
         world.plan_fault();
         world.inspect();
-        while !matches!(world.act, Act::Over) && world.env.stats.misled == 0 {
+        while !matches!(world.act, Act::Over) {
             world.env.stats.events += 1;
             match world.env.agenda.advance() {
                 Event::Process(to, input) => world.hand_to(to, input),
@@ -124,7 +124,7 @@ impl World {
     pub fn found(&mut self) {
         (0..self.env.hosts.len()).for_each(|host| self.kill(host));
         let hosts = self.staff();
-        let previous = self.env.store.record.clone();
+        let previous = self.env.store.read(&mut self.env.rng).record;
         let run = previous.as_ref().map_or(0, |previous| previous.run);
         let candidates = Vec::from_iter(hosts.into_iter().map(|host| Candidate {
             holds: self.env.hosts[host].file.open(run).holds(),
@@ -134,6 +134,9 @@ impl World {
         let env = &mut self.env;
         let quorum = env.scenario.quorum;
         let record = Arc::new(found(&candidates, previous.as_deref(), quorum, env.rng.bits()));
+        if record.run != run {
+            env.store.backups.clear();
+        }
         env.write_record(record.clone());
         env.checker.founded(&record, previous.as_deref());
         for Candidate { worker, .. } in candidates {

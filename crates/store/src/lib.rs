@@ -1,13 +1,15 @@
 //! Where a job's ring is recorded: a few keys, with linearizable reads and compare-and-swap.
 //!
 //! A [`Store`] is a client of the embedded [`Coordinator`], or of etcd. It connects only when it is
-//! used and lets go soon after, since a healthy job has no need of it.
+//! used and lets go soon after, since a healthy job has no need of it. A [`Witnessed`] key also tells
+//! whether the store may have come back old.
 
 mod embedded;
 mod etcd;
 mod failover;
 mod pool;
 mod url;
+mod witnessed;
 
 use std::net::IpAddr;
 use std::time::Duration;
@@ -18,6 +20,7 @@ use serde::{Deserialize, Serialize};
 pub use embedded::Coordinator;
 pub use etcd::EtcdAccess;
 use url::{Scheme, Url};
+pub use witnessed::{Reading, Witnessed};
 
 /// The largest value. By default etcd takes requests of up to 1.5 MiB, keys included.
 pub const VALUE_LIMIT_BYTES: usize = 1400 << 10;
@@ -29,6 +32,8 @@ pub struct Entry {
     /// Names the write that left this value, for [`Store::swap`]. Versions have no order. A store
     /// that has lost its data does not use them again, except that etcd gives a missing key 0.
     pub version: u64,
+    /// How often the key has been written since it was last missing.
+    pub writes: u64,
     /// `None` if the key is missing.
     #[serde(with = "serde_bytes")]
     pub value: Option<Vec<u8>>,
@@ -46,6 +51,15 @@ pub enum StoreError {
     /// A wrong secret, password or certificate, or a value too large: retrying is useless.
     #[error("{0}")]
     Denied(String),
+}
+
+impl StoreError {
+    /// The value of `key` is authentic, but makes no sense to us.
+    pub fn foreign(key: &str) -> Self {
+        Self::Denied(format!(
+            "{key} was written by another version of ringsum; choose another job name"
+        ))
+    }
 }
 
 /// A client of the store. Every call ends within about four seconds.
@@ -81,6 +95,11 @@ impl Store {
     /// Our own address on the route to the store. The store need not be up.
     pub async fn local_ip(&self) -> Result<IpAddr, StoreError> {
         self.url.local_ip().await
+    }
+
+    /// A key whose reader must know if its value may be an old one.
+    pub fn witnessed<'a>(&'a self, key: &'a str) -> Witnessed<'a> {
+        Witnessed { store: self, key }
     }
 
     /// Reads a key, and sees every write that finished before the call.

@@ -234,23 +234,6 @@ fn members_that_back_a_lost_successor_do_not_count_towards_a_rival() {
 }
 
 #[test]
-fn an_old_store_is_not_believed_if_a_restarted_worker_has_been_further() {
-    let later = Stopped::new(3, 2).reporting(&[READY; 2]).next();
-    let stale = || {
-        let ring = Stopped::new(3, 2).reporting(&[Progress::Sent]);
-        ring.accusing(0, 1, Fault::Gone).accusing(0, 2, Fault::Gone)
-    };
-    let decide = |holds: &[Account]| stale().admitting(candidate("b", 10, holds)).decide(false);
-    let (ours, committed) = (stale().account(), later.members[1].account);
-    let staged = later.account_at(1, later.start.after(later.ring, SUM));
-
-    let refused = Err(Blocked::StoreForgot { backers: 1, members: 3 });
-    assert_eq!(decide(&[committed, ours]), refused);
-    assert_eq!(decide(&[ours, staged]), refused);
-    assert_eq!(names(&decide(&[ours, committed]).unwrap()), "ab");
-}
-
-#[test]
 fn a_restarted_job_does_not_go_on_from_a_record_that_may_have_had_a_rival() {
     let ring = Stopped::new(3, 2).reporting(&[Progress::Partial; 3]);
     let founders = [candidate("a", 10, &[ring.account()])];

@@ -10,8 +10,7 @@ use crate::change::Change;
 use crate::decide::{Request, account_of};
 use crate::message::Body;
 use crate::record::{Incarnation, Position, Reason, Record};
-use crate::set::MemberSet;
-use crate::succession::{Successor, check_backing};
+use crate::succession::{Standing, Successor, check_backing};
 use crate::tally::{Accusation, Fault, Progress, Report, Tally};
 
 /// How long we wait for a record that we asked for, before we ask someone else.
@@ -186,8 +185,8 @@ impl Member {
         change.successor.as_ref().map(|successor| &successor.record)
     }
 
-    /// Backs `record`, unless we back another. The store held it when the `buried` were dead.
-    pub(super) fn back(&mut self, record: Arc<Record>, buried: &MemberSet, now: Duration) {
+    /// Backs a successor, unless we back another.
+    pub(super) fn back(&mut self, Successor { record, standing }: Successor, now: Duration) {
         let (me, ring) = (self.place, record.ring);
         let follows = ring.number.checked_sub(1) == Some(self.record.ring.number);
         if record.run != self.record.run || !follows {
@@ -197,10 +196,10 @@ impl Member {
         let Some(change) = self.stop(now).filter(|change| !change.tally.has_closed(me)) else {
             return;
         };
-        let successor = Successor { record, buried: MemberSet::default() };
+        let successor = Successor { record, standing: Standing::Doubtful };
         let ours = change.successor.get_or_insert(successor);
         if ours.record.ring == ring {
-            ours.buried.merge(buried);
+            ours.standing.merge(standing);
             change.gossip.has_news |= change.tally.backers.entry(ring).or_default().insert(me);
             self.asked_for_record = None;
             self.enter_if_backed(now);
@@ -209,9 +208,9 @@ impl Member {
 
     fn enter_if_backed(&mut self, now: Duration) {
         let Phase::Stopped(change) = &mut self.phase else { return };
-        let Some(Successor { record, buried }) = &change.successor else { return };
+        let Some(Successor { record, standing }) = &change.successor else { return };
         let (record, backers) = (record.clone(), &change.tally.backers[&record.ring]);
-        match check_backing(&self.record, record.restored, backers, buried) {
+        match check_backing(&self.record, standing, backers) {
             Ok(()) => self.enter(record, now),
             // A busy machine can make it late, which is no cause for alarm.
             Err(_) if change.is_spreading(now.saturating_sub(self.timing.patience / 2)) => {}

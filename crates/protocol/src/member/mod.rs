@@ -45,6 +45,8 @@ pub struct Commit {
 pub struct Stored {
     pub version: u64,
     pub record: Option<Arc<Record>>,
+    /// The store has restarted since `record` was written, and may have lost a later one.
+    pub is_doubtful: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -81,11 +83,15 @@ enum Phase {
     Outside,
 }
 
-/// `dead` are the members that we knew to be dead when we called.
 #[derive(Clone, Debug)]
 enum StoreCall {
-    Read { asked_in: RingId, held_requests: bool, dead: MemberSet },
-    Swap { record: Arc<Record>, dead: MemberSet },
+    /// `dead` are the members that we knew to be dead when we called.
+    Read {
+        asked_in: RingId,
+        held_requests: bool,
+        dead: MemberSet,
+    },
+    Swap,
 }
 
 #[derive(Clone, Debug)]
@@ -285,11 +291,13 @@ impl Member {
                 }
             }
             (Body::WantRecord, Some(_)) => {
-                if let Some(record) = self.successor() {
-                    self.reply(from, Body::Successor(record.clone()));
+                if let Phase::Stopped(change) = &self.phase
+                    && let Some(successor) = change.successor.clone()
+                {
+                    self.reply(from, Body::Successor(successor));
                 }
             }
-            (Body::Successor(record), Some(_)) => self.back(record, &MemberSet::default(), now),
+            (Body::Successor(successor), Some(_)) => self.back(successor, now),
             (Body::Waiting(roll), Some(_)) => self.hear_roll(&roll, now),
             (Body::Stopped(tally), Some(sender)) => self.hear_tally(sender, &tally, now),
         }

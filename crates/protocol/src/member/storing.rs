@@ -8,6 +8,7 @@ use crate::blocked::Blocked;
 use crate::decide::Decision;
 use crate::record::{Record, fingerprint};
 use crate::set::MemberSet;
+use crate::succession::{Standing, Successor};
 
 impl Member {
     pub(super) fn read_store(&mut self, now: Duration) {
@@ -20,7 +21,7 @@ impl Member {
     }
 
     pub(super) fn swap_store(&mut self, version: u64, record: Arc<Record>) {
-        self.store_call = Some(StoreCall::Swap { record: record.clone(), dead: self.dead() });
+        self.store_call = Some(StoreCall::Swap);
         self.outputs.push_back(Output::SwapStore { version, record });
     }
 
@@ -36,7 +37,7 @@ impl Member {
             return;
         };
         self.store_is_up = held_requests && result.is_ok();
-        let Stored { version, record } = match result {
+        let Stored { version, record, is_doubtful } = match result {
             Ok(stored) => stored,
             Err(error) => return self.block(Blocked::StoreUnreachable(error)),
         };
@@ -49,8 +50,13 @@ impl Member {
             }
             // The answer may be older than the record that reached us meanwhile.
             _ if asked_in != ours => {}
-            Some(record) if record.ring.number > ours.number => self.follow(record, &dead, now),
-            Some(record) if record.ring == ours => {
+            Some(record) if record.ring.number > ours.number => {
+                let is_first = !record.restored && !is_doubtful;
+                let standing =
+                    if is_first { Standing::First { buried: dead } } else { Standing::Doubtful };
+                self.follow(Successor { record, standing }, now);
+            }
+            Some(record) if record.ring == ours && !is_doubtful => {
                 self.store_forgot = None;
                 self.write_next_record(version, false, now);
             }
@@ -58,27 +64,27 @@ impl Member {
         }
     }
 
-    pub fn store_swapped(&mut self, result: Result<bool, String>, now: Duration) {
-        let Some(StoreCall::Swap { record, dead }) = self.store_call.take() else { return };
+    /// Won or lost, we read what came of it. The store may have come back old since our last read.
+    pub fn store_swapped(&mut self, result: Result<(), String>, now: Duration) {
+        let Some(StoreCall::Swap) = self.store_call.take() else { return };
         match result {
-            Ok(true) => self.back(record, &dead, now),
-            Ok(false) => self.read_store(now),
+            Ok(()) => self.read_store(now),
             Err(error) => self.block(Blocked::StoreUnreachable(error)),
         }
     }
 
     /// The store holds a later record than ours.
-    fn follow(&mut self, record: Arc<Record>, dead: &MemberSet, now: Duration) {
+    fn follow(&mut self, later: Successor, now: Duration) {
         self.stop(now);
-        let is_next = record.ring.number - 1 == self.record.ring.number;
+        let is_next = later.record.ring.number - 1 == self.record.ring.number;
         // It may have taken effect among workers that we have never met.
         if !is_next || self.successor().is_some() {
-            self.outputs.push_back(Output::Seek(record.clone()));
+            self.outputs.push_back(Output::Seek(later.record.clone()));
         }
-        if is_next { self.back(record, dead, now) } else { self.block(Blocked::LeftOut) }
+        if is_next { self.back(later, now) } else { self.block(Blocked::LeftOut) }
     }
 
-    /// The store, at this version, has lost our record.
+    /// The store, at this version, has lost our record, or cannot vouch that it is the latest.
     fn restore(&mut self, version: u64, now: Duration) {
         if self.store_forgot.is_none_or(|(seen, _)| seen != version) {
             self.store_forgot = Some((version, self.position.turn));

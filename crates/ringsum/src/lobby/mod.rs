@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use ringsum_protocol::{Record, Stored, Worker, found};
+use ringsum_protocol::{Record, Worker, found};
 use ringsum_secure::random;
 use ringsum_store::StoreError;
 use tokio::sync::Notify;
@@ -37,6 +37,10 @@ const MEMBERS_TRIED: usize = 16;
 /// Each enrolment costs the host a handshake, and it is spared more than a hundred a second.
 fn enrol_every(workers: usize) -> Duration {
     Duration::from_millis(10 * workers as u64).max(Duration::from_secs(2))
+}
+
+fn is_same_ring(a: &Option<Arc<Record>>, b: &Option<Arc<Record>>) -> bool {
+    a.as_ref().map(|record| record.ring) == b.as_ref().map(|record| record.ring)
 }
 
 /// Returns the job's record, and the members that have already opened links to us.
@@ -128,10 +132,10 @@ impl Lobby<'_> {
 
     async fn look(&self) -> Result<Option<Arc<Record>>, Setback> {
         let me = &self.phone.identity.me;
-        let stored = self.registry.record().await?;
-        if let Some(record) = &stored.record {
+        let stored = self.registry.peek_record().await?;
+        if let Some(record) = &stored {
             if record.place_of(me.incarnation).is_some() {
-                return Ok(stored.record);
+                return Ok(stored);
             }
             let members = shuffled(record, me).into_iter().take(MEMBERS_TRIED).collect();
             if let Some(joined) = first_answer(members, |member| self.join(member)).await {
@@ -147,7 +151,7 @@ impl Lobby<'_> {
                     return Ok(Some(record));
                 }
                 // The host may have left because the job has been founded.
-                if self.registry.record().await?.version != stored.version {
+                if !is_same_ring(&self.registry.peek_record().await?, &stored) {
                     return Ok(None);
                 }
             }
@@ -212,18 +216,22 @@ impl Lobby<'_> {
         Ok(None)
     }
 
-    /// Waits a while for the hall to fill, and founds the job if it does.
-    async fn host(&self, stored: Stored) -> Result<Option<Arc<Record>>, Setback> {
+    /// Waits a while for the hall to fill, and founds the job if it does. No member of the `previous`
+    /// ring has answered.
+    async fn host(&self, previous: Option<Arc<Record>>) -> Result<Option<Arc<Record>>, Setback> {
         let (me, quorum) = (&self.phone.identity.me, self.config.quorum);
-        let previous = stored.record.as_deref();
         let (enrolled, candidates) = {
             let mut hall = self.hall.lock();
             hall.drop_the_gone(me, self.enrol_every);
             let enrolled = hall.enrol(me, self.holds.clone(), self.fingerprint, None);
-            (enrolled, hall.candidates(previous))
+            (enrolled, hall.candidates(previous.as_deref()))
         };
         if candidates.len() >= quorum.workers {
-            let record = found(&candidates, previous, quorum, random());
+            let stored = self.registry.record().await?;
+            if !is_same_ring(&stored.record, &previous) {
+                return Ok(None);
+            }
+            let record = found(&candidates, previous.as_deref(), quorum, random());
             let won = self.registry.swap_record(stored.version, &record).await?;
             return Ok(won.then(|| Arc::new(record)));
         }

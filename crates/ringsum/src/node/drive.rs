@@ -65,7 +65,7 @@ impl Node {
             Output::SwapStore { version, record } => self.spawn(|node| async move {
                 let swapped = node.registry.swap_record(version, &record).await;
                 failpoint::reach("swapped", record.start.step);
-                let swapped = swapped.map_err(|error| error.to_string());
+                let swapped = swapped.map(drop).map_err(|error| error.to_string());
                 node.update(|state, now| state.member.store_swapped(swapped, now));
             }),
             Output::Seek(record) => self.spawn(|node| async move { seek(&node, &record).await }),

@@ -17,24 +17,24 @@ pub struct Lineage {
 }
 
 impl Lineage {
-    /// A member of `parent` has written `record` over `version` of the store, which held `replaced`.
+    /// A member of `parent` has written `record` over `replaced`. It may have been `delayed` since
+    /// before the store's last restart.
     pub fn stored(
         &mut self,
         record: &Record,
         parent: RingId,
-        version: u64,
         replaced: Option<&Record>,
+        delayed: bool,
     ) {
         let replaced = replaced.map(|replaced| replaced.ring);
         let is_earlier = replaced.is_none_or(|ring| ring.number <= parent.number);
         promise!("one side", is_earlier, "a member of {parent:?} wrote over {replaced:?}");
         if record.ring != parent {
             self.parents.insert(record.ring, parent);
-            *self.restorations.entry(parent).or_default() += usize::from(replaced != Some(parent));
+            *self.restorations.entry(parent).or_default() +=
+                usize::from(delayed || record.restored);
         } else if self.parents.values().any(|&ended| ended == parent) {
-            // A write that was delayed goes through only if the store has used its version again.
-            let is_reused = version == 0 || replaced.is_some_and(|r| self.was_brought_back(r));
-            promise!("one side", is_reused, "{parent:?} was put back over a successor");
+            promise!("one side", delayed, "{parent:?} was put back over a successor");
             self.bring_back(parent);
         }
     }

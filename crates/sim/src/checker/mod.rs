@@ -156,14 +156,6 @@ impl Checker {
         });
     }
 
-    /// Whether `record` is a rival to one that took effect, and an old store is to blame. That cannot
-    /// always be prevented, and nothing is promised afterwards.
-    pub fn is_excused_rival(&self, record: &Record) -> bool {
-        !self.records.contains_key(&record.ring)
-            && record.ring.number <= self.newest_record().ring.number
-            && self.lineage.is_clouded(record.ring)
-    }
-
     /// A worker acts on a record.
     pub fn entered(&mut self, record: &Arc<Record>) {
         let (ring, newest) = (record.ring, self.newest_record().ring);

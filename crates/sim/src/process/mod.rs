@@ -184,10 +184,6 @@ impl Process {
     }
 
     fn carry_out(&mut self, env: &mut Env) {
-        if env.checker.is_excused_rival(self.member.record()) {
-            env.stats.misled = 1;
-            return self.exit();
-        }
         while let Some(output) = self.member.poll() {
             match output {
                 Output::Send { to, message } => self.send(to, Packet::Protocol(message), env),

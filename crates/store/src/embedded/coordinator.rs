@@ -72,15 +72,16 @@ struct Table {
 
 impl Table {
     fn read(&self, key: &str) -> Arc<Entry> {
-        let missing = || Arc::new(Entry { version: self.missing_version, value: None });
+        let missing = || Arc::new(Entry { version: self.missing_version, writes: 0, value: None });
         self.entries.get(key).cloned().unwrap_or_else(missing)
     }
 
     fn write(&mut self, Write { key, over, version, value }: Write) -> bool {
-        let allowed = over == self.read(&key).version;
-        if allowed {
-            self.entries.insert(key, Arc::new(Entry { version, value: Some(value) }));
+        let held = self.read(&key);
+        if over == held.version {
+            let entry = Entry { version, writes: held.writes + 1, value: Some(value) };
+            self.entries.insert(key, Arc::new(entry));
         }
-        allowed
+        over == held.version
     }
 }

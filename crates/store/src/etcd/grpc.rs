@@ -16,7 +16,7 @@ use tonic_prost::ProstCodec;
 use super::{EtcdAccess, KEY_PREFIX, tls};
 use crate::StoreError;
 use crate::failover::{Dialer, Failure};
-use crate::url::{Scheme, Url};
+use crate::url::Url;
 
 /// How to dial the members.
 pub(super) struct Members {
@@ -25,8 +25,7 @@ pub(super) struct Members {
 
 impl Members {
     pub fn new(url: &Url, access: &EtcdAccess) -> Result<Self, StoreError> {
-        let tls = (url.scheme == Scheme::EtcdTls).then(|| tls::connector(access));
-        Ok(Self { tls: tls.transpose().map_err(StoreError::Denied)? })
+        Ok(Self { tls: tls::connector(url, access, b"h2")? })
     }
 }
 
@@ -43,7 +42,7 @@ impl Dialer for Members {
             None => member.connect().await,
             Some(connector) => {
                 let endpoint = endpoint.to_owned();
-                let connect = move |_| tls::connect(connector.clone(), endpoint.clone());
+                let connect = move |_| tls::connect_for_grpc(connector.clone(), endpoint.clone());
                 member.connect_with_connector(tower::service_fn(connect)).await
             }
         };

@@ -23,6 +23,9 @@ pub struct RangeResponse {
 
 #[derive(Clone, Message)]
 pub struct KeyValue {
+    /// Counts the writes of the key.
+    #[prost(uint64, tag = "4")]
+    pub version: u64,
     #[prost(bytes = "vec", tag = "5")]
     pub value: Vec<u8>,
 }

@@ -4,6 +4,7 @@ mod access;
 mod grpc;
 mod login;
 mod messages;
+mod roll_call;
 mod seal;
 mod tls;
 
@@ -16,6 +17,8 @@ use messages::{
     CREATE_REVISION, Compare, EQUAL, GREATER, LESS, PutRequest, RANGE, RangeRequest, RangeResponse,
     RequestOp, TXN, TxnRequest, TxnResponse, VALUE,
 };
+pub(crate) use roll_call::Process;
+use roll_call::RollCall;
 
 use crate::failover::{Answer, Failover};
 use crate::url::Url;
@@ -23,10 +26,11 @@ use crate::{Entry, StoreError, Write};
 
 /// All our keys start with this, so that an etcd role can be confined to them.
 const KEY_PREFIX: &str = "/ringsum/";
-const MISSING_VERSION: u64 = 0;
+pub(crate) const MISSING_VERSION: u64 = 0;
 
 pub(crate) struct Client {
     failover: Failover<grpc::Members>,
+    roll_call: RollCall,
     secret: Secret,
     user: login::User,
 }
@@ -35,6 +39,7 @@ impl Client {
     pub fn new(url: &Url, secret: &Secret, access: &EtcdAccess) -> Result<Self, StoreError> {
         Ok(Self {
             failover: Failover::new(url, grpc::Members::new(url, access)?),
+            roll_call: RollCall::new(url, access)?,
             secret: secret.clone(),
             user: login::User::new(access),
         })
@@ -44,15 +49,21 @@ impl Client {
         let request = RangeRequest { key: format!("{KEY_PREFIX}{key}") };
         let response: RangeResponse = self.ask(RANGE, &request).await?.value;
         let Some(found) = response.kvs.first() else {
-            return Ok(Entry { version: MISSING_VERSION, value: None });
+            return Ok(Entry { version: MISSING_VERSION, writes: 0, value: None });
         };
-        seal::unseal(&self.secret, key, &found.value).ok_or_else(|| {
+        let (version, value) = seal::unseal(&self.secret, key, &found.value).ok_or_else(|| {
             StoreError::Denied(format!(
                 "{} in etcd was written with a different secret, or has been altered: use the \
                  job's RINGSUM_SECRET, or for a new job a new name",
                 request.key
             ))
-        })
+        })?;
+        Ok(Entry { version, writes: found.version, value: Some(value.to_vec()) })
+    }
+
+    /// The processes of etcd that answer, up to the first that is one of those `sought`.
+    pub async fn roll_call(&self, sought: &[Process]) -> Vec<Process> {
+        self.roll_call.call(sought).await
     }
 
     pub async fn write(&self, write: &Write) -> Result<Answer<bool>, StoreError> {

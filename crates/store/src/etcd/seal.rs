@@ -5,7 +5,7 @@
 
 use ringsum_secure::{SIGNATURE_LEN, Secret};
 
-use crate::{Entry, Write};
+use crate::Write;
 
 pub(super) fn seal(secret: &Secret, write: &Write) -> Vec<u8> {
     // The version leads, big-endian, so that etcd can test it by comparing bytes.
@@ -14,12 +14,13 @@ pub(super) fn seal(secret: &Secret, write: &Write) -> Vec<u8> {
     sealed
 }
 
-/// Returns `None` unless a holder of the secret sealed this for this key.
-pub(super) fn unseal(secret: &Secret, key: &str, sealed: &[u8]) -> Option<Entry> {
+/// Returns the version and the value, if a holder of the secret sealed them for this key.
+pub(super) fn unseal<'a>(secret: &Secret, key: &str, sealed: &'a [u8]) -> Option<(u64, &'a [u8])> {
     let (body, signature) = sealed.split_last_chunk::<SIGNATURE_LEN>()?;
     let (version, value) = body.split_first_chunk()?;
-    let entry = || Entry { version: u64::from_be_bytes(*version), value: Some(value.to_vec()) };
-    secret.verify(&signed_bytes(key, body), signature).then(entry)
+    secret
+        .verify(&signed_bytes(key, body), signature)
+        .then_some((u64::from_be_bytes(*version), value))
 }
 
 fn signed_bytes(key: &str, body: &[u8]) -> Vec<u8> {
@@ -35,8 +36,7 @@ mod tests {
         let secret = Secret::new(Some("secret"));
         let write = Write { key: "ring".into(), over: 0, version: 7, value: b"members".into() };
         let sealed = seal(&secret, &write);
-        let entry = Entry { version: 7, value: Some(write.value) };
-        assert_eq!(unseal(&secret, "ring", &sealed), Some(entry));
+        assert_eq!(unseal(&secret, "ring", &sealed), Some((7, &write.value[..])));
         assert_eq!(unseal(&secret, "rung", &sealed), None);
         for index in 0..sealed.len() {
             let mut altered = sealed.clone();

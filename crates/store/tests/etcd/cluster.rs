@@ -47,9 +47,19 @@ impl Cluster {
         Some(self.folder.path().join(name))
     }
 
-    pub fn etcdctl(&self, arguments: &str) {
+    pub fn etcdctl(&self, arguments: &str) -> Vec<u8> {
         let output = self.try_etcdctl(0, arguments);
         assert!(output.status.success(), "etcdctl {arguments}: {output:?}");
+        output.stdout
+    }
+
+    /// Writes any bytes to a key, as an operator might.
+    pub fn put_by_hand(&self, key: &str, value: &[u8]) {
+        let file = self.folder.path().join("value");
+        fs::write(&file, value).unwrap();
+        let mut put =
+            self.command(&format!("etcdctl --endpoints {} put {key}", self.client_url(0)));
+        assert!(put.stdin(fs::File::open(file).unwrap()).output().unwrap().status.success());
     }
 
     /// Waits until there is a leader.
@@ -80,11 +90,24 @@ impl Cluster {
     }
 
     pub fn restart_with_empty_disks(&mut self) {
+        self.destroy_members();
+        self.start_members();
+    }
+
+    /// Starts again from what `etcdctl snapshot save` wrote, as the very same cluster.
+    pub fn restart_from(&mut self, snapshot: &str) {
+        self.destroy_members();
+        for member in 0..3 {
+            self.etcdctl(&format!("snapshot restore {snapshot} {}", self.membership(member)));
+        }
+        self.start_members();
+    }
+
+    fn destroy_members(&mut self) {
         for member in 0..3 {
             self.kill(member);
             fs::remove_dir_all(self.folder.path().join(format!("m{member}.etcd"))).unwrap();
         }
-        self.start_members();
     }
 
     fn start(tls: bool) -> Self {
@@ -103,19 +126,29 @@ impl Cluster {
 
     fn start_members(&mut self) {
         self.members = (0..3).map(|member| self.spawn(member)).collect();
+        self.wait_for_all();
+    }
+
+    pub fn wait_for_all(&self) {
         wait_until(|| (0..3).all(|m| self.try_etcdctl(m, "endpoint health").status.success()));
     }
 
+    fn peer_url(&self, member: usize) -> String {
+        format!("http://{}:{}", self.ip, FIRST_PEER_PORT + member)
+    }
+
+    fn membership(&self, member: usize) -> String {
+        let all = [0, 1, 2].map(|m| format!("m{m}={}", self.peer_url(m))).join(",");
+        let own = self.peer_url(member);
+        format!("--name m{member} --initial-cluster {all} --initial-advertise-peer-urls {own}")
+    }
+
     fn spawn(&self, member: usize) -> Child {
-        let peer = |member: usize| format!("http://{}:{}", self.ip, FIRST_PEER_PORT + member);
-        let (own, client) = (peer(member), self.client_url(member));
+        let (peer, client) = (self.peer_url(member), self.client_url(member));
         let mut line = format!(
-            "etcd --logger zap --name m{member} --initial-cluster m0={},m1={},m2={} \
-             --listen-peer-urls {own} --initial-advertise-peer-urls {own} \
+            "etcd --logger zap {} --listen-peer-urls {peer} \
              --listen-client-urls {client} --advertise-client-urls {client}",
-            peer(0),
-            peer(1),
-            peer(2),
+            self.membership(member),
         );
         if self.tls {
             line += " --cert-file server.crt --key-file server.key";

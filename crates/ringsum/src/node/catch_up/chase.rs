@@ -171,7 +171,7 @@ impl Chase<'_> {
 
     /// Nobody of the ring that we know answers, but there may be a later one.
     async fn ask_store(&mut self, record: &Record) -> Result<bool, Error> {
-        let stored = self.node.registry.record().await.ok().and_then(|stored| stored.record);
+        let stored = self.node.registry.peek_record().await.ok().flatten();
         let later = stored.filter(|s| s.run == record.run && s.ring.number > record.ring.number);
         if let Some(later) = later {
             seek(self.node, &later).await;

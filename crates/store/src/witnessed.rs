@@ -1,0 +1,124 @@
+//! A value that says so if the store may have come back with an old copy of it.
+//!
+//! A process cannot tell an old disk from a current one. So the value names its *witnesses*: the
+//! processes of etcd that were running before it was written. While one of them still runs, etcd has
+//! not been restored from a backup. Once none does, the value is *doubtful* until it is next swapped.
+//! The embedded coordinator has no disk, and needs no witnesses.
+
+use serde::{Deserialize, Serialize};
+
+use crate::etcd::{self, Process};
+use crate::{Client, Entry, Store, StoreError};
+
+/// Enough for a cluster of seven whose members have each restarted once.
+const WITNESSES_KEPT: usize = 14;
+/// A read may have to write, and others may be doing the same.
+const READ_TRIES: usize = 8;
+
+/// One key of a [`Store`]. It must be read and written only through this.
+pub struct Witnessed<'a> {
+    pub(crate) store: &'a Store,
+    pub(crate) key: &'a str,
+}
+
+/// What a [`Witnessed`] key holds.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Reading {
+    /// For [`Witnessed::swap`].
+    pub version: u64,
+    /// `None` if nothing has been swapped in, or the store has lost it.
+    pub value: Option<Vec<u8>>,
+    /// The store may have held a later value, and lost it.
+    pub is_doubtful: bool,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct Envelope {
+    /// The latest first. None, if the store does not say which processes it has.
+    witnesses: Vec<Process>,
+    /// What [`Entry::writes`] must be. It is not, if someone has put this value back by hand.
+    writes: u64,
+    is_doubtful: bool,
+    #[serde(with = "serde_bytes")]
+    value: Option<Vec<u8>>,
+}
+
+impl Witnessed<'_> {
+    /// The value, doubtful or not. This is cheap, and writes nothing.
+    pub async fn peek(&self) -> Result<Option<Vec<u8>>, StoreError> {
+        Ok(self.open().await?.1.value)
+    }
+
+    /// The value, and whether it can be relied on.
+    pub async fn read(&self) -> Result<Reading, StoreError> {
+        for _ in 0..READ_TRIES {
+            let (entry, mut envelope) = self.open().await?;
+            if !self.amend(&entry, &mut envelope).await? {
+                let Envelope { value, is_doubtful, .. } = envelope;
+                return Ok(Reading { version: entry.version, value, is_doubtful });
+            }
+            self.write(&entry, envelope).await?;
+        }
+        Err(StoreError::Unreachable(format!("{} keeps changing in {}", self.key, self.store.url)))
+    }
+
+    /// Like [`Store::swap`]. The store may have been restored since `version` was read, so only a
+    /// later [`read`](Self::read) shows that the value that this replaced was the latest.
+    pub async fn swap(&self, version: u64, value: &[u8]) -> Result<bool, StoreError> {
+        let (entry, envelope) = self.open().await?;
+        if entry.version != version || entry.writes != envelope.writes {
+            return Ok(false);
+        }
+        let value = Some(value.to_vec());
+        self.write(&entry, Envelope { value, is_doubtful: false, ..envelope }).await
+    }
+
+    /// Brings the witnesses and the doubt up to date. Returns whether the envelope must be written.
+    async fn amend(&self, entry: &Entry, envelope: &mut Envelope) -> Result<bool, StoreError> {
+        let Client::Etcd(etcd) = &self.store.client else { return Ok(false) };
+        let known = &envelope.witnesses;
+        let present = etcd.roll_call(known).await;
+        if present.is_empty() && !known.is_empty() {
+            return Err(self.nobody_present());
+        }
+        let is_witnessed = present.is_empty() || present.iter().any(|p| known.contains(p));
+        // A missing key is given a version of its own, or a write that was delayed could find it
+        // missing once more.
+        if !is_witnessed
+            || entry.version == etcd::MISSING_VERSION
+            || entry.writes != envelope.writes
+        {
+            (envelope.witnesses, envelope.is_doubtful) = (present, true);
+            return Ok(true);
+        }
+
+        let new = Vec::from_iter(present.into_iter().filter(|process| !known.contains(process)));
+        // They belong to the same cluster only if a witness has outlived their start.
+        if new.is_empty() || !etcd.roll_call(known).await.iter().any(|p| known.contains(p)) {
+            return Ok(false);
+        }
+        envelope.witnesses.splice(..0, new);
+        envelope.witnesses.truncate(WITNESSES_KEPT);
+        Ok(true)
+    }
+
+    async fn open(&self) -> Result<(Entry, Envelope), StoreError> {
+        let mut entry = self.store.read(self.key).await?;
+        let envelope = entry.value.take().map(|bytes| postcard::from_bytes(&bytes)).transpose();
+        Ok((entry, envelope.map_err(|_| StoreError::foreign(self.key))?.unwrap_or_default()))
+    }
+
+    async fn write(&self, over: &Entry, envelope: Envelope) -> Result<bool, StoreError> {
+        let envelope = Envelope { writes: over.writes.wrapping_add(1), ..envelope };
+        let bytes = postcard::to_stdvec(&envelope).expect("an envelope serializes");
+        self.store.swap(self.key, over.version, &bytes).await
+    }
+
+    fn nobody_present(&self) -> StoreError {
+        StoreError::Unreachable(format!(
+            "no member of {} that has a leader serves /metrics, so there is no telling whether it \
+             has been restored from a backup",
+            self.store.url
+        ))
+    }
+}

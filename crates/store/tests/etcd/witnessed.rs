@@ -1,0 +1,104 @@
+//! A witnessed key is in doubt whenever etcd may have come back old, and not after lesser faults.
+
+use ringsum_store::{EtcdAccess, Reading, Store};
+use rustix::process::Signal;
+
+use crate::cluster::Cluster;
+use crate::common::eventually;
+use crate::{open, open_plain};
+
+const KEY: &str = "ring";
+
+async fn read(store: &Store) -> Reading {
+    eventually(|| async { store.witnessed(KEY).read().await }).await.unwrap()
+}
+
+async fn write(store: &Store, value: &str) {
+    let version = read(store).await.version;
+    assert!(store.witnessed(KEY).swap(version, value.as_bytes()).await.unwrap());
+}
+
+/// The value, with a question mark if it is doubtful.
+async fn shown(store: &Store) -> String {
+    let Reading { value, is_doubtful, .. } = read(store).await;
+    String::from_utf8(value.unwrap_or_default()).unwrap() + if is_doubtful { "?" } else { "" }
+}
+
+#[tokio::test]
+async fn a_value_from_a_snapshot_is_doubtful_until_it_is_written_again() {
+    let mut etcd = Cluster::with_tls();
+    let [cacert, cert, key] = ["ca.crt", "client.crt", "client.key"].map(|name| etcd.file(name));
+    let access = EtcdAccess { cacert, cert, key, ..EtcdAccess::default() };
+    let store = open(&etcd.url(), &access);
+    write(&store, "old").await;
+    etcd.etcdctl("snapshot save backup");
+    write(&store, "new").await;
+    assert_eq!(shown(&store).await, "new");
+
+    etcd.restart_from("backup");
+    assert_eq!(shown(&store).await, "old?");
+    assert_eq!(shown(&open(&etcd.url(), &access)).await, "old?");
+    write(&store, "newer").await;
+    assert_eq!(shown(&store).await, "newer");
+}
+
+#[tokio::test]
+async fn a_swap_that_is_delayed_until_after_a_restore_leaves_a_doubtful_value() {
+    let mut etcd = Cluster::plain();
+    let store = open_plain(&etcd.url());
+    write(&store, "old").await;
+    let version = read(&store).await.version;
+    etcd.etcdctl("snapshot save backup");
+    write(&store, "new").await;
+
+    etcd.restart_from("backup");
+    let rival = open_plain(&etcd.url());
+    assert!(rival.witnessed(KEY).swap(version, b"rival").await.unwrap());
+    assert_eq!(shown(&rival).await, "rival?");
+}
+
+#[tokio::test]
+async fn a_value_that_is_put_back_by_hand_is_doubtful() {
+    let etcd = Cluster::plain();
+    let store = open_plain(&etcd.url());
+    write(&store, "old").await;
+    let version = read(&store).await.version;
+    let printed = etcd.etcdctl("get --print-value-only /ringsum/ring");
+    write(&store, "new").await;
+
+    etcd.put_by_hand("/ringsum/ring", printed.strip_suffix(b"\n").unwrap());
+    assert!(!store.witnessed(KEY).swap(version, b"rival").await.unwrap());
+    assert_eq!(shown(&store).await, "old?");
+}
+
+#[tokio::test]
+async fn a_key_that_was_missing_is_never_missing_in_the_same_way_again() {
+    let etcd = Cluster::plain();
+    let store = open_plain(&etcd.url());
+    let missing = read(&store).await;
+    write(&store, "later").await;
+    etcd.etcdctl("del /ringsum/ring");
+    assert!(!store.witnessed(KEY).swap(missing.version, b"delayed").await.unwrap());
+}
+
+#[tokio::test]
+async fn neither_elections_nor_restarts_of_one_member_at_a_time_cast_doubt() {
+    let mut etcd = Cluster::plain();
+    let store = open_plain(&etcd.url());
+    write(&store, "value").await;
+    let leader = etcd.leader();
+    etcd.signal(leader, Signal::STOP);
+    assert_eq!(shown(&store).await, "value");
+    etcd.signal(leader, Signal::CONT);
+
+    for member in 0..3 {
+        etcd.kill(member);
+        assert_eq!(shown(&store).await, "value");
+        etcd.restart(member);
+        etcd.wait_for_all();
+        // Each read begins with another member.
+        for _ in 0..3 {
+            assert_eq!(shown(&store).await, "value");
+        }
+    }
+}

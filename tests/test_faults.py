@@ -138,6 +138,26 @@ def test_the_job_survives_etcds_leader_and_a_worker_dying_together(tmp_path: Pat
     survive(replace(LOOPBACK, store=StoreKind.ETCD), ["kill-with-leader"] * 2, tmp_path)
 
 
+def test_the_job_goes_on_when_etcd_comes_back_old_and_a_worker_dies(tmp_path: Path) -> None:
+    survive(replace(LOOPBACK, store=StoreKind.ETCD), ["old-store"] * 2, tmp_path)
+
+
+@needs_root
+def test_a_stale_minority_is_not_misled_by_an_old_etcd_however_low_min_workers(
+    tmp_path: Path,
+) -> None:
+    survive(replace(LAB, store=StoreKind.ETCD, min_workers=2), ["misled-minority"], tmp_path)
+    assert NO_RESTORATION in (tmp_path / "log.txt").read_text()
+
+
+def test_etcd_that_has_only_lost_its_leader_still_lets_a_dead_majority_restart(
+    tmp_path: Path,
+) -> None:
+    survive(
+        replace(LOOPBACK, store=StoreKind.ETCD), ["kill-with-leader", "kill-majority"], tmp_path
+    )
+
+
 @needs_root
 @pytest.mark.parametrize(
     ("fault", "schedule"),

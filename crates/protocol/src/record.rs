@@ -4,6 +4,7 @@ use std::fmt;
 use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
 
 /// One life of a worker, from `join` to its end. A restarted worker draws a new one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -25,9 +26,8 @@ pub struct RingId {
     pub nonce: u32,
 }
 
-pub(crate) fn fingerprint(words: impl IntoIterator<Item = u64>) -> u32 {
-    let mix = |hash: u64, word: u64| (hash ^ word).wrapping_mul(0x9e37_79b9_7f4a_7c15);
-    (words.into_iter().fold(0, mix) >> 32) as u32
+pub(crate) fn fingerprint<const N: usize>(words: [u64; N]) -> u32 {
+    xxh3_64(words.map(u64::to_le_bytes).as_flattened()) as u32
 }
 
 /// One ring's one try at a turn.

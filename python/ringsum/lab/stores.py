@@ -1,6 +1,7 @@
 """The store that a launched job uses: the embedded coordinator, or three real etcd members."""
 
 import json
+import shutil
 import socket
 import sys
 import time
@@ -8,6 +9,7 @@ from abc import ABC, abstractmethod
 from collections import deque
 from enum import Enum
 from http.client import HTTPConnection, HTTPException
+from pathlib import Path
 from typing import Any
 
 from ringsum.lab.errors import LabError, find_program
@@ -74,13 +76,14 @@ class EtcdStore(Store):
         peers = {n: f"http://{site.address(n)}:{site.reserve_port(n)}" for n in self.HOSTS}
         self.url = "etcd://" + ",".join(self._clients.values())
         self.members = {}
-        for name in self.HOSTS:
+        self._disks = [site.supervisor.directory / name for name in self.HOSTS]
+        for name, disk in zip(self.HOSTS, self._disks, strict=True):
             command = [
                 etcd,
                 f"--name={name}",
                 # With its default logger, etcd 3.4 crashes on a warning that a busy machine causes.
                 "--logger=zap",
-                f"--data-dir={site.supervisor.directory / name}",
+                f"--data-dir={disk}",
                 f"--listen-client-urls=http://{self._clients[name]}",
                 f"--advertise-client-urls=http://{self._clients[name]}",
                 f"--listen-peer-urls={peers[name]}",
@@ -102,6 +105,23 @@ class EtcdStore(Store):
                 return member
         return None
 
+    def back_up(self) -> None:
+        """Copies every member's disk at one instant, without restarting any."""
+        for member in self.members.values():
+            member.pause()
+        for disk in self._disks:
+            _replace_folder(disk.with_suffix(".backup"), disk)
+        for member in self.members.values():
+            member.resume()
+
+    def restore(self) -> None:
+        """Restarts every member with the disk that it had at the last `back_up`."""
+        for member in self.members.values():
+            member.kill()
+        for disk in self._disks:
+            _replace_folder(disk, disk.with_suffix(".backup"))
+        self.start()
+
     def _status(self, name: str) -> dict[str, Any]:
         connection = HTTPConnection(self._clients[name], timeout=1.0)
         try:
@@ -112,6 +132,11 @@ class EtcdStore(Store):
             return {}
         finally:
             connection.close()
+
+
+def _replace_folder(folder: Path, source: Path) -> None:
+    shutil.rmtree(folder, ignore_errors=True)
+    shutil.copytree(source, folder)
 
 
 class StoreKind(str, Enum):

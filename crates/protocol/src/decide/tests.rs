@@ -311,6 +311,16 @@ fn gifts_from_different_workers_give_the_heir_different_accounts() {
 }
 
 #[test]
+fn two_gifts_from_one_worker_never_cancel() {
+    let (unused, ring) = (Account::default(), RingId { number: 1, nonce: 0 });
+    for (giver, turn) in (0..64).flat_map(|giver| (0..64).map(move |turn| (giver, turn))) {
+        let used = Account { counted: Some(Attempt { ring, turn, step: turn }), gifts: 0 };
+        let [first, second] = [used, unused].map(|gift| gift.tag(Incarnation(giver)));
+        assert_ne!(unused.with_gift(first).with_gift(second), unused);
+    }
+}
+
+#[test]
 fn the_only_level_member_stays_even_if_it_was_idle() {
     let ring = Stopped::new(2, 1).reporting(&[Progress::Partial]).accusing(0, 1, Fault::Gone);
     let mut ring = ring.admitting(candidate("b", 10, &[]));

@@ -223,9 +223,43 @@ def kill_in_outage(scene: Scene) -> None:
     scene.linger(scene.job.outage)
 
 
+def _etcd(scene: Scene) -> EtcdStore:
+    assert isinstance(scene.fleet.store, EtcdStore)
+    return scene.fleet.store
+
+
+def restore_old_store(scene: Scene) -> None:
+    """etcd comes back with the ring before this one, and then a worker dies."""
+    _etcd(scene).back_up()
+    scene.pick_worker().restart()
+    scene.until_whole()
+    _etcd(scene).restore()
+    scene.linger(1.0)
+    scene.struck = time.time()
+    kill(scene)
+
+
+def mislead_minority(scene: Scene) -> None:
+    """A minority misses a change of ring, and etcd comes back to tell it that there was none."""
+    _etcd(scene).back_up()
+    minority = scene.pick(scene.spare)
+    stale = [scene.fleet.workers[name] for name in minority]
+    rest = [scene.fleet.workers[name] for name in scene.others(minority)]
+    for worker in stale:
+        worker.pause()
+    scene.fleet.network.cut(minority, scene.others(minority))
+    scene.until_steps()
+    # They would put the right record back.
+    for worker in rest:
+        worker.pause()
+    _etcd(scene).restore()
+    for worker in stale:
+        worker.resume()
+    time.sleep(3 * scene.job.patience)
+
+
 def kill_with_leader(scene: Scene) -> None:
-    store = scene.fleet.store
-    assert isinstance(store, EtcdStore)
+    store = _etcd(scene)
     while (leader := store.leader()) is None:
         scene.until_steps()
     scene.struck = time.time()
@@ -278,6 +312,8 @@ FAULTS = {
     "store-outage": Fault(store_outage, Promise.REMOVES_NOBODY),
     "kill-in-outage": Fault(kill_in_outage, Promise.MAY_STALL),
     "kill-with-leader": Fault(kill_with_leader, within=8, needs_etcd=True),
+    "old-store": Fault(restore_old_store, needs_etcd=True),
+    "misled-minority": Fault(mislead_minority, Promise.MAY_STALL, needs_lab=True, needs_etcd=True),
     "intruder": Fault(intrude, Promise.REMOVES_NOBODY),
     "storm": Fault(storm),
 }

@@ -4,7 +4,7 @@ use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use ringsum_protocol::{Account, Incarnation, Record, Worker};
+use ringsum_protocol::{Account, Incarnation, Record, Stored, Worker};
 use ringsum_secure::{Secret, random};
 use ringsum_store::StoreError;
 
@@ -43,8 +43,9 @@ impl Observer {
 
     pub async fn look(&self) -> Result<Status, StoreError> {
         let mut status = Status::default();
-        if let Some(record) = self.registry.peek_record().await? {
-            status.ring = Some(view(&record));
+        let Stored { record, is_doubtful, .. } = self.registry.inspect_record().await?;
+        if let Some(record) = record {
+            status.ring = Some(view(&record, is_doubtful));
             let last = self.contact.lock().take();
             let last = last.filter(|last| record.place_of(last.incarnation).is_some());
             let others = shuffled(&record, &self.phone.identity.me).into_iter();
@@ -87,7 +88,7 @@ impl Observer {
     }
 }
 
-fn view(record: &Record) -> RingView {
+fn view(record: &Record, is_doubtful: bool) -> RingView {
     let members = record.members.iter().map(|seat| {
         let Worker { name, rack, address, .. } = seat.worker.clone();
         MemberView { name, rack, address, slow: seat.slow }
@@ -111,6 +112,7 @@ fn view(record: &Record) -> RingView {
     });
     RingView {
         number: record.ring.number,
+        is_doubtful,
         workers: record.quorum.workers,
         min_workers: record.quorum.min_workers,
         members: members.collect(),

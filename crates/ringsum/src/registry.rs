@@ -21,15 +21,25 @@ impl Registry {
         Ok(Self { store: Store::open(url, secret)?, ring_key, lobby_key })
     }
 
-    /// The record, as a hint of whom to ask. It may be an old one.
+    /// The record, as a hint of whom to ask. It may be an old one. This costs etcd least.
     pub async fn peek_record(&self) -> Result<Option<Arc<Record>>, StoreError> {
         decode(&self.ring_key, self.store.witnessed(&self.ring_key).peek().await?)
     }
 
-    /// The record, for one who may write the next. This costs etcd more.
+    /// The record and whether it is doubtful, for one who must write nothing.
+    pub async fn inspect_record(&self) -> Result<Stored, StoreError> {
+        self.stored(self.store.witnessed(&self.ring_key).inspect().await?)
+    }
+
+    /// The record, for one who may write the next.
     pub async fn record(&self) -> Result<Stored, StoreError> {
-        let Reading { version, value, is_doubtful } =
-            self.store.witnessed(&self.ring_key).read().await?;
+        self.stored(self.store.witnessed(&self.ring_key).read().await?)
+    }
+
+    fn stored(
+        &self,
+        Reading { version, value, is_doubtful }: Reading,
+    ) -> Result<Stored, StoreError> {
         Ok(Stored { version, record: decode(&self.ring_key, value)?, is_doubtful })
     }
 

@@ -21,6 +21,7 @@ pub struct Status {
 #[derive(Serialize)]
 pub struct RingView {
     pub number: u32,
+    pub is_doubtful: bool,
     pub workers: usize,
     pub min_workers: usize,
     pub members: Vec<MemberView>,

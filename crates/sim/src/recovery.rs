@@ -149,7 +149,7 @@ impl World {
 
     /// Nor if the store has lost the record, and enough members are dead to have gone on without
     /// the rest. Nor if the living are split between rival successors, and either some member has
-    /// died or the store lost the record before each. In both cases they must say that they refuse.
+    /// died or the store could vouch for neither. In both cases they must say that they refuse.
     fn cannot_restore(&self) -> bool {
         let record = self.known_record();
         let living = Vec::from_iter(self.living(record));
@@ -163,7 +163,7 @@ impl World {
 
         let backed = living.iter().filter_map(|member| Some(member.successor()?.ring));
         let is_split = BTreeSet::from_iter(backed).len() > 1;
-        let lost_twice = self.env.checker.lineage.was_restored_twice(record.ring);
+        let lost_twice = self.env.checker.lineage.was_doubted_twice(record.ring);
         let is_hopeless =
             (is_lost && some_died && outnumbered) || (is_split && (some_died || lost_twice));
         is_hopeless && living.iter().all(|member| member.blocked().is_some())

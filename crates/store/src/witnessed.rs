@@ -34,7 +34,7 @@ pub struct Reading {
 
 #[derive(Default, Serialize, Deserialize)]
 struct Envelope {
-    /// The latest first. None, if the store does not say which processes it has.
+    /// The latest first.
     witnesses: Vec<Process>,
     /// What [`Entry::writes`] must be. It is not, if someone has put this value back by hand.
     writes: u64,
@@ -43,21 +43,44 @@ struct Envelope {
     value: Option<Vec<u8>>,
 }
 
+impl Envelope {
+    fn into_reading(self, entry: &Entry, check: Check) -> Reading {
+        let is_doubtful = self.is_doubtful || check == Check::Unanswered;
+        Reading { version: entry.version, value: self.value, is_doubtful }
+    }
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Check {
+    Unchanged,
+    /// The envelope must be written back.
+    Amended,
+    /// No process of etcd says when it started. The doubt lasts only as long as that does.
+    Unanswered,
+}
+
 impl Witnessed<'_> {
     /// The value, doubtful or not. This is cheap, and writes nothing.
     pub async fn peek(&self) -> Result<Option<Vec<u8>>, StoreError> {
         Ok(self.open().await?.1.value)
     }
 
-    /// The value, and whether it can be relied on.
+    /// The value, and whether it can be relied on. This writes nothing, so its version is no ground
+    /// for a swap.
+    pub async fn inspect(&self) -> Result<Reading, StoreError> {
+        let (entry, mut envelope) = self.open().await?;
+        let check = self.check(&entry, &mut envelope).await;
+        Ok(envelope.into_reading(&entry, check))
+    }
+
+    /// The value, whether it can be relied on, and a version to swap.
     pub async fn read(&self) -> Result<Reading, StoreError> {
         for _ in 0..READ_TRIES {
             let (entry, mut envelope) = self.open().await?;
-            if !self.amend(&entry, &mut envelope).await? {
-                let Envelope { value, is_doubtful, .. } = envelope;
-                return Ok(Reading { version: entry.version, value, is_doubtful });
+            match self.check(&entry, &mut envelope).await {
+                Check::Amended => _ = self.write(&entry, envelope).await?,
+                check => return Ok(envelope.into_reading(&entry, check)),
             }
-            self.write(&entry, envelope).await?;
         }
         Err(StoreError::Unreachable(format!("{} keeps changing in {}", self.key, self.store.url)))
     }
@@ -73,33 +96,31 @@ impl Witnessed<'_> {
         self.write(&entry, Envelope { value, is_doubtful: false, ..envelope }).await
     }
 
-    /// Brings the witnesses and the doubt up to date. Returns whether the envelope must be written.
-    async fn amend(&self, entry: &Entry, envelope: &mut Envelope) -> Result<bool, StoreError> {
-        let Client::Etcd(etcd) = &self.store.client else { return Ok(false) };
+    /// Brings the witnesses and the doubt up to date.
+    async fn check(&self, entry: &Entry, envelope: &mut Envelope) -> Check {
+        let Client::Etcd(etcd) = &self.store.client else { return Check::Unchanged };
         let known = &envelope.witnesses;
         let present = etcd.roll_call(known).await;
-        if present.is_empty() && !known.is_empty() {
-            return Err(self.nobody_present());
-        }
-        let is_witnessed = present.is_empty() || present.iter().any(|p| known.contains(p));
+        let witnesses_are_gone = !present.is_empty() && !present.iter().any(|p| known.contains(p));
         // A missing key is given a version of its own, or a write that was delayed could find it
         // missing once more.
-        if !is_witnessed
-            || entry.version == etcd::MISSING_VERSION
-            || entry.writes != envelope.writes
-        {
+        let is_missing = entry.version == etcd::MISSING_VERSION;
+        if witnesses_are_gone || is_missing || entry.writes != envelope.writes {
             (envelope.witnesses, envelope.is_doubtful) = (present, true);
-            return Ok(true);
+            return Check::Amended;
+        }
+        if present.is_empty() {
+            return Check::Unanswered;
         }
 
         let new = Vec::from_iter(present.into_iter().filter(|process| !known.contains(process)));
         // They belong to the same cluster only if a witness has outlived their start.
         if new.is_empty() || !etcd.roll_call(known).await.iter().any(|p| known.contains(p)) {
-            return Ok(false);
+            return Check::Unchanged;
         }
         envelope.witnesses.splice(..0, new);
         envelope.witnesses.truncate(WITNESSES_KEPT);
-        Ok(true)
+        Check::Amended
     }
 
     async fn open(&self) -> Result<(Entry, Envelope), StoreError> {
@@ -112,13 +133,5 @@ impl Witnessed<'_> {
         let envelope = Envelope { writes: over.writes.wrapping_add(1), ..envelope };
         let bytes = postcard::to_stdvec(&envelope).expect("an envelope serializes");
         self.store.swap(self.key, over.version, &bytes).await
-    }
-
-    fn nobody_present(&self) -> StoreError {
-        StoreError::Unreachable(format!(
-            "no member of {} that has a leader serves /metrics, so there is no telling whether it \
-             has been restored from a backup",
-            self.store.url
-        ))
     }
 }

@@ -70,6 +70,13 @@ def _missing(lobby: Lobby) -> list[str]:
 
 def of_ring(ring: Ring, pulse: Pulse) -> list[Finding]:
     found = [*_of_step(pulse), *_of_pace(ring, pulse), *_of_absent(ring), *_of_write_offs(ring)]
+    if ring.is_doubtful:
+        text = "etcd may have come back old, so the next change of ring needs a live majority"
+        fix = (
+            "After a restart of etcd this passes within a few steps. If it stays, give "
+            "RINGSUM_COORDINATOR client addresses at which etcd also serves /metrics."
+        )
+        found.append(Finding(Cause.DOUBT, text, fix))
     return sorted(found, key=lambda finding: list(Cause).index(finding.cause))
 
 

@@ -27,6 +27,7 @@ class Cause(str, Enum):
     LEFT_OUT = "left out"
     NETWORK = "network"
     WRITE_OFF = "write-off"
+    DOUBT = "doubt"
 
 
 @dataclass(frozen=True)
@@ -76,6 +77,8 @@ class Ring:
     members: list[Member]
     absent: list[Absentee]
     write_offs: list[WriteOff]
+    is_doubtful: bool = False
+    """etcd cannot show that it has not been restored from a backup since this was written."""
 
 
 @dataclass(frozen=True)

@@ -10,8 +10,8 @@ use super::promise;
 pub struct Lineage {
     /// For each successor that has been written, its parent.
     parents: BTreeMap<RingId, RingId>,
-    /// How many successors to each ring were written to a store that had lost it.
-    restorations: BTreeMap<RingId, usize>,
+    /// Successors that were written to a store that had lost their parent, or come back old.
+    restored: BTreeSet<RingId>,
     /// Records that the store has held again, after it had held a later one.
     brought_back: BTreeSet<RingId>,
 }
@@ -31,8 +31,7 @@ impl Lineage {
         promise!("one side", is_earlier, "a member of {parent:?} wrote over {replaced:?}");
         if record.ring != parent {
             self.parents.insert(record.ring, parent);
-            *self.restorations.entry(parent).or_default() +=
-                usize::from(delayed || record.restored);
+            self.restored.extend((delayed || record.restored).then_some(record.ring));
         } else if self.parents.values().any(|&ended| ended == parent) {
             promise!("one side", delayed, "{parent:?} was put back over a successor");
             self.bring_back(parent);
@@ -56,7 +55,9 @@ impl Lineage {
         })
     }
 
-    pub fn was_restored_twice(&self, ring: RingId) -> bool {
-        self.restorations.get(&ring).is_some_and(|&count| count > 1)
+    /// Whether two successors to `ring` have each been held by a store that could not vouch for it.
+    pub fn was_doubted_twice(&self, ring: RingId) -> bool {
+        let doubted = self.restored.union(&self.brought_back);
+        doubted.filter(|successor| self.parents.get(successor) == Some(&ring)).count() > 1
     }
 }

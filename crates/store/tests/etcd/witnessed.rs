@@ -2,6 +2,8 @@
 
 use ringsum_store::{EtcdAccess, Reading, Store};
 use rustix::process::Signal;
+use tokio::io::copy_bidirectional;
+use tokio::net::{TcpListener, TcpStream};
 
 use crate::cluster::Cluster;
 use crate::common::eventually;
@@ -36,6 +38,9 @@ async fn a_value_from_a_snapshot_is_doubtful_until_it_is_written_again() {
     assert_eq!(shown(&store).await, "new");
 
     etcd.restart_from("backup");
+    assert!(
+        eventually(|| async { store.witnessed(KEY).inspect().await }).await.unwrap().is_doubtful
+    );
     assert_eq!(shown(&store).await, "old?");
     assert_eq!(shown(&open(&etcd.url(), &access)).await, "old?");
     write(&store, "newer").await;
@@ -101,4 +106,29 @@ async fn neither_elections_nor_restarts_of_one_member_at_a_time_cast_doubt() {
             assert_eq!(shown(&store).await, "value");
         }
     }
+}
+
+#[tokio::test]
+async fn a_value_is_doubtful_for_as_long_as_etcd_serves_no_metrics() {
+    let etcd = Cluster::plain();
+    let endpoint = etcd.url_of(&[0]).replace("etcd://", "");
+    let proxy = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let grpc_only = open_plain(&format!("etcd://{}", proxy.local_addr().unwrap()));
+    tokio::spawn(async move {
+        while let Ok((mut client, _)) = proxy.accept().await {
+            let mut member = TcpStream::connect(&endpoint).await.unwrap();
+            tokio::spawn(async move {
+                let mut start = [0];
+                if client.peek(&mut start).await.is_ok() && start != *b"G" {
+                    _ = copy_bidirectional(&mut client, &mut member).await;
+                }
+            });
+        }
+    });
+
+    let direct = open_plain(&etcd.url());
+    write(&direct, "first").await;
+    write(&grpc_only, "second").await;
+    assert_eq!(shown(&grpc_only).await, "second?");
+    assert_eq!(shown(&direct).await, "second");
 }

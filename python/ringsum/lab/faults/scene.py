@@ -184,7 +184,8 @@ class Scene:
         # Threads stay in the namespace in which they were started.
         with next(iter(store.members.values())).on_its_host(), suppress(ConnectionError):
             observer = _core.Observer(store.url, self.fleet.env["RINGSUM_JOB"], self.fleet.secret)
-            return json.loads(observer.look())["ring"] is not None
+            ring = json.loads(observer.look())["ring"]
+            return ring is not None and not ring["is_doubtful"]
         return False
 
     def _withdraw_orders(self) -> None:

@@ -7,7 +7,7 @@ use std::time::Duration;
 use ringsum_protocol::{Fault, Incarnation, Record, Stored};
 
 use crate::checker::promise;
-use crate::process::Packet;
+use crate::packet::Packet;
 use crate::store::Call;
 
 const MOST_PENDING: usize = 1 << 20;

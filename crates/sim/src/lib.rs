@@ -3,19 +3,24 @@
 //! A seed fixes a whole *schedule*: the job, every latency and every fault. A broken promise, or a
 //! failed assertion in the protocol itself, panics, and the same seed panics in the same way again.
 //!
+//! Each module knows only those below it:
+//!
+//! - `world`: one run. Its `nemesis` inflicts the faults, and `recovery` waits for the job to heal.
 //! - `process`: a worker, as a [`ringsum_protocol::Member`] inside a model of the runtime.
-//! - `env`, `network`, `store`, `agenda`: what lies between workers.
-//! - `scenario`, `nemesis`: what goes wrong.
-//! - `checker`, `recovery`: what must hold all the same.
+//! - `env`, `agenda`, `network`, `store`: what lies between workers.
+//! - `checker`: what must hold all the same.
+//! - `scenario`, `harm`, `packet`, `residual`, `routes`, `tokens`: plain data.
 
 mod agenda;
 mod checker;
 mod env;
-mod nemesis;
+mod harm;
 mod network;
+mod packet;
 mod process;
-mod recovery;
+mod residual;
 mod rng;
+mod routes;
 mod scenario;
 mod stats;
 mod store;
@@ -27,7 +32,7 @@ use std::ops::Range;
 use std::sync::Mutex;
 use std::{panic, thread};
 
-pub use nemesis::Harm;
+pub use harm::Harm;
 pub use stats::Stats;
 pub use trace::Trace;
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 use ringsum_plan::Schedule;
 use ringsum_protocol::{Quorum, Timing};
 
-use crate::nemesis::Harm;
+use crate::harm::Harm;
 use crate::rng::Rng;
 
 #[derive(Debug)]

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use crate::nemesis::Harm;
+use crate::harm::Harm;
 
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Stats {
@@ -18,6 +18,7 @@ pub struct Stats {
     pub replays: u64,
     pub hand_overs: u64,
     pub write_offs: u64,
+    /// Writes to a store that had lost the record, or could not vouch for it.
     pub restorations: u64,
     /// Runs that had to be restarted, since every member that held the latest step was dead.
     pub dead_ends: u64,

@@ -4,13 +4,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use ringsum_protocol::{Incarnation, Record, RingId, Stored};
+use ringsum_protocol::{Record, RingId, Stored};
 
-use crate::agenda::{Event, Input};
-use crate::env::{Env, Moment, host_of};
-use crate::network::{Fate, STORE};
 use crate::rng::Rng;
-use crate::trace::{Brief, note};
 
 #[derive(Default)]
 pub struct Store {
@@ -51,9 +47,25 @@ impl Store {
         Stored { version: self.version, record: self.record.clone(), is_doubtful: self.is_doubtful }
     }
 
+    pub fn write(&mut self, record: Arc<Record>, rng: &mut Rng) {
+        if !self.is_unwitnessed {
+            self.written.push(record.ring);
+        }
+        self.is_doubtful = false;
+        self.hold(Some(record), rng);
+    }
+
     fn hold(&mut self, record: Option<Arc<Record>>, rng: &mut Rng) {
         (self.version, self.record) = (rng.bits(), record.clone());
         self.backups.push(Backup { version: self.version, record });
+    }
+
+    pub fn is_at(&self, version: u64) -> bool {
+        self.version == version
+    }
+
+    pub fn is_unwitnessed(&self) -> bool {
+        self.is_unwitnessed
     }
 
     pub fn ring(&self) -> Option<RingId> {
@@ -74,9 +86,9 @@ impl Store {
 }
 
 pub struct Call {
-    operation: Operation,
+    pub operation: Operation,
     /// Its caller has been told that it failed, but it may still take effect.
-    abandoned: bool,
+    pub abandoned: bool,
 }
 
 pub enum Operation {
@@ -84,93 +96,4 @@ pub enum Operation {
     Swap { version: u64, record: Arc<Record>, parent: RingId },
     LookUp,
     Signpost(Arc<Record>),
-}
-
-impl Operation {
-    fn failure(&self) -> Option<Input> {
-        match self {
-            Self::Read => Some(Input::Read(Err("timed out".into()))),
-            Self::Swap { .. } => Some(Input::Swapped(Err("timed out".into()))),
-            Self::LookUp | Self::Signpost(_) => None,
-        }
-    }
-}
-
-impl Env {
-    pub fn reaches_store(&self, host: usize) -> bool {
-        self.now() >= self.store.down_until && self.network.connects(host, STORE, self.now())
-    }
-
-    pub fn call_store(&mut self, caller: Incarnation, operation: Operation) {
-        let now = self.now();
-        let arrives = match self.network.carry(host_of(caller), STORE, now, &mut self.rng) {
-            Fate::Arrives(at) | Fate::ArrivesTwice(_, at) => Some(at),
-            Fate::Lost => None,
-        };
-        let abandoned = arrives.is_none_or(|at| at > now + self.scenario.store_timeout);
-        if abandoned {
-            self.fail_call(caller, operation.failure());
-        }
-        if let Some(at) = arrives {
-            self.agenda.at(at, Event::Store(caller, Call { operation, abandoned }));
-        }
-    }
-
-    pub fn serve(&mut self, caller: Incarnation, Call { operation, abandoned }: Call) {
-        let (now, failure) = (self.now(), operation.failure());
-        let answer = if now < self.store.down_until { None } else { self.apply(operation) };
-        if abandoned {
-            return;
-        }
-        match (answer, self.network.carry(STORE, host_of(caller), now, &mut self.rng)) {
-            (Some(answer), Fate::Arrives(at) | Fate::ArrivesTwice(_, at)) => {
-                self.agenda.at(at, Event::Process(caller, answer));
-            }
-            _ => self.fail_call(caller, failure),
-        }
-    }
-
-    fn apply(&mut self, operation: Operation) -> Option<Input> {
-        match operation {
-            Operation::Read => Some(Input::Read(Ok(self.store.read(&mut self.rng)))),
-            Operation::Swap { version, record, parent } => {
-                if version == self.store.version {
-                    let Store { record: replaced, is_unwitnessed, .. } = &self.store;
-                    self.stats.restorations += u64::from(self.store.is_doubtful);
-                    self.checker.lineage.stored(
-                        &record,
-                        parent,
-                        replaced.as_deref(),
-                        *is_unwitnessed,
-                    );
-                    self.write_record(record);
-                    self.reached(Moment::Swap);
-                }
-                Some(Input::Swapped(Ok(())))
-            }
-            Operation::LookUp => self.store.look_up().map(Input::LookedUp),
-            Operation::Signpost(record) => {
-                self.store.signpost = Some(record);
-                None
-            }
-        }
-    }
-
-    pub fn write_record(&mut self, record: Arc<Record>) {
-        note!(self, "store: {}", Brief(&record));
-        self.stats.records += 1;
-        let store = &mut self.store;
-        if !store.is_unwitnessed {
-            store.written.push(record.ring);
-        }
-        store.is_doubtful = false;
-        store.hold(Some(record), &mut self.rng);
-    }
-
-    fn fail_call(&mut self, caller: Incarnation, failure: Option<Input>) {
-        if let Some(failure) = failure {
-            let delay = self.rng.up_to(self.scenario.store_timeout);
-            self.agenda.after(delay, Event::Process(caller, failure));
-        }
-    }
 }

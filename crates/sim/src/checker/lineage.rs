@@ -23,10 +23,9 @@ impl Lineage {
         &mut self,
         record: &Record,
         parent: RingId,
-        replaced: Option<&Record>,
+        replaced: Option<RingId>,
         delayed: bool,
     ) {
-        let replaced = replaced.map(|replaced| replaced.ring);
         let is_earlier = replaced.is_none_or(|ring| ring.number <= parent.number);
         promise!("one side", is_earlier, "a member of {parent:?} wrote over {replaced:?}");
         if record.ring != parent {

@@ -1,55 +1,18 @@
 //! One attempt's flow of tokens, along the routes of the production plan.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Range;
+use std::collections::BTreeMap;
 use std::rc::Rc;
 
-use ringsum_plan::{Plan, Route, Schedule};
-use ringsum_protocol::{Account, Attempt, Record, Summary, Verdict, Vote};
+use ringsum_plan::Route;
+use ringsum_protocol::{Account, Attempt, Summary, Verdict, Vote};
 
-use super::residual::Residual;
-use super::{Packet, Process};
+use super::Process;
 use crate::env::{Env, Moment};
+use crate::packet::{Label, Packet, Piece};
+use crate::residual::Residual;
 use crate::rng::mix;
+use crate::routes::LANES;
 use crate::tokens::{Contribution, Gradient, Outcome, Token};
-
-/// Only a few of a plan's chunks carry tokens in any one turn, which keeps runs cheap.
-const LANES: usize = 2;
-
-/// Every member's route for every chunk.
-pub struct Routes(Vec<Vec<Route>>);
-
-impl Routes {
-    pub fn new(record: &Record, schedule: Schedule, blocks: usize) -> Self {
-        let racks = Vec::from_iter(record.members.iter().map(|seat| seat.worker.rack.as_str()));
-        let result_len = |blocks: Range<usize>| blocks.len() * 3_000;
-        let plan = Plan::new(&racks, schedule, 2, blocks, &result_len);
-        Self((0..racks.len()).map(|member| plan.routes(member)).collect())
-    }
-
-    pub fn peers(&self, member: usize) -> BTreeSet<usize> {
-        let mut peers = BTreeSet::new();
-        for route in &self.0[member] {
-            peers.extend(route.children.iter().chain(&route.parent).map(|hop| hop.member));
-            peers.extend(route.result_to.iter().chain(&route.result_from));
-        }
-        peers
-    }
-
-    fn lane(&self, member: usize, turn: u64, lane: usize) -> &Route {
-        let routes = &self.0[member];
-        &routes[(turn as usize * LANES + lane) % routes.len()]
-    }
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Label {
-    Partial { lane: usize, from: usize },
-    Result { lane: usize },
-}
-
-/// `None` stands for bad input, which spoils every sum that it meets.
-pub type Piece = Option<Rc<[Token]>>;
 
 /// Pieces that have arrived, some of them for attempts that we have yet to begin.
 pub type Inbox = BTreeMap<(Attempt, Label), Piece>;

@@ -2,7 +2,6 @@
 
 mod exchange;
 mod rejoining;
-mod residual;
 mod trainer;
 
 use std::fmt;
@@ -11,33 +10,20 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ringsum_protocol::{
-    Attempt, Candidate, Commit, Fault, Incarnation, Member, Message, Output, Reason, Record,
-    Request, RingId, Worker,
+    Attempt, Commit, Fault, Incarnation, Member, Output, Reason, Record, Request, RingId, Worker,
 };
 
 use crate::agenda::{Event, Input};
 use crate::env::{Env, Moment, host_of};
+use crate::packet::Packet;
+use crate::residual::ResidualFile;
 use crate::store::Operation;
 use crate::tokens::{Name, Outcome};
 use crate::trace::{Trace, note};
-pub use exchange::Routes;
-use exchange::{Exchange, Inbox, Label, Piece};
-use rejoining::News;
-use residual::Residual;
-pub use residual::ResidualFile;
+use exchange::{Exchange, Inbox};
 use trainer::Trainer;
 
 const CHORES_EVERY: Duration = Duration::from_millis(300);
-
-#[derive(Clone, Debug)]
-pub enum Packet {
-    Protocol(Message),
-    Piece(Attempt, Label, Piece),
-    WantNews(u64),
-    News(News),
-    Admit(Candidate, RingId),
-    Gift(Residual),
-}
 
 pub struct Process {
     me: Worker,

@@ -1,26 +1,12 @@
 //! Coming and going: replaying missed turns, asking for a seat, and handing a residual over.
 
-use std::rc::Rc;
-use std::sync::Arc;
-
 use ringsum_protocol::{Candidate, Incarnation, Position, Record, Request};
 
-use super::residual::Residual;
-use super::{Packet, Process};
+use super::Process;
 use crate::env::Env;
+use crate::packet::{News, Packet};
+use crate::residual::Residual;
 use crate::store::Operation;
-use crate::tokens::Outcome;
-
-/// What a member can tell a worker that is behind.
-#[derive(Clone, Debug)]
-pub struct News {
-    record: Arc<Record>,
-    /// The turns since the one that was asked for, if the member still has them all.
-    turns: Vec<Rc<Outcome>>,
-    /// Where a copy of its model stands.
-    model: Position,
-    stalled: bool,
-}
 
 impl Process {
     fn is_behind(&self) -> bool {

@@ -5,9 +5,10 @@ use std::time::Duration;
 
 use ringsum_protocol::{Reason, Request};
 
-use super::{Process, ResidualFile};
+use super::Process;
 use crate::agenda::{Event, Input, Order};
 use crate::env::{Env, host_of};
+use crate::residual::ResidualFile;
 use crate::tokens::{Gradient, Outcome};
 
 #[derive(Default)]

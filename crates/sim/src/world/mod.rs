@@ -1,5 +1,8 @@
 //! One run: processes start and die, events are handled in order, and the job is founded.
 
+mod nemesis;
+mod recovery;
+
 use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::Arc;
@@ -9,21 +12,21 @@ use ringsum_protocol::{Candidate, Fault, Incarnation, Record, Worker, found};
 
 use crate::agenda::{Event, Input};
 use crate::env::{Env, host_of};
-use crate::nemesis::Nemesis;
 use crate::process::Process;
-use crate::recovery::Act;
 use crate::stats::Stats;
 use crate::tokens::Name;
 use crate::trace::{Trace, note};
+use nemesis::Nemesis;
+use recovery::Act;
 
 const START_AGAIN: Duration = Duration::from_millis(200);
 
 pub struct World {
-    pub env: Env,
+    env: Env,
     /// By host.
-    pub processes: BTreeMap<usize, Box<Process>>,
-    pub nemesis: Nemesis,
-    pub act: Act,
+    processes: BTreeMap<usize, Box<Process>>,
+    nemesis: Nemesis,
+    act: Act,
 }
 
 impl World {
@@ -56,7 +59,7 @@ impl World {
         }
     }
 
-    pub fn hand_to(&mut self, to: Incarnation, input: Input) {
+    fn hand_to(&mut self, to: Incarnation, input: Input) {
         let (env, host) = (&mut self.env, host_of(to));
         let Some(process) = self.processes.get_mut(&host).filter(|process| process.id() == to)
         else {
@@ -74,7 +77,7 @@ impl World {
         }
     }
 
-    pub fn kill(&mut self, host: usize) {
+    fn kill(&mut self, host: usize) {
         let Some(process) = self.processes.remove(&host) else { return };
         note!(self.env, "{:?}/{} is dead", self.env.hosts[host].name, process.id().0);
         (self.env.hosts[host].running, self.env.hosts[host].paused) = Default::default();
@@ -90,6 +93,16 @@ impl World {
             let delay = env.rng.up_to(env.scenario.latency);
             env.agenda.after(delay, Event::Process(witness, Input::Suspect(dead, fault)));
         }
+    }
+
+    fn tell(&mut self, host: usize, input: Input) {
+        if let Some(worker) = self.env.hosts[host].running {
+            self.hand_to(worker, input);
+        }
+    }
+
+    fn running(&self, worker: Incarnation) -> Option<&Process> {
+        self.processes.get(&host_of(worker)).map(Box::as_ref).filter(|p| p.id() == worker)
     }
 
     fn new_worker(&mut self, host: usize) -> Worker {
@@ -115,13 +128,13 @@ impl World {
         }
     }
 
-    pub fn start_in(&mut self, host: usize, record: Arc<Record>) {
+    fn start_in(&mut self, host: usize, record: Arc<Record>) {
         let process = Process::start(self.new_worker(host), record, &mut self.env);
         self.processes.insert(host, Box::new(process));
     }
 
     /// Starts the job, or restarts all of it: one process for each name, with the file on its host.
-    pub fn found(&mut self) {
+    fn found(&mut self) {
         (0..self.env.hosts.len()).for_each(|host| self.kill(host));
         let hosts = self.staff();
         let previous = self.env.store.read(&mut self.env.rng).record;
@@ -147,7 +160,7 @@ impl World {
     }
 
     /// Leaves one host for each name, brings back enough of the retired, and returns those in use.
-    pub fn staff(&mut self) -> Vec<usize> {
+    fn staff(&mut self) -> Vec<usize> {
         let hosts = self.env.hosts.iter().enumerate();
         let newest = BTreeMap::from_iter(hosts.map(|(index, host)| (host.name, index)));
         for host in 0..self.env.hosts.len() {

@@ -6,18 +6,19 @@ use std::time::Duration;
 
 use ringsum_protocol::{Member, Record, Seat};
 
+use super::World;
 use crate::agenda::{Event, Input, Order};
 use crate::checker::promise;
 use crate::env::host_of;
-use crate::nemesis::Harm;
+use crate::harm::Harm;
 use crate::tokens::Name;
 use crate::trace::{Brief, note};
-use crate::world::World;
 
 const INSPECT_EVERY: Duration = Duration::from_millis(100);
 /// Each worker that was away may need a ring of its own, and a step in it.
 const HEALING_BOUND: Duration = Duration::from_secs(20);
-/// On top of twice `patience`, and `step_timeout` for a hung trainer. It covers the change of ring and two slow steps.
+/// On top of twice `patience`, and `step_timeout` for a hung trainer. It covers the change of ring
+/// and two slow steps.
 const RECOVERY_BOUND: Duration = Duration::from_secs(5);
 
 pub enum Act {
@@ -45,7 +46,7 @@ pub struct Watch {
 }
 
 impl World {
-    pub fn inspect(&mut self) {
+    pub(super) fn inspect(&mut self) {
         self.env.agenda.after(INSPECT_EVERY, Event::Inspect);
         self.env.network.forget_mended_cuts(self.env.now());
         match self.act {

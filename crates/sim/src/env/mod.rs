@@ -1,5 +1,7 @@
 //! Everything outside the workers' processes: hosts, links, the store, time and the checker.
 
+mod store_calls;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::rc::Rc;
@@ -10,8 +12,10 @@ use ringsum_protocol::{Fault, Incarnation, Record, RingId};
 use crate::agenda::{Agenda, Event, Input};
 use crate::checker::Checker;
 use crate::network::{Fate, Network};
-use crate::process::{Packet, ResidualFile, Routes};
+use crate::packet::Packet;
+use crate::residual::ResidualFile;
 use crate::rng::Rng;
+use crate::routes::Routes;
 use crate::scenario::Scenario;
 use crate::stats::Stats;
 use crate::store::Store;

@@ -4,65 +4,21 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;
 
-use ringsum_protocol::{Fault, Incarnation};
+use ringsum_protocol::Fault;
 
+use super::World;
 use crate::agenda::{Event, Input, Order};
-use crate::env::{Moment, host_of};
+use crate::env::Moment;
+use crate::harm::Harm;
 use crate::network::{Cut, Network, STORE, Side, Storm};
-use crate::process::{Process, ResidualFile};
+use crate::residual::ResidualFile;
 use crate::store::Backup;
 use crate::tokens::Name;
 use crate::trace::{Brief, note};
-use crate::world::World;
 
 const LONGEST_GAP: Duration = Duration::from_secs(2);
 /// The most hosts that are doubled at once. Without a limit, their number grows exponentially.
 const RACK: usize = 16;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Harm {
-    /// A process dies between two of its next few effects.
-    Crash,
-    /// Processes die, and their hosts answer nobody.
-    PowerLoss,
-    /// A process dies, and its residual file is gone or comes from a backup.
-    LostFile,
-    OldFile,
-    /// Workers are started on fresh hosts, while their old processes live on, cut off.
-    Double,
-    Pause,
-    Storm,
-    PairCut,
-    Split,
-    Flap,
-    FalseSuspicion,
-    StoreOutage,
-    /// Some workers' calls reach the store, but its answers are lost.
-    StoreUnheard,
-    StoreForgets,
-    /// The store comes back with a record that it once held.
-    OldStore,
-    BadGradient,
-    Diverge,
-    Hang,
-    Withdraw,
-    Close,
-    Leave,
-    WriteOff,
-    Newcomer,
-    JobRestart,
-}
-
-impl Harm {
-    #[rustfmt::skip]
-    pub const ALL: [Self; 24] = [
-        Self::Crash, Self::PowerLoss, Self::LostFile, Self::OldFile, Self::Double, Self::Pause,
-        Self::Storm, Self::PairCut, Self::Split, Self::Flap, Self::FalseSuspicion,
-        Self::StoreOutage, Self::StoreUnheard, Self::StoreForgets, Self::OldStore,
-        Self::BadGradient, Self::Diverge, Self::Hang, Self::Withdraw, Self::Close, Self::Leave,
-        Self::WriteOff, Self::Newcomer, Self::JobRestart,
-    ];
-}
 
 #[derive(Default)]
 pub struct Nemesis {
@@ -72,13 +28,13 @@ pub struct Nemesis {
 }
 
 impl World {
-    pub fn faults_are_over(&self) -> bool {
+    pub(super) fn faults_are_over(&self) -> bool {
         self.nemesis.struck == self.env.scenario.fault_count
             && self.env.now() >= self.nemesis.calm_from
     }
 
     /// The next fault comes after a random gap, or lies in wait for a delicate moment.
-    pub fn plan_fault(&mut self) {
+    pub(super) fn plan_fault(&mut self) {
         let (env, number) = (&mut self.env, self.nemesis.struck);
         let moments = [Moment::Ready, Moment::Commit, Moment::Swap, Moment::Swap, Moment::Ring];
         let (moment, ambush) = (env.rng.one_of(moments), env.rng.percent(50));
@@ -91,7 +47,7 @@ impl World {
         env.agenda.after(gap, Event::Strike(number));
     }
 
-    pub fn strike(&mut self, number: usize) {
+    pub(super) fn strike(&mut self, number: usize) {
         if number != self.nemesis.struck || number == self.env.scenario.fault_count {
             return;
         }
@@ -227,7 +183,7 @@ impl World {
     }
 
     /// A supervisor restarts a dead worker sooner or later, or gives up on it.
-    pub fn after_death(&mut self, host: usize) {
+    pub(super) fn after_death(&mut self, host: usize) {
         let env = &mut self.env;
         if self.nemesis.struck < env.scenario.fault_count && env.rng.percent(10) {
             env.hosts[host].retired = true;
@@ -245,12 +201,6 @@ impl World {
         self.env.agenda.after(Duration::ZERO, Event::Start(host));
     }
 
-    pub fn tell(&mut self, host: usize, input: Input) {
-        if let Some(worker) = self.env.hosts[host].running {
-            self.hand_to(worker, input);
-        }
-    }
-
     fn some_hosts(&mut self, including: usize) -> BTreeSet<usize> {
         let share = self.env.rng.one_of([0, 10, 30, 50]);
         let hosts = (0..self.env.hosts.len()).filter(|_| self.env.rng.percent(share));
@@ -259,22 +209,23 @@ impl World {
         hosts
     }
 
-    pub fn cut_pair(&mut self, a: usize, b: usize, during: Range<Duration>, one_way: bool) {
+    pub(super) fn cut_pair(&mut self, a: usize, b: usize, during: Range<Duration>, one_way: bool) {
         note!(self.env, "      host {a} from host {b}, one way: {one_way}");
         let (from, to) = (Side::Only([a].into()), Side::Only([b].into()));
         self.env.network.cut(Cut { from, to, during }, one_way);
     }
 
-    pub fn isolate(&mut self, hosts: BTreeSet<usize>, during: Range<Duration>, one_way: bool) {
+    pub(super) fn isolate(
+        &mut self,
+        hosts: BTreeSet<usize>,
+        during: Range<Duration>,
+        one_way: bool,
+    ) {
         let (mut from, mut to) = (Side::Only(hosts.clone()), Side::AllBut(hosts));
         if self.env.rng.percent(50) {
             (from, to) = (to, from);
         }
         note!(self.env, "      {from:?} from {to:?}, one way: {one_way}");
         self.env.network.cut(Cut { from, to, during }, one_way);
-    }
-
-    pub fn running(&self, worker: Incarnation) -> Option<&Process> {
-        self.processes.get(&host_of(worker)).map(Box::as_ref).filter(|p| p.id() == worker)
     }
 }

@@ -1,0 +1,46 @@
+//! The kinds of fault.
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Harm {
+    /// A process dies between two of its next few effects.
+    Crash,
+    /// Processes die, and their hosts answer nobody.
+    PowerLoss,
+    /// A process dies, and its residual file is gone or comes from a backup.
+    LostFile,
+    OldFile,
+    /// Workers are started on fresh hosts, while their old processes live on, cut off.
+    Double,
+    Pause,
+    Storm,
+    PairCut,
+    Split,
+    Flap,
+    FalseSuspicion,
+    StoreOutage,
+    /// Some workers' calls reach the store, but its answers are lost.
+    StoreUnheard,
+    StoreForgets,
+    /// The store comes back with a record that it once held.
+    OldStore,
+    BadGradient,
+    Diverge,
+    Hang,
+    Withdraw,
+    Close,
+    Leave,
+    WriteOff,
+    Newcomer,
+    JobRestart,
+}
+
+impl Harm {
+    #[rustfmt::skip]
+    pub const ALL: [Self; 24] = [
+        Self::Crash, Self::PowerLoss, Self::LostFile, Self::OldFile, Self::Double, Self::Pause,
+        Self::Storm, Self::PairCut, Self::Split, Self::Flap, Self::FalseSuspicion,
+        Self::StoreOutage, Self::StoreUnheard, Self::StoreForgets, Self::OldStore,
+        Self::BadGradient, Self::Diverge, Self::Hang, Self::Withdraw, Self::Close, Self::Leave,
+        Self::WriteOff, Self::Newcomer, Self::JobRestart,
+    ];
+}

@@ -100,6 +100,19 @@ def test_a_job_whose_workers_all_restart_goes_on_with_its_residuals(job: Job) ->
     job.step(rings)
 
 
+def test_a_job_that_restarts_on_an_empty_store_says_that_its_residuals_are_lost(
+    job: Job, caplog: pytest.LogCaptureFixture
+) -> None:
+    rings = job.found(2, min_workers=2)
+    job.step(rings)
+    job.each(rings, crash)
+    job.coordinator.close()
+    job.coordinator = ringsum.Coordinator(job.coordinator.url.removeprefix("ringsum://"))
+    rings = job.found(2, min_workers=2)
+    assert not total([ring.residuals() for ring in rings]).any()
+    until(lambda: caplog.text.count("left a residual here after step 0") == 2)
+
+
 def test_a_job_that_was_closed_starts_afresh_and_leaves_no_files(job: Job) -> None:
     rings = job.found(3)
     job.step(rings)

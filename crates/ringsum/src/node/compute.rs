@@ -150,6 +150,13 @@ impl Node {
             if forget {
                 residual.forget();
             }
+            if seated && let Some((step, norm)) = residual.orphan(record.run) {
+                let line = format!(
+                    "the store has no record of the run that left a residual here after step \
+                     {step}, so this is a new job, and that residual (norm {norm:.3e}) is written off"
+                );
+                self.say(Level::Warning, line);
+            }
             let found = residual.settle(Stamp { run: record.run, account }, seated, codec)?;
             if seated && !found && account != Account::default() {
                 let line = "the residual that the record names is not here, so it is lost, and \

@@ -91,6 +91,14 @@ impl Residual {
         Some(Stamp { run, account: account.with_gift(gift.account.gifts) })
     }
 
+    /// The last step and the norm of a residual that a run other than `run` has left here.
+    pub fn orphan(&mut self, run: u64) -> Option<(u64, f64)> {
+        let latest = self.holdings().first().copied().filter(|stamp| stamp.run != run)?;
+        let slot = self.slots.iter_mut().find(|slot| slot.stamp() == Some(latest))?;
+        let energy: f64 = slot.values_mut().iter().map(|&value| f64::from(value).powi(2)).sum();
+        Some((latest.account.counted?.step, energy.sqrt()))
+    }
+
     /// Makes the version that the record names the current one. Returns whether we had it.
     ///
     /// Nothing is erased until we are `seated`, since an outsider's record may be out of date.

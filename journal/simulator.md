@@ -58,6 +58,7 @@ makes a seed mean another run, so for the rarest bugs that command may have to s
 | recovery | A worker that left took its backing with it before anyone had heard. | it tells its old neighbours |
 | agreement | A whole job restarted from a rival that had lost. | `is_borne_out_by` |
 | recovery | Under lasting cuts between pairs, a ring of exactly `min_workers` changed every 150 ms without committing, and the workers that could have mended it stayed out. | absent workers get a second to ask, and skip their back-off only for a ring that has stalled |
+| conservation | **Two gifts cancelled.** Tags came from a hand-written hash, under which two of one worker's could be each other's negative. The heir then kept its residual from before both, silently. One schedule in a million met it, and only after other changes had reshuffled the seeds. | XXH3 |
 | agreement | **Two rivals shared one id**, so their backers were pooled and both took effect. | see below |
 
 Two of my own fixes were wrong at first. Leaving hung trainers out together made two members gossip
@@ -93,15 +94,9 @@ A record's id used to come from the version that it replaced. Our versions are r
 brings one back, and etcd calls every missing key 0. Once the simulated store did both, 18 of 20,000
 schedules failed, one of them with no backup, by wipes alone. The id now comes from the writer and its clock.
 
-That left 25 failures in 100,000. In 22 a second successor took effect, and in 3 a whole job restarted on
-the old record and wrote off a residual. Neither can be cured. To members that have not heard that their
-ring has ended, an old store that holds that ring is the same as a current one, and a job must survive
-losing its majority on the word of a current one. Restarted workers can sometimes tell, since their
-residuals name a later ring, and now the members then refuse. That saved none of the 22: it is for a
-stale minority that meets a restarted majority, and only a unit test shows it.
-
-So the simulator ends such a run as *misled*, provided that the store did bring back that very ring or a
-successor to it. [The guarantees](../docs/guarantees.md#a-store-that-comes-back-old) state the corner.
+That left 25 failures in 100,000, and for a time the simulator excused them as beyond cure.
+[They were not](an-old-etcd.md), and it no longer does. What it still allows is that a whole job, restarted
+on an old store, goes on from an earlier step than its files show.
 
 ## Planted bugs
 

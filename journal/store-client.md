@@ -33,7 +33,8 @@ etcd's revisions start again when it loses its disks, so a swap based on a read 
 could succeed on a different value. Instead each write carries a random version at the front of its
 value, and a swap asks etcd whether the value sorts between those bytes and their successor. The same
 version is how a client knows its own write. A signature from the job's secret covers key, version
-and value. It does not stop someone who can write to etcd from deleting a value or restoring an old one.
+and value. It does not stop someone who can write to etcd from deleting a value or restoring an old one,
+which [is noticed in another way](an-old-etcd.md).
 
 ## What failed
 

@@ -102,7 +102,7 @@ def test_a_job_is_seen_forming_running_and_ended(job: Job) -> None:
 def test_a_paused_worker_is_told_from_a_hung_one(
     store: StoreKind, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    job = scene.Job(5, store, topology=None, patience=600, step_timeout=600)
+    job = scene.RecordedJob(5, store, topology=None, patience=600, step_timeout=600)
     with Scene(job, tmp_path, seed=0) as stage:
         stage.fleet.start()
         stage.until_steps()
@@ -128,7 +128,7 @@ def test_a_paused_worker_is_told_from_a_hung_one(
 def test_a_worker_that_advertises_a_wrong_address_is_told_so_and_stays_out(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    with Scene(scene.Job(3), tmp_path, seed=0) as stage:
+    with Scene(scene.RecordedJob(3), tmp_path, seed=0) as stage:
         stage.fleet.start()
         stage.until_steps()
         stage.fleet.workers["w1"].restart({"RINGSUM_ADVERTISE": "198.18.77.1"})

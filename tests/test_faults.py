@@ -4,7 +4,7 @@ from dataclasses import replace
 from pathlib import Path
 
 import pytest
-from ringsum.lab import StoreKind, Topology
+from ringsum.lab import Queue, StoreKind, Topology
 from ringsum.lab.check import Verdict, check
 from ringsum.lab.check.history import History
 from ringsum.lab.faults import nemesis
@@ -186,3 +186,25 @@ def test_where_no_side_may_go_on_the_job_resumes_after_the_heal(fault: str, tmp_
 @pytest.mark.parametrize("fault", ["flap", "storm"])
 def test_faults_during_a_recovery_break_no_promise(fault: str, tmp_path: Path) -> None:
     survive(LAB, [fault] * 2, tmp_path)
+
+
+@needs_root
+def test_a_crowd_that_returns_over_slow_links_gets_in_and_costs_no_member_its_seat(
+    tmp_path: Path,
+) -> None:
+    """A result of this size is cut into only two shares."""
+    topology = Topology(8e6, queue=Queue.FIFO)
+    job = RecordedJob(48, topology=topology, values=2_200_000, compute=0, bad_input=0, light=True)
+    with Scene(replace(job, step_timeout=600), tmp_path, seed=0) as scene:
+        scene.fleet.start()
+        scene.until_whole()
+        scene.fleet.network.isolate(scene.pick(20, among=list(scene.fleet.workers)[-20:]))
+        scene.until_steps(10)
+        healed = scene.step
+        scene.mend()
+        scene.until_whole()
+        scene.finish()
+    verdict = check(tmp_path)
+    assert verdict.violations == []
+    since = [step for number, step in verdict.history.steps.items() if number > healed]
+    assert all(set(step.members) >= set(scene.others(scene.victims)) for step in since)

@@ -296,6 +296,14 @@ def test_restarted_workers_that_the_ring_needs_get_in_although_their_copy_is_old
     waiting.result()
 
 
+def test_newcomers_find_the_one_member_whose_caller_is_in_a_call(job: Job) -> None:
+    callbacks = {"save_state": lambda: b"model", "load_state": lambda state: None}
+    donor, *_ = job.found(16, {}, **callbacks)
+    job.start(donor.allreduce, {})
+    # Waiting out one idle member after another would take most of them past their timeout.
+    job.each("abcdef", lambda name: job.join(name, {}, workers=16, join_timeout=30, **callbacks))
+
+
 def test_a_restarted_worker_is_given_no_step_that_counted_its_earlier_life(job: Job) -> None:
     callbacks = {"save_state": lambda: b"model", "load_state": lambda state: None}
     settings = {"workers": 2, "min_workers": 1, **callbacks}

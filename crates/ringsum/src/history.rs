@@ -186,3 +186,36 @@ impl History {
         pieces
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::collections::HashMap;
+
+    use ringsum_protocol::{Candidate, Incarnation, Quorum, Worker, found};
+
+    use super::*;
+
+    fn ring(workers: usize) -> Record {
+        let candidates = Vec::from_iter((0..workers).map(|index| Candidate {
+            worker: Worker {
+                name: format!("w{index}"),
+                rack: String::new(),
+                address: ([127, 0, 0, 1], 1).into(),
+                incarnation: Incarnation(index as u64),
+            },
+            holds: Vec::new(),
+        }));
+        found(&candidates, None, Quorum { workers, min_workers: 1 }, 0)
+    }
+
+    #[test]
+    fn a_rack_that_wants_one_share_asks_many_members_that_all_keep_it() {
+        let (record, shares) = (ring(960), Shares::new(750_000));
+        let keepers = &shares.keepers(&record, 0, 0)[..shares.copies(&record)];
+        let mut asked = HashMap::<usize, usize>::new();
+        for _ in 0..64 {
+            *asked.entry(shares.sources(&record, 0, 0)[0]).or_default() += 1;
+        }
+        assert!(asked.iter().all(|(place, &times)| keepers.contains(place) && times <= 8));
+    }
+}

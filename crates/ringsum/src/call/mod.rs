@@ -102,11 +102,19 @@ pub struct Standing {
     pub ring: RingId,
     pub position: Position,
     pub stalled: bool,
-    /// It has a model to give, or is about to load one.
-    pub has_model: bool,
-    /// Its caller is in a call, and so could save that model now.
-    pub caller_is_in: bool,
+    pub model: Supply,
     pub blocked: Option<String>,
+}
+
+/// How near a worker is to being able to give a copy of the model.
+#[derive(Clone, Copy, PartialEq, PartialOrd, Serialize, Deserialize)]
+pub enum Supply {
+    Lacking,
+    /// It has one, but has yet to load it or to bring it level.
+    Unready,
+    /// It can save it in its caller's next call.
+    AtNextCall,
+    AtOnce,
 }
 
 /// Describes a snapshot, whose bytes are the model's and then the codec's.

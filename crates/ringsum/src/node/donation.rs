@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use ringsum_protocol::{Position, RingId};
 
 use super::{Node, State};
-use crate::call::SnapshotHeader;
+use crate::call::{SnapshotHeader, Supply};
 use crate::net::BULK_BYTES;
 
 /// A newcomer that has not called for this long has caught up, or has gone.
@@ -92,9 +92,18 @@ impl Donation {
 }
 
 impl State {
-    pub(super) fn caller_is_in(&self) -> bool {
+    pub(super) fn supply_of_model(&self) -> Supply {
+        let Self { catch_up, donation, .. } = self;
         let is_recent = |at: Instant| at.elapsed() < CALLER_SEEN_EVERY;
-        self.donation.is_saving || self.catch_up.caller_seen.is_some_and(is_recent)
+        if catch_up.needs_snapshot && catch_up.snapshot.is_none() {
+            Supply::Lacking
+        } else if !self.is_level() {
+            Supply::Unready
+        } else if donation.is_saving || catch_up.caller_seen.is_some_and(is_recent) {
+            Supply::AtOnce
+        } else {
+            Supply::AtNextCall
+        }
     }
 }
 

@@ -10,7 +10,7 @@ use tokio::task::block_in_place;
 use tokio::time::timeout;
 
 use super::{Node, State};
-use crate::call::{Answer, Ask, Standing, answer, next_ask};
+use crate::call::{Answer, Ask, Standing, Supply, answer, next_ask};
 use crate::net::{Door, Purpose};
 use crate::terms::Terms;
 
@@ -94,8 +94,7 @@ impl Node {
             Ask::Standing => Answer::Standing(Standing {
                 ring: record.ring,
                 position: position.max(record.start),
-                has_model: !state.catch_up.needs_snapshot || state.catch_up.snapshot.is_some(),
-                caller_is_in: state.caller_is_in(),
+                model: state.supply_of_model(),
                 stalled: state.member.is_stalled(now),
                 blocked: state.member.blocked().map(ToString::to_string),
             }),
@@ -111,7 +110,9 @@ impl Node {
                     record.place_of(from).and(state.donation.for_founder(record.ring, turn));
                 match first.or_else(|| self.snapshot(state, model, turn)) {
                     Some(header) => Answer::Snapshot(header),
-                    None if model && !state.caller_is_in() => Answer::CallerAway,
+                    None if model && state.supply_of_model() == Supply::AtNextCall => {
+                        Answer::CallerAway
+                    }
                     None => Answer::Later,
                 }
             }

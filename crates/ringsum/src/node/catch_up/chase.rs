@@ -9,7 +9,7 @@ use tokio::time::timeout;
 
 use super::fetch::{self, Lacking};
 use super::founding::Founding;
-use crate::call::{Answer, Ask, Standing, first_answer, shuffled};
+use crate::call::{Answer, Ask, Standing, Supply, first_answer, shuffled};
 use crate::error::Error;
 use crate::history::{Piece, Shares};
 use crate::log::Level;
@@ -128,7 +128,8 @@ impl Chase<'_> {
             )
         };
         if wants_snapshot {
-            self.fetch_snapshot(&record, standing.has_model.then_some(contact)).await;
+            let donor = (standing.model >= Supply::AtNextCall).then_some(contact);
+            self.fetch_snapshot(&record, donor).await;
             return Ok(false);
         }
         self.ask_for_seat(&record, &standing).await;

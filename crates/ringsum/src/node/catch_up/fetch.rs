@@ -9,7 +9,7 @@ use ringsum_protocol::{Position, Record, Worker};
 use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 
-use crate::call::{Answer, Ask, Phone, SnapshotHeader, shuffled};
+use crate::call::{Answer, Ask, Phone, SnapshotHeader, Supply, shuffled};
 use crate::history::{Piece, Shares};
 use crate::net::DialError;
 
@@ -184,9 +184,7 @@ async fn offer<'a>(
 async fn ready_donor<'a>(phone: &Phone, record: &'a Record) -> Option<&'a Worker> {
     let member = *shuffled(record, &phone.identity.me).first()?;
     match timeout(DONOR_PATIENCE / 5, phone.ask(member, &Ask::Standing)).await {
-        Ok(Ok(Answer::Standing(standing))) if standing.has_model && standing.caller_is_in => {
-            Some(member)
-        }
+        Ok(Ok(Answer::Standing(standing))) if standing.model == Supply::AtOnce => Some(member),
         _ => None,
     }
 }

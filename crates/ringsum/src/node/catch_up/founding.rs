@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use ringsum_protocol::{Record, Worker};
 
-use crate::call::{Answer, Ask, Phone, Standing, first_answer, shuffled};
+use crate::call::{Answer, Ask, Phone, Standing, Supply, first_answer, shuffled};
 use crate::error::Error;
 use crate::log::Level;
 use crate::net::DialError;
@@ -40,7 +40,8 @@ impl Founding {
         standing: Option<&Standing>,
     ) -> Result<(), Error> {
         let origin_is_seated = record.place_of(self.origin.incarnation).is_some();
-        if standing.is_some_and(|s| s.has_model || (origin_is_seated && !s.stalled)) {
+        if standing.is_some_and(|s| s.model != Supply::Lacking || (origin_is_seated && !s.stalled))
+        {
             self.reassured = Instant::now();
         }
         if self.reassured.elapsed() < SOUGHT_FOR {
@@ -63,9 +64,8 @@ impl Founding {
         let everyone = [&self.origin].into_iter().chain(absent).chain(shuffled(record, me));
         first_answer(everyone.collect(), |worker| async move {
             match phone.ask(worker, &Ask::Standing).await {
-                Ok(Answer::Standing(Standing { has_model: false, .. })) | Err(DialError::Gone) => {
-                    None
-                }
+                Ok(Answer::Standing(Standing { model: Supply::Lacking, .. }))
+                | Err(DialError::Gone) => None,
                 _ => Some(worker.name.clone()),
             }
         })

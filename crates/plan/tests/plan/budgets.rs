@@ -3,10 +3,10 @@
 //! `cargo test -p ringsum-plan budgets -- --nocapture` prints the figures.
 
 use ringsum_plan::Schedule::{self, Auto, Direct, Flat, Nested};
-use ringsum_plan::model::Cost;
+use ringsum_plan::model::{Cost, Step, message_len};
 use ringsum_plan::{Plan, Site};
 
-use crate::step::{Step, message_len, uneven_racks};
+use crate::racks::uneven_racks;
 
 const VALUES: usize = 12_000_000;
 

@@ -1,5 +1,5 @@
 //! Plans, judged through the public interface: that they are right, and what they cost.
 
 mod budgets;
+mod racks;
 mod routes;
-mod step;

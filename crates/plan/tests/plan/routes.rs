@@ -3,9 +3,10 @@
 use proptest::collection::vec;
 use proptest::prelude::*;
 use ringsum_plan::Schedule::{self, Auto, Direct, Flat, Nested};
+use ringsum_plan::model::{Step, message_len};
 use ringsum_plan::{Hop, Leaves, Plan};
 
-use crate::step::{Step, message_len, uneven_racks};
+use crate::racks::uneven_racks;
 
 /// Rack sizes for 1 to 1,000 members.
 fn fleets() -> impl Strategy<Value = Vec<usize>> {

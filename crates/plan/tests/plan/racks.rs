@@ -1,7 +1,5 @@
 //! Fleets to plan for.
 
-pub use ringsum_plan::model::{Step, message_len};
-
 /// Rack sizes from 16 to 48, in no order, that add up to `members`. The last may be smaller.
 pub fn uneven_racks(members: usize) -> Vec<usize> {
     let mut left = members;

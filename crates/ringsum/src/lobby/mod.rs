@@ -5,6 +5,7 @@
 //! to notice takes over.
 
 mod hall;
+mod reception;
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -13,23 +14,25 @@ use parking_lot::Mutex;
 use ringsum_protocol::{Record, Worker, found};
 use ringsum_secure::random;
 use ringsum_store::StoreError;
-use tokio::sync::Notify;
-use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
 use self::hall::Hall;
-use crate::call::{Answer, Ask, Phone, answer, first_answer, next_ask, shuffled};
+use self::reception::Reception;
+use crate::call::{Answer, Ask, Phone, first_answer, shuffled};
 use crate::config::Config;
 use crate::error::Error;
 use crate::log::{Level, some_of};
-use crate::net::{DialError, Door, Identity, Purpose, Visitor};
+use crate::net::{DialError, Identity, Visitor};
 use crate::node::Parts;
 use crate::registry::Registry;
 use crate::residual::Stamp;
 use crate::terms::Terms;
 
 const HOST_LOOKS_EVERY: Duration = Duration::from_secs(1);
+const REMIND_EVERY: Duration = Duration::from_secs(10);
 const RETRY_AFTER: Duration = Duration::from_millis(100);
+/// A host that fails to answer this many times in a row has gone.
+const ENROLMENTS_UNANSWERED: u32 = 3;
 /// How many members of the last ring must fail to answer before the job is taken for ended. Every
 /// worker of the new job finds the same of its own few.
 const MEMBERS_TRIED: usize = 16;
@@ -61,10 +64,7 @@ pub async fn find_job(
         registry,
         holds: workspace.residual.holdings(),
         fingerprint: terms.fingerprint(),
-        hall: Arc::new(Mutex::new(Hall::new(terms))),
-        full: Arc::default(),
-        linked: Mutex::default(),
-        newly_linked: Notify::new(),
+        reception: Reception::new(Hall::new(terms), config.quorum.workers),
         waiting_for: Mutex::new(format!(
             "the coordinator at {} does not answer",
             config.coordinator
@@ -72,15 +72,15 @@ pub async fn find_job(
     };
     let record = tokio::select! {
         record = lobby.search() => record?,
-        record = lobby.hear_from_members() => record,
-        never = lobby.keep_door(door) => match never {},
+        record = lobby.reception.hear_from_members(phone) => record,
+        never = lobby.reception.keep_door(door) => match never {},
         never = lobby.remind() => match never {},
         () = tokio::time::sleep_until(deadline.into()) => {
             return Err(config.join_timed_out(&lobby.waiting_for.lock()));
         }
     };
     phone.hang_up();
-    Ok((record, lobby.linked.into_inner()))
+    Ok((record, lobby.reception.take_links()))
 }
 
 struct Lobby<'a> {
@@ -91,12 +91,7 @@ struct Lobby<'a> {
     registry: &'a Registry,
     holds: Vec<Stamp>,
     fingerprint: u64,
-    hall: Arc<Mutex<Hall>>,
-    /// Wakes the host when the hall is full.
-    full: Arc<Notify>,
-    /// Members that have opened links to us.
-    linked: Mutex<Vec<Visitor>>,
-    newly_linked: Notify,
+    reception: Arc<Reception>,
     waiting_for: Mutex<String>,
 }
 
@@ -143,7 +138,7 @@ impl Lobby<'_> {
             }
         }
         let (version, host) = self.registry.host().await?;
-        self.hall.lock().hosting = host.as_ref() == Some(me);
+        self.reception.hall.lock().hosting = host.as_ref() == Some(me);
         match host {
             Some(host) if host == *me => return self.host(stored).await,
             Some(host) => {
@@ -157,7 +152,7 @@ impl Lobby<'_> {
             }
             None => {}
         }
-        self.hall.lock().hosting = true;
+        self.reception.hall.lock().hosting = true;
         self.registry.swap_host(version, me).await?;
         Ok(None)
     }
@@ -177,7 +172,7 @@ impl Lobby<'_> {
     /// Stays enrolled until the job is founded, or the host is gone.
     async fn wait_with(&self, host: &Worker) -> Result<Option<Arc<Record>>, Setback> {
         let (mut replaces, mut unanswered) = (None, 0);
-        while unanswered < 3 {
+        while unanswered < ENROLMENTS_UNANSWERED {
             let ask =
                 Ask::Enrol { holds: self.holds.clone(), fingerprint: self.fingerprint, replaces };
             match self.host_phone.ask(host, &ask).await {
@@ -221,7 +216,7 @@ impl Lobby<'_> {
     async fn host(&self, previous: Option<Arc<Record>>) -> Result<Option<Arc<Record>>, Setback> {
         let (me, quorum) = (&self.phone.identity.me, self.config.quorum);
         let (enrolled, candidates) = {
-            let mut hall = self.hall.lock();
+            let mut hall = self.reception.hall.lock();
             hall.drop_the_gone(me, self.enrol_every);
             let enrolled = hall.enrol(me, self.holds.clone(), self.fingerprint, None);
             (enrolled, hall.candidates(previous.as_deref()))
@@ -243,7 +238,7 @@ impl Lobby<'_> {
             }
             self.note_progress(present, quarrel, given_up, &some_of(&names))?;
         }
-        _ = timeout(HOST_LOOKS_EVERY, self.full.notified()).await;
+        _ = timeout(HOST_LOOKS_EVERY, self.reception.full.notified()).await;
         Ok(None)
     }
 
@@ -272,52 +267,9 @@ impl Lobby<'_> {
         )))
     }
 
-    async fn keep_door(&self, door: &mut Door) -> std::convert::Infallible {
-        let mut calls = JoinSet::<Option<()>>::new();
-        loop {
-            let mut visitor = door.next().await;
-            while calls.try_join_next().is_some() {}
-            if visitor.purpose == Purpose::Link {
-                self.linked.lock().push(visitor);
-                self.newly_linked.notify_one();
-                continue;
-            }
-            let (hall, full, workers) =
-                (self.hall.clone(), self.full.clone(), self.config.quorum.workers);
-            calls.spawn(async move {
-                loop {
-                    let reply = match next_ask(&mut visitor.stream).await? {
-                        Ask::Enrol { holds, fingerprint, replaces } if hall.lock().hosting => {
-                            hall.lock().enrol(&visitor.worker, holds, fingerprint, replaces)
-                        }
-                        Ask::Status => hall.lock().view(workers),
-                        _ => Answer::Later,
-                    };
-                    answer(&mut visitor.stream, &reply).await?;
-                    if matches!(reply, Answer::Enrolled { present, .. } if present + 1 >= workers) {
-                        full.notify_one();
-                    }
-                }
-            });
-        }
-    }
-
-    /// A member that opens a link to us has a record that seats us. It spreads so from the host.
-    async fn hear_from_members(&self) -> Arc<Record> {
-        loop {
-            self.newly_linked.notified().await;
-            let member = self.linked.lock().last().map(|visitor| visitor.worker.clone());
-            if let Some(member) = member
-                && let Ok(Answer::Record(record)) = self.phone.ask(&member, &Ask::Record).await
-            {
-                return record;
-            }
-        }
-    }
-
     async fn remind(&self) -> std::convert::Infallible {
         loop {
-            sleep(Duration::from_secs(10)).await;
+            sleep(REMIND_EVERY).await;
             self.config
                 .log
                 .say(Level::Warning, format!("waiting to join: {}", self.waiting_for.lock()));

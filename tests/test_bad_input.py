@@ -104,6 +104,11 @@ def test_an_unreachable_coordinator_is_named(job: Job) -> None:
             job.join("w0", workers=1, coordinator=f"ringsum://{address}", join_timeout=1)
 
 
+def test_a_state_dir_that_cannot_be_used_is_named(job: Job) -> None:
+    with pytest.raises(ringsum.JoinError, match="w0 cannot keep its residual in /dev/null/state"):
+        job.join("w0", workers=1, state_dir="/dev/null/state")
+
+
 def test_a_wrong_secret_is_refused_at_once(job: Job) -> None:
     with pytest.raises(ringsum.JoinError, match="RINGSUM_SECRET"):
         job.join("w0", workers=1, secret="not the coordinator's")

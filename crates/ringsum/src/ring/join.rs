@@ -1,5 +1,6 @@
 //! Starting a worker: its memory, its threads, its door, and its way into the job.
 
+use std::io;
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
@@ -42,9 +43,7 @@ impl Ring {
     }
 
     fn start(config: &Config, deadline: Instant, caller: &mut dyn Caller) -> Result<Self, Error> {
-        let workspace = Workspace::open(config).map_err(|error| {
-            Error::Join(format!("no room for the residual and the sums: {error}"))
-        })?;
+        let workspace = Workspace::open(config).map_err(|error| no_workspace(config, &error))?;
         let large = workspace.codec.layout().buffer_len() > TWO_NETWORK_THREADS_ABOVE;
         let runtime = tokio::runtime::Builder::new_multi_thread()
             .worker_threads(1 + usize::from(large))
@@ -112,6 +111,21 @@ impl Ring {
             (donation.given >= children || !donation.is_being_fetched()).then_some(Ok(()))
         })
     }
+}
+
+fn no_workspace(config: &Config, error: &io::Error) -> Error {
+    let name = &config.name;
+    Error::Join(match &config.state_dir {
+        Some(dir) if error.kind() != io::ErrorKind::OutOfMemory => format!(
+            "{name} cannot keep its residual in {}: {error}; give state_dir a folder that it may \
+             write to, with room for two gradients",
+            dir.display()
+        ),
+        _ => format!(
+            "{name} has no room for its residual and the sums: {error}; `ringsum doctor --values` \
+             says how much it needs"
+        ),
+    })
 }
 
 async fn open(config: &Config, workspace: Workspace, deadline: Instant) -> Result<Parts, Error> {

@@ -227,6 +227,16 @@ def test_an_interrupted_call_can_be_made_again(job: Job) -> None:
     job.step(rings)
 
 
+def test_a_worker_that_has_ended_cannot_write_to_the_files_that_it_left(job: Job) -> None:
+    (ring,) = job.found(1)
+    job.step([ring])
+    crash(ring)
+    files = {path: path.read_bytes() for path in job.state_dir.iterdir()}
+    with pytest.raises(ringsum.Error, match="closed"):
+        ring.load_state_dict({"residuals": gradient(SHAPES, 1)})
+    assert files and all(path.read_bytes() == left for path, left in files.items())
+
+
 def test_a_step_that_is_begun_and_dropped_leaves_no_trace(job: Job) -> None:
     rings = job.found(3)
     dropped = rings[0].begin()

@@ -49,6 +49,10 @@ impl Ring {
         to_write: bool,
     ) -> Result<(RwLockWriteGuard<'_, Workspace>, u64), Error> {
         self.wait(caller, Model::Unknown, |state| {
+            // The files may be another worker's by now.
+            if to_write && let Some(failure) = &state.failure {
+                return Some(Err(failure.clone()));
+            }
             if to_write && (state.member.in_doubt() || state.outcome.is_some()) {
                 let why = "the last step's outcome must be fetched first, with catch_up()";
                 return Some(Err(Error::OutcomeUnknown(why.to_owned())));

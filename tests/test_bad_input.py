@@ -119,6 +119,11 @@ def test_listening_beyond_loopback_needs_a_secret(job: Job) -> None:
         job.join("w0", workers=1, listen="0.0.0.0")
 
 
+def test_a_fraction_is_not_rounded_to_a_whole_setting(job: Job) -> None:
+    with pytest.raises(ringsum.JoinError, match=r"bits cannot be 2\.5"):
+        job.join("w0", workers=1, bits=2.5)
+
+
 def test_settings_come_from_the_launcher(job: Job, monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setenv("RINGSUM_COORDINATOR", job.coordinator.url)
     monkeypatch.setenv("RINGSUM_BITS", "4")

@@ -90,23 +90,23 @@ def resolve(
 
     rank, size = _launcher_rank()
     coordinator = required("coordinator", str)
-    workers = required("workers", int, size)
+    workers = required("workers", _whole, size)
     return Settings(
         coordinator=coordinator,
         job=setting("job", str, launcher_job()),
         name=required("name", str, None if rank is None else f"w{rank}"),
         workers=workers,
         rack=setting("rack", str, ""),
-        bits=setting("bits", int, 2),
+        bits=setting("bits", _whole, 2),
         schedule=setting("schedule", str, "auto"),
-        min_workers=setting("min_workers", int, workers // 2 + 1),
+        min_workers=setting("min_workers", _whole, workers // 2 + 1),
         patience=setting("patience", float, 3.0),
         step_timeout=setting("step_timeout", float, 600.0),
         state_dir=setting("state_dir", os.path.abspath),
-        threads=setting("threads", int),
+        threads=setting("threads", _whole),
         join_timeout=setting("join_timeout", float, 300.0),
         write_off_after=setting("write_off_after", float, 600.0),
-        history=setting("history", int, 128),
+        history=setting("history", _whole, 128),
         secret=setting("secret", str),
         listen=setting("listen", socket_address),
         advertise=setting("advertise", socket_address),
@@ -114,6 +114,12 @@ def resolve(
         shares_model=shares_model,
         same_start=same_start,
     )
+
+
+def _whole(value: str | float) -> int:
+    if not float(value).is_integer():
+        raise ValueError("it must be a whole number")
+    return int(value)
 
 
 def _launcher_rank() -> tuple[str | None, str | None]:

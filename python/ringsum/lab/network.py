@@ -35,7 +35,6 @@ _Item = TypeVar("_Item")
 
 @dataclass(frozen=True)
 class Host:
-    name: str
     rack: str
     address: str
     port: str
@@ -53,9 +52,11 @@ class Network:
         self.racks = topology.racks(workers)
         """The names of the workers in each rack."""
         self.hosts: dict[str, Host] = {}
+        """By the name of each worker or member of the store. Workers may share one."""
         self._switches: dict[str, Namespace] = {}
         self._racks_with_cuts: set[str] = set()
-        self._changed_links: set[str] = set()
+        self._changed_links: set[Host] = set()
+        self._changed_uplinks: set[str] = set()
         self._namespaces = ExitStack()
         try:
             self._spine = self._new_namespace()
@@ -65,7 +66,7 @@ class Network:
                 self._add_rack(rack, names)
             self._wire_spine()
             _in_parallel(self._wire_rack, self._switches)
-            _in_parallel(self._wire_host, self.hosts.values())
+            _in_parallel(self._wire_host, set(self.hosts.values()))
         except BaseException:
             self.close()
             raise
@@ -100,25 +101,35 @@ class Network:
 
     def set_rate(self, name: str, rate: float) -> None:
         """Changes a host's link to `rate` bits a second, both ways, until `heal`."""
-        self._changed_links.add(name)
+        self._changed_links.add(self.hosts[name])
         self._reshape(self.hosts[name], rate)
+
+    def set_uplink_rate(self, rack: str, rate: float) -> None:
+        """Changes a rack's uplink to `rate` bits a second, both ways, until `heal`."""
+        self._changed_uplinks.add(rack)
+        self._reshape_uplink(rack, rate)
 
     def heal(self) -> None:
         """Ends every cut and restores every rate."""
         self._filter(self._racks_with_cuts, ["delete table ip lab"])
         self._racks_with_cuts.clear()
         while self._changed_links:
-            host = self.hosts[self._changed_links.pop()]
+            host = self._changed_links.pop()
             self._reshape(host, self._link_rate(host.rack))
+        while self._changed_uplinks:
+            rack = self._changed_uplinks.pop()
+            self._reshape_uplink(rack, self._uplink_rate(rack))
 
     def close(self) -> None:
         self._namespaces.close()
 
     def _add_rack(self, rack: str, names: Sequence[str]) -> None:
         self._switches[rack] = self._new_namespace()
-        for index, name in enumerate(names):
+        sharing = 1 if rack == STORE_RACK else self.topology.host_size
+        for index in range(0, len(names), sharing):
             address = str(_SUBNET[1 + len(self.hosts)])
-            self.hosts[name] = Host(name, rack, address, f"p{index}", self._new_namespace())
+            host = Host(rack, address, f"p{index}", self._new_namespace())
+            self.hosts |= dict.fromkeys(names[index : index + sharing], host)
 
     def _new_namespace(self) -> Namespace:
         namespace = Namespace()
@@ -187,6 +198,12 @@ class Network:
             host.namespace.run(self._tc, [shaping.host_shaper(HOST_DEVICE, rate)])
             switch.run(self._tc, [shaping.port_shaper(host.port, rate)])
 
+    def _reshape_uplink(self, rack: str, rate: float | None) -> None:
+        port = f"p{list(self._switches).index(rack)}"
+        for switch, device in [(self._spine, port), (self._switches[rack], _UPLINK)]:
+            line = shaping.no_shaper(device) if rate is None else shaping.port_shaper(device, rate)
+            switch.run(self._tc, [line])
+
     def _filter(self, racks: Iterable[str], script: list[str]) -> None:
         def apply(rack: str) -> None:
             self._switches[rack].run([find_program("nft", "nftables"), "-f", "-"], script)
@@ -194,7 +211,7 @@ class Network:
         _in_parallel(apply, racks)
 
     def _hosts_in(self, rack: str) -> list[Host]:
-        return [host for host in self.hosts.values() if host.rack == rack]
+        return [host for host in dict.fromkeys(self.hosts.values()) if host.rack == rack]
 
     def _link_rate(self, rack: str) -> float | None:
         return None if rack == STORE_RACK else self.topology.rate

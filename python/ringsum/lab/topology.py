@@ -18,12 +18,14 @@ class Queue(str, Enum):
 @dataclass(frozen=True)
 class Topology:
     rate: float | None = None
-    """Bits a second on each worker's link, each way. None leaves the links unshaped."""
+    """Bits a second on each host's link, each way. None leaves the links unshaped."""
     rack_size: int = 16
     oversubscription: float = 1.0
     """A rack's links together over its uplink. At 1 the uplink is never a limit."""
     queue: Queue = Queue.PRIORITY
     mtu: int = 1500
+    host_size: int = 1
+    """How many workers share a host, and so its address and its link."""
 
     def racks(self, workers: Sequence[str]) -> dict[str, list[str]]:
         starts = range(0, len(workers), self.rack_size)
@@ -36,7 +38,7 @@ class Topology:
     def uplink_rate(self) -> float | None:
         if self.rate is None or self.oversubscription <= 1:
             return None
-        return self.rate * self.rack_size / self.oversubscription
+        return self.rate * self.rack_size / self.host_size / self.oversubscription
 
 
 def parse_rate(text: str) -> float:

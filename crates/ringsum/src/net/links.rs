@@ -14,6 +14,7 @@ use super::door::{DialError, Identity, Purpose};
 use super::frame::{self, Frame};
 use super::link::{Link, Listen};
 use super::meter::Reading;
+use super::silence::Silence;
 
 /// A link to a worker that is no longer a neighbour is closed once unused for this long.
 const LINGER: Duration = Duration::from_secs(5);
@@ -25,7 +26,7 @@ const LONGEST_LOOK_INTERVAL: Duration = Duration::from_secs(1);
 struct Watched {
     link: Arc<Link>,
     task: AbortHandle,
-    silent_for: Duration,
+    silence: Silence,
     unused_for: Duration,
 }
 
@@ -85,8 +86,8 @@ impl<L: Listen> Links<L> {
             };
             listener.on_end(&carried, fault);
         });
-        let (silent_for, unused_for) = Default::default();
-        let watched = Watched { link, task: task.abort_handle(), silent_for, unused_for };
+        let (silence, unused_for) = Default::default();
+        let watched = Watched { link, task: task.abort_handle(), silence, unused_for };
         self.peers.entry(peer).or_default().push(watched);
     }
 
@@ -117,7 +118,7 @@ impl<L: Listen> Links<L> {
     pub fn enter_ring(&mut self, sinks: HashSet<Incarnation>) {
         self.drop_chunks();
         // A dial that is still waiting speaks of the last ring's troubles, and not of this one's.
-        self.retain(|watched| watched.link.open.load(Relaxed) || watched.silent_for.is_zero());
+        self.retain(|watched| watched.link.open.load(Relaxed) || watched.silence.lasted.is_zero());
         for watched in self.peers.values().flatten() {
             // What it carried for the last ring says nothing about this one.
             watched.link.meter.take();
@@ -130,7 +131,7 @@ impl<L: Listen> Links<L> {
     /// take seconds to try again, and that silence would be held against a healthy member.
     pub fn drop_lagging(&mut self, peers: impl Fn(Incarnation) -> bool) {
         let limit = 2 * self.look_interval();
-        self.retain(|watched| watched.silent_for < limit || !peers(watched.link.peer));
+        self.retain(|watched| watched.silence.counted() < limit || !peers(watched.link.peer));
     }
 
     /// Forgets a link that has ended. Returns whether it was still one of ours.
@@ -149,7 +150,7 @@ impl<L: Listen> Links<L> {
 
     /// The peers that have been quiet for longer than any pause between pings.
     pub fn quiet(&self) -> impl Iterator<Item = Incarnation> {
-        let is_quiet = |watched: &Watched| watched.silent_for >= 2 * LONGEST_LOOK_INTERVAL;
+        let is_quiet = |watched: &Watched| watched.silence.counted() >= 2 * LONGEST_LOOK_INTERVAL;
         self.peers
             .iter()
             .filter(move |(_, links)| links.iter().all(is_quiet))
@@ -170,30 +171,41 @@ impl<L: Listen> Links<L> {
         // Time for which we ourselves were paused or starved is no evidence against anyone.
         let elapsed =
             std::mem::replace(&mut self.looked, Instant::now()).elapsed().min(2 * interval);
-        let mut silent = Vec::new();
+        let (mut silent, busy_round_trip) = (Vec::new(), self.busy_round_trip());
         self.retain(|watched| {
-            let Watched { link, silent_for, unused_for, .. } = watched;
+            let Watched { link, silence, unused_for, .. } = watched;
+            silence.lasted += elapsed;
             if !link.open.load(Relaxed) {
                 // A dial has a time limit of its own.
-                *silent_for += elapsed;
                 return true;
             }
-            *silent_for = if link.heard.swap(false, Relaxed) {
-                Duration::ZERO
-            } else {
-                *silent_for + elapsed
-            };
+            if link.heard.swap(false, Relaxed) {
+                *silence = Silence::default();
+            } else if let Some(busy) = busy_round_trip {
+                silence.round_trip = link.meter.longest_round_trip().max(busy);
+            }
             let used = link.used.swap(false, Relaxed) || is_needed(link.peer);
             *unused_for = if used { Duration::ZERO } else { *unused_for + elapsed };
             if !link.spoke.swap(false, Relaxed) {
                 link.ping();
             }
-            if *silent_for >= patience {
+            let is_silent = silence.counted() >= patience;
+            if is_silent {
                 silent.push(link.peer);
             }
-            *silent_for < patience && *unused_for < LINGER
+            !is_silent && *unused_for < LINGER
         });
         silent
+    }
+
+    /// The longest round trip of the links that carry chunks, if some link has missed a ping. They
+    /// see a queue grow, while a link with one ping at the back of it has yet to learn anything.
+    fn busy_round_trip(&self) -> Option<Duration> {
+        let links = || self.peers.values().flatten();
+        let busy = links().filter(|watched| watched.link.carries_chunks.load(Relaxed));
+        let round_trips = busy.map(|watched| watched.link.meter.longest_round_trip());
+        let is_wanted = links().any(|watched| !watched.silence.lasted.is_zero());
+        is_wanted.then(|| round_trips.max().unwrap_or_default())
     }
 
     fn retain(&mut self, mut keep: impl FnMut(&mut Watched) -> bool) {

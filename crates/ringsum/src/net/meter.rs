@@ -1,6 +1,7 @@
 //! Reads the kernel's own account of a connection. It sends nothing, and costs a step one system call.
 
 use std::os::fd::{AsRawFd, BorrowedFd, RawFd};
+use std::time::Duration;
 
 use linux_raw_sys::net::tcp_info;
 use parking_lot::Mutex;
@@ -29,12 +30,21 @@ impl Meter {
     pub fn take(&self) -> Option<Reading> {
         let mut attached = self.0.lock();
         let (socket, last) = attached.as_mut()?;
-        let now = read(*socket)?;
+        let info = read(*socket)?;
+        let busy_us = info.tcpi_busy_time.saturating_sub(info.tcpi_rwnd_limited);
+        let now = Reading { bytes: info.tcpi_bytes_acked, busy_us };
         let before = std::mem::replace(last, now);
         Some(Reading {
             bytes: now.bytes.saturating_sub(before.bytes),
             busy_us: now.busy_us.saturating_sub(before.busy_us),
         })
+    }
+
+    /// The longest round trip that TCP expects. Only acknowledgements move it, so a cut does not.
+    pub fn longest_round_trip(&self) -> Duration {
+        let info = self.0.lock().and_then(|(socket, _)| read(socket));
+        let micros = info.map_or(0, |i| u64::from(i.tcpi_rtt) + 4 * u64::from(i.tcpi_rttvar));
+        Duration::from_micros(micros)
     }
 }
 
@@ -44,7 +54,7 @@ impl Drop for Attached<'_> {
     }
 }
 
-fn read(socket: RawFd) -> Option<Reading> {
+fn read(socket: RawFd) -> Option<tcp_info> {
     let mut len = size_of::<tcp_info>() as libc::socklen_t;
     // SAFETY: the structure is plain integers, and the kernel writes at most `len` bytes of it.
     let (code, info) = unsafe {
@@ -52,6 +62,5 @@ fn read(socket: RawFd) -> Option<Reading> {
         let place = (&raw mut info).cast();
         (libc::getsockopt(socket, libc::IPPROTO_TCP, libc::TCP_INFO, place, &mut len), info)
     };
-    let busy_us = info.tcpi_busy_time.saturating_sub(info.tcpi_rwnd_limited);
-    (code == 0).then_some(Reading { bytes: info.tcpi_bytes_acked, busy_us })
+    (code == 0).then_some(info)
 }

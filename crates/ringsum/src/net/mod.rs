@@ -8,6 +8,7 @@ mod frame;
 mod link;
 mod links;
 mod meter;
+mod silence;
 
 pub use door::{DialError, Door, Identity, Purpose, Visitor};
 pub use frame::{Frame, Label, Pass, Pool};

@@ -1,5 +1,6 @@
 """A worker on a slow link is found and dealt with, and no other slowness is taken for one."""
 
+import re
 import subprocess
 import time
 from collections.abc import Iterator
@@ -29,6 +30,8 @@ JOB = RecordedJob(
     patience=60,
     step_timeout=600,
 )
+# At a tenth of the rate, its steps hold pings up for longer than the default patience.
+CROWDED_JOB = replace(JOB, workers=16, values=8_000_000, patience=3)
 
 
 class Stage(Scene):
@@ -117,6 +120,37 @@ def test_a_slow_uplink_is_blamed_on_no_worker(running) -> None:
         stage.until_steps()
         status = stage.status(lambda s: s.findings)
         assert (blames(status), status.ring.number) == ({Cause.NETWORK: []}, 1)
+
+
+def test_workers_behind_one_slow_link_are_not_taken_for_silent_and_their_machine_is_named(
+    running,
+) -> None:
+    with running(replace(CROWDED_JOB, topology=Topology(RATE, host_size=4))) as stage:
+        stage.fleet.network.set_rate("w5", RATE / 10)
+        status = stage.status(lambda s: s.finding(Cause.LINK) or s.ring.absent)
+        assert (blames(status), status.ring.number) == ({Cause.LINK: ["w4", "w5", "w6", "w7"]}, 1)
+        assert stage.fleet.network.hosts["w5"].address in status.findings[0].text
+
+        stage.mend()
+        assert stage.status(lambda s: not s.findings).ring.number == 1
+
+
+def test_a_rack_behind_a_slow_uplink_is_not_taken_for_silent_and_is_named(running) -> None:
+    with running(replace(CROWDED_JOB, topology=Topology(RATE, rack_size=4))) as stage:
+        stage.fleet.network.set_uplink_rate("r1", RATE / 10)
+        status = stage.status(lambda s: "rack r1 holds" in str(s.findings) or s.ring.absent)
+        assert (blames(status), status.ring.number) == ({Cause.NETWORK: []}, 1)
+        stage.mend()
+
+
+def test_a_worker_that_is_paused_behind_a_slow_link_is_still_left_out(running) -> None:
+    with running(replace(CROWDED_JOB, topology=Topology(RATE, host_size=4))) as stage:
+        stage.fleet.network.set_rate("w5", RATE / 10)
+        stage.until_steps(1)
+        stage.fleet.workers["w5"].pause()
+        stage.until(lambda: re.search("w5.* left out .* silent", stage.logged()), "w5 to be out")
+        stage.mend()
+        stage.until_whole()
 
 
 def test_a_worker_that_is_starved_of_its_processor_is_not_blamed_for_its_link(running) -> None:

@@ -1,14 +1,17 @@
 """Turns what was seen of a job into sentences that name the culprit, and say what to do."""
 
+import math
 import re
 import statistics
 from collections.abc import Iterator, Mapping, Sequence
+from itertools import takewhile
 
 from ringsum.watch.status import (
     Absentee,
     Cause,
     Finding,
     Lobby,
+    Member,
     Pulse,
     Ring,
     State,
@@ -20,6 +23,12 @@ _NAMES_SHOWN = 8
 _LATE_SHARE = 0.2
 _LEAST_LATE_SECONDS = 0.05
 _LATE_STEPS = 5
+_BOTTLENECK_STEPS = 8
+_AS_SLOW_SHARE = 0.5
+# Two flows may share an end by chance.
+_FLOWS_TO_CONVICT = 3
+
+_Flow = tuple[Member, Member]
 
 _MEND_LINK = "Check its cable, card and switch port."
 _FIX_FOR_REASON = {
@@ -97,19 +106,53 @@ def _of_step(pulse: Pulse) -> Iterator[Finding]:
 
 def _of_pace(ring: Ring, pulse: Pulse) -> Iterator[Finding]:
     """A bottleneck makes members finish at different times, which is no evidence on compute."""
-    racks = {member.name: member.rack for member in ring.members}
-    flows = [sample.bottleneck for sample in pulse.recent[-_LATE_STEPS:]]
     if slow := [member.name for member in ring.members if member.slow]:
         text = f"{some_of(slow)} on a slow link, and kept only because min_workers needs it"
         fix = f"{_MEND_LINK} Meanwhile it owns no stripe and relays nothing."
         yield Finding(Cause.LINK, text, fix, slow)
-    elif len(flows) > 1 and flows[-2] and (flow := flows[-1]) and set(flow) <= racks.keys():
-        ends = [f"{name} (rack {racks[name]})" if racks[name] else name for name in flow]
-        text = f"the network holds steps up, most of all from {ends[0]} to {ends[1]}"
-        fix = "If neither is named for a slow link soon, suspect an uplink or switch between them."
-        yield Finding(Cause.NETWORK, text, fix)
-    elif not any(flows):
+    elif len(flows := _lasting_bottlenecks(ring, pulse)) > 1:
+        yield _of_common_end(ring, flows) or _of_flow(flows[0])
+    elif not any(sample.bottleneck for sample in pulse.recent[-_LATE_STEPS:]):
         yield from _of_compute(ring, pulse)
+
+
+def _lasting_bottlenecks(ring: Ring, pulse: Pulse) -> list[_Flow]:
+    """Latest first. A step that a probe disturbed names none, and is known by being as slow."""
+    members = {member.name: member for member in ring.members}
+    samples = pulse.recent[-_BOTTLENECK_STEPS:][::-1]
+    slow_s = next((sample.exposed_s for sample in samples[:2] if sample.bottleneck), math.inf)
+    lasting = takewhile(lambda sample: sample.exposed_s >= _AS_SLOW_SHARE * slow_s, samples)
+    ends = [sample.bottleneck for sample in lasting if sample.bottleneck]
+    return [(members[a], members[b]) for a, b in ends if a in members and b in members]
+
+
+def _of_common_end(ring: Ring, flows: Sequence[_Flow]) -> Finding | None:
+    """Every flow that a slow link holds up has one end behind it."""
+    if len(flows) < _FLOWS_TO_CONVICT:
+        return None
+    machines = set.intersection(*({_machine(end) for end in flow} for flow in flows))
+    racks = set.intersection(*({end.rack for end in flow} for flow in flows))
+    sharing = [member.name for member in ring.members if {_machine(member)} == machines]
+    if len(sharing) > 1:
+        text = f"{some_of(sharing)} on a slow link, that of their machine {machines.pop()}"
+        fix = f"{_MEND_LINK} Workers that share a link stay in the ring: stop them to go faster."
+        return Finding(Cause.LINK, text, fix, sharing)
+    if len(racks) == 1 and all(a.rack != b.rack for a, b in flows):
+        text = f"rack {racks.pop()} holds steps up: the slowest flows all enter or leave it"
+        fix = "Suspect its uplink, unless one of its workers is named for a slow link soon."
+        return Finding(Cause.NETWORK, text, fix)
+    return None
+
+
+def _of_flow(flow: _Flow) -> Finding:
+    ends = [f"{end.name} (rack {end.rack})" if end.rack else end.name for end in flow]
+    text = f"the network holds steps up, most of all from {ends[0]} to {ends[1]}"
+    fix = "If neither is named for a slow link soon, suspect an uplink or switch between them."
+    return Finding(Cause.NETWORK, text, fix)
+
+
+def _machine(member: Member) -> str:
+    return member.address.rpartition(":")[0]
 
 
 def _of_compute(ring: Ring, pulse: Pulse) -> Iterator[Finding]:

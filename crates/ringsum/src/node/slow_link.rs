@@ -3,6 +3,9 @@
 //! The ring's own traffic points at a flow that holds steps up, but cannot say which end is at
 //! fault, if either. So each end probes its link, and compares that with another member's. Only a
 //! worker itself ever concludes that it is slow, and it then asks to be left out.
+//!
+//! Workers that share a machine never do. Each would measure only its share of the link, and the
+//! ring gains nothing until all of them are out. They stay, and the status names their machine.
 
 use std::time::{Duration, Instant};
 
@@ -70,7 +73,9 @@ impl Node {
             return;
         }
         link.inquiry = Some((record.ring, Instant::now(), flow));
-        if link.implicated && !link.is_slow() {
+        let is_here = |seat: &&Seat| seat.worker.address.ip() == self.me().address.ip();
+        let is_alone = record.members.iter().filter(is_here).count() == 1;
+        if link.implicated && is_alone && !link.is_slow() {
             self.spawn(|node| async move { node.inquire().await });
         }
     }

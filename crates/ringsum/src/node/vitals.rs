@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use ringsum_protocol::{Flow, Summary, Traffic};
+use ringsum_protocol::{Flow, Record, Summary, Traffic, Worker};
 
 use super::{Node, Outcome, State};
 use crate::status::{Pulse, Sample};
@@ -13,11 +13,15 @@ use crate::status::{Pulse, Sample};
 const STEPS_KEPT: usize = 32;
 /// A step or a flow with fewer bytes than this takes the time of its hops, and says nothing of links.
 const METERED_BYTES: u64 = 16 << 10;
+/// A turn can tell of only one flow, which has two ends. So a flow counts this much for each end that
+/// it shares with the last one told of. An end that keeps coming up even so is behind the slow link.
+const SHARED_END_WEIGHT: f32 = 0.85;
 
 #[derive(Default)]
 pub struct Vitals {
     recent: VecDeque<Kept>,
     last_commit: Duration,
+    last_bottleneck: Option<Flow>,
     /// The bytes sent for the ring, and on errands, that earlier votes have told of.
     bytes_told: [u64; 2],
 }
@@ -37,6 +41,7 @@ impl Vitals {
         let Some(summary) = outcome.summary.filter(|_| outcome.turn.refusal.is_none()) else {
             return;
         };
+        self.last_bottleneck = summary.bottleneck().or(self.last_bottleneck);
         if self.recent.len() == STEPS_KEPT {
             self.recent.pop_front();
         }
@@ -65,6 +70,19 @@ impl Kept {
     }
 }
 
+/// The ends of a flow between racks are those racks, and those of any other are machines.
+fn shared_ends(record: &Record, earlier: Flow, later: [&Worker; 2]) -> i32 {
+    let [Some(from), Some(to)] = [earlier.from, earlier.to].map(|place| record.members.get(place))
+    else {
+        return 0;
+    };
+    let is_shared = |end: &Worker| match from.worker.rack == to.worker.rack {
+        true => later.iter().any(|other| other.address.ip() == end.address.ip()),
+        false => later.iter().any(|other| other.rack == end.rack),
+    };
+    i32::from(is_shared(&from.worker)) + i32::from(is_shared(&to.worker))
+}
+
 impl Node {
     /// What we have sent since our last vote.
     pub(super) fn traffic(&self, state: &mut State) -> Traffic {
@@ -75,9 +93,15 @@ impl Node {
             return Traffic::new(sent_bytes, errand_bytes, []);
         };
         let readings = state.links.readings().filter(|(_, sent)| sent.bytes >= METERED_BYTES);
+        let (record, last) = (state.member.record(), state.vitals.last_bottleneck);
         let flows = readings.filter_map(|(peer, sent)| {
-            let to = state.member.record().place_of(peer)?;
-            Some(Flow { from, to, bytes: sent.bytes as f32, busy_s: sent.busy_us as f32 / 1e6 })
+            let to = record.place_of(peer)?;
+            let ends = [self.me(), &record.members[to].worker];
+            let shared = last.map_or(0, |last| shared_ends(record, last, ends));
+            let busy_s = SHARED_END_WEIGHT.powi(shared) * sent.busy_us as f32 / 1e6;
+            // Beside the flows inside a machine, any that leaves it would stand out.
+            let leaves_machine = ends[0].address.ip() != ends[1].address.ip();
+            leaves_machine.then_some(Flow { from, to, bytes: sent.bytes as f32, busy_s })
         });
         Traffic::new(sent_bytes, errand_bytes, flows)
     }

@@ -96,6 +96,22 @@ with ringsum.join({"x": (5000,)}) as ring:
     assert answers == [["3", answers[0][1]]] * 6
 
 
+def test_an_etcd_member_that_dies_at_the_start_is_named_with_its_own_last_words(
+    tmp_path, monkeypatch
+):
+    etcd = tmp_path / "etcd"
+    etcd.write_text(f"""#!/bin/sh
+        if [ $1 = --name=etcd1 ]; then echo panic; touch {tmp_path}/said; sleep 0.5; exit 2; fi
+        until [ -e {tmp_path}/said ]; do sleep 0.01; done
+        seq 100; exec sleep 600
+    """)
+    etcd.chmod(0o755)
+    monkeypatch.setenv("PATH", str(tmp_path), prepend=os.pathsep)
+    done = run("echo ran", "-n", "1", "--store=etcd")
+    assert done.returncode != 0 and done.stdout == ""
+    assert "etcd1 ended with code 2\n[etcd1] panic" in done.stderr
+
+
 def test_a_killed_coordinator_comes_back_at_its_address():
     with Fleet(["true"], 1) as fleet:
         fleet.store.start()

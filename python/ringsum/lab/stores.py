@@ -6,7 +6,8 @@ import socket
 import sys
 import time
 from abc import ABC, abstractmethod
-from collections import deque
+from collections import defaultdict, deque
+from collections.abc import Iterable
 from enum import Enum
 from http.client import HTTPConnection, HTTPException
 from pathlib import Path
@@ -18,6 +19,7 @@ from ringsum.lab.site import Site
 
 _START_SECONDS = 60.0
 _POLL_SECONDS = 0.02
+_LINES_KEPT = 20
 
 
 class Store(ABC):
@@ -25,8 +27,8 @@ class Store(ABC):
     members: dict[str, Process]
 
     def __init__(self) -> None:
-        self.log: deque[str] = deque(maxlen=20)
-        """The members' latest lines, which are of interest only when one fails."""
+        self._logs = defaultdict[str, deque[str]](lambda: deque(maxlen=_LINES_KEPT))
+        """Each member's latest lines, which are of interest only when it fails."""
 
     def start(self) -> None:
         """Starts the members that are down, and returns once the store answers."""
@@ -35,16 +37,22 @@ class Store(ABC):
                 member.start()
         deadline = time.monotonic() + _START_SECONDS
         while not self.answers():
-            all_running = all(member.running for member in self.members.values())
-            if not all_running or time.monotonic() > deadline:
-                raise LabError("\n".join([f"the store at {self.url} did not start:", *self.log]))
+            for name, member in self.members.items():
+                if not member.running:
+                    raise self._failure(f"{name} ended with code {member.returncode}", [name])
+            if time.monotonic() > deadline:
+                raise self._failure(f"no answer in {_START_SECONDS:.0f} s", self.members)
             time.sleep(_POLL_SECONDS)
 
     @abstractmethod
     def answers(self) -> bool: ...
 
     def _keep(self, name: str, line: str, is_error: bool) -> None:
-        self.log.append(f"[{name}] {line}")
+        self._logs[name].append(f"[{name}] {line}")
+
+    def _failure(self, why: str, names: Iterable[str]) -> LabError:
+        lines = [line for name in names for line in self._logs[name].copy()]
+        return LabError("\n".join([f"the store at {self.url} did not start: {why}", *lines]))
 
 
 class CoordinatorStore(Store):
@@ -81,7 +89,7 @@ class EtcdStore(Store):
             command = [
                 etcd,
                 f"--name={name}",
-                # With its default logger, etcd 3.4 crashes on a warning that a busy machine causes.
+                # With its default logger, etcd 3.4.23 crashes if a busy machine stalls a read.
                 "--logger=zap",
                 f"--data-dir={disk}",
                 f"--listen-client-urls=http://{self._clients[name]}",

@@ -1,5 +1,6 @@
 """Real processes under real faults keep every promise. How fast is for `make recovery` to say."""
 
+import time
 from dataclasses import replace
 from pathlib import Path
 
@@ -208,3 +209,24 @@ def test_a_crowd_that_returns_over_slow_links_gets_in_and_costs_no_member_its_se
     assert verdict.violations == []
     since = [step for number, step in verdict.history.steps.items() if number > healed]
     assert all(set(step.members) >= set(scene.others(scene.victims)) for step in since)
+
+
+@needs_root
+def test_when_a_cut_heals_but_for_one_link_the_worker_that_was_cut_off_goes(tmp_path: Path) -> None:
+    job = replace(LAB, schedule="flat", patience=10, step_timeout=600)
+    with Scene(job, tmp_path, seed=0) as scene:
+        scene.fleet.start()
+        scene.until_whole()
+        scene.fleet.network.isolate(["w1"])
+        # TCP tries again after 3 s and 6 s, so the other links are back before `patience` is up.
+        time.sleep(4.5)
+        scene.fleet.network.heal()
+        scene.fleet.network.cut(["w1"], ["w2"])
+        scene.until_steps()
+        scene.mend()
+        scene.until_whole()
+        scene.finish()
+    verdict = check(tmp_path)
+    everyone = set(scene.fleet.workers)
+    removed = {w for step in verdict.history.steps.values() for w in everyone - set(step.members)}
+    assert verdict.violations == [] and removed == {"w1"}

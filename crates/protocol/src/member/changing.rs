@@ -49,6 +49,14 @@ impl Member {
         self.gossip(&tally);
     }
 
+    /// Whether we have lost touch with a member that lives, so that one of the two must go.
+    pub fn is_at_a_cut(&self) -> bool {
+        let Phase::Stopped(change) = &self.phase else { return false };
+        let (tally, reporters) = (&change.tally, change.tally.reporters());
+        let would_stay = |m| reporters.contains(m) && !tally.excused.contains_key(&m);
+        tally.cuts(would_stay).any(|ends| ends.contains(&self.place))
+    }
+
     /// Takes on a request, to be put in the next record if we are the one to write it.
     pub fn request(&mut self, request: Request, now: Duration) {
         if self.place().is_none() || !self.is_current(&request) || self.requests.contains(&request)

@@ -41,6 +41,8 @@ pub struct Links<L> {
     peers: HashMap<Incarnation, Vec<Watched>>,
     /// Those that we send chunks to in this ring.
     sinks: HashSet<Incarnation>,
+    /// Peers that have lately been silent for a third of `patience`, and when they last were.
+    lapses: HashMap<Incarnation, Instant>,
     identity: Identity,
     patience: Duration,
     looked: Instant,
@@ -50,8 +52,8 @@ pub struct Links<L> {
 
 impl<L: Listen> Links<L> {
     pub fn new(identity: Identity, patience: Duration, listener: Weak<L>, runtime: Handle) -> Self {
-        let (peers, sinks) = Default::default();
-        Self { peers, sinks, identity, patience, looked: Instant::now(), listener, runtime }
+        let (peers, sinks, lapses) = Default::default();
+        Self { peers, sinks, lapses, identity, patience, looked: Instant::now(), listener, runtime }
     }
 
     pub fn accept(&mut self, peer: Incarnation, stream: Stream) {
@@ -157,6 +159,12 @@ impl<L: Listen> Links<L> {
             .map(|(&peer, _)| peer)
     }
 
+    /// Whether we have lately lost touch with most of these peers at once, even if they are back.
+    pub fn lost_most_of(&self, peers: impl Iterator<Item = Incarnation>) -> bool {
+        let (lost, kept): (Vec<_>, Vec<_>) = peers.partition(|peer| self.lapses.contains_key(peer));
+        lost.len() > kept.len().max(1)
+    }
+
     /// What has been sent to each of our sinks since the last call.
     pub fn readings(&self) -> impl Iterator<Item = (Incarnation, Reading)> {
         self.sinks.iter().filter_map(|&peer| Some((peer, self.link(peer)?.meter.take()?)))
@@ -172,6 +180,8 @@ impl<L: Listen> Links<L> {
         let elapsed =
             std::mem::replace(&mut self.looked, Instant::now()).elapsed().min(2 * interval);
         let (mut silent, busy_round_trip) = (Vec::new(), self.busy_round_trip());
+        let mut lapses = std::mem::take(&mut self.lapses);
+        lapses.retain(|_, at| at.elapsed() < patience);
         self.retain(|watched| {
             let Watched { link, silence, unused_for, .. } = watched;
             silence.lasted += elapsed;
@@ -189,12 +199,16 @@ impl<L: Listen> Links<L> {
             if !link.spoke.swap(false, Relaxed) {
                 link.ping();
             }
+            if silence.counted() >= patience / 3 {
+                lapses.insert(link.peer, Instant::now());
+            }
             let is_silent = silence.counted() >= patience;
             if is_silent {
                 silent.push(link.peer);
             }
             !is_silent && *unused_for < LINGER
         });
+        self.lapses = lapses;
         silent
     }
 

@@ -25,6 +25,7 @@ impl Node {
             return;
         }
         let now = self.now();
+        own_up_to_a_cut(state, now);
         state.member.tick(now);
         while let Some(output) = state.member.poll() {
             self.carry_out(state, output);
@@ -304,6 +305,14 @@ impl Node {
             state.catch_up.lost_touch(peer, fault);
             state.member.suspect(peer, fault, now);
         }
+    }
+}
+
+/// When a cut heals, TCP resumes each link in its own time, and the last may run out of `patience`.
+/// The ring sees only two members that have lost touch. One of them knows that it lost more.
+fn own_up_to_a_cut(State { member, links, .. }: &mut State, now: Duration) {
+    if member.is_at_a_cut() && links.lost_most_of(member.neighbours().map(|w| w.incarnation)) {
+        member.excuse(Reason::Cut, now);
     }
 }
 

@@ -221,3 +221,39 @@ give up too soon, while a member has the model. It then enters the same job as a
 
 The campaign (`--seed 53`, 1,008 faults) broke no promise there, and every recovery met its bound. Spared workers
 were left out 25 times: 20 around splits that stalled the job, 3 with `flap` and 2 with `storm`, which we did not trace.
+
+## A fourth audit, of an etcd that comes back old
+
+At `4d2cfde`, by a reviewer who had written none of it. The jobs had 5 or 7 real workers and three members of
+etcd 3.4, and `ringsum check` judged each record.
+
+| what befell etcd | result |
+|---|---|
+| all members restored from a snapshot, or the record put back by hand, under a stale minority | kept |
+| 48 restores from copied disks, around a change of ring, and 6 around a founding | kept |
+| restarts ten seconds apart, or elections, with a dead majority; a random load balancer | kept |
+| two members restored while the third, frozen or cut off, **never restarted** | **two rings committed**, in 2 of 2 runs |
+| one member restored as a cluster of its own, while the other two ran | **two rings committed**, in 1 of 3 |
+| the key deleted, and the first record put back once a reader had filled it | **two rings committed**, in 1 of 1 |
+| no `/metrics` | no wrong answer, but a healthy ring wrote its record 300 times in 20 s, and one below `min_workers` made 962 rings in 22 s and never refused a call |
+| all restarted with good disks while one worker died, with `min_workers=1` | refused for good: the quorum is then the whole ring |
+
+So one living witness does not show that the answer came from a cluster that remembers, and etcd's count of
+writes starts again when a key is deleted.
+
+One fetch of `/metrics` cost etcd 4.7 ms of CPU, on a busy machine. The store's part of a change of ring went
+from 3 to 15 ms. A thousand clients that read at the pace of one stalled ring took 1.25 cores of etcd, where
+plain reads took 0.39. At the pace of a ring cut into groups of 16, the median read rose from 2 ms to 3.5 s,
+and a third failed or were doubtful. None of 6,307 reads during 84 elections was doubtful.
+
+With `is_doubtful` always false, the test of the stale minority fails on agreement, as it should.
+
+| changed test | verdict |
+|---|---|
+| no run ends as *misled* | Stricter. |
+| the simulated store gives a fresh version at the first read after a restart, and never version 0 | Faithful: the client does both. But it **assumes that every restore is noticed**, so it cannot find the three wrong answers above. Nor does it ever doubt without cause. With a tenth of reads doubtful, 100,000 schedules gave no wrong answer, and 389 did not recover in time. |
+| `is_whole` needs `vouches_for` | Stricter on healing. The lasting fault no longer strikes a store that has just restarted, which is the price that the guarantees state. |
+| `was_doubted_twice` | **Laxer, and rightly.** In seed 994936 two restores leave five living members split 2 to 3 between rivals, and neither can be shown to be the first. The excuse still takes two restarts, a split, and a refusal aloud by all. |
+| `delayed`, in `Lineage::stored` | Stricter: it excuses a write only between a restart and the next read, and not for the rest of the run. |
+| the lab waits until the record is not doubtful | Right, and it now fails a job that never writes the record back. It keeps the next fault out of a window in which etcd used to allow a dead majority. That is the same price. |
+| the test and the planted bug of `is_outdated` are gone | Right, since the code is gone. It guessed at an old store only when a restarted worker applied, and two new planted bugs cover its successor. |

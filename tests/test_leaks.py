@@ -1,7 +1,9 @@
-"""Changes of ring leave nothing behind."""
+"""Changes of ring leave nothing behind, and a process that has run out of descriptors says so."""
 
 import gc
 import os
+import subprocess
+import sys
 from contextlib import suppress
 from pathlib import Path
 
@@ -41,3 +43,25 @@ def test_memory_and_descriptors_stay_flat_over_500_changes_of_ring(job: Job) -> 
     assert memory_after < memory + 4 * MIB
     # Links are opened when first needed, and linger a few seconds.
     assert descriptors_after < descriptors + 20 and threads_after < threads + 5
+
+
+def test_a_worker_that_has_run_out_of_descriptors_says_so(tmp_path: Path) -> None:
+    program = f"""
+import os, resource, ringsum, ringsum.watch
+from concurrent.futures import ThreadPoolExecutor
+resource.setrlimit(resource.RLIMIT_NOFILE, (200, 200))
+coordinator = ringsum.Coordinator()
+settings = dict(coordinator=coordinator.url, state_dir="{tmp_path}", join_timeout=5)
+joining = ThreadPoolExecutor().submit(ringsum.join, {SHAPES}, name="w0", workers=2, **settings)
+observer = ringsum.watch.Observer(coordinator.url, "default")
+while not (joining.done() or observer.look().lobby):
+    pass
+while not joining.done():
+    try:
+        os.dup(1)
+    except OSError:
+        pass
+print(joining.exception())
+"""
+    done = subprocess.run([sys.executable, "-c", program], capture_output=True, text=True)
+    assert "running out of its 200 file descriptors" in done.stdout, done.stderr

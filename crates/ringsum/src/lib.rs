@@ -13,6 +13,7 @@
 
 mod call;
 mod config;
+mod descriptors;
 mod encoding;
 mod engine;
 mod error;

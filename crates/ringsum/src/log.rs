@@ -2,6 +2,8 @@
 
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 
+use crate::descriptors::note_shortage;
+
 /// Lines beyond this many unread ones are dropped: logging must never hold up a step.
 const BACKLOG: usize = 1024;
 
@@ -24,6 +26,7 @@ impl Log {
     }
 
     pub(crate) fn say(&self, level: Level, line: String) {
+        let line = if matches!(level, Level::Info) { line } else { note_shortage(line) };
         _ = self.0.try_send((level, line));
     }
 }

@@ -7,11 +7,11 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use ringsum_protocol::{Incarnation, Worker};
 use ringsum_secure::{Listener, random};
-use rustix::process::{Resource, getrlimit, setrlimit};
 
 use super::{Caller, Model, POLL_EVERY, Ring};
 use crate::call::Phone;
 use crate::config::Config;
+use crate::descriptors;
 use crate::engine::Workspace;
 use crate::error::Error;
 use crate::lobby::find_job;
@@ -28,10 +28,14 @@ impl Ring {
     /// Returns once the job's first ring has formed. If the job is already running, returns once
     /// this worker has its state, and it may then be behind.
     pub fn join(config: &Config, caller: &mut dyn Caller) -> Result<Self, Error> {
-        let mut limit = getrlimit(Resource::Nofile);
-        limit.current = limit.maximum;
-        _ = setrlimit(Resource::Nofile, limit);
+        descriptors::raise_limit();
+        Self::keep_joining(config, caller).map_err(|error| match error {
+            Error::Join(why) => Error::Join(descriptors::note_shortage(why)),
+            other => other,
+        })
+    }
 
+    fn keep_joining(config: &Config, caller: &mut dyn Caller) -> Result<Self, Error> {
         let deadline = Instant::now() + config.join_timeout;
         loop {
             let ring = Self::start(config, deadline, caller)?;

@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 use ringsum_protocol::Blocked;
 
 use crate::config::Config;
+use crate::descriptors::note_shortage;
 use crate::error::Error;
 use crate::node::State;
 
@@ -49,7 +50,7 @@ impl<'a> WaitLimit<'a> {
             ),
             _ => return None,
         };
-        let step = state.seen.step;
+        let (step, why) = (state.seen.step, note_shortage(why));
         Some(if state.may_have_counted(&config.name) {
             Error::OutcomeUnknown(format!(
                 "step {step} may or may not have committed with this worker's gradient: {why}. \

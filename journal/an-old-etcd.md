@@ -1,0 +1,51 @@
+# An etcd that comes back old
+
+## The problem
+
+The simulator restores its store from backups. In 205 of a million schedules two rings then went on, and
+it excused those runs. A minority that has missed a change of ring reads the store, finds its own ring
+there, and writes a second successor. The journal said of this "neither can be cured": to that minority an
+old store is the same as a current one.
+
+That was our wrong guess. The *data* is the same. But a store can come back old only by coming back, and
+a restart can be seen.
+
+## Options
+
+None but the last was built: each of the others has a case that rules it out.
+
+| option | what goes wrong |
+|---|---|
+| every change of ring needs a live majority | a low `min_workers` means nothing, and no job outlives a dead majority, even on a sound etcd |
+| members remember etcd's revision, and refuse a lower one | a backup taken after their last look passes, and that is the very case |
+| doubt etcd when its raft term or its leases are renewed | an election looks the same, and etcd's leader must be able to die with a rack. A restored cluster also counts its terms from the start again |
+| doubt it if it is younger than our last commit | rests on clocks, and its age is known only to a second or two, so a young job is doubted for nothing |
+| hold a connection to each member | 3,000 idle connections, which any cut would break |
+| **the record names the processes of etcd that were running when it was written** | needs `/metrics`, the only place where etcd says when it started |
+
+## Witnesses
+
+While one of those processes still runs, and has a leader, the cluster has not been restored. When a reader
+finds none, it marks the record as doubtful and gives it a new version. To the protocol a doubtful record
+is a lost one, for which it already had rules: a healthy ring writes it back, and a stopped one needs a
+quorum of backers. So the protocol gained one flag, and lost a special case that had guessed at an old
+store from the residuals of restarted workers.
+
+Three things were not obvious.
+
+- **A swap proves nothing by succeeding.** It may be delayed until after a restore, and find its version
+  there again. So the writer reads the store afterwards like anyone else, and the witnesses that it wrote
+  are those of the value that it replaced.
+- **A missing key needs a version.** etcd calls every missing key 0, so a write that was delayed past two
+  wipes went through, and left another run's record under a live job. That was the one seed in the million
+  that failed. The first reader now fills the key with an empty value.
+- **No answer is not an answer.** At first an etcd that served no metrics was trusted, as before. That is
+  silently unsafe, so it is now doubted.
+
+etcd also counts the writes of each key. The value holds the count that it should have, which catches one
+that was put back by hand with no restart.
+
+## The price
+
+If all of etcd restarts with *good* disks, and most of the ring dies before the next steps have written
+the record back, the job now refuses to go on. Before, it went on, and was right if the disks were good.

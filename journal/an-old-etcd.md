@@ -25,8 +25,8 @@ None but the last was built: each of the others has a case that rules it out.
 
 ## Witnesses
 
-While one of those processes still runs, and has a leader, the cluster has not been restored. When a reader
-finds none, it marks the record as doubtful and gives it a new version. To the protocol a doubtful record
+While a majority of etcd's members are still those processes, the cluster has not been restored. When a reader
+finds that they are not, it marks the record as doubtful and gives it a new version. To the protocol a doubtful record
 is a lost one, for which it already had rules: a healthy ring writes it back, and a stopped one needs a
 quorum of backers. So the protocol gained one flag, and lost a special case that had guessed at an old
 store from the residuals of restarted workers.
@@ -45,7 +45,21 @@ Three things were not obvious.
 etcd also counts the writes of each key. The value holds the count that it should have, which catches one
 that was put back by hand with no restart.
 
+## What a review found
+
+The first version (`4d2cfde`) passed a million schedules and its own real tests. Someone who had not written
+it then made two rings commit in three ways, all in etcd itself, which the simulator models as one value.
+
+| attack | why it worked | now |
+|---|---|---|
+| one member is cut off while the other two are restored, and then rejoins them | one witness was enough | a majority must be witnesses |
+| the key is deleted, a reader fills it, and an old value is put back | the count of writes came round to the same number | the revision that created the key counts too |
+| one member is restored as a cluster of its own | the read went to it, and the roll call to another | the cluster's id counts too |
+
+With no metrics a healthy ring also rewrote its record every other step, and one that was below `min_workers`
+wrote 962 short rings in 22 s. An unchanged value is now not written, and only a *lost* record gets a short ring.
+
 ## The price
 
-If all of etcd restarts with *good* disks, and most of the ring dies before the next steps have written
+If all of etcd restarts with *good* disks, and `min_workers` of the ring die before the next steps have written
 the record back, the job now refuses to go on. Before, it went on, and was right if the disks were good.

@@ -17,8 +17,12 @@ is under way. A missing key always has version 0, so that write succeeds. Steps 
 worker can join. The cure would be a random token in etcd for that write to compare with. Another (966098)
 failed a check that we had made too narrow, and passes with that undone.
 
-An earlier sweep (`b672cd6`) had one run that spent minutes and gigabytes merging accusations. We did not
-trace it. None has since [gossip was cut down](changing-the-ring.md#the-storm).
+An earlier sweep (`b672cd6`) had one run that took 15 GB and did not end in four minutes. It was seed 109226: 308
+workers under two overlapping splits. Every link across a split added an accusation, each was news, and each
+message held its own copy of them all. Now a member that is already accused is accused again only if it may be
+at the end of a cut. We tried 24 schedules of nothing but splits, with over 300 workers. Before, three did not end in a
+minute. Those, and the five next worst, now take 1 to 37 s and at most 1.1 GB. That is still much, but one
+accusation a link bounds it.
 
 | | |
 |---|---|

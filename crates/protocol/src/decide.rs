@@ -45,6 +45,15 @@ pub enum Request {
     },
 }
 
+/// What the store has of the record of the ring that has stopped.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Memory {
+    Sure,
+    /// It holds the record, but may have lost a later one.
+    Doubtful,
+    Lost,
+}
+
 /// Everything that the next record is computed from.
 pub struct Decision<'a> {
     pub record: &'a Record,
@@ -54,8 +63,7 @@ pub struct Decision<'a> {
     pub writer: usize,
     /// Unlike that of any other record that may be written for this ring.
     pub nonce: u32,
-    /// The store has lost `record`, or cannot vouch that it is the latest.
-    pub restoring: bool,
+    pub memory: Memory,
     /// Absent workers have had time to ask for a seat.
     pub absent_had_time: bool,
     /// Stands in for a residual norm that no survivor heard.
@@ -89,7 +97,7 @@ impl Decision<'_> {
             }
         }
         // A store that has forgotten is given even a short ring, so that absent workers find us.
-        if seats(&left_out) < quorum.min_workers && !self.restoring {
+        if seats(&left_out) < quorum.min_workers && self.memory != Memory::Lost {
             return Err(Blocked::too_few(record, seats(&left_out), left_out.into_keys()));
         }
         check_backing(record, &self.standing(), &self.likely_backers())?;
@@ -105,7 +113,7 @@ impl Decision<'_> {
         {
             next.hand_over(leaver, account, self.incarnation(self.writer));
         }
-        next.restored = self.restoring;
+        next.restored = self.memory != Memory::Sure;
         for candidate in candidates {
             next.admit(candidate);
         }
@@ -131,10 +139,9 @@ impl Decision<'_> {
     }
 
     fn standing(&self) -> Standing {
-        if self.restoring {
-            Standing::Doubtful
-        } else {
-            Standing::First { buried: self.tally.dead() }
+        match self.memory {
+            Memory::Sure => Standing::First { buried: self.tally.dead() },
+            Memory::Doubtful | Memory::Lost => Standing::Doubtful,
         }
     }
 

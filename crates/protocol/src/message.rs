@@ -34,7 +34,7 @@ pub enum Body {
         norm: f64,
     },
     Waiting(Roll),
-    Stopped(Tally),
+    Stopped(Arc<Tally>),
     /// Only names the sender's ring. Records are large, so they are pulled and not flooded.
     Announce,
     /// Asks for a later record than the sender's.

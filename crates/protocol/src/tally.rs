@@ -69,7 +69,9 @@ impl Tally {
     /// Returns whether we learnt anything.
     pub fn merge(&mut self, other: &Self) -> bool {
         let entries = self.entries();
-        self.accusations.extend(&other.accusations);
+        // Nearly all are known already, and one pass over both finds that out fastest.
+        let new = Vec::from_iter(other.accusations.difference(&self.accusations).copied());
+        self.accusations.extend(new);
         for (&member, &reason) in &other.excused {
             self.excused.entry(member).or_insert(reason);
         }

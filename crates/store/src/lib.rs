@@ -32,11 +32,26 @@ pub struct Entry {
     /// Names the write that left this value, for [`Store::swap`]. Versions have no order. A store
     /// that has lost its data does not use them again, except that etcd gives a missing key 0.
     pub version: u64,
-    /// How often the key has been written since it was last missing.
-    pub writes: u64,
+    /// The store's own count, which tells a value from a copy of it that was written later.
+    pub serial: Serial,
     /// `None` if the key is missing.
     #[serde(with = "serde_bytes")]
     pub value: Option<Vec<u8>>,
+}
+
+/// Which write of which life of a key left a value.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Serial {
+    cluster: u64,
+    /// Differs each time that the key is deleted and made again.
+    created: u64,
+    writes: u64,
+}
+
+impl Serial {
+    fn next(self) -> Self {
+        Self { writes: self.writes.wrapping_add(1), ..self }
+    }
 }
 
 /// Why a call to the store failed.

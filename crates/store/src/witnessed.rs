@@ -1,17 +1,16 @@
 //! A value that says so if the store may have come back with an old copy of it.
 //!
 //! A process cannot tell an old disk from a current one. So the value names its *witnesses*: the
-//! processes of etcd that were running before it was written. While one of them still runs, etcd has
-//! not been restored from a backup. Once none does, the value is *doubtful* until it is next swapped.
+//! processes of etcd that were running before it was written. While a majority of its members
+//! are witnesses, etcd has not been restored from a backup. Once they are not, the value is
+//! *doubtful* until it is next swapped.
 //! The embedded coordinator has no disk, and needs no witnesses.
 
 use serde::{Deserialize, Serialize};
 
 use crate::etcd::{self, Process};
-use crate::{Client, Entry, Store, StoreError};
+use crate::{Client, Entry, Serial, Store, StoreError};
 
-/// Enough for a cluster of seven whose members have each restarted once.
-const WITNESSES_KEPT: usize = 14;
 /// A read may have to write, and others may be doing the same.
 const READ_TRIES: usize = 8;
 
@@ -34,10 +33,9 @@ pub struct Reading {
 
 #[derive(Default, Serialize, Deserialize)]
 struct Envelope {
-    /// The latest first.
     witnesses: Vec<Process>,
-    /// What [`Entry::writes`] must be. It is not, if someone has put this value back by hand.
-    writes: u64,
+    /// What [`Entry::serial`] must be. It is not, if someone has put this value back by hand.
+    serial: Serial,
     is_doubtful: bool,
     #[serde(with = "serde_bytes")]
     value: Option<Vec<u8>>,
@@ -55,7 +53,7 @@ enum Check {
     Unchanged,
     /// The envelope must be written back.
     Amended,
-    /// No process of etcd says when it started. The doubt lasts only as long as that does.
+    /// Too few processes of etcd say when they started. The doubt lasts only as long as that does.
     Unanswered,
 }
 
@@ -69,7 +67,7 @@ impl Witnessed<'_> {
     /// for a swap.
     pub async fn inspect(&self) -> Result<Reading, StoreError> {
         let (entry, mut envelope) = self.open().await?;
-        let check = self.check(&entry, &mut envelope).await;
+        let check = self.check(&entry, &mut envelope).await?;
         Ok(envelope.into_reading(&entry, check))
     }
 
@@ -77,7 +75,7 @@ impl Witnessed<'_> {
     pub async fn read(&self) -> Result<Reading, StoreError> {
         for _ in 0..READ_TRIES {
             let (entry, mut envelope) = self.open().await?;
-            match self.check(&entry, &mut envelope).await {
+            match self.check(&entry, &mut envelope).await? {
                 Check::Amended => _ = self.write(&entry, envelope).await?,
                 check => return Ok(envelope.into_reading(&entry, check)),
             }
@@ -89,38 +87,43 @@ impl Witnessed<'_> {
     /// later [`read`](Self::read) shows that the value that this replaced was the latest.
     pub async fn swap(&self, version: u64, value: &[u8]) -> Result<bool, StoreError> {
         let (entry, envelope) = self.open().await?;
-        if entry.version != version || entry.writes != envelope.writes {
+        if entry.version != version || entry.serial != envelope.serial {
             return Ok(false);
         }
         let value = Some(value.to_vec());
+        // A doubt that no write can end would otherwise fill etcd with copies.
+        if value == envelope.value && !envelope.is_doubtful {
+            return Ok(true);
+        }
         self.write(&entry, Envelope { value, is_doubtful: false, ..envelope }).await
     }
 
     /// Brings the witnesses and the doubt up to date.
-    async fn check(&self, entry: &Entry, envelope: &mut Envelope) -> Check {
-        let Client::Etcd(etcd) = &self.store.client else { return Check::Unchanged };
+    async fn check(&self, entry: &Entry, envelope: &mut Envelope) -> Result<Check, StoreError> {
+        let Client::Etcd(etcd) = &self.store.client else { return Ok(Check::Unchanged) };
         let known = &envelope.witnesses;
-        let present = etcd.roll_call(known).await;
-        let witnesses_are_gone = !present.is_empty() && !present.iter().any(|p| known.contains(p));
+        let attendance = etcd.roll_call(known).await?;
+        let is_witnessed = attendance.has_a_majority_of(known);
         // A missing key is given a version of its own, or a write that was delayed could find it
         // missing once more.
         let is_missing = entry.version == etcd::MISSING_VERSION;
-        if witnesses_are_gone || is_missing || entry.writes != envelope.writes {
-            (envelope.witnesses, envelope.is_doubtful) = (present, true);
-            return Check::Amended;
+        let has_restarted = attendance.is_a_majority() && !is_witnessed;
+        if has_restarted || is_missing || entry.serial != envelope.serial {
+            (envelope.witnesses, envelope.is_doubtful) = (attendance.present, true);
+            return Ok(Check::Amended);
         }
-        if present.is_empty() {
-            return Check::Unanswered;
+        if !is_witnessed {
+            return Ok(Check::Unanswered);
         }
 
-        let new = Vec::from_iter(present.into_iter().filter(|process| !known.contains(process)));
-        // They belong to the same cluster only if a witness has outlived their start.
-        if new.is_empty() || !etcd.roll_call(known).await.iter().any(|p| known.contains(p)) {
-            return Check::Unchanged;
+        let new = Vec::from_iter(attendance.present.into_iter().filter(|p| !known.contains(p)));
+        // They are of the same cluster only if the witnesses have outlived their start.
+        if new.is_empty() || !etcd.roll_call(known).await?.has_a_majority_of(known) {
+            return Ok(Check::Unchanged);
         }
-        envelope.witnesses.splice(..0, new);
-        envelope.witnesses.truncate(WITNESSES_KEPT);
-        Check::Amended
+        envelope.witnesses.retain(|old| new.iter().all(|new| !new.is_same_member(old)));
+        envelope.witnesses.extend(new);
+        Ok(Check::Amended)
     }
 
     async fn open(&self) -> Result<(Entry, Envelope), StoreError> {
@@ -130,7 +133,7 @@ impl Witnessed<'_> {
     }
 
     async fn write(&self, over: &Entry, envelope: Envelope) -> Result<bool, StoreError> {
-        let envelope = Envelope { writes: over.writes.wrapping_add(1), ..envelope };
+        let envelope = Envelope { serial: over.serial.next(), ..envelope };
         let bytes = postcard::to_stdvec(&envelope).expect("an envelope serializes");
         self.store.swap(self.key, over.version, &bytes).await
     }

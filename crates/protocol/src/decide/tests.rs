@@ -65,14 +65,14 @@ impl Stopped {
         self.record.account_at(0, self.position)
     }
 
-    fn decide(&self, restoring: bool) -> Result<Record, Blocked> {
+    fn decide(&self, memory: Memory) -> Result<Record, Blocked> {
         let decision = Decision {
             record: &self.record,
             tally: &self.tally,
             requests: &self.requests,
             writer: 0,
             nonce: 9,
-            restoring,
+            memory,
             absent_had_time: self.absent_had_time,
             typical_norm: 1.0,
         };
@@ -80,11 +80,11 @@ impl Stopped {
     }
 
     fn next(&self) -> Record {
-        self.decide(false).unwrap()
+        self.decide(Memory::Sure).unwrap()
     }
 
     fn restore(&self) -> Result<Record, Blocked> {
-        self.decide(true)
+        self.decide(Memory::Lost)
     }
 }
 
@@ -132,7 +132,7 @@ fn a_minority_with_another_digest_is_left_out_and_the_attempt_aborts() {
 
 #[test]
 fn too_few_workers_are_refused_with_the_names_of_the_missing() {
-    let blocked = Stopped::new(3, 2).reporting(&[READY]).decide(false).unwrap_err();
+    let blocked = Stopped::new(3, 2).reporting(&[READY]).decide(Memory::Sure).unwrap_err();
     let missing = vec!["b".to_owned(), "c".to_owned()];
     assert_eq!(blocked, Blocked::TooFew { present: 1, needed: 2, missing });
 }
@@ -169,7 +169,7 @@ fn absent_workers_get_time_to_replace_one_end_of_a_cut() {
     let without_c = Stopped::new(3, 2).reporting(&[READY; 2]).next();
     let ring = || Stopped::at_start_of(without_c.clone()).reporting(&[Progress::Partial; 2]);
     let cut = || ring().accusing(0, 1, Fault::Silent);
-    assert!(matches!(cut().decide(false), Err(Blocked::TooFew { .. })));
+    assert!(matches!(cut().decide(Memory::Sure), Err(Blocked::TooFew { .. })));
     assert_eq!(names(&cut().admitting(candidate("c", 2, &[])).next()), "ac");
     assert_eq!(names(&Stopped { absent_had_time: true, ..cut() }.next()), "ab");
 }
@@ -208,7 +208,7 @@ fn a_hand_over_takes_effect_only_for_the_version_that_counts() {
 #[test]
 fn newcomers_may_replace_a_dead_majority_but_not_a_silent_one() {
     let ring = Stopped::new(3, 2).reporting(&[READY]).admitting(candidate("x", 10, &[]));
-    assert_eq!(ring.decide(false), Err(Blocked::TooManySilent { silent: 2 }));
+    assert_eq!(ring.decide(Memory::Sure), Err(Blocked::TooManySilent { silent: 2 }));
     assert_eq!(names(&ring.accusing(0, 1, Fault::Gone).next()), "ax");
 }
 
@@ -231,6 +231,13 @@ fn members_that_back_a_lost_successor_do_not_count_towards_a_rival() {
     let mut ring = Stopped::new(3, 2).reporting(&[READY, READY]);
     ring.tally.backers.insert(ring.next().ring, MemberSet::from_iter([1]));
     assert_eq!(ring.restore(), Err(Blocked::StoreForgot { backers: 1, members: 3 }));
+}
+
+#[test]
+fn only_a_store_that_has_lost_the_record_is_given_a_ring_that_is_short() {
+    let ring = Stopped::new(3, 3).reporting(&[READY; 2]).accusing(0, 2, Fault::Gone);
+    assert_eq!(names(&ring.restore().unwrap()), "ab");
+    assert!(matches!(ring.decide(Memory::Doubtful), Err(Blocked::TooFew { .. })));
 }
 
 #[test]

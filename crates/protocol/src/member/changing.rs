@@ -23,15 +23,17 @@ impl Member {
         let is_neighbour = self.neighbours.contains(&accused);
         let Some(change) = self.stop(now) else { return };
         let tally = &mut change.tally;
+        let may_be_a_cut =
+            is_neighbour && tally.backers.is_empty() && tally.reporters().contains(accused);
         match fault {
             // The driver dials again, and so finds out whether the peer is gone.
             Fault::Broken => {
-                let tally = Body::Stopped(tally.clone());
+                let tally = Body::Stopped(tally.clone().into());
                 self.send(accused, tally);
             }
             Fault::Gone => change.gossip.has_news |= tally.gone.insert(accused),
-            // Every probe of a member that is known to be silent would otherwise be news.
-            Fault::Silent if !is_neighbour && tally.accused().contains(accused) => {}
+            // In a split, each link across it and each probe would otherwise be news.
+            Fault::Silent if tally.accused().contains(accused) && !may_be_a_cut => {}
             Fault::Silent => {
                 change.gossip.has_news |= tally.accusations.insert(Accusation { accused, accuser });
             }
@@ -45,7 +47,7 @@ impl Member {
         change.tally.excused.insert(me, reason);
         change.tally.norms.insert(me, norm);
         // At once, since a member that is closing will not tick again.
-        let tally = Body::Stopped(change.tally.clone());
+        let tally = Body::Stopped(change.tally.clone().into());
         self.gossip(&tally);
     }
 
@@ -171,7 +173,7 @@ impl Member {
         told.extend(change.probe(now).filter(|_| active));
         let try_store = active && self.store_call.is_none() && change.try_store(now);
         if !told.is_empty() {
-            let tally = Body::Stopped(change.tally.clone());
+            let tally = Body::Stopped(change.tally.clone().into());
             told.into_iter().for_each(|place| self.send(place, tally.clone()));
         }
         if try_store {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use super::{Member, Output, Phase, StoreCall, Stored};
 use crate::blocked::Blocked;
-use crate::decide::Decision;
+use crate::decide::{Decision, Memory};
 use crate::record::{Record, fingerprint};
 use crate::set::MemberSet;
 use crate::succession::{Standing, Successor};
@@ -58,9 +58,10 @@ impl Member {
             }
             Some(record) if record.ring == ours && !is_doubtful => {
                 self.store_forgot = None;
-                self.write_next_record(version, false, now);
+                self.write_next_record(version, Memory::Sure, now);
             }
-            _ => self.restore(version, now),
+            Some(record) if record.ring == ours => self.restore(version, Memory::Doubtful, now),
+            _ => self.restore(version, Memory::Lost, now),
         }
     }
 
@@ -68,7 +69,8 @@ impl Member {
     pub fn store_swapped(&mut self, result: Result<(), String>, now: Duration) {
         let Some(StoreCall::Swap) = self.store_call.take() else { return };
         match result {
-            Ok(()) => self.read_store(now),
+            Ok(()) if self.is_stopped() => self.read_store(now),
+            Ok(()) => {}
             Err(error) => self.block(Blocked::StoreUnreachable(error)),
         }
     }
@@ -85,17 +87,17 @@ impl Member {
     }
 
     /// The store, at this version, has lost our record, or cannot vouch that it is the latest.
-    fn restore(&mut self, version: u64, now: Duration) {
+    fn restore(&mut self, version: u64, memory: Memory, now: Duration) {
         if self.store_forgot.is_none_or(|(seen, _)| seen != version) {
             self.store_forgot = Some((version, self.position.turn));
         }
         if self.is_stopped() {
             self.outputs.push_back(Output::StoreForgot);
-            self.write_next_record(version, true, now);
+            self.write_next_record(version, memory, now);
         }
     }
 
-    fn write_next_record(&mut self, version: u64, restoring: bool, now: Duration) {
+    fn write_next_record(&mut self, version: u64, memory: Memory, now: Duration) {
         let Phase::Stopped(change) = &self.phase else { return };
         if !change.may_write() {
             return;
@@ -106,7 +108,7 @@ impl Member {
             requests: &self.requests,
             writer: self.place,
             nonce: fingerprint([self.me.incarnation.0, now.as_nanos() as u64]),
-            restoring,
+            memory,
             absent_had_time: change.absent_had_time(now),
             typical_norm: self.own_norm(),
         };

@@ -12,7 +12,7 @@ use tokio::task::JoinSet;
 use tokio::time::timeout;
 
 use super::{MESSAGE_LIMIT_BYTES, Request};
-use crate::{Entry, Write, new_version};
+use crate::{Entry, Serial, Write, new_version};
 
 /// Clients close idle connections much sooner. This clears up after those whose host has vanished.
 const SILENCE_LIMIT: Duration = Duration::from_secs(30);
@@ -72,14 +72,20 @@ struct Table {
 
 impl Table {
     fn read(&self, key: &str) -> Arc<Entry> {
-        let missing = || Arc::new(Entry { version: self.missing_version, writes: 0, value: None });
+        let missing = || {
+            Arc::new(Entry {
+                version: self.missing_version,
+                serial: Serial::default(),
+                value: None,
+            })
+        };
         self.entries.get(key).cloned().unwrap_or_else(missing)
     }
 
     fn write(&mut self, Write { key, over, version, value }: Write) -> bool {
         let held = self.read(&key);
         if over == held.version {
-            let entry = Entry { version, writes: held.writes + 1, value: Some(value) };
+            let entry = Entry { version, serial: held.serial.next(), value: Some(value) };
             self.entries.insert(key, Arc::new(entry));
         }
         over == held.version

@@ -7,6 +7,7 @@ use prost::Message;
 
 pub const RANGE: &str = "/etcdserverpb.KV/Range";
 pub const TXN: &str = "/etcdserverpb.KV/Txn";
+pub const MEMBER_LIST: &str = "/etcdserverpb.Cluster/MemberList";
 pub const AUTHENTICATE: &str = "/etcdserverpb.Auth/Authenticate";
 
 #[derive(Clone, Message)]
@@ -16,13 +17,23 @@ pub struct RangeRequest {
 }
 
 #[derive(Clone, Message)]
+pub struct ResponseHeader {
+    #[prost(uint64, tag = "1")]
+    pub cluster_id: u64,
+}
+
+#[derive(Clone, Message)]
 pub struct RangeResponse {
+    #[prost(message, optional, tag = "1")]
+    pub header: Option<ResponseHeader>,
     #[prost(message, repeated, tag = "2")]
     pub kvs: Vec<KeyValue>,
 }
 
 #[derive(Clone, Message)]
 pub struct KeyValue {
+    #[prost(uint64, tag = "2")]
+    pub create_revision: u64,
     /// Counts the writes of the key.
     #[prost(uint64, tag = "4")]
     pub version: u64,
@@ -78,6 +89,22 @@ pub struct PutRequest {
     pub key: String,
     #[prost(bytes = "vec", tag = "2")]
     pub value: Vec<u8>,
+}
+
+#[derive(Clone, Message)]
+pub struct MemberListResponse {
+    #[prost(message, repeated, tag = "2")]
+    pub members: Vec<Member>,
+}
+
+#[derive(Clone, Message)]
+pub struct Member {
+    #[prost(uint64, tag = "1")]
+    pub id: u64,
+    #[prost(string, repeated, tag = "4")]
+    pub client_urls: Vec<String>,
+    #[prost(bool, tag = "5")]
+    pub is_learner: bool,
 }
 
 #[derive(Clone, Message)]

@@ -14,15 +14,15 @@ use tonic::transport::Channel;
 
 pub use access::EtcdAccess;
 use messages::{
-    CREATE_REVISION, Compare, EQUAL, GREATER, LESS, PutRequest, RANGE, RangeRequest, RangeResponse,
-    RequestOp, TXN, TxnRequest, TxnResponse, VALUE,
+    CREATE_REVISION, Compare, EQUAL, GREATER, LESS, MEMBER_LIST, MemberListResponse, PutRequest,
+    RANGE, RangeRequest, RangeResponse, RequestOp, TXN, TxnRequest, TxnResponse, VALUE,
 };
 pub(crate) use roll_call::Process;
-use roll_call::RollCall;
+use roll_call::{Attendance, RollCall};
 
 use crate::failover::{Answer, Failover};
 use crate::url::Url;
-use crate::{Entry, StoreError, Write};
+use crate::{Entry, Serial, StoreError, Write};
 
 /// All our keys start with this, so that an etcd role can be confined to them.
 const KEY_PREFIX: &str = "/ringsum/";
@@ -49,7 +49,7 @@ impl Client {
         let request = RangeRequest { key: format!("{KEY_PREFIX}{key}") };
         let response: RangeResponse = self.ask(RANGE, &request).await?.value;
         let Some(found) = response.kvs.first() else {
-            return Ok(Entry { version: MISSING_VERSION, writes: 0, value: None });
+            return Ok(Entry { version: MISSING_VERSION, serial: Serial::default(), value: None });
         };
         let (version, value) = seal::unseal(&self.secret, key, &found.value).ok_or_else(|| {
             StoreError::Denied(format!(
@@ -58,12 +58,16 @@ impl Client {
                 request.key
             ))
         })?;
-        Ok(Entry { version, writes: found.version, value: Some(value.to_vec()) })
+        let cluster = response.header.map_or(0, |header| header.cluster_id);
+        let serial = Serial { cluster, created: found.create_revision, writes: found.version };
+        Ok(Entry { version, serial, value: Some(value.to_vec()) })
     }
 
-    /// The processes of etcd that answer, up to the first that is one of those `sought`.
-    pub async fn roll_call(&self, sought: &[Process]) -> Vec<Process> {
-        self.roll_call.call(sought).await
+    /// Asks after etcd's processes, until a majority of its members are found to be `witnesses`.
+    pub async fn roll_call(&self, witnesses: &[Process]) -> Result<Attendance, StoreError> {
+        let list: MemberListResponse = self.ask(MEMBER_LIST, &()).await?.value;
+        let voters = Vec::from_iter(list.members.into_iter().filter(|member| !member.is_learner));
+        Ok(self.roll_call.call(&voters, witnesses).await)
     }
 
     pub async fn write(&self, write: &Write) -> Result<Answer<bool>, StoreError> {

@@ -11,9 +11,10 @@ use futures_util::stream::{FuturesUnordered, StreamExt};
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 use tokio_rustls::TlsConnector;
 
+use super::messages::Member;
 use super::{EtcdAccess, tls};
 use crate::StoreError;
 use crate::url::Url;
@@ -28,20 +29,42 @@ const METRICS_LIMIT_BYTES: u64 = 8 << 20;
 /// One life of one member of etcd.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Process {
-    member: String,
+    member: u64,
     started: String,
 }
 
 impl Process {
+    pub fn is_same_member(&self, other: &Self) -> bool {
+        self.member == other.member
+    }
+
     /// A member with no leader is not part of the cluster that answers us, and does not count.
     fn from_metrics(metrics: &str) -> Option<Self> {
         let metric = |name: &str| {
             let mut lines = metrics.split_inclusive('\n');
             lines.find_map(|line| line.strip_prefix(name)?.strip_suffix('\n'))
         };
-        let member = metric("etcd_server_id{server_id=\"")?.split('"').next()?.to_owned();
+        let member = metric("etcd_server_id{server_id=\"")?.split('"').next()?;
+        let member = u64::from_str_radix(member, 16).ok()?;
         let started = metric("process_start_time_seconds ")?.to_owned();
         (metric("etcd_server_has_leader ")? == "1").then_some(Self { member, started })
+    }
+}
+
+/// Who answered a roll call.
+pub(crate) struct Attendance {
+    pub present: Vec<Process>,
+    majority: usize,
+}
+
+impl Attendance {
+    pub fn is_a_majority(&self) -> bool {
+        self.present.len() >= self.majority
+    }
+
+    /// Fewer would not do: a member that was away while the others were restored rejoins them.
+    pub fn has_a_majority_of(&self, witnesses: &[Process]) -> bool {
+        self.present.iter().filter(|process| witnesses.contains(process)).count() >= self.majority
     }
 }
 
@@ -61,28 +84,43 @@ impl RollCall {
         })
     }
 
-    /// The processes that answer, up to the first that is one of those `sought`.
-    pub async fn call(&self, sought: &[Process]) -> Vec<Process> {
-        let first = self.calls.fetch_add(1, Relaxed) % self.endpoints.len();
-        let tries = self.endpoints.len().max(LEAST_TRIES);
-        let mut unasked = self.endpoints.iter().cycle().skip(first).take(tries);
-        let (mut asked, mut present) = (FuturesUnordered::new(), Vec::new());
-        loop {
-            asked
-                .extend(unasked.next().map(|endpoint| timeout(ANSWER_TIMEOUT, self.ask(endpoint))));
-            let answer = tokio::select! {
-                answer = asked.next() => answer,
-                () = sleep(ASK_NEXT_AFTER) => continue,
+    pub async fn call(&self, voters: &[Member], witnesses: &[Process]) -> Attendance {
+        let endpoints = self.endpoints_of(voters);
+        let first = self.calls.fetch_add(1, Relaxed) % endpoints.len();
+        let tries = endpoints.len().max(LEAST_TRIES);
+        let mut unasked = endpoints.iter().copied().cycle().skip(first).take(tries);
+        let ask =
+            |endpoint| async move { timeout(ANSWER_TIMEOUT, self.ask(endpoint)).await.ok()?.ok()? };
+
+        let mut attendance = Attendance { present: Vec::new(), majority: voters.len() / 2 + 1 };
+        let mut asked =
+            FuturesUnordered::from_iter(unasked.by_ref().take(attendance.majority).map(ask));
+        while !attendance.has_a_majority_of(witnesses) && attendance.present.len() < voters.len() {
+            let answer = match timeout(ASK_NEXT_AFTER, asked.next()).await {
+                Ok(None) => break,
+                answer => answer.ok().flatten().flatten(),
             };
-            match answer {
-                None => return present,
-                Some(Ok(Ok(Some(process)))) if !present.contains(&process) => present.push(process),
-                Some(_) => {}
+            let new = answer.filter(|new: &Process| {
+                voters.iter().any(|voter| voter.id == new.member)
+                    && attendance.present.iter().all(|other| !other.is_same_member(new))
+            });
+            // Each try that does not bring a witness is replaced.
+            if !new.as_ref().is_some_and(|new| witnesses.contains(new)) {
+                asked.extend(unasked.next().map(ask));
             }
-            if present.last().is_some_and(|process| sought.contains(process)) {
-                return present;
-            }
+            attendance.present.extend(new);
         }
+        attendance
+    }
+
+    /// Ours may be too few to reach a majority, and theirs may be out of our reach.
+    fn endpoints_of<'a>(&'a self, voters: &'a [Member]) -> Vec<&'a str> {
+        let mut endpoints = Vec::from_iter(self.endpoints.iter().map(String::as_str));
+        if endpoints.len() < voters.len() {
+            let urls = voters.iter().filter_map(|voter| voter.client_urls.first());
+            endpoints.extend(urls.filter_map(|url| Some(url.split_once("://")?.1)));
+        }
+        endpoints
     }
 
     async fn ask(&self, endpoint: &str) -> io::Result<Option<Process>> {

@@ -90,24 +90,29 @@ impl Cluster {
     }
 
     pub fn restart_with_empty_disks(&mut self) {
-        self.destroy_members();
+        (0..3).for_each(|member| self.destroy(member));
         self.start_members();
     }
 
-    /// Starts again from what `etcdctl snapshot save` wrote, as the very same cluster.
-    pub fn restart_from(&mut self, snapshot: &str) {
-        self.destroy_members();
-        for member in 0..3 {
+    /// Starts these members again from what `etcdctl snapshot save` wrote, as the same cluster.
+    pub fn restart_from(&mut self, snapshot: &str, members: &[usize]) {
+        members.iter().for_each(|&member| self.destroy(member));
+        for &member in members {
             self.etcdctl(&format!("snapshot restore {snapshot} {}", self.membership(member)));
+            self.restart(member);
         }
-        self.start_members();
+        self.wait_for(members);
     }
 
-    fn destroy_members(&mut self) {
-        for member in 0..3 {
-            self.kill(member);
-            fs::remove_dir_all(self.folder.path().join(format!("m{member}.etcd"))).unwrap();
-        }
+    pub fn wait_for(&self, members: &[usize]) {
+        wait_until(|| {
+            members.iter().all(|&m| self.try_etcdctl(m, "endpoint health").status.success())
+        });
+    }
+
+    fn destroy(&mut self, member: usize) {
+        self.kill(member);
+        fs::remove_dir_all(self.folder.path().join(format!("m{member}.etcd"))).unwrap();
     }
 
     fn start(tls: bool) -> Self {
@@ -126,11 +131,7 @@ impl Cluster {
 
     fn start_members(&mut self) {
         self.members = (0..3).map(|member| self.spawn(member)).collect();
-        self.wait_for_all();
-    }
-
-    pub fn wait_for_all(&self) {
-        wait_until(|| (0..3).all(|m| self.try_etcdctl(m, "endpoint health").status.success()));
+        self.wait_for(&[0, 1, 2]);
     }
 
     fn peer_url(&self, member: usize) -> String {

@@ -141,6 +141,9 @@ async fn a_user_needs_the_right_password_and_role_and_outlives_its_token() {
         etcd.etcdctl(command);
     }
     check_reads_and_writes(&store).await;
+    let witnessed = store.witnessed("witnessed");
+    assert!(witnessed.swap(witnessed.read().await.unwrap().version, b"1").await.unwrap());
+    assert!(!witnessed.read().await.unwrap().is_doubtful);
     for stranger in [user("trainer", "wrong"), user("guest", "right"), open_plain(&url)] {
         assert_denied(eventually(|| put(&stranger, "ring", b"1")).await, "RINGSUM_ETCD_USER");
     }

@@ -37,7 +37,7 @@ async fn a_value_from_a_snapshot_is_doubtful_until_it_is_written_again() {
     write(&store, "new").await;
     assert_eq!(shown(&store).await, "new");
 
-    etcd.restart_from("backup");
+    etcd.restart_from("backup", &[0, 1, 2]);
     assert!(
         eventually(|| async { store.witnessed(KEY).inspect().await }).await.unwrap().is_doubtful
     );
@@ -56,10 +56,25 @@ async fn a_swap_that_is_delayed_until_after_a_restore_leaves_a_doubtful_value() 
     etcd.etcdctl("snapshot save backup");
     write(&store, "new").await;
 
-    etcd.restart_from("backup");
+    etcd.restart_from("backup", &[0, 1, 2]);
     let rival = open_plain(&etcd.url());
     assert!(rival.witnessed(KEY).swap(version, b"rival").await.unwrap());
     assert_eq!(shown(&rival).await, "rival?");
+}
+
+#[tokio::test]
+async fn a_member_that_slept_through_the_restore_does_not_vouch_for_it() {
+    let mut etcd = Cluster::plain();
+    let store = open_plain(&etcd.url());
+    write(&store, "old").await;
+    etcd.etcdctl("snapshot save backup");
+    etcd.signal(2, Signal::STOP);
+    etcd.wait_for(&[0, 1]);
+    write(&open_plain(&etcd.url_of(&[0, 1])), "new").await;
+
+    etcd.restart_from("backup", &[0, 1]);
+    etcd.signal(2, Signal::CONT);
+    assert_eq!(shown(&open_plain(&etcd.url_of(&[0, 1, 0, 2]))).await, "old?");
 }
 
 #[tokio::test]
@@ -74,6 +89,14 @@ async fn a_value_that_is_put_back_by_hand_is_doubtful() {
     etcd.put_by_hand("/ringsum/ring", printed.strip_suffix(b"\n").unwrap());
     assert!(!store.witnessed(KEY).swap(version, b"rival").await.unwrap());
     assert_eq!(shown(&store).await, "old?");
+
+    // In time the key has again been written as often as it had then.
+    for writes in 0..4 {
+        etcd.etcdctl("del /ringsum/ring");
+        (0..=writes)
+            .for_each(|_| etcd.put_by_hand("/ringsum/ring", printed.strip_suffix(b"\n").unwrap()));
+        assert_eq!(shown(&store).await, "old?");
+    }
 }
 
 #[tokio::test]
@@ -100,7 +123,7 @@ async fn neither_elections_nor_restarts_of_one_member_at_a_time_cast_doubt() {
         etcd.kill(member);
         assert_eq!(shown(&store).await, "value");
         etcd.restart(member);
-        etcd.wait_for_all();
+        etcd.wait_for(&[member]);
         // Each read begins with another member.
         for _ in 0..3 {
             assert_eq!(shown(&store).await, "value");
@@ -113,7 +136,9 @@ async fn a_value_is_doubtful_for_as_long_as_etcd_serves_no_metrics() {
     let etcd = Cluster::plain();
     let endpoint = etcd.url_of(&[0]).replace("etcd://", "");
     let proxy = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let grpc_only = open_plain(&format!("etcd://{}", proxy.local_addr().unwrap()));
+    // With fewer endpoints than members, a client would go to the members themselves.
+    let endpoints = [proxy.local_addr().unwrap(); 3].map(|address| address.to_string());
+    let grpc_only = open_plain(&format!("etcd://{}", endpoints.join(",")));
     tokio::spawn(async move {
         while let Ok((mut client, _)) = proxy.accept().await {
             let mut member = TcpStream::connect(&endpoint).await.unwrap();
@@ -126,9 +151,13 @@ async fn a_value_is_doubtful_for_as_long_as_etcd_serves_no_metrics() {
         }
     });
 
-    let direct = open_plain(&etcd.url());
+    let direct = open_plain(&etcd.url_of(&[1]));
     write(&direct, "first").await;
     write(&grpc_only, "second").await;
     assert_eq!(shown(&grpc_only).await, "second?");
     assert_eq!(shown(&direct).await, "second");
+
+    let version = read(&grpc_only).await.version;
+    write(&grpc_only, "second").await;
+    assert_eq!(read(&grpc_only).await.version, version, "it was written again, to no purpose");
 }

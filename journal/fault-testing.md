@@ -67,6 +67,13 @@ right, and are in [the guarantees](../docs/guarantees.md), so the tests were rep
   thread that reaps processes. It looked like a hang of the library.
 - The first step after a fault may have been nearly done before it, and makes recovery look instant. The
   clock stops only at a step that lacks someone, or that someone submitted to after the fault.
+- `three-way-split` once failed before its first fault, at a load average of 400: etcd 3.4.23 had crashed. Its
+  stack showed a nil logger in `sendReadIndex`, so `--logger=zap` was added, untested. Starting clusters under load
+  proved nothing: all 201 started with the flag and all 201 without, on two cores shared with 24 busy loops. The
+  warning needs a read that waits 7 s for the member's Raft loop. So we stalled that loop, by blocking its log
+  during an election, and then sent a read. **Without the flag 20 of 20 crashed in `sendReadIndex`; with it, none
+  of 20**, and each logged the warning. So the flag is the cure, and the crash is not tied to the start. A member
+  that dies at the start is now named with its own last lines, and is not restarted, which would hide the cause.
 
 ## An independent audit
 
@@ -220,7 +227,8 @@ campaign. They included the faults behind each hang. The last fix has no test in
 give up too soon, while a member has the model. It then enters the same job as a newcomer.
 
 The campaign (`--seed 53`, 1,008 faults) broke no promise there, and every recovery met its bound. Spared workers
-were left out 25 times: 20 around splits that stalled the job, 3 with `flap` and 2 with `storm`, which we did not trace.
+were left out 25 times: 20 around splits that stalled the job, 3 with `flap` and 2 with `storm`, which were
+[traced later](a-cut-that-heals.md).
 
 ## A fourth audit, of an etcd that comes back old
 

@@ -36,6 +36,11 @@ member of a 256-ring may have 50 sockets where half would do. It is far from the
 safely needs a handshake of its own. But 1,000 members in a single process did not get through a step
 on 8 cores with 20,000 descriptors, and this is the likely cause. 256 in a process work.
 
+Counted later, those 256 held 4,420 descriptors after their first step, 3,124 of them sockets. Closing the second link
+afterwards would not lower that peak. Letting one end wait for the other's dial would, but a dead peer is found by
+dialling it, so some recoveries would wait too. We built neither. The real trouble was the message: with the limit
+set too low, 64 members blamed one another's silence and addresses. Now warnings and errors say that descriptors are short.
+
 ## The cost model
 
 `ringsum plan` counts bytes and hops from the real routes, takes the slowest of links, uplinks and

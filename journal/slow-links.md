@@ -63,16 +63,16 @@ result's bytes once and receives them once, which is half a member's load. Two n
 so that no connection has its acknowledgements queued behind its own data. With 32 workers, a whole step
 took 5.3 s before the worker was made a leaf, 2.6 s after, and 0.56 s in health.
 
-## Open: several workers behind one slow link
+## Several workers behind one slow link
 
 On 8 machines of 4 workers, one machine's link fell to a tenth, and nobody was named slow. This is what
-that one run's logs show. It has not been reproduced in the lab, and nothing was changed.
+that one run's logs show. It was [later reproduced, and mended](a-shared-slow-link.md).
 
 - **A link is judged only after a step commits, and none did.** The step in flight took 6.7 s and three
   changes of ring, which left out all four workers as silent or cut off, and one bystander for a moment.
   Four workers of another machine were still replaying 96 steps, so the slow link was probably serving
   history too. Counting bytes as a sign of life, and not whole frames, would not help: that job's chunks
-  are a few kB, less than one of that network's packets. The lab's tests use `patience=60` for this reason.
+  are a few kB, less than one of that network's packets.
 - **The stall at their return was replay, and not the change of ring.** The first of the four was level,
   and took its seat, while the other three still filled their common link. Four turns took 4.1, 4.3, 4.9
   and 2.6 s, and the next, with all four back, 0.4 s. Workers of one machine should fetch a step once and

@@ -1,6 +1,6 @@
 //! The task that brings a worker level with the ring, and then asks for its seat.
 
-use std::collections::{HashSet, VecDeque};
+use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -9,17 +9,15 @@ use tokio::time::timeout;
 
 use super::fetch::{self, Lacking};
 use super::founding::Founding;
+use super::gap::{Gap, LEVEL_WITHIN};
 use crate::call::{Answer, Ask, Standing, Supply, first_answer, shuffled};
 use crate::error::Error;
 use crate::history::{Piece, Shares};
 use crate::log::Level;
-use crate::net::BULK_BYTES;
 use crate::node::{Node, Settling};
 
 const POLL_EVERY: Duration = Duration::from_millis(100);
 const MEMBERS_TRIED: usize = 8;
-/// A caller that has reached where the ring was this long ago will not keep it waiting for long.
-const LEVEL_WITHIN: Duration = Duration::from_secs(1);
 
 pub async fn keep_up(node: &Node) {
     let shares = node.state.lock().history.shares;
@@ -28,7 +26,7 @@ pub async fn keep_up(node: &Node) {
         node,
         shares,
         contact: None,
-        marks: VecDeque::new(),
+        gap: Gap::default(),
         asked: None,
         cleared: None,
         told_unreachable: false,
@@ -37,6 +35,7 @@ pub async fn keep_up(node: &Node) {
     loop {
         if node.state.lock().is_level() {
             node.phone.hang_up();
+            chase.gap = Gap::default();
             node.lagging.notified().await;
             continue;
         }
@@ -72,8 +71,7 @@ struct Chase<'a> {
     shares: Shares,
     /// The member that answered last.
     contact: Option<Worker>,
-    /// The ring's next turn, at each time that we asked in the last `LEVEL_WITHIN`.
-    marks: VecDeque<(Instant, u64)>,
+    gap: Gap,
     /// When we last asked for a seat, and in which ring.
     asked: Option<(Instant, u32)>,
     /// An earlier bearer of our name, which we have found dead or silent.
@@ -103,8 +101,7 @@ impl Chase<'_> {
             return Ok(node.state.lock().member.record().ring != record.ring);
         }
         self.contact = Some(contact.clone());
-        self.marks.retain(|(at, _)| at.elapsed() < LEVEL_WITHIN);
-        self.marks.push_back((Instant::now(), standing.position.turn));
+        self.gap.note_ring_at(standing.position.turn);
 
         let (wants_snapshot, next_turn, room) = {
             let mut state = node.state.lock();
@@ -212,6 +209,7 @@ impl Chase<'_> {
         needed: bool,
     ) -> Result<bool, Error> {
         let node = self.node;
+        self.gap.note_fetch(turns.clone());
         let has_room = || node.state.lock().catch_up.has_room();
         let deliver = |pieces: Vec<Piece>| {
             let catch_up = &mut node.state.lock().catch_up;
@@ -270,13 +268,11 @@ impl Chase<'_> {
         let unreachable = {
             let state = node.state.lock();
             let (catch_up, turn) = (&state.catch_up, state.member.position().turn);
-            // Once we have a seat, the whole ring waits for whatever we have yet to fetch.
             let unfetched =
                 standing.position.turn.saturating_sub(turn + catch_up.missed.len() as u64);
             let level = match catch_up.needs_snapshot {
                 true => !node.config.shares_model,
-                false if unfetched as usize * self.shares.result_bytes > BULK_BYTES => false,
-                false => self.marks.iter().any(|&(_, mark)| turn >= mark),
+                false => self.gap.is_narrow(turn, unfetched, self.shares.result_bytes),
             };
             let wanted = catch_up.caller_seen.is_some_and(|at| at.elapsed() < LEVEL_WITHIN);
             // A ring that cannot go on needs us, however we have behaved.

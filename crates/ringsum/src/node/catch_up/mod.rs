@@ -6,6 +6,7 @@
 mod chase;
 mod fetch;
 mod founding;
+mod gap;
 
 use std::collections::{HashSet, VecDeque};
 use std::sync::Arc;

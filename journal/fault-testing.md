@@ -223,8 +223,8 @@ founding, in some jobs along with a second worker. It took three commits to end 
 | `459c44f` | A worker that never had a seat looks for the job afresh. | No hang. |
 
 At `459c44f`, **all 58 foundings became whole, with one model**: 37 of 5 workers, and 21 of 33 beside the
-campaign. They included the faults behind each hang. The last fix has no test in the suite. A founder may still
-give up too soon, while a member has the model. It then enters the same job as a newcomer.
+campaign. They included the faults behind each hang. The last fix had no test, and a founder could
+give up while a member had the model. [Both are mended](coming-back.md#the-first-model).
 
 The campaign (`--seed 53`, 1,008 faults) broke no promise there, and every recovery met its bound. Spared workers
 were left out 25 times: 20 around splits that stalled the job, 3 with `flap` and 2 with `storm`, which were

@@ -47,7 +47,8 @@ observations replaced it.
 
 - Every member ends a step holding the whole result, so a spare copy needs no traffic. Three members
   keep each of 16 shares, chosen by hashing their names. A returning worker needs no knowledge of the
-  rings that it missed, and holds a few sockets rather than one for each owner.
+  rings that it missed, and holds a few sockets rather than one for each owner. Three proved too few
+  for a large ring: see [coming back](coming-back.md).
 - Nobody can need a step unless the record lists a living absentee, or a newcomer is fetching a model.
   A donor says the latter in its vote. So a healthy job keeps no history at all.
 

@@ -190,17 +190,26 @@ def test_faults_during_a_recovery_break_no_promise(fault: str, tmp_path: Path) -
 
 
 @needs_root
-def test_a_crowd_that_returns_over_slow_links_gets_in_and_costs_no_member_its_seat(
-    tmp_path: Path,
+@pytest.mark.parametrize(
+    ("workers", "away", "steps", "values", "topology"),
+    [
+        (48, 20, 10, 2_200_000, Topology(8e6, queue=Queue.FIFO)),
+        (5, 1, 4, 9_000_000, Topology(50e6)),
+    ],
+    ids=[
+        "a crowd that wants the same two shares",
+        "one that fetches no faster than the ring steps",
+    ],
+)
+def test_workers_return_to_a_ring_that_fills_its_links_and_cost_no_member_its_seat(
+    workers: int, away: int, steps: int, values: int, topology: Topology, tmp_path: Path
 ) -> None:
-    """A result of this size is cut into only two shares."""
-    topology = Topology(8e6, queue=Queue.FIFO)
-    job = RecordedJob(48, topology=topology, values=2_200_000, compute=0, bad_input=0, light=True)
-    with Scene(replace(job, step_timeout=600), tmp_path, seed=0) as scene:
+    busy = RecordedJob(workers, compute=0, bad_input=0, light=True, step_timeout=600)
+    with Scene(replace(busy, topology=topology, values=values), tmp_path, seed=0) as scene:
         scene.fleet.start()
         scene.until_whole()
-        scene.fleet.network.isolate(scene.pick(20, among=list(scene.fleet.workers)[-20:]))
-        scene.until_steps(10)
+        scene.fleet.network.isolate(scene.pick(away, among=list(scene.fleet.workers)[-away:]))
+        scene.until_steps(steps)
         healed = scene.step
         scene.mend()
         scene.until_whole()

@@ -1,0 +1,91 @@
+# Coming back to a ring
+
+Faults in catching up that cost time, and never an answer. All figures are from one shared machine of 32
+cores, at load averages of 20 to 45. "Before" is `6f09681`.
+
+## A rack swamps the keepers
+
+On a real fleet, 64 workers that returned to a ring of 1,024 stalled it for 7.5 s, and 19 healthy members were
+left out. A result of 750 kB is two shares, and each had three keepers, however large the ring.
+
+The lab shows it with 160 workers, 3e6 values, 12 Mbit/s links and no compute, where a step takes 1.2 s. Some
+workers are cut off for 16 steps. Times run from the heal. "Longest" is the longest wait between two steps.
+
+| 64 return | trials | a step while they replay | longest | all back after | members left out |
+|---|--:|--:|--:|--:|--:|
+| before | 2 | 10 to 27 s, in the first | 27 s, in the first | not in 120 s | 1, in the first |
+| every member keeps a share (`5474cc1`) | 1 | 1.8 to 5.7 s | 5.7 s | 38 s | 0 |
+| **and serves one caller at a time** | 3 | 2.0 to 3.1 s | 4.7 to 5.9 s | 35 to 37 s | 0 |
+
+| 16 return | trials | longest | all back after |
+|---|--:|--:|--:|
+| before | 2 | 6.7 s, in the first | 64 s, and not in 120 s |
+| every member keeps a share | 2 | 3.1 to 3.4 s | 25 to 31 s |
+| **and serves one caller at a time** (`9d775c7`) | 3 | 3.2 to 4.2 s | 23 to 26 s |
+
+- **More copies** did most of it. A share now has `members / shares` keepers, and at least three. So each member
+  keeps about one share, as in a ring of 48, and only while someone is absent.
+- **One caller at a time** matters only when a large part of the ring returns. TCP shares a link by connection,
+  so ten callers leave the ring a tenth. A caller that has waited half a second is sent on to another keeper.
+- More and smaller shares were not built: 16 of them would still have only 48 keepers. Nor was a low socket
+  priority, which needs the host's queue to honour it, and would starve a replay on a full link.
+- **The longest wait hardly moved with pacing.** It is the step that lets them in, when the ring waits for their last
+  turns and opens new links. We guessed that they queued behind workers with no seat, and let members pass:
+  6.1 s before that, in one trial, and 4.6 to 5.9 s in five after. That proves little.
+
+A result below 512 kB was always kept by all. With 16 of 64 returning, they were back in 9.8 to 11.1 s before
+and 8.5 to 12.5 s after, in four trials each.
+
+## One worker that never quite gets there
+
+We checked that pacing had not slowed a single worker, and found that it had hardly been able to return at all.
+It closed most of the gap, and then stayed 2 to 8 steps behind. It asked for a seat only with less than 2 MiB
+left to fetch, so with a larger result it had to fetch a whole turn between two commits, over links that the
+ring keeps full.
+
+Admitting any worker within eight steps would make every return cost a long stall. Instead, each round in which
+the ring commits as many turns as the worker fetched widens the allowance by one turn, up to eight (`gap.rs`).
+
+| one worker is cut off, no compute | before the allowance | with it | longest wait, and usual |
+|---|---|---|---|
+| of 5, 9e6 values, 50 Mbit/s, for 4 steps | not back in 120 s | 15 to 22 s, in 3 trials | 1.7 to 3.0 s, 0.59 s |
+| of 5, 12e6, 100 Mbit/s, for 30 | 86 s once; not in 120 s twice | 42 to 48 s, in 3 | 1.8 to 2.1 s, 0.39 s |
+| of 16, 12e6, 25 Mbit/s, for 12 | not back in 120 s | 95 and 104 s | 5.5 and 8.1 s, 2.0 s |
+
+That is still slow: on full links a replay gains only about one step in three.
+
+## A donor that is not in a call
+
+Only a member's caller can save its model. A newcomer chose a member at random, gave it 5 s, and chose again,
+perhaps the same one. With one of two members in a call, each draw lost 5 s half of the time. In 232 runs of
+`test_restarted_workers_that_the_ring_needs_get_in_although_their_copy_is_old`, 12 at a time on two cores, 111 took
+5 s or more and the longest 45 s. A founder likewise drew members that had yet to load their own copy: up to 23 s
+for a test that needs 8. Such tails may explain the repeat that once gave no result in 80 s, of which we have no log.
+
+Asking several members would make each stop to save. Instead a donor says that its caller is away, and the
+newcomer moves on only to a member whose caller is in. After that, none of 720 runs took 5 s, and the longest
+founding of 60 took 8.4 s. A founder still gives its parent in the tree 5 s, or all would fall on the first.
+
+## The hang that had been blamed on its test
+
+That test once hung, and was changed to ignore replayed steps. Its first form hung again in 1 of 113 runs, with a
+log. The ring had dropped the worker's earlier life, so `join` returned with an old copy. The first `allreduce` then
+replayed a step that named the worker, whose caller took it for its own and stopped calling.
+
+The guarantees allowed that, but it is a trap. A restarted worker now takes no copy from before its earlier life
+ended. The test is back in its first form, which is the one that passed those 720 runs. It still fails, 12 times of
+12, without the fix that it was written for.
+
+## The first model
+
+A founder used to give up on the first model once a few members at random, the absent and its owner all lacked it.
+It now asks every member too, so "founded anew" is true when it is logged, unless a holder gave the model away and
+died during that one round of questions. A founder also passes on the bytes that it was given, and does not save again.
+
+With the first founder killed or paused in nine ways, all 95 foundings of 5 workers and all 38 of 33 became whole,
+with one model. The case of a founder paused in the lobby now has a test, which hangs 6 times of 6 without `459c44f`.
+
+One of 142 repeats of the tests that pause a founder was cut off by our own limit of 60 s, at a load average of 62
+with 18 jobs pinned to two cores. The job had been founded anew, and was committing steps, but messages took about
+its `patience` of 1 s, so it kept leaving members out. We take that for starvation, and could not make it recur: 144 more
+repeats passed, and 108 beside 24 busy loops on the same two cores.

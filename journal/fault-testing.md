@@ -265,3 +265,20 @@ With `is_doubtful` always false, the test of the stale minority fails on agreeme
 | `delayed`, in `Lineage::stored` | Stricter: it excuses a write only between a restart and the next read, and not for the rest of the run. |
 | the lab waits until the record is not doubtful | Right, and it now fails a job that never writes the record back. It keeps the next fault out of a window in which etcd used to allow a dead majority. That is the same price. |
 | the test and the planted bug of `is_outdated` are gone | Right, since the code is gone. It guessed at an old store only when a restarted worker applied, and two new planted bugs cover its successor. |
+
+### The repeat, after the fixes
+
+At `dcf2f78`, a majority of etcd's members must be witnesses, and the value names its cluster and the life of its
+key. **Each attack above then kept every promise**, and so did 16 more restores around a change of ring. Without
+`/metrics` nothing is written, and a short ring refuses its calls. The refusal with `min_workers=1` stays, and
+is in the guarantees. The majority has a price:
+
+- Workers that reach only one member of etcd always doubt it. A kill then cost 4.9 s, and with
+  `min_workers=1` there was no step in 40 s.
+- A read costs etcd 12 ms of CPU, where a plain one costs 1.8. The thousand clients took 2.2 cores at the pace of
+  a stalled ring. In groups of 16, over half of their reads failed or were doubtful.
+
+| changed test | verdict |
+|---|---|
+| the planted bug that names a record after the store's version now names every record 0 | **Weaker.** It still shows that the checker sees two records of one name. But a write that is delayed past a restore does meet its version again, so the old bug is still one, and 600,000 schedules miss it. The library does not have it. |
+| two rare planted bugs are caught by unit tests, and not by the simulator | As strict: both are caught, and no longer by the luck of a seed. |

@@ -61,5 +61,10 @@ wrote 962 short rings in 22 s. An unchanged value is now not written, and only a
 
 ## The price
 
+A read with its roll call costs etcd 12 ms of CPU and not 1.8, and a change of ring takes 11 ms longer. So
+workers that only look for the job make no roll call. The reviewer modelled 1,000 workers that were cut
+into groups of 16, each reading at the protocol's pace, and 57% of their reads failed or were doubtful. Such
+groups now read up to 16 times less often.
+
 If all of etcd restarts with *good* disks, and `min_workers` of the ring die before the next steps have written
 the record back, the job now refuses to go on. Before, it went on, and was right if the disks were good.

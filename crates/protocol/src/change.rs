@@ -15,6 +15,8 @@ const HEAD_START: Duration = Duration::from_millis(250);
 const SETTLE: Duration = Duration::from_millis(20);
 /// How long it takes an absent worker to see that the ring is stalled, and to ask for a seat.
 const TIME_TO_ASK: Duration = Duration::from_secs(1);
+/// Even a member that is all alone looks at the store every few seconds.
+const MOST_FRAGMENTS: usize = 16;
 
 /// One member's view of its stopped ring.
 #[derive(Clone, Debug)]
@@ -110,7 +112,8 @@ impl Change {
         let due = match (self.tried_store, self.complete_since) {
             (_, None) => false,
             (Some(at), _) => {
-                now >= at + HEAD_START + Duration::from_millis(20) * self.writers_ahead()
+                let pause = HEAD_START + Duration::from_millis(20) * self.writers_ahead();
+                now >= at + pause * self.fragments()
             }
             (None, Some(since)) => {
                 let settle = if self.tally.accused().len() == 0 { Duration::ZERO } else { SETTLE };
@@ -123,6 +126,15 @@ impl Change {
             self.tried_store = Some(now);
         }
         due
+    }
+
+    /// Into how many groups like ours the ring may have broken, if ours is too small to go on. Each
+    /// has writers of its own, and together they must not ask more of the store than one ring would.
+    fn fragments(&self) -> u32 {
+        let is_helpless = matches!(self.blocked, Some(Blocked::TooFew { .. }))
+            && !self.tally.sponsors.contains(self.me);
+        let fragments = self.members / self.tally.reporters().len().max(1);
+        if is_helpless { fragments.min(MOST_FRAGMENTS) as u32 } else { 1 }
     }
 
     /// Whether to write a successor. One that is on its way to us must not be given a rival.

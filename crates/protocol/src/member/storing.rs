@@ -132,3 +132,41 @@ impl Member {
         });
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::decide::{Candidate, found};
+    use crate::member::Timing;
+    use crate::record::{Incarnation, Quorum, Worker};
+    use crate::tally::Fault;
+
+    /// A swap that is delayed until the store is restored can meet the version that a rival met.
+    #[test]
+    fn rivals_for_one_version_of_the_store_have_different_names() {
+        let founders = [0, 1].map(|number| {
+            let (name, address) = (format!("w{number}"), ([127, 0, 0, 1], 0).into());
+            let incarnation = Incarnation(number);
+            Candidate {
+                worker: Worker { name, rack: String::new(), address, incarnation },
+                holds: vec![],
+            }
+        });
+        let record = Arc::new(found(&founders, None, Quorum { workers: 2, min_workers: 1 }, 0));
+        let timing = Timing { patience: Duration::ZERO, step_timeout: Duration::MAX };
+
+        let [first, second] = [0, 1].map(|place| {
+            let me = founders[place].worker.clone();
+            let mut member = Member::new(me, timing, record.clone(), Duration::ZERO);
+            member.suspect(founders[1 - place].worker.incarnation, Fault::Silent, Duration::ZERO);
+            (0..2).for_each(|second| member.tick(Duration::from_secs(second)));
+            let stored = Stored { version: 7, record: Some(record.clone()), is_doubtful: false };
+            member.store_read(Ok(stored), Duration::from_secs(1));
+            std::iter::from_fn(|| member.poll()).find_map(|output| match output {
+                Output::SwapStore { record, .. } => Some(record.ring),
+                _ => None,
+            })
+        });
+        assert_ne!(first.unwrap(), second.unwrap());
+    }
+}

@@ -65,7 +65,11 @@ impl Client {
 
     /// Asks after etcd's processes, until a majority of its members are found to be `witnesses`.
     pub async fn roll_call(&self, witnesses: &[Process]) -> Result<Attendance, StoreError> {
-        let list: MemberListResponse = self.ask(MEMBER_LIST, &()).await?.value;
+        let list: MemberListResponse = match self.ask(MEMBER_LIST, &()).await {
+            // etcd 3.5.28 tells only root. With no members, nobody can vouch for anything.
+            Err(StoreError::Denied(_)) => MemberListResponse::default(),
+            answer => answer?.value,
+        };
         let voters = Vec::from_iter(list.members.into_iter().filter(|member| !member.is_learner));
         Ok(self.roll_call.call(&voters, witnesses).await)
     }

@@ -66,5 +66,9 @@ workers that only look for the job make no roll call. The reviewer modelled 1,00
 into groups of 16, each reading at the protocol's pace, and 57% of their reads failed or were doubtful. Such
 groups now read up to 16 times less often.
 
+We had counted only CPU. The metrics are 130 kB, a change of ring fetches them four times, and the scaled job's
+links carry 10 Mbit/s: recovery from a silent rack went from a median of 3.85 s to 4.6, and once missed its 5 s.
+Fetched with gzip, it took 3.80 s (six trials).
+
 If all of etcd restarts with *good* disks, and `min_workers` of the ring die before the next steps have written
 the record back, the job now refuses to go on. Before, it went on, and was right if the disks were good.

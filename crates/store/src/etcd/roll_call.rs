@@ -3,10 +3,11 @@
 //! Nothing in etcd's API tells a restart from an election, but each member's `/metrics` says when
 //! its process started.
 
-use std::io;
+use std::io::{self, Read};
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
+use flate2::read::GzDecoder;
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
@@ -23,7 +24,7 @@ use crate::url::Url;
 const LEAST_TRIES: usize = 9;
 const ASK_NEXT_AFTER: Duration = Duration::from_millis(50);
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
-/// etcd 3.4 serves about 130 kB.
+/// etcd 3.4 serves about 130 kB, and a tenth of that compressed.
 const METRICS_LIMIT_BYTES: u64 = 8 << 20;
 
 /// One life of one member of etcd.
@@ -128,7 +129,7 @@ impl RollCall {
             None => get_metrics(TcpStream::connect(endpoint).await?, endpoint).await?,
             Some(tls) => get_metrics(tls::connect(tls, endpoint).await?, endpoint).await?,
         };
-        Ok(Process::from_metrics(&String::from_utf8_lossy(&metrics)))
+        Ok(Process::from_metrics(&metrics))
     }
 }
 
@@ -136,12 +137,20 @@ impl RollCall {
 async fn get_metrics(
     mut stream: impl AsyncRead + AsyncWrite + Unpin,
     host: &str,
-) -> io::Result<Vec<u8>> {
-    stream.write_all(format!("GET /metrics HTTP/1.0\r\nHost: {host}\r\n\r\n").as_bytes()).await?;
+) -> io::Result<String> {
+    let request = format!("GET /metrics HTTP/1.0\r\nHost: {host}\r\nAccept-Encoding: gzip\r\n\r\n");
+    stream.write_all(request.as_bytes()).await?;
     stream.flush().await?;
     let mut answer = Vec::new();
     stream.take(METRICS_LIMIT_BYTES).read_to_end(&mut answer).await?;
-    Ok(answer)
+
+    let header = answer.windows(4).position(|bytes| bytes == b"\r\n\r\n");
+    let body = &answer[header.ok_or(io::ErrorKind::InvalidData)? + 4..];
+    let unzipped = GzDecoder::new(body);
+    match unzipped.header() {
+        Some(_) => io::read_to_string(unzipped.take(METRICS_LIMIT_BYTES)),
+        None => io::read_to_string(body),
+    }
 }
 
 #[cfg(test)]

@@ -37,6 +37,11 @@ One run each, 16 workers at 25 Mbit/s in fours, on a busy machine:
 In the last two the port's queue holds 3.4 and 5 s, so `patience` is up before any late acknowledgement has come.
 No rule can tell that from a cut in time. Dials and the change of ring have limits that are not stretched, either.
 
+It hardly touches real silence. With a silent rack among 64 workers at 10 Mbit/s, the round trip on a link whose
+`patience` ran out was 0.16 s at the median, and 0.95 s at most. Two builds ran side by side, 12 trials each:
+recovery took 4.63 s at the median with the stretch (worst 5.01), and 4.55 s without (worst 4.76). Both were slow
+for another reason: at that commit, a change of ring fetched etcd's metrics uncompressed.
+
 ## Whether to leave a machine's workers out
 
 With silence mended, the probe found them one at a time: two of four in 45 s, with 32 workers at 100 Mbit/s. Steps

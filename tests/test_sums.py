@@ -1,5 +1,6 @@
 """Healthy steps: what valid input gives."""
 
+import gc
 import itertools
 import os
 import signal
@@ -225,6 +226,22 @@ def test_an_interrupted_call_can_be_made_again(job: Job) -> None:
     signal.signal(signal.SIGINT, inherited)
     assert bits_of(rings[0].residuals()) == bits_of(before)
     job.step(rings)
+
+
+def test_an_interrupt_at_any_instant_leaves_the_worker_free_to_call(job: Job) -> None:
+    (ring,) = job.found(1)
+    # An interrupt inside the finalizer of another test's garbage would be lost.
+    gc.collect()
+    inherited = signal.signal(signal.SIGVTALRM, signal.default_int_handler)
+    try:
+        for _ in range(300):
+            with pytest.raises(KeyboardInterrupt):
+                signal.setitimer(signal.ITIMER_VIRTUAL, 1e-4)
+                for _ in range(1_000_000):
+                    ring.begin()
+    finally:
+        signal.setitimer(signal.ITIMER_VIRTUAL, 0)
+        signal.signal(signal.SIGVTALRM, inherited)
 
 
 def test_a_worker_that_has_ended_cannot_write_to_the_files_that_it_left(job: Job) -> None:

@@ -8,7 +8,7 @@ import threading
 import time
 import weakref
 from collections.abc import Iterator, Mapping
-from contextlib import contextmanager
+from contextlib import AbstractContextManager, contextmanager
 from typing import Any, Literal, NamedTuple, overload
 
 import numpy as np
@@ -221,17 +221,14 @@ class Ring:
         if os.getpid() == self._pid:
             self._core.detach()
 
-    @contextmanager
-    def _call(self) -> Iterator[None]:
+    def _call(self) -> AbstractContextManager[bool]:
+        """The lock itself, since Ctrl-C could come between any Python code and its release."""
         if os.getpid() != self._pid:
             raise Error("a ring does not survive a fork; call join() in the child")
-        if not self._calling.acquire(blocking=False):
+        if self._calling.locked():
             raise Error(f"worker {self.name} is already in a call; step it from one thread at once")
-        try:
-            self._pending = None
-            yield
-        finally:
-            self._calling.release()
+        self._pending = None
+        return self._calling
 
     def _answer(self, raw: "_core.RawStep", began: float) -> Step:
         """The step that a call with a gradient returns."""

@@ -80,7 +80,7 @@ def _missing(lobby: Lobby) -> list[str]:
 def of_ring(ring: Ring, pulse: Pulse) -> list[Finding]:
     found = [*_of_step(pulse), *_of_pace(ring, pulse), *_of_absent(ring), *_of_write_offs(ring)]
     if ring.is_doubtful:
-        text = "etcd may have come back old, so the ring can do without fewer of its members"
+        text = "etcd may have come back old, so a change of ring now needs more survivors"
         fix = (
             "After a restart of etcd this passes within a few steps. If it stays, give "
             "RINGSUM_COORDINATOR client addresses at which etcd also serves /metrics."

@@ -77,7 +77,7 @@ is far less than Paxos: a member backs one record for good, and there are no bal
 nearly always offers only one. If it forgets at the worst moment the vote may split, and the job then
 refuses. It replaced three special cases in `decide.rs`.
 
-One thing still rests on the store. A majority that has died can back nothing, yet with etcd the job
+One thing still rests on the store, which is why [an old etcd must be noticed](an-old-etcd.md). A majority that has died can back nothing, yet with etcd the job
 must survive that. So a member counts as harmless if it was dead while the store still held the record:
 it cannot have backed a rival, since none existed yet.
 

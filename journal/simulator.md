@@ -11,11 +11,8 @@ the rest must survive. Each schedule draws from only a few kinds of fault, so th
 
 ## Numbers
 
-`make simulate`, seeds 0 to 999,999, on the final protocol (`59d8be3`). **One fails, and is open**
-(545276). etcd is wiped twice within 0.3 s, around a restart of the whole job, while a write of the old job
-is under way. A missing key always has version 0, so that write succeeds. Steps go on and are right, but no
-worker can join. The cure would be a random token in etcd for that write to compare with. Another (966098)
-failed a check that we had made too narrow, and passes with that undone.
+`make simulate`, seeds 0 to 999,999, on the final protocol (`46d67a7`). **None fails, and none is cut short.**
+Until [etcd had witnesses](an-old-etcd.md), 205 runs were excused and one failed.
 
 An earlier sweep (`b672cd6`) had one run that took 15 GB and did not end in four minutes. It was seed 109226: 308
 workers under two overlapping splits. Every link across a split added an accusation, each was news, and each
@@ -28,12 +25,11 @@ accusation a link bounds it.
 |---|---|
 | workers | 1 to 339: 90% have up to 7, 3% have 18 or more, 1 in 10,000 has 300 or more |
 | events | 2.3 billion |
-| turns, records | 16.8 million, 4.7 million |
-| hand-overs, write-offs, writes to an empty store | 124,141, 652,038, 242,383 |
-| slowest healing, in simulated time | 15.4 s (bound: 20 s) |
-| runs ended early: [an old store](#a-store-that-comes-back-old) let two rivals take effect | 205 |
-| runs restarted as a whole: every level member was dead | 70,131 |
-| runs restarted as a whole: a store could not be restored | 20,411 |
+| turns, records | 16.7 million, 4.6 million |
+| hand-overs, write-offs, writes to an empty or doubted store | 122,958, 644,560, 345,085 |
+| slowest healing, in simulated time | 15.8 s (bound: 20 s) |
+| runs restarted as a whole: every level member was dead | 71,078 |
+| runs restarted as a whole: a store could not be restored | 27,296 |
 
 The last two rows are allowed only under conditions that `recovery.rs` spells out, and the restarted
 job is held to the same promises. `cargo test` runs 20,000 schedules, in 21 s on two cores.
@@ -104,11 +100,10 @@ on an old store, goes on from an earlier step than its files show.
 
 ## Planted bugs
 
-`make planted-bugs` plants 31 in a temporary copy, and all are caught: the fixes above undone, and others,
+`make planted-bugs` plants 34 in a temporary copy, and all are caught: the fixes above undone, and others,
 among them a double count (caught at seed 45), a residual applied on abort (0) and a commit without all
-votes (3,421). The simulator catches 28, each by the promise that it is meant to break. Unit tests catch
-the other three, which no schedule was seen to reach: the check on restarted workers' residuals, and two
-fixes whose bugs later changes have made rarer, the repeated roll call and the second for absent workers.
+votes (355). The simulator catches 28, each by the promise that it is meant to break. Unit tests catch
+the other six, which schedules reach too rarely or not at all.
 
 ## Fuzzers
 
@@ -138,6 +133,9 @@ Not fuzzed: replies of etcd that come through TLS, and the slow-link probe's ans
 
 - The runtime is modelled, not run. The lobby, history limits, slow links, and a returning worker's
   check that its cut has healed are not in the model.
-- Nothing is checked after a run has been misled, and an old store never holds another run's record.
+- The store is one value, and every restore of it is noticed. Whether real etcd lives up to that is for
+  `crates/store/tests`. An old store never holds another run's record.
+- A member that steps down because it lost most of its neighbours at once is the runtime's doing, and is
+  not modelled.
 - A restart of the whole job assumes that all its old processes are dead, and `Fault::Gone` that a
   refused connection means a dead process.

@@ -107,17 +107,17 @@ the other six, which schedules reach too rarely or not at all.
 
 ## Fuzzers
 
-`make fuzz` has eight targets, under AddressSanitizer. The runs were short: two or three minutes.
+`make fuzz` has eight targets, under AddressSanitizer. The runs were short: one to three minutes.
 
 | target | input | inputs in its longest run |
 |---|---|---|
 | `member` | messages, records and faults, fed to a `Member` | 1,157,092 |
-| `record` | a stored record and founders' claims | 1,653,315 |
+| `record` | a stored record and founders' claims | 1,771,423 |
 | `codec` | saved state, results and children's sums | 218,623 |
-| `worker` | greetings, frames and calls, to a live worker | 13,562 |
+| `worker` | greetings, frames and calls, to a live worker | 18,547 |
 | `coordinator` | bytes before the handshake and after it | 13,148 |
 | `residual` | residual files, under a real `join` | 1,458 |
-| `store` | replies of a coordinator or of etcd: raw HTTP/2, gRPC statuses and bodies, logins | 5,414 |
+| `store` | replies of a coordinator or of etcd: raw HTTP/2, gRPC statuses and bodies, logins, metrics | 5,414 |
 | `job` | a whole job's greetings, calls, answers, votes and chunks, altered by a proxy | 1,872 |
 
 Random bytes never get as far as a replay or a running attempt, so `job` alters real traffic. At first

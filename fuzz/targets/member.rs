@@ -53,8 +53,8 @@ fuzz_target!(|bytes: &[u8]| {
                 member.store_read(Ok(Stored { version, record: Some(ours), is_doubtful }), now);
             }
             Event::StoreHolds { record, is_doubtful } => {
-member.store_read(Ok(Stored { version, record, is_doubtful }), now);
-}
+                member.store_read(Ok(Stored { version, record, is_doubtful }), now);
+            }
             Event::Swapped => member.store_swapped(Ok(()), now),
             Event::Ready(vote) if held.is_none() && member.attempt().is_some() => {
                 held = member.attempt();

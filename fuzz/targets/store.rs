@@ -16,10 +16,11 @@ const PREFACE: &[u8] = &[0, 0, 0, 4, 0, 0, 0, 0, 0];
 fuzz_target!(|input: (u8, bool, &[u8])| {
     let (server, swaps, bytes) = input;
     RUNTIME.block_on(async {
-        match server % 3 {
+        match server % 4 {
             0 => against_coordinator(swaps, bytes).await,
             1 => against_etcd(swaps, async |socket| speak_bytes(socket, bytes).await).await,
-            _ => against_etcd(swaps, async |socket| speak_grpc(socket, bytes).await).await,
+            2 => against_etcd(swaps, async |socket| speak_grpc(socket, bytes).await).await,
+            _ => against_metrics(swaps, bytes).await,
         }
     });
 });
@@ -30,7 +31,7 @@ async fn call(store: &Store, swaps: bool) -> Option<Vec<u8>> {
         _ = store.swap("key", 1, b"value").await;
         return None;
     }
-    store.read("key").await.ok()?.value
+    store.witnessed("key").peek().await.ok()?
 }
 
 async fn against_coordinator(swaps: bool, bytes: &[u8]) {
@@ -55,6 +56,36 @@ async fn against_etcd(swaps: bool, serve: impl AsyncFnOnce(TcpStream) -> Option<
     };
     tokio::select! {
         value = call(&store, swaps) => assert_eq!(value, None),
+        _ = serve => {}
+    }
+}
+
+/// An etcd of one member that lacks the key, and answers each roll call with `bytes`.
+async fn against_metrics(is_zipped: bool, bytes: &[u8]) {
+    const MISSING_KEY_THEN_ONE_MEMBER: &[u8] = &[0, 0, 0, 4, 0x12, 2, 8, 1];
+    const GZIP_HEADER: &[u8] = &[0x1f, 0x8b, 8, 0, 0, 0, 0, 0, 0, 0];
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("etcd://{}", listener.local_addr().unwrap());
+    let store = Store::open_with(&url, &SECRET, &EtcdAccess::default()).unwrap();
+    let header = if is_zipped { GZIP_HEADER } else { &[] };
+    let answer = [b"HTTP/1.0 200 OK\r\n\r\n", header, bytes].concat();
+    let serve = async {
+        let (grpc, _) = listener.accept().await.unwrap();
+        grpc.set_nodelay(true).unwrap();
+        grpc.set_zero_linger().unwrap();
+        let metrics = async {
+            while let Ok((mut socket, _)) = listener.accept().await {
+                _ = socket.set_zero_linger();
+                _ = socket.write_all(&answer).await;
+                _ = socket.shutdown().await;
+                _ = copy(&mut socket, &mut sink()).await;
+            }
+        };
+        tokio::join!(speak_grpc(grpc, MISSING_KEY_THEN_ONE_MEMBER), metrics)
+    };
+    let key = store.witnessed("key");
+    tokio::select! {
+        reading = key.inspect() => assert!(reading.unwrap().is_doubtful),
         _ = serve => {}
     }
 }

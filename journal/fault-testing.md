@@ -282,3 +282,45 @@ is in the guarantees. The majority has a price:
 |---|---|
 | the planted bug that names a record after the store's version now names every record 0 | **Weaker.** It still shows that the checker sees two records of one name. But a write that is delayed past a restore does meet its version again, so the old bug is still one, and 600,000 schedules miss it. The library does not have it. |
 | two rare planted bugs are caught by unit tests, and not by the simulator | As strict: both are caught, and no longer by the luck of a seed. |
+
+## A fifth audit, of the final code
+
+By a reviewer who had written none of it, at `3eb9d08`, and again at `46d67a7` after the one fix that it led to. The
+harness uses only the public interface and has a checker of its own, which recomputes every value. The lab lent it
+a network and etcd. Its 25 checked jobs, of 3 to 17 workers, made 22,510 steps beside [the campaigns](../docs/faults.md#a-thousand-faults).
+
+| promise | checked by | result |
+|---|---|---|
+| agreement, in order and with no gaps | a digest of every step and refusal, chained into the model | kept |
+| exactly once; nothing aborted or stale counts; at least `min_workers` | a ticket for each submission | kept |
+| conservation; an abort changes no residual | all values over each of the 22 jobs that ran to their end; a digest of the residual at each call | kept, with no write-off |
+| input is never altered, even `step.sums` | 2,077 retried calls that had passed sums back, and 28 aborted ones | kept |
+| an empty or old store misleads nobody | 393 empty restarts, 59 restores (30 under a stale minority), 27 restarts of all etcd with a kill; the last audit's attacks, judged by `ringsum check` | kept |
+| one first model | 130 foundings of 5 or 17, struck in nine ways | kept |
+| a restarted worker gets the model and its residual | 1,830 kills, and 58 times three restarts in a row | kept |
+| silence is found in 3.6 s, or 30 s behind a slow link | a link at a tenth, then a cut or a pause | 6.6 to 14.3 s while slow, and 3.3 and 4.2 s once healed, to the new ring |
+| those that were left out return | 15 times 7 workers of 15; a machine of 1, 2 or 4 workers | **not always**: see below |
+| nobody is removed needlessly | 53 cuts of one worker, and 37 of several, that healed as `patience` ran out | one neighbour lost its seat, and 14: a stated limit |
+| Ctrl-C interrupts any call | 38,532 interrupts at random instants | **844 left the worker locked**; none of 36,478 at `46d67a7` |
+| `ringsum run --restarts` | kills after a `leave()`; failures as the job ends | the first kept; the second is **slow** |
+
+- **Workers that share a machine may never return.** Each replays for itself over the one link. With no compute, four
+  that were cut off for 5 steps were 180 or more behind after 150 s. Two got back in one job, and not in another.
+  With about a second of compute all four did. Restarting them one by one left one out for over 40 s, while the others still
+  replayed. Stopped together and then started in turn, each was back within 3 s, though with a tiny model. This is
+  documented, and not fixed.
+- **Two workers that fail as a job ends keep each other restarting**, since each counts as still running. They wait
+  out `join_timeout` for every restart allowed, and the launcher returns their `JoinError`'s code. Not fixed.
+- At 0.8 Mbit/s, healthy workers behind the slow link were still taken for silent, as [was known](a-shared-slow-link.md).
+- Two runs were lost, and are not counted as passes. One worker ignored a Ctrl-C. We did not find where: the library
+  lost none of those 75,010, and NumPy's `tofile`, which the harness calls, mishandles them. In one founding the paused
+  worker died at the instant that our shell ended, which we take for a hang-up signal.
+
+| changed test | verdict |
+|---|---|
+| `test_restarted_workers_that_the_ring_needs_get_in_although_their_copy_is_old` | Stricter, and right: it is its first form to the letter, and no longer excuses a replayed step of an earlier life. |
+| the founding tests, moved to `test_founding.py` | As strict: the same faults, `patience` and assertions. |
+| the founder that was left out with no model starts in a fixed order, and has a lobby case | Stricter. The order only makes sure that w4 has enrolled before it is paused. With `b46d05d` undone both cases hang, and with `459c44f` undone the lobby case does. |
+| `test_faults.py`, `test_slow_links.py` | Only new tests and a renamed class. The checker has not changed. |
+| the simulator's regression seeds | As strict: each of the 17 fails with its own bug planted, and passes without. |
+| two seeds became unit tests | Each fails with its bug, as do the other four rare ones. One of those is the bug that the last audit found uncovered. They test the rule, and no longer a whole run. |

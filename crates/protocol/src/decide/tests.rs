@@ -5,7 +5,7 @@ use crate::tally::{Accusation, Fault};
 const SUM: Verdict = Verdict { digest: 7, refused: false };
 const READY: Progress = Progress::Ready(SUM);
 
-fn candidate(name: &str, incarnation: u64, holds: &[Account]) -> Candidate {
+pub(crate) fn candidate(name: &str, incarnation: u64, holds: &[Account]) -> Candidate {
     let (name, incarnation) = (name.to_owned(), Incarnation(incarnation));
     let address = ([127, 0, 0, 1], 0).into();
     let worker = Worker { name, rack: String::new(), address, incarnation };

@@ -136,22 +136,16 @@ impl Member {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::decide::{Candidate, found};
+    use crate::decide::found;
+    use crate::decide::tests::candidate;
     use crate::member::Timing;
-    use crate::record::{Incarnation, Quorum, Worker};
+    use crate::record::Quorum;
     use crate::tally::Fault;
 
     /// A swap that is delayed until the store is restored can meet the version that a rival met.
     #[test]
     fn rivals_for_one_version_of_the_store_have_different_names() {
-        let founders = [0, 1].map(|number| {
-            let (name, address) = (format!("w{number}"), ([127, 0, 0, 1], 0).into());
-            let incarnation = Incarnation(number);
-            Candidate {
-                worker: Worker { name, rack: String::new(), address, incarnation },
-                holds: vec![],
-            }
-        });
+        let founders = [candidate("a", 0, &[]), candidate("b", 1, &[])];
         let record = Arc::new(found(&founders, None, Quorum { workers: 2, min_workers: 1 }, 0));
         let timing = Timing { patience: Duration::ZERO, step_timeout: Duration::MAX };
 

@@ -26,14 +26,21 @@ async fn shown(store: &Store) -> String {
     String::from_utf8(value.unwrap_or_default()).unwrap() + if is_doubtful { "?" } else { "" }
 }
 
+/// Writes "old", saves a snapshot of it called "backup", and returns its version.
+async fn back_up_old_value(etcd: &Cluster, store: &Store) -> u64 {
+    write(store, "old").await;
+    let version = read(store).await.version;
+    etcd.etcdctl("snapshot save backup");
+    version
+}
+
 #[tokio::test]
 async fn a_value_from_a_snapshot_is_doubtful_until_it_is_written_again() {
     let mut etcd = Cluster::with_tls();
     let [cacert, cert, key] = ["ca.crt", "client.crt", "client.key"].map(|name| etcd.file(name));
     let access = EtcdAccess { cacert, cert, key, ..EtcdAccess::default() };
     let store = open(&etcd.url(), &access);
-    write(&store, "old").await;
-    etcd.etcdctl("snapshot save backup");
+    back_up_old_value(&etcd, &store).await;
     write(&store, "new").await;
     assert_eq!(shown(&store).await, "new");
 
@@ -51,9 +58,7 @@ async fn a_value_from_a_snapshot_is_doubtful_until_it_is_written_again() {
 async fn a_swap_that_is_delayed_until_after_a_restore_leaves_a_doubtful_value() {
     let mut etcd = Cluster::plain();
     let store = open_plain(&etcd.url());
-    write(&store, "old").await;
-    let version = read(&store).await.version;
-    etcd.etcdctl("snapshot save backup");
+    let version = back_up_old_value(&etcd, &store).await;
     write(&store, "new").await;
 
     etcd.restart_from("backup", &[0, 1, 2]);
@@ -66,8 +71,7 @@ async fn a_swap_that_is_delayed_until_after_a_restore_leaves_a_doubtful_value() 
 async fn a_member_that_slept_through_the_restore_does_not_vouch_for_it() {
     let mut etcd = Cluster::plain();
     let store = open_plain(&etcd.url());
-    write(&store, "old").await;
-    etcd.etcdctl("snapshot save backup");
+    back_up_old_value(&etcd, &store).await;
     etcd.signal(2, Signal::STOP);
     etcd.wait_for(&[0, 1]);
     write(&open_plain(&etcd.url_of(&[0, 1])), "new").await;

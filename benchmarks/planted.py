@@ -23,8 +23,8 @@ class Bug:
 BUGS = {
     "a residual is applied on abort": Bug(
         "ringsum/src/node/drive.rs",
-        "if turn.refusal.is_none() {",
-        "if turn.refusal.is_some() { self.workspace.write().residual.commit() } else {",
+        "if round.refusal.is_none() {",
+        "if round.refusal.is_some() { self.workspace.write().residual.commit() } else {",
         "conservation",
     ),
     "the first member's message is counted twice": Bug(
@@ -39,8 +39,8 @@ BUGS = {
     ),
     "a restarted worker ignores the step that committed as it died": Bug(
         "ringsum/src/residual/mod.rs",
-        "self.current = exact.or(before_gift);",
-        "self.current = exact.or(before_gift);"
+        "self.current = exact.or(before_handoff);",
+        "self.current = exact.or(before_handoff);"
         "if let Some(slot) = exact && !self.slots[slot].is_committed() {"
         "    self.current = Some(1 - slot);"
         "    self.rewrite(wanted, codec, |new, old| new.copy_from_slice(old));"

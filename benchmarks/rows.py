@@ -126,7 +126,7 @@ ROWS = {
         [Target("over one tensor's time", time_ratio("small", "one"), at_most=1.2)],
     ),
     "slow-link": Row(
-        "256 workers, one link at a tenth, nobody left out",
+        "256 workers, one link at a tenth, nobody evicted",
         {"healthy": AT_256, "slow": f"{AT_256} --slow-link 10mbit --warmup 10"},
         [Target("over the healthy step", time_ratio("slow", "healthy"), at_most=6)],
     ),

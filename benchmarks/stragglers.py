@@ -53,7 +53,7 @@ class Timeline:
         # The step under way when the fault is mended may still have the victim in it.
         later = range(mended + 1, len(self.commits))
         self.whole = next(step for step in later if len(self.members[step]) == everyone)
-        self.left_out = set(history.runs).difference(
+        self.evicted = set(history.runs).difference(
             set.intersection(*map(set, self.members[self.first : self.whole + 1]))
         )
 
@@ -86,7 +86,7 @@ def pause(scene: Scene, victim: str) -> None:
     time.sleep(PAUSE_SECONDS)
 
 
-def left_out_figures(line: Timeline) -> Figures:
+def evicted_figures(line: Timeline) -> Figures:
     struck, mended, back = line.trial.struck, line.trial.mended, line.commits[line.whole]
     without = next(
         s for s in itertools.count(line.first) if line.trial.victim not in line.members[s]
@@ -128,10 +128,10 @@ class Row:
 
 
 ROWS = {
-    "slow-link": Row(slow_link, left_out_figures),
+    "slow-link": Row(slow_link, evicted_figures),
     "slow-link-kept": Row(slow_link, kept_figures, lambda j: replace(j, min_workers=j.workers)),
     "pause": Row(pause, pause_figures),
-    "pause-impatient": Row(pause, pause_figures, lambda job: replace(job, patience=0.3)),
+    "pause-impatient": Row(pause, pause_figures, lambda job: replace(job, heartbeat_timeout=0.3)),
 }
 
 
@@ -171,7 +171,7 @@ def main() -> None:
         figures = [
             {"healthy step, s": line.healthy}
             | row.figures(line)
-            | {"bystanders left out": len(line.left_out - {line.trial.victim})}
+            | {"bystanders evicted": len(line.evicted - {line.trial.victim})}
             for line in lines
         ]
         print(f"{name}: {len(verdict.violations)} promises broken", *verdict.violations, sep="\n  ")

@@ -41,7 +41,7 @@ groups:
         expr: increase(ringsum_rings_total[10m]) > 20
         labels: { severity: ticket }
         annotations:
-          summary: "{{ $labels.ringsum_job }} keeps changing its ring; is `patience` too short?"
+          summary: "{{ $labels.ringsum_job }} keeps changing its ring; is `heartbeat_timeout` too short?"
 
       - alert: RingsumSlower
         expr: ringsum_exposed_seconds > 0.1 + 2 * quantile_over_time(0.5, ringsum_exposed_seconds[6h])

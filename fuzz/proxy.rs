@@ -6,7 +6,7 @@ use std::net::SocketAddr;
 use std::sync::{Arc, Mutex};
 
 use fastrand::Rng;
-use ringsum_protocol::Worker;
+use ringsum_protocol::Peer;
 use ringsum_secure::{Listener, Stream, connect, socket_of};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf, split};
 use tokio::task::{JoinHandle, JoinSet};
@@ -24,8 +24,8 @@ type Writer = WriteHalf<Stream>;
 #[derive(Clone, Copy, PartialEq)]
 enum Channel {
     Greeting,
-    Ask,
-    Answer,
+    Request,
+    Response,
     Frame,
 }
 
@@ -101,9 +101,9 @@ async fn relay(caller: Stream, target: SocketAddr, meddler: Arc<Meddler>) -> io:
     let greeting = pass(Channel::Greeting, &mut from_caller, &mut to_worker, &meddler).await?;
     pass(Channel::Greeting, &mut from_worker, &mut to_caller, &meddler).await?;
     let (_version, _job, rest): (&str, &str, &[u8]) = postcard::from_bytes(&greeting).unwrap();
-    let (there, back) = match postcard::from_bytes::<(Worker, u8)>(rest).unwrap() {
+    let (there, back) = match postcard::from_bytes::<(Peer, u8)>(rest).unwrap() {
         (_, LINK) => (Channel::Frame, Channel::Frame),
-        _ => (Channel::Ask, Channel::Answer),
+        _ => (Channel::Request, Channel::Response),
     };
     tokio::select! {
         ended = pass_all(there, from_caller, to_worker, &meddler) => ended,

@@ -46,7 +46,7 @@ def test_leaving_workers_hand_over_their_residuals_under_load(tmp_path: Path) ->
 
 
 def test_a_kill_during_a_hand_over_neither_loses_nor_doubles_the_residual(tmp_path: Path) -> None:
-    assert survive(LOOPBACK, ["kill-in-hand-over"] * 6, tmp_path).history.write_offs == {}
+    assert survive(LOOPBACK, ["kill-in-handoff"] * 6, tmp_path).history.write_offs == {}
 
 
 def test_a_brief_pause_or_slow_compute_removes_nobody(tmp_path: Path) -> None:
@@ -57,7 +57,7 @@ def test_garbage_and_idle_connections_stop_no_worker(tmp_path: Path) -> None:
     survive(LOOPBACK, ["intruder"] * 2, tmp_path)
 
 
-def test_a_hung_trainer_is_named_and_left_out_after_step_timeout(tmp_path: Path) -> None:
+def test_a_hung_trainer_is_named_and_evicted_after_step_timeout(tmp_path: Path) -> None:
     (hang,) = survive(LOOPBACK, ["hang"], tmp_path).recoveries
     (hung,) = hang.victims
     assert hang.removed == {hung} and hang.longest_wait > 0.9 * LOOPBACK.step_timeout
@@ -222,12 +222,12 @@ def test_workers_return_to_a_ring_that_fills_its_links_and_cost_no_member_its_se
 
 @needs_root
 def test_when_a_cut_heals_but_for_one_link_the_worker_that_was_cut_off_goes(tmp_path: Path) -> None:
-    job = replace(LAB, schedule="flat", patience=10, step_timeout=600)
+    job = replace(LAB, schedule="flat", heartbeat_timeout=10, step_timeout=600)
     with Scene(job, tmp_path, seed=0) as scene:
         scene.fleet.start()
         scene.until_whole()
         scene.fleet.network.isolate(["w1"])
-        # TCP tries again after 3 s and 6 s, so the other links are back before `patience` is up.
+        # TCP tries again after 3 s and 6 s, so the other links are back before the timeout.
         time.sleep(4.5)
         scene.fleet.network.heal()
         scene.fleet.network.cut(["w1"], ["w2"])

@@ -39,8 +39,8 @@ def assert_only_blocked(network, blocked):
             ends[a].sendto(f"{a} {b}".encode(), (network.hosts[b].address, PORT))
         arrived = set()
         while True:
-            patience = 0.1 if arrived >= PAIRS - blocked else 30
-            ready, _, _ = select.select(ends.values(), [], [], patience)
+            heartbeat_timeout = 0.1 if arrived >= PAIRS - blocked else 30
+            ready, _, _ = select.select(ends.values(), [], [], heartbeat_timeout)
             if not ready:
                 break
             arrived |= {tuple(end.recv(100).decode().split()) for end in ready}

@@ -54,7 +54,7 @@ coordinator = ringsum.Coordinator()
 settings = dict(coordinator=coordinator.url, state_dir="{tmp_path}", join_timeout=5)
 joining = ThreadPoolExecutor().submit(ringsum.join, {SHAPES}, name="w0", workers=2, **settings)
 observer = ringsum.watch.Observer(coordinator.url, "default")
-while not (joining.done() or observer.look().lobby):
+while not (joining.done() or observer.look().rendezvous):
     pass
 while not joining.done():
     try:

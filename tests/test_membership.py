@@ -143,7 +143,7 @@ def test_below_min_workers_steps_are_refused_until_enough_return(job: Job) -> No
 
 
 @pytest.mark.parametrize("values", [1000, 3_000_000])
-def test_a_hung_trainer_is_named_left_out_and_replays_what_it_missed(
+def test_a_hung_trainer_is_named_evicted_and_replays_what_it_missed(
     job: Job, values: int, caplog: pytest.LogCaptureFixture
 ) -> None:
     shapes = {"weight": (values // 100, 100)}

@@ -27,11 +27,11 @@ JOB = RecordedJob(
     values=1_500_000,
     compute=0,
     bad_input=0,
-    patience=60,
+    heartbeat_timeout=60,
     step_timeout=600,
 )
-# At a tenth of the rate, its steps hold pings up for longer than the default patience.
-CROWDED_JOB = replace(JOB, workers=16, values=8_000_000, patience=3)
+# At a tenth of the rate, its steps hold pings up for longer than the default heartbeat_timeout.
+CROWDED_JOB = replace(JOB, workers=16, values=8_000_000, heartbeat_timeout=3)
 
 
 class Stage(Scene):
@@ -74,13 +74,13 @@ def running(tmp_path: Path, monkeypatch: pytest.MonkeyPatch):
 
 
 @pytest.mark.parametrize("schedule", ["flat", "nested", "direct"])
-def test_a_slow_worker_is_left_out_once_and_returns_with_its_residual(running, schedule) -> None:
+def test_a_slow_worker_is_evicted_once_and_returns_with_its_residual(running, schedule) -> None:
     with running(replace(JOB, schedule=schedule)) as stage:
         stage.fleet.network.set_rate("w2", RATE / 10)
         assert blames(stage.status(lambda s: s.ring.absent)) == {Cause.LINK: ["w2"]}
         stage.until_steps(20)
         assert stage.status().ring.number == 2
-        assert "w0: w2 left out" in stage.logged() and "w2: this worker is slow" in stage.logged()
+        assert "w0: w2 evicted" in stage.logged() and "w2: this worker is slow" in stage.logged()
 
         stage.mend()
         stage.until_whole()
@@ -143,12 +143,12 @@ def test_a_rack_behind_a_slow_uplink_is_not_taken_for_silent_and_is_named(runnin
         stage.mend()
 
 
-def test_a_worker_that_is_paused_behind_a_slow_link_is_still_left_out(running) -> None:
+def test_a_worker_that_is_paused_behind_a_slow_link_is_still_evicted(running) -> None:
     with running(replace(CROWDED_JOB, topology=Topology(RATE, host_size=4))) as stage:
         stage.fleet.network.set_rate("w5", RATE / 10)
         stage.until_steps(1)
         stage.fleet.workers["w5"].pause()
-        stage.until(lambda: re.search("w5.* left out .* silent", stage.logged()), "w5 to be out")
+        stage.until(lambda: re.search("w5.* evicted .* silent", stage.logged()), "w5 to be out")
         stage.mend()
         stage.until_whole()
 

@@ -28,8 +28,8 @@ def test_figures_are_those_that_the_workers_measure(job: Job) -> None:
 
     status = Observer(job.coordinator.url, "default").look()
     assert status.racks() == {"r0": {"w0": None, "w1": None}, "r1": {"w2": None, "w3": None}}
-    assert (status.state, status.pulse.step) == (State.STEPPING, 4)
-    last = status.pulse.recent[-1]
+    assert (status.state, status.metrics.step) == (State.STEPPING, 4)
+    last = status.metrics.recent[-1]
     assert last.error == pytest.approx(steps[0].report.error, rel=1e-3)
     assert last.compression == pytest.approx(2 * 3 * 4e6 / sent, rel=0.25)
     assert 0 < last.exposed_s <= min(step.report.seconds for step in steps)
@@ -80,8 +80,8 @@ def test_the_dead_and_their_lost_residuals_are_listed(job: Job) -> None:
     closed.close()
     job.step(rings)
     shown = json.loads(command("status", "--json", "--coordinator", job.coordinator.url).stdout)
-    left_out, written_off = (finding["text"] for finding in shown["findings"])
-    assert left_out == "w3 left out since step 1: its process is gone"
+    evicted, written_off = (finding["text"] for finding in shown["findings"])
+    assert evicted == "w3 evicted since step 1: its process is gone"
     assert "residual of w4" in written_off
     assert shown["ring"]["write_offs"][0]["norm"] == rings[0].write_offs[0].norm
 
@@ -90,7 +90,7 @@ def test_a_job_is_seen_forming_running_and_ended(job: Job) -> None:
     observer = Observer(job.coordinator.url, "default")
     assert "knows no job 'default'" in observer.look().findings[0].text
     early = [job.start(job.join, name, workers=3) for name in ("w0", "w2")]
-    forming = look_until(observer, lambda s: s.lobby and len(s.lobby.present) == 2)
+    forming = look_until(observer, lambda s: s.rendezvous and len(s.rendezvous.present) == 2)
     assert (forming.state, blames(forming)) == (State.FORMING, {Cause.MISSING: ["w1"]})
     rings = [job.join("w1", workers=3), *(joining.result() for joining in early)]
     assert observer.look().state is State.STEPPING
@@ -102,7 +102,7 @@ def test_a_job_is_seen_forming_running_and_ended(job: Job) -> None:
 def test_a_paused_worker_is_told_from_a_hung_one(
     store: StoreKind, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    job = scene.RecordedJob(5, store, topology=None, patience=600, step_timeout=600)
+    job = scene.RecordedJob(5, store, topology=None, heartbeat_timeout=600, step_timeout=600)
     with Scene(job, tmp_path, seed=0) as stage:
         stage.fleet.start()
         stage.until_steps()
@@ -117,7 +117,7 @@ def test_a_paused_worker_is_told_from_a_hung_one(
 
         stage.order(Order.HANG, "w1")
         stage.until(lambda: "waiting for the gradient of w1" in log.read_text(), "the log")
-        hung = look_until(observer, lambda s: s.state is State.WAITING and s.pulse.awaited)
+        hung = look_until(observer, lambda s: s.state is State.WAITING and s.metrics.awaited)
         assert blames(hung) == {Cause.COMPUTE: ["w1"]}
 
         wrong = command("status", **{**stage.fleet.env, "RINGSUM_SECRET": "another"})
@@ -136,7 +136,7 @@ def test_a_worker_that_advertises_a_wrong_address_is_told_so_and_stays_out(
         stage.until(lambda: "reach this worker at 198.18.77.1" in log.read_text(), "the log")
         stage.until_steps(20)
         with stage.fleet.workers["w0"].on_its_host():
-            assert blames(observe(stage.fleet, monkeypatch).look())[Cause.LEFT_OUT] == ["w1"]
+            assert blames(observe(stage.fleet, monkeypatch).look())[Cause.EVICTED] == ["w1"]
 
 
 def test_a_wrong_address_of_the_store_is_named() -> None:

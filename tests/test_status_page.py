@@ -60,8 +60,10 @@ def test_the_page_follows_a_job_and_names_who_died(
 
     crash(doomed)
     job.step(rings)
-    expect(page.locator(".finding[data-cause='left out']")).to_contain_text(f"{HOSTILE_NAME} left")
-    expect(page.locator(".worker[data-cause='left out']")).to_have_text(HOSTILE_NAME)
+    expect(page.locator(".finding[data-cause='evicted']")).to_contain_text(
+        f"{HOSTILE_NAME} evicted"
+    )
+    expect(page.locator(".worker[data-cause='evicted']")).to_have_text(HOSTILE_NAME)
     expect(page.locator("[data-field=members] output")).to_have_text("3")
     assert errors == []
     assert all(request.startswith(url) for request in requests)
@@ -108,6 +110,6 @@ def test_metrics_name_the_culprit_and_have_all_that_the_alerts_use(job: Job, url
         families = text_string_to_metric_families(urlopen(f"{url}metrics").read().decode())
         samples = {sample.name: sample for family in families for sample in family.samples}
     assert samples["ringsum_members"].value == 2
-    at_fault = {"ringsum_job": "default", "worker": "w2", "cause": "left out"}
+    at_fault = {"ringsum_job": "default", "worker": "w2", "cause": "evicted"}
     assert samples["ringsum_worker_at_fault"].labels == at_fault
     assert set(re.findall(r"ringsum_\w+", ALERTS.read_text())) - {"ringsum_job"} <= samples.keys()

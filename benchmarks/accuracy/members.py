@@ -20,7 +20,7 @@ from .model import Shapes, Tensors, value_count, views
 
 MEMBERS_PER_PROCESS = 32
 # Hundreds of members share a few cores here, so a long silence is no sign of death.
-PATIENCE_S = 300.0
+HEARTBEAT_TIMEOUT_S = 300.0
 
 T = TypeVar("T")
 Command = Callable[[int, ringsum.Ring, Tensors], T]
@@ -49,7 +49,7 @@ class Members:
                 "job": f"accuracy-{uuid.uuid4().hex}",
                 "workers": workers,
                 "min_workers": workers,
-                "patience": PATIENCE_S,
+                "heartbeat_timeout": HEARTBEAT_TIMEOUT_S,
                 "threads": 1,
             }
             pipes = ExitStack()

@@ -1,4 +1,5 @@
-//! The coordinator keeps serving after any bytes, whether they come before the handshake or after it.
+//! The coordinator keeps serving after any bytes, whether they come before the handshake or after
+//! it.
 #![no_main]
 
 use std::sync::LazyLock;

@@ -1,7 +1,8 @@
 //! No thread of a running job panics, however its greetings, calls, answers and frames are altered.
 //!
 //! Random bytes would never get as far as a replay or a running attempt. So real workers live
-//! through a whole job, each behind a proxy that holds the secret, and the input seeds its meddling.
+//! through a whole job, each behind a proxy that holds the secret, and the input seeds its
+//! meddling.
 #![no_main]
 
 use std::path::Path;
@@ -45,7 +46,7 @@ fuzz_target!(|bytes: &[u8]| -> Corpus {
 });
 
 fn worker(job: &str, rank: usize, large: bool, proxy: &Proxy, state_dir: &Path) -> Config {
-    // The history of a large result is cut into shares.
+    // The history of a large result is cut into shards.
     let shape = vec![if large { 520 } else { 8 }, 256];
     Config {
         name: format!("w{rank}"),
@@ -68,7 +69,7 @@ struct Job<'a> {
 }
 
 impl Job<'_> {
-    /// A founder, which steps until the job is over.
+    /// A first member, which steps until the job is over.
     fn stay(mut self: &Self, config: &Config, proxy: &Proxy, joined: impl FnOnce()) {
         let Ok(ring) = Ring::join(config, &mut self) else { return };
         joined();

@@ -1,4 +1,4 @@
-//! Any messages, records and faults, in any order, must leave a member standing, and must never make
+//! Any messages, views and faults, in any order, must leave a member standing, and must never make
 //! it commit an attempt whose result it does not hold.
 #![no_main]
 
@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use libfuzzer_sys::fuzz_target;
 use ringsum_protocol::{
-    Candidate, Fault, Incarnation, Member, Message, Output, Quorum, Record, Request, Stored,
-    Timing, Vote, Worker, found,
+    Candidate, Fault, Incarnation, Message, Output, Peer, Proposal, Quorum, Stored, Timing, View,
+    Vote, Worker, bootstrap,
 };
 
 #[derive(serde::Deserialize)]
@@ -17,43 +17,45 @@ enum Event {
     Receive(Incarnation, Message),
     Suspect(Incarnation, Fault),
     Admit(Candidate),
-    StoreHoldsOurs { is_doubtful: bool },
-    StoreHolds { record: Option<Arc<Record>>, is_doubtful: bool },
+    StoreHoldsOurs { may_be_rolled_back: bool },
+    StoreHolds { view: Option<Arc<View>>, may_be_rolled_back: bool },
     Swapped,
     Ready(Vote),
 }
 
-fn founder(number: u64) -> Candidate {
+fn first_member(number: u64) -> Candidate {
     let (name, address) = (format!("w{number}"), ([127, 0, 0, 1], 0).into());
-    let worker = Worker { name, rack: String::new(), address, incarnation: Incarnation(number) };
+    let worker = Peer { name, rack: String::new(), address, incarnation: Incarnation(number) };
     Candidate { worker, holds: Vec::new() }
 }
 
 fuzz_target!(|bytes: &[u8]| {
-    let Some((place, mut bytes)) = bytes.split_first() else { return };
-    let founders = [0, 1, 2].map(founder);
-    let record = found(&founders, None, Quorum { workers: 3, min_workers: 2 }, 0);
-    let timing = Timing { patience: Duration::from_secs(1), step_timeout: Duration::from_secs(9) };
+    let Some((rank, mut bytes)) = bytes.split_first() else { return };
+    let first_members = [0, 1, 2].map(first_member);
+    let view = bootstrap(&first_members, None, Quorum { workers: 3, min_workers: 2 }, 0);
+    let timing =
+        Timing { heartbeat_timeout: Duration::from_secs(1), step_timeout: Duration::from_secs(9) };
     let (mut now, mut held) = (Duration::ZERO, None);
-    let me = founders[usize::from(place % 3)].worker.clone();
-    let mut member = Member::new(me, timing, Arc::new(record), now);
+    let me = first_members[usize::from(rank % 3)].worker.clone();
+    let mut member = Worker::new(me, timing, Arc::new(view), now);
     while member.poll().is_some() {}
 
     while let Ok((event, rest)) = postcard::take_from_bytes(bytes) {
         bytes = rest;
-        let (ours, version) = (member.record().clone(), 0);
+        let (ours, version) = (member.view().clone(), 0);
         match event {
             Event::Wait { milliseconds } => now += Duration::from_millis(milliseconds.into()),
             Event::Receive(from, message) => member.receive(from, message, now),
             Event::Suspect(peer, fault) => member.suspect(peer, fault, now),
             Event::Admit(candidate) => {
-                member.request(Request::Admit { candidate, ring: ours.ring }, now);
+                member.propose(Proposal::Admit { candidate, ring: ours.ring }, now);
             }
-            Event::StoreHoldsOurs { is_doubtful } => {
-                member.store_read(Ok(Stored { version, record: Some(ours), is_doubtful }), now);
+            Event::StoreHoldsOurs { may_be_rolled_back } => {
+                member
+                    .store_read(Ok(Stored { version, view: Some(ours), may_be_rolled_back }), now);
             }
-            Event::StoreHolds { record, is_doubtful } => {
-                member.store_read(Ok(Stored { version, record, is_doubtful }), now);
+            Event::StoreHolds { view, may_be_rolled_back } => {
+                member.store_read(Ok(Stored { version, view, may_be_rolled_back }), now);
             }
             Event::Swapped => member.store_swapped(Ok(()), now),
             Event::Ready(vote) if held.is_none() && member.attempt().is_some() => {

@@ -12,7 +12,7 @@ static JOBS: AtomicU64 = AtomicU64::new(0);
 fuzz_target!(|files: [(u16, &[u8]); 3]| {
     let job = JOBS.fetch_add(1, Ordering::Relaxed).to_string();
     let dir = tempfile::tempdir().unwrap();
-    for (suffix, (values, seal)) in ["0", "1", "gift"].into_iter().zip(files) {
+    for (suffix, (values, seal)) in ["0", "1", "handoff"].into_iter().zip(files) {
         let values = 1f32.to_le_bytes().repeat(usize::from(values) % 2_048);
         let path = dir.path().join(format!("{job}.w.residual.{suffix}"));
         fs::write(path, [&values, seal].concat()).unwrap();

@@ -1,4 +1,5 @@
-//! A store's client survives any replies, from etcd or a coordinator, and believes no unsigned value.
+//! A store's client survives any replies, from etcd or a coordinator, and believes no unsigned
+//! value.
 #![no_main]
 
 use bytes::Bytes;
@@ -31,7 +32,7 @@ async fn call(store: &Store, swaps: bool) -> Option<Vec<u8>> {
         _ = store.swap("key", 1, b"value").await;
         return None;
     }
-    store.witnessed("key").peek().await.ok()?
+    store.guarded("key").peek().await.ok()?
 }
 
 async fn against_coordinator(swaps: bool, bytes: &[u8]) {
@@ -83,9 +84,9 @@ async fn against_metrics(is_zipped: bool, bytes: &[u8]) {
         };
         tokio::join!(speak_grpc(grpc, MISSING_KEY_THEN_ONE_MEMBER), metrics)
     };
-    let key = store.witnessed("key");
+    let key = store.guarded("key");
     tokio::select! {
-        reading = key.inspect() => assert!(reading.unwrap().is_doubtful),
+        reading = key.inspect() => assert!(reading.unwrap().may_be_rolled_back),
         _ = serve => {}
     }
 }

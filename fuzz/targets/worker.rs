@@ -1,4 +1,5 @@
-//! No thread of a worker panics, whatever a holder of the secret sends as a greeting, frames or calls.
+//! No thread of a worker panics, whatever a holder of the secret sends as a greeting, frames or
+//! calls.
 //!
 //! An input can name any address for the worker to dial, so run this where there is only loopback.
 #![no_main]
@@ -8,24 +9,24 @@ use std::sync::LazyLock;
 use libfuzzer_sys::fuzz_target;
 use ringsum::{Ring, VERSION};
 use ringsum_fuzz::{RUNTIME, SECRET, coordinator_url, join_alone, pour};
-use ringsum_protocol::{Incarnation, Record, Worker};
+use ringsum_protocol::{Incarnation, Peer, View};
 use ringsum_secure::{connect, write_value};
 use ringsum_store::Store;
 
 const JOB: &str = "worker";
 
-static TARGET: LazyLock<(Ring, Worker)> = LazyLock::new(|| {
+static TARGET: LazyLock<(Ring, Peer)> = LazyLock::new(|| {
     let ring = join_alone(JOB, tempfile::tempdir().unwrap().path());
     let store = Store::open(&coordinator_url(), &SECRET).unwrap();
-    let value = RUNTIME.block_on(store.witnessed(&format!("ringsum/{JOB}/ring")).peek()).unwrap();
-    let mut record: Record = postcard::from_bytes(&value.unwrap()).unwrap();
-    (ring, record.members.remove(0).worker)
+    let value = RUNTIME.block_on(store.guarded(&format!("ringsum/{JOB}/ring")).peek()).unwrap();
+    let mut view: View = postcard::from_bytes(&value.unwrap()).unwrap();
+    (ring, view.members.remove(0).worker)
 });
 
 fuzz_target!(|bytes: &[u8]| {
     let Some((&purpose, bytes)) = bytes.split_first() else { return };
     let (_, target) = &*TARGET;
-    let me = Worker { incarnation: Incarnation(0), ..target.clone() };
+    let me = Peer { incarnation: Incarnation(0), ..target.clone() };
     RUNTIME.block_on(async {
         let mut stream = connect(target.address, &SECRET).await.unwrap();
         // 0 opens a link, and 1 a call. After anything else, the input has to greet by itself.

@@ -25,7 +25,7 @@ def join(
     schedule: str | None = None,
     exact: Iterable[str] = (),
     min_workers: int | None = None,
-    patience: float | None = None,
+    heartbeat_timeout: float | None = None,
     step_timeout: float | None = None,
     join_timeout: float | None = None,
     state_dir: str | os.PathLike[str] | None = None,
@@ -39,6 +39,7 @@ def join(
     listen: str | None = None,
     advertise: str | None = None,
     tuning: Mapping[str, object] | None = None,
+    patience: float | None = None,
 ) -> Ring:
     """Joins a job, and returns when its first ring has formed, or has taken this worker in.
 
@@ -56,12 +57,12 @@ def join(
         schedule: `auto` (the default), `nested`, `direct`, or the classic `flat` ring.
         exact: Tensors to sum uncompressed, such as a loss or a count of frames.
         min_workers: Fewer than this refuse to go on. By default a majority of `workers`.
-        patience: Seconds of silence before the ring goes on without a worker. By default 3.
+        heartbeat_timeout: Seconds of silence before a worker is evicted. By default 3.
         step_timeout: Seconds to wait for a live worker's gradient. By default 600.
         join_timeout: Seconds before this call gives up. By default 300.
         state_dir: Where the residual outlives this process. By default shared memory.
         write_off_after: Seconds of absence before a residual is written off. By default 600.
-        history: At least this many steps are kept for a worker that is left out. By default 128.
+        history: At least this many steps are kept for a worker that is evicted. By default 128.
         save_state: Returns the model and optimizer, for a worker that is new or too far behind.
         load_state: Takes what another worker's `save_state` returned. Both are called only on the
             caller's thread, inside `join`, `begin`, `finish`, `allreduce` or `catch_up`. Without
@@ -72,6 +73,7 @@ def join(
         listen: `host` or `host:port`. By default the address that routes to the coordinator.
         advertise: What other workers should dial, if not where this one listens.
         tuning: Overrides the codec's settings, for experiments. See docs/accuracy.md.
+        patience: The former name of `heartbeat_timeout`.
 
     Raises:
         JoinError: The message says what differs from the other workers, or who is missing.
@@ -87,6 +89,7 @@ def join(
         bits=bits,
         schedule=schedule,
         min_workers=min_workers,
+        heartbeat_timeout=heartbeat_timeout,
         patience=patience,
         step_timeout=step_timeout,
         join_timeout=join_timeout,

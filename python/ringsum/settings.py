@@ -33,7 +33,7 @@ class Settings:
     bits: int
     schedule: str
     min_workers: int
-    patience: float
+    heartbeat_timeout: float
     step_timeout: float
     state_dir: str | None
     threads: int | None
@@ -54,7 +54,13 @@ class Settings:
             )
         if self.bits not in (1, 2, 3, 4, 8, 32):
             raise SettingError(f"bits is {self.bits}, and must be 1, 2, 3, 4, 8 or 32")
-        for key in ("patience", "step_timeout", "join_timeout", "write_off_after", "threads"):
+        for key in (
+            "heartbeat_timeout",
+            "step_timeout",
+            "join_timeout",
+            "write_off_after",
+            "threads",
+        ):
             if (value := getattr(self, key)) is not None and not value > 0:
                 raise SettingError(f"{key} is {value}, and must be above zero")
         if self.history < 0:
@@ -100,7 +106,7 @@ def resolve(
         bits=setting("bits", _whole, 2),
         schedule=setting("schedule", str, "auto"),
         min_workers=setting("min_workers", _whole, workers // 2 + 1),
-        patience=setting("patience", float, 3.0),
+        heartbeat_timeout=setting("heartbeat_timeout", float, setting("patience", float, 3.0)),
         step_timeout=setting("step_timeout", float, 600.0),
         state_dir=setting("state_dir", os.path.abspath),
         threads=setting("threads", _whole),

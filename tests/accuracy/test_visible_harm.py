@@ -18,10 +18,10 @@ def test_the_report_matches_the_true_error_and_names_the_worst_tensor(schedule):
     shapes = {f"layer{number:02}": (64, 256) for number in range(20)}
     with Members(shapes, 64, schedule=schedule) as members:
         # Workers that disagree make much noise and a small sum.
-        quarrel = views(members.gradients, shapes)["layer13"]
+        conflict = views(members.gradients, shapes)["layer13"]
         for _ in range(20):
             members.gradients[:] = rng.standard_normal(members.gradients.shape, np.float32)
-            quarrel -= 0.9 * quarrel.mean(axis=0)
+            conflict -= 0.9 * conflict.mean(axis=0)
             sums = members.sum()
         error = sums - members.gradients.sum(axis=0)
         estimate = members.estimates[-1]

@@ -57,7 +57,7 @@ def test_a_paused_worker_replays_without_backward_passes(tmp_path, device):
     survivor, _, paused = train(tmp_path, "SIGSTOP", device=device, bits=32)
     assert_only_fresh_gradients_counted(survivor)
     assert paused["counted"] == survivor["counted"]
-    # It may take a step or two to learn that it was left out.
+    # It may take a step or two to learn that it was evicted.
     assert paused["backward"].isdisjoint(range(FAULT_STEP + 2, RETURN_STEP))
 
 

@@ -303,7 +303,7 @@ def test_training_goes_on_after_a_worker_runs_out_of_data_and_leaves(job, wrap):
 
 
 def test_too_few_workers_raise_in_the_end_and_the_optimizer_cannot_step(job, wrap):
-    settings = {"workers": 2, "quorum_timeout": 0, "patience": 1}
+    settings = {"workers": 2, "quorum_timeout": 0, "heartbeat_timeout": 1}
     (model, optimizer), (other, _) = job.each(
         range(2), lambda r: wrap(network(), rank=r, **settings)
     )

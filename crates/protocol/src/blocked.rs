@@ -2,30 +2,30 @@
 
 use std::fmt;
 
-use crate::record::Record;
+use crate::view::View;
 
 /// Why there is no next ring yet.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Blocked {
     TooFew { present: usize, needed: usize, missing: Vec<String> },
-    NobodyLevel,
+    NobodyCaughtUp,
     TooManySilent { silent: usize },
-    StoreForgot { backers: usize, members: usize },
-    LeftOut,
+    StoreForgot { acks: usize, members: usize },
+    Evicted,
     StoreUnreachable(String),
 }
 
 impl Blocked {
     pub(crate) fn too_few(
-        record: &Record,
+        view: &View,
         present: usize,
         missing: impl Iterator<Item = usize>,
     ) -> Self {
-        let absent = record.absent.iter().map(|absentee| absentee.worker.name.as_str());
-        let missing = missing.map(|place| record.name(place)).chain(absent).map(str::to_owned);
+        let absent = view.absent.iter().map(|absentee| absentee.worker.name.as_str());
+        let missing = missing.map(|rank| view.name(rank)).chain(absent).map(str::to_owned);
         let mut missing = Vec::from_iter(missing);
         missing.sort();
-        Self::TooFew { present, needed: record.quorum.min_workers, missing }
+        Self::TooFew { present, needed: view.quorum.min_workers, missing }
     }
 }
 
@@ -41,7 +41,7 @@ impl fmt::Display for Blocked {
                      (missing: {named}{more}); restart them or mend the network"
                 )
             }
-            Self::NobodyLevel => f.write_str(
+            Self::NobodyCaughtUp => f.write_str(
                 "every member that holds the latest step is out of reach; if they are gone for \
                  good, restart the job from a checkpoint",
             ),
@@ -51,15 +51,15 @@ impl fmt::Display for Blocked {
                  workers cannot take their places; mend the network or, if they are gone for \
                  good, restart the job from a checkpoint"
             ),
-            Self::StoreForgot { backers, members } => write!(
+            Self::StoreForgot { acks, members } => write!(
                 f,
-                "the coordinator's record of the ring is lost or in doubt after a restart, and the \
-                 {backers} of {members} members within reach cannot rule out a later one; if the \
+                "the coordinator's view of the ring is lost or in doubt after a restart, and the \
+                 {acks} of {members} members within reach cannot rule out a later one; if the \
                  others are gone for good, restart the job from a checkpoint"
             ),
-            Self::LeftOut => f.write_str(
-                "this worker has been left out, and cannot reach any member of the ring",
-            ),
+            Self::Evicted => {
+                f.write_str("this worker has been evicted, and cannot reach any member of the ring")
+            }
             Self::StoreUnreachable(error) => write!(f, "a new ring needs the store: {error}"),
         }
     }

@@ -1,16 +1,16 @@
-//! Whom a stopped member tells of its tally, and when.
+//! Whom a stopped member tells of its reports, and when.
 //!
-//! While a thousand members report, there is news all the time. Telling every neighbour of each piece
-//! swamps the links, and then the news that would end it waits behind the old. So news goes at once
-//! along the tree of votes, which is enough unless the fault has broken it, and to the other
-//! neighbours a few at a time.
+//! While a thousand members report, there is news all the time. Telling every neighbour of each
+//! piece swamps the links, and then the news that would end it waits behind the old. So news goes
+//! at once along the tree of votes, which is enough unless the fault has broken it, and to the
+//! other neighbours a few at a time.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use crate::ballot;
+use crate::commit_tree;
 
-/// Neighbours that are told in each round, besides those in the tree.
+/// Neighbours that are told in each batch, besides those in the tree.
 const FAN_OUT: usize = 4;
 /// All are told again this often even without news, in case a link has mended.
 const REPEAT: Duration = Duration::from_secs(1);
@@ -19,30 +19,32 @@ const REPEAT: Duration = Duration::from_secs(1);
 pub struct Gossip {
     me: usize,
     members: usize,
-    /// The tally has grown since the last round.
+    /// The reports have grown since the last batch.
     pub has_news: bool,
     /// The neighbour that was told last, and how many have yet to be.
     last_told: usize,
     untold: usize,
-    last_round: Option<Duration>,
+    last_batch: Option<Duration>,
 }
 
 impl Gossip {
     pub fn new(me: usize, members: usize) -> Self {
-        Self { me, members, has_news: true, last_told: me, untold: 0, last_round: None }
+        Self { me, members, has_news: true, last_told: me, untold: 0, last_batch: None }
     }
 
-    /// The neighbours to tell now. Rounds are further apart in a large ring.
-    pub fn round(&mut self, neighbours: &BTreeSet<usize>, now: Duration) -> BTreeSet<usize> {
+    /// The neighbours to tell now. Batches are further apart in a large ring.
+    pub fn recipients(&mut self, neighbours: &BTreeSet<usize>, now: Duration) -> BTreeSet<usize> {
         let batch = Duration::from_micros(5_000 + 25 * self.members as u64);
         let pause = if self.has_news || self.untold > 0 { batch } else { REPEAT };
         let mut told = BTreeSet::new();
-        if self.last_round.is_some_and(|at| now < at + pause) {
+        if self.last_batch.is_some_and(|at| now < at + pause) {
             return told;
         }
-        self.last_round = Some(now);
+        self.last_batch = Some(now);
         if std::mem::take(&mut self.has_news) || self.untold == 0 {
-            told.extend(ballot::children(self.me, self.members).chain(ballot::parent(self.me)));
+            told.extend(
+                commit_tree::children(self.me, self.members).chain(commit_tree::parent(self.me)),
+            );
             self.untold = neighbours.len();
         }
         let in_turn = neighbours.range(self.last_told + 1..).chain(neighbours);
@@ -61,12 +63,12 @@ mod tests {
     #[test]
     fn news_reaches_the_tree_at_once_and_every_neighbour_a_few_at_a_time() {
         let (mut gossip, neighbours) = (Gossip::new(500, 1000), BTreeSet::from_iter(0..40));
-        let round = |n| gossip.round(&neighbours, Duration::from_millis(40) * n);
-        let rounds = Vec::from_iter((0..20).map(round));
+        let batch = |n| gossip.recipients(&neighbours, Duration::from_millis(40) * n);
+        let batches = Vec::from_iter((0..20).map(batch));
 
-        assert!(rounds[0].contains(&ballot::parent(500).unwrap()));
-        assert!(rounds.iter().all(|told| told.len() <= 1 + FAN_OUT));
-        assert_eq!(BTreeSet::from_iter(rounds.iter().flatten().copied()), neighbours);
-        assert!(rounds[10..].iter().all(BTreeSet::is_empty));
+        assert!(batches[0].contains(&commit_tree::parent(500).unwrap()));
+        assert!(batches.iter().all(|told| told.len() <= 1 + FAN_OUT));
+        assert_eq!(BTreeSet::from_iter(batches.iter().flatten().copied()), neighbours);
+        assert!(batches[10..].iter().all(BTreeSet::is_empty));
     }
 }

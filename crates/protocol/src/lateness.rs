@@ -1,4 +1,4 @@
-//! Finds out who a slow turn is waiting for.
+//! Finds out who a slow round is waiting for.
 //!
 //! A member that has waited a while starts a roll call, which spreads by gossip. A hung trainer's
 //! native threads still answer it, so the culprit names itself, and in the end excuses itself. A
@@ -12,7 +12,7 @@ use crate::set::MemberSet;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Roll {
-    pub turn: u64,
+    pub round: u64,
     /// Members that had not handed in their gradient when they heard the call.
     late: MemberSet,
     /// Those of them that have since.
@@ -39,8 +39,8 @@ pub struct Lateness {
 }
 
 impl Lateness {
-    pub fn new(turn: u64, now: Duration) -> Self {
-        Self { roll: Roll { turn, ..Roll::default() }, since: now, unsent: true, gossiped: now }
+    pub fn new(round: u64, now: Duration) -> Self {
+        Self { roll: Roll { round, ..Roll::default() }, since: now, unsent: true, gossiped: now }
     }
 
     pub fn merge(&mut self, other: &Roll) {

@@ -1,42 +1,42 @@
-//! The commit and the change of ring, as a state machine with no sockets and no clock.
+//! The commit and the view change, as a state machine with no sockets and no clock.
 //!
-//! A job is a sequence of *turns*. Each ends, on every member alike, as a committed sum (a *step*)
-//! or as a refusal of bad input. A ring makes one *attempt* at a turn: an attempt that fails ends
-//! the ring, and the next ring tries the turn again.
+//! A job is a sequence of *rounds*. Each ends, on every member alike, as a committed sum (a *step*)
+//! or as a refusal of bad input. A ring makes one *attempt* at a round: an attempt that fails ends
+//! the ring, and the next ring tries the round again.
 //!
-//! - `ballot`: a healthy turn. Votes go up a tree, and the commit comes down.
-//! - `tally`: after a fault, members stop for good and gossip where they stood.
-//! - `decide`: from a tally to the next [`Record`], which one compare-and-swap proposes.
-//! - `succession`: when that record takes effect, so that a store that forgets can do no harm.
-//! - `gossip`, `change`: whom to tell, whom to probe, and whose turn it is to try the store.
-//! - `backoff`: how long a worker that keeps being left out stays away.
+//! - `commit_tree`: a healthy round. Votes go up a tree, and the commit comes down.
+//! - `reports`: after a fault, members stop for good and gossip where they stood.
+//! - `decide`: from a set of reports to the next [`View`], which one compare-and-swap proposes.
+//! - `succession`: when that view takes effect, so that a store that forgets can do no harm.
+//! - `gossip`, `view_change`: whom to tell, whom to probe, and whose turn it is to try the store.
+//! - `backoff`: how long a worker that keeps being evicted stays away.
 //! - `lateness`: who has yet to hand in a gradient.
 //! - `traffic`: which flow, if any, held a turn up.
-//! - [`Member`] joins these. Events go in, and [`Output`]s come out.
+//! - [`Worker`] joins these. Events go in, and [`Output`]s come out.
 
 mod backoff;
-mod ballot;
 mod blocked;
-mod change;
+mod commit_tree;
 mod decide;
 mod gossip;
 mod lateness;
-mod member;
 mod message;
-mod record;
+mod reports;
 mod set;
 mod succession;
-mod tally;
 mod traffic;
+mod view;
+mod view_change;
+mod worker;
 
-pub use ballot::{Summary, Vote};
 pub use blocked::Blocked;
-pub use decide::{Candidate, Request, found};
-pub use member::{Commit, Member, Output, Stored, Timing};
+pub use commit_tree::{Summary, Vote};
+pub use decide::{Candidate, Proposal, bootstrap};
 pub use message::Message;
-pub use record::{
-    Absentee, Account, Attempt, Incarnation, Position, Quorum, Reason, Record, RingId, Seat,
-    Verdict, Worker, WriteOff,
-};
-pub use tally::Fault;
+pub use reports::Fault;
 pub use traffic::{Flow, Traffic};
+pub use view::{
+    Absentee, Attempt, Incarnation, Member, Peer, Position, Quorum, Reason, ResidualVersion,
+    ResultDigest, RingId, View, WriteOff,
+};
+pub use worker::{Commit, Output, Stored, Timing, Worker};

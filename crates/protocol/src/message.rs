@@ -4,11 +4,11 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::ballot::Vote;
+use crate::commit_tree::Vote;
 use crate::lateness::Roll;
-use crate::record::{Record, RingId};
+use crate::reports::Reports;
 use crate::succession::Successor;
-use crate::tally::Tally;
+use crate::view::{RingId, View};
 
 /// The connection that carries a message vouches for its job and its sender's incarnation.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -23,24 +23,24 @@ pub struct Message {
 pub enum Body {
     /// Up the tree. `norm` is the sender's residual's, so that someone knows it if the sender dies.
     Vote {
-        turn: u64,
+        round: u64,
         vote: Vote,
         norm: f64,
     },
-    /// Down the tree: all members are ready with this vote's verdict.
+    /// Down the tree: all members are ready with this vote's result digest.
     Commit {
-        turn: u64,
+        round: u64,
         vote: Vote,
         norm: f64,
     },
     Waiting(Roll),
-    Stopped(Arc<Tally>),
-    /// Only names the sender's ring. Records are large, so they are pulled and not flooded.
+    Stopped(Arc<Reports>),
+    /// Only names the sender's ring. Views are large, so they are pulled and not flooded.
     Announce,
-    /// Asks for a later record than the sender's.
-    WantRecord,
+    /// Asks for a later view than the sender's.
+    WantView,
     /// One that has taken effect.
-    Record(Arc<Record>),
-    /// One that the sender backs, and that may never take effect.
+    View(Arc<View>),
+    /// One that the sender acknowledges, and that may never take effect.
     Successor(Successor),
 }

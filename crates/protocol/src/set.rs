@@ -1,4 +1,4 @@
-//! A set of members, by their place in the ring. One bit each, so that gossip stays small.
+//! A set of members, by their rank in the ring. One bit each, so that gossip stays small.
 
 use serde::{Deserialize, Serialize};
 
@@ -37,7 +37,7 @@ impl MemberSet {
         (0..self.0.len() * 8).filter(|&member| self.contains(member))
     }
 
-    /// Whether every member is a place in a ring of this size.
+    /// Whether every member is a rank in a ring of this size.
     pub fn fits(&self, members: usize) -> bool {
         self.0.len() <= members.div_ceil(8) && !(members..members + 8).any(|m| self.contains(m))
     }

@@ -1,21 +1,22 @@
-//! When a record takes effect: only once so many of the last ring back it that no rival ever can.
+//! When a view takes effect: only once so many of the last ring acknowledge it that no rival ever
+//! can.
 //!
-//! The store makes rivals rare, but one that comes back empty or old can be given two successors to one ring. So
-//! nobody acts on a record merely because it was written. Each member of the stopped ring *backs*
-//! the first successor that it sees, and no other, and says so in the tally.
+//! The store makes rivals rare, but one that comes back empty or old can be given two successors to
+//! one ring. So nobody acts on a view merely because it was written. Each member of the stopped
+//! ring *acknowledges* the first successor that it sees, and no other, and says so in the reports.
 
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
 use crate::blocked::Blocked;
-use crate::record::Record;
 use crate::set::MemberSet;
+use crate::view::View;
 
-/// The record that a member of a stopped ring backs.
+/// The view that a member of a stopped ring acknowledges.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Successor {
-    pub record: Arc<Record>,
+    pub view: Arc<View>,
     pub standing: Standing,
 }
 
@@ -23,8 +24,9 @@ pub struct Successor {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Standing {
     /// The store may have lost an earlier one.
-    Doubtful,
-    /// It came before any. The `buried` were dead before there could be one, and so backed none.
+    MaybeRolledBack,
+    /// It came before any. The `buried` were dead before there could be one, and so acknowledged
+    /// none.
     First { buried: MemberSet },
 }
 
@@ -33,36 +35,31 @@ impl Standing {
     pub fn merge(&mut self, other: Self) {
         match (self, other) {
             (Self::First { buried }, Self::First { buried: more }) => _ = buried.merge(&more),
-            (ours @ Self::Doubtful, other) => *ours = other,
-            (Self::First { .. }, Self::Doubtful) => {}
+            (ours @ Self::MaybeRolledBack, other) => *ours = other,
+            (Self::First { .. }, Self::MaybeRolledBack) => {}
         }
     }
 }
 
-/// Succeeds if a successor to `ring` that has these `backers` is the only one that can take effect.
+/// Succeeds if a successor to `ring` that has these `acks` is the only one that can take effect.
 ///
 /// One in doubt needs a quorum. The first need only leave no quorum for the others.
-pub fn check_backing(
-    ring: &Record,
-    standing: &Standing,
-    backers: &MemberSet,
-) -> Result<(), Blocked> {
+pub fn check_acks(ring: &View, standing: &Standing, acks: &MemberSet) -> Result<(), Blocked> {
     let members = ring.members.len();
     match standing {
-        Standing::Doubtful if backers.len() < quorum(ring) => {
-            Err(Blocked::StoreForgot { backers: backers.len(), members })
+        Standing::MaybeRolledBack if acks.len() < quorum(ring) => {
+            Err(Blocked::StoreForgot { acks: acks.len(), members })
         }
-        Standing::Doubtful => Ok(()),
+        Standing::MaybeRolledBack => Ok(()),
         Standing::First { buried } => {
-            let silent =
-                (0..members).filter(|&m| !backers.contains(m) && !buried.contains(m)).count();
+            let silent = (0..members).filter(|&m| !acks.contains(m) && !buried.contains(m)).count();
             if silent >= quorum(ring) { Err(Blocked::TooManySilent { silent }) } else { Ok(()) }
         }
     }
 }
 
 /// A majority, and so many that, as long as no new workers come, any `min_workers` leave no quorum.
-fn quorum(ring: &Record) -> usize {
+fn quorum(ring: &View) -> usize {
     let members = ring.members.len();
     let known = ring.quorum.workers.max(members + ring.absent.len());
     (known + 1).saturating_sub(ring.quorum.min_workers).max(members / 2 + 1).min(members)

@@ -1,4 +1,4 @@
-//! What the members' sockets carried in a turn, added up so that a bottleneck stands out.
+//! What the members' sockets carried in a round, added up so that a bottleneck stands out.
 //!
 //! When one link is slow every member's step is slow, so throughput tells nothing. But the flows
 //! that cross that link have data outstanding all the time, while all the others are mostly idle.
@@ -14,7 +14,7 @@ const LEAST_BUSY_S: f32 = 0.3;
 /// What one member sent to another.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Flow {
-    /// Places in the ring.
+    /// Ranks in the ring.
     pub from: usize,
     pub to: usize,
     pub bytes: f32,
@@ -26,7 +26,8 @@ pub struct Flow {
 pub struct Traffic {
     /// All that was handed to sockets.
     pub sent_bytes: u64,
-    /// Some member also sent much history, or took part in a probe. That slows its flows, and passes.
+    /// Some member also sent much history, or took part in a probe. That slows its flows, and
+    /// passes.
     pub disturbed: bool,
     busiest: Option<Flow>,
     /// For a geometric mean of busy time, weighted by bytes, which a few slow flows hardly move.
@@ -35,8 +36,12 @@ pub struct Traffic {
 }
 
 impl Traffic {
-    /// `errand_bytes` were sent besides the ring's own.
-    pub fn new(sent_bytes: u64, errand_bytes: u64, flows: impl IntoIterator<Item = Flow>) -> Self {
+    /// `background_bytes` were sent besides the ring's own.
+    pub fn new(
+        sent_bytes: u64,
+        background_bytes: u64,
+        flows: impl IntoIterator<Item = Flow>,
+    ) -> Self {
         let each = flows.into_iter().map(|flow| Self {
             sent_bytes: 0,
             disturbed: false,
@@ -45,7 +50,7 @@ impl Traffic {
             // The kernel counts busy time in ticks, so it may well be zero.
             weighted_log_busy: flow.bytes * flow.busy_s.max(1e-3).ln(),
         });
-        let disturbed = errand_bytes > sent_bytes / 4;
+        let disturbed = background_bytes > sent_bytes / 4;
         each.fold(Self { sent_bytes, disturbed, ..Self::default() }, Self::add)
     }
 
@@ -60,7 +65,7 @@ impl Traffic {
         }
     }
 
-    /// The flow that held up a turn in which even the last member to hand in waited `exposed_s`.
+    /// The flow that held up a round in which even the last member to hand in waited `exposed_s`.
     /// Either end's link may be at fault, or something between them.
     pub fn bottleneck(&self, exposed_s: f32) -> Option<Flow> {
         let typical_s = (self.weighted_log_busy / self.weight).exp();
@@ -103,7 +108,7 @@ mod tests {
     }
 
     #[test]
-    fn a_turn_in_which_a_member_ran_a_large_errand_has_no_bottleneck() {
+    fn a_round_in_which_a_member_ran_a_large_background_has_no_bottleneck() {
         let traffic = ring(64, |from| if from == 7 { 1.0 } else { 0.1 });
         assert!(traffic.add(Traffic::new(1000, 100, [])).bottleneck(1.0).is_some());
         assert!(traffic.add(Traffic::new(1000, 500, [])).bottleneck(1.0).is_none());

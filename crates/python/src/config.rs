@@ -24,7 +24,7 @@ pub struct Settings {
     bits: u8,
     schedule: String,
     min_workers: usize,
-    patience: f64,
+    heartbeat_timeout: f64,
     step_timeout: f64,
     state_dir: Option<PathBuf>,
     threads: Option<usize>,
@@ -76,7 +76,7 @@ impl Config {
             listen: address(settings.listen)?,
             advertise: address(settings.advertise)?,
             timing: Timing {
-                patience: seconds(settings.patience)?,
+                heartbeat_timeout: seconds(settings.heartbeat_timeout)?,
                 step_timeout: seconds(settings.step_timeout)?,
             },
             join_timeout: seconds(settings.join_timeout)?,

@@ -38,8 +38,8 @@ impl Borrowed {
 
 impl AsRef<[f32]> for Borrowed {
     fn as_ref(&self) -> &[f32] {
-        // SAFETY: `new` checked the layout, and NumPy neither frees nor moves the values of an array
-        // that is referred to. The caller promises not to write to them during the step, and
+        // SAFETY: `new` checked the layout, and NumPy neither frees nor moves the values of an
+        // array that is referred to. The caller promises not to write to them during the step, and
         // `ringsum.sums` copies any that the step itself would write to.
         unsafe { std::slice::from_raw_parts(self.address as *const f32, self.len) }
     }
@@ -98,7 +98,8 @@ impl Ring {
     fn sums<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyArray1<f32>>> {
         let (sums, len) = (self.ring.sums(), self.ring.layout().buffer_len());
         let owner = Bound::new(py, Sums(sums.clone()))?.into_any();
-        // SAFETY: the memory holds `len` floats, and stays where it is for as long as `owner` lives.
+        // SAFETY: the memory holds `len` floats, and stays where it is for as long as `owner`
+        // lives.
         Ok(unsafe {
             PyArray1::borrow_from_array(&ArrayView1::from_shape_ptr(len, sums.as_ptr()), owner)
         })

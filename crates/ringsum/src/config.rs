@@ -40,7 +40,7 @@ pub struct Config {
     pub shares_model: bool,
     /// The job's first members, too, start from a copy of one member's model.
     pub same_start: bool,
-    /// At least this many turns are kept for a worker that is left out.
+    /// At least this many rounds are kept for a worker that is evicted.
     pub history: usize,
     /// Where the residual outlives this process. By default shared memory, if it has room.
     pub state_dir: Option<PathBuf>,
@@ -51,9 +51,9 @@ pub struct Config {
 
 impl Config {
     /// How long a connection may take to open, or a small question to be answered. A short
-    /// `patience` suits open links, but not a handshake on a busy machine.
+    /// `heartbeat_timeout` suits open links, but not a handshake on a busy machine.
     pub(crate) fn dial_timeout(&self) -> Duration {
-        self.timing.patience.max(Duration::from_secs(2))
+        self.timing.heartbeat_timeout.max(Duration::from_secs(2))
     }
 
     pub(crate) fn join_timed_out(&self, why: &str) -> Error {
@@ -63,6 +63,6 @@ impl Config {
 
     /// How long a call waits for enough workers before it is refused.
     pub(crate) fn refuse_after(&self) -> Duration {
-        (2 * self.timing.patience).max(Duration::from_secs(6))
+        (2 * self.timing.heartbeat_timeout).max(Duration::from_secs(6))
     }
 }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use ringsum_protocol::Worker;
+use ringsum_protocol::Peer;
 
 use crate::engine::Refusal;
 
@@ -43,7 +43,7 @@ pub enum Error {
 }
 
 impl Error {
-    pub(crate) fn name_taken(Worker { name, address, .. }: &Worker) -> Self {
+    pub(crate) fn name_taken(Peer { name, address, .. }: &Peer) -> Self {
         Self::Join(format!(
             "a worker named {name} is already running, at {address}; give each worker its own name"
         ))

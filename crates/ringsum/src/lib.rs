@@ -1,17 +1,16 @@
 //! The runtime: one worker's links, step engine and residual, around the protocol's state machine.
 //!
 //! - [`ring`](Ring) is what runs on the caller's thread: joining, stepping, replaying, leaving.
-//! - `lobby` finds the job, or waits with the other workers to found it.
+//! - `rendezvous` finds the job, or waits with the other workers to bootstrap it.
 //! - `node` holds the state that all threads share, carries out the protocol's outputs, and
 //!   catches up with a ring that has gone on without us.
 //! - `engine` moves one attempt's chunks through the codec.
-//! - `call` is the questions that workers ask one another outside a step.
+//! - `rpc` is the questions that workers ask one another outside a step.
 //! - `net` is connections, and the frames that a step sends on them.
 //! - `residual` keeps the residual where it outlives the process.
 //! - `observer` looks at a job from outside, and `status` is what it sees.
 //! - `timeline` records what the threads do, when asked to.
 
-mod call;
 mod config;
 mod descriptors;
 mod encoding;
@@ -20,17 +19,18 @@ mod error;
 mod failpoint;
 mod floats;
 mod history;
-mod lobby;
+mod job_config;
 mod log;
 mod net;
 mod node;
 mod observer;
 mod registry;
+mod rendezvous;
 mod report;
 mod residual;
 mod ring;
+mod rpc;
 mod status;
-mod terms;
 mod timeline;
 
 pub use config::Config;

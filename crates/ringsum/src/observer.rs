@@ -1,39 +1,40 @@
-//! Looks at a job without joining it. It writes nothing to the store, and no member keeps it in mind.
+//! Looks at a job without joining it. It writes nothing to the store, and no member keeps it in
+//! mind.
 
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use ringsum_protocol::{Account, Incarnation, Record, Stored, Worker};
+use ringsum_protocol::{Incarnation, Peer, ResidualVersion, Stored, View};
 use ringsum_secure::{Secret, random};
 use ringsum_store::StoreError;
 
-use crate::call::{Answer, Ask, Phone, first_answer, shuffled};
 use crate::net::{DialError, Identity};
 use crate::registry::Registry;
-use crate::status::{AbsenteeView, MemberView, RingView, Status, Unanswered, WriteOffView};
+use crate::rpc::{Request, Response, RpcClient, first_response, shuffled};
+use crate::status::{AbsenteeStatus, MemberStatus, RingStatus, Status, Unanswered, WriteOffStatus};
 
 const MEMBERS_TRIED: usize = 8;
 const CALL_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub struct Observer {
     registry: Registry,
-    phone: Phone,
+    rpc: RpcClient,
     /// The member that answered last. Asking it again saves a handshake.
-    contact: Mutex<Option<Worker>>,
+    contact: Mutex<Option<Peer>>,
 }
 
 impl Observer {
     pub fn new(coordinator: &str, job: &str, secret: Secret) -> Result<Self, StoreError> {
         let registry = Registry::open(coordinator, job, &secret)?;
-        let me = Worker {
+        let me = Peer {
             name: "an observer".to_owned(),
             rack: String::new(),
             address: SocketAddr::from((Ipv4Addr::UNSPECIFIED, 0)),
             incarnation: Incarnation(random()),
         };
         let identity = Identity { job: job.to_owned(), secret, me, dial_timeout: CALL_TIMEOUT };
-        Ok(Self { registry, phone: Phone::new(identity), contact: Mutex::default() })
+        Ok(Self { registry, rpc: RpcClient::new(identity), contact: Mutex::default() })
     }
 
     /// The address that a worker on this machine would choose.
@@ -43,30 +44,31 @@ impl Observer {
 
     pub async fn look(&self) -> Result<Status, StoreError> {
         let mut status = Status::default();
-        let Stored { record, is_doubtful, .. } = self.registry.inspect_record().await?;
-        if let Some(record) = record {
-            status.ring = Some(view(&record, is_doubtful));
+        let Stored { view, may_be_rolled_back, .. } = self.registry.inspect_view().await?;
+        if let Some(view) = view {
+            status.ring = Some(ring_status(&view, may_be_rolled_back));
             let last = self.contact.lock().take();
-            let last = last.filter(|last| record.place_of(last.incarnation).is_some());
-            let others = shuffled(&record, &self.phone.identity.me).into_iter();
+            let last = last.filter(|last| view.rank_of(last.incarnation).is_some());
+            let others = shuffled(&view, &self.rpc.identity.me).into_iter();
             let others = others.filter(|&other| Some(other) != last.as_ref());
-            self.ask(last.iter().chain(others).take(MEMBERS_TRIED).collect(), &mut status).await;
+            self.request(last.iter().chain(others).take(MEMBERS_TRIED).collect(), &mut status)
+                .await;
         }
-        // A record whose members have all gone may be that of an earlier run.
-        if status.pulse.is_none()
+        // A view whose members have all gone may be that of an earlier run.
+        if status.metrics.is_none()
             && let (_, Some(host)) = self.registry.host().await?
             && status.unanswered.iter().all(|failed| failed.address != host.address)
         {
-            self.ask(vec![&host], &mut status).await;
+            self.request(vec![&host], &mut status).await;
         }
         Ok(status)
     }
 
-    async fn ask(&self, workers: Vec<&Worker>, status: &mut Status) {
+    async fn request(&self, workers: Vec<&Peer>, status: &mut Status) {
         let unanswered = &Mutex::new(Vec::new());
-        let answer = first_answer(workers, |worker| async move {
-            match self.phone.ask(worker, &Ask::Status).await {
-                Ok(Answer::Later) => None,
+        let answer = first_response(workers, |worker| async move {
+            match self.rpc.call(worker, &Request::Status).await {
+                Ok(Response::Later) => None,
                 Ok(answer) => Some((worker, answer)),
                 Err(error) => {
                     let (name, address) = (worker.name.clone(), worker.address);
@@ -77,44 +79,44 @@ impl Observer {
             }
         });
         match answer.await {
-            Some((worker, Answer::Pulse(pulse))) => {
+            Some((worker, Response::Metrics(metrics))) => {
                 *self.contact.lock() = Some(worker.clone());
-                status.pulse = Some(*pulse);
+                status.metrics = Some(*metrics);
             }
-            Some((_, Answer::Lobby(lobby))) => status.lobby = Some(lobby),
+            Some((_, Response::Rendezvous(rendezvous))) => status.rendezvous = Some(rendezvous),
             _ => {}
         }
         status.unanswered.append(&mut unanswered.lock());
     }
 }
 
-fn view(record: &Record, is_doubtful: bool) -> RingView {
-    let members = record.members.iter().map(|seat| {
-        let Worker { name, rack, address, .. } = seat.worker.clone();
-        MemberView { name, rack, address, slow: seat.slow }
+fn ring_status(view: &View, may_be_rolled_back: bool) -> RingStatus {
+    let members = view.members.iter().map(|member| {
+        let Peer { name, rack, address, .. } = member.worker.clone();
+        MemberStatus { name, rack, address, slow: member.slow }
     });
-    let absent = record.absent.iter().map(|absentee| {
-        let Worker { name, rack, address, .. } = absentee.worker.clone();
-        AbsenteeView {
+    let absent = view.absent.iter().map(|absentee| {
+        let Peer { name, rack, address, .. } = absentee.worker.clone();
+        AbsenteeStatus {
             name,
             rack,
             address,
             reason: absentee.reason,
             why: absentee.reason.to_string(),
             since_step: absentee.ended.step,
-            ever_counted: absentee.account != Account::default(),
+            ever_counted: absentee.version != ResidualVersion::default(),
         }
     });
-    let write_offs = record.write_offs.iter().map(|lost| WriteOffView {
+    let write_offs = view.write_offs.iter().map(|lost| WriteOffStatus {
         worker: lost.worker.clone(),
         norm: lost.norm,
         step: lost.step,
     });
-    RingView {
-        number: record.ring.number,
-        is_doubtful,
-        workers: record.quorum.workers,
-        min_workers: record.quorum.min_workers,
+    RingStatus {
+        number: view.ring.number,
+        may_be_rolled_back,
+        workers: view.quorum.workers,
+        min_workers: view.quorum.min_workers,
         members: members.collect(),
         absent: absent.collect(),
         write_offs: write_offs.collect(),

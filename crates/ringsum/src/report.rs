@@ -9,7 +9,7 @@ use ringsum_protocol::Summary;
 pub struct Report {
     /// This worker's own part, by tensor. Only the sums are measured in a step that was replayed.
     pub measures: Vec<Measure>,
-    /// Over all members, unless the step was replayed or committed through a change of ring.
+    /// Over all members, unless the step was replayed or committed through a view change.
     pub summary: Option<Summary>,
     /// The tensors whose turn it was, with all members' error and residual over their sum's energy.
     pub tensors: Vec<(usize, [f32; 2])>,

@@ -1,4 +1,5 @@
-//! A job as seen from outside. python/ringsum/watch/status.py mirrors these types, and explains them.
+//! A job as seen from outside. python/ringsum/watch/status.py mirrors these types, and explains
+//! them.
 //!
 //! Each commit tells every member the whole ring's figures. So an observer needs one read of the
 //! store and one call to any member, however large the job.
@@ -10,27 +11,27 @@ use serde::{Deserialize, Serialize};
 
 #[derive(Default, Serialize)]
 pub struct Status {
-    pub ring: Option<RingView>,
+    pub ring: Option<RingStatus>,
     /// `None` if no member answers.
-    pub pulse: Option<Pulse>,
-    pub lobby: Option<LobbyView>,
+    pub metrics: Option<Metrics>,
+    pub rendezvous: Option<RendezvousStatus>,
     pub unanswered: Vec<Unanswered>,
 }
 
-/// From the record.
+/// From the view.
 #[derive(Serialize)]
-pub struct RingView {
+pub struct RingStatus {
     pub number: u32,
-    pub is_doubtful: bool,
+    pub may_be_rolled_back: bool,
     pub workers: usize,
     pub min_workers: usize,
-    pub members: Vec<MemberView>,
-    pub absent: Vec<AbsenteeView>,
-    pub write_offs: Vec<WriteOffView>,
+    pub members: Vec<MemberStatus>,
+    pub absent: Vec<AbsenteeStatus>,
+    pub write_offs: Vec<WriteOffStatus>,
 }
 
 #[derive(Serialize)]
-pub struct MemberView {
+pub struct MemberStatus {
     pub name: String,
     pub rack: String,
     pub address: SocketAddr,
@@ -38,7 +39,7 @@ pub struct MemberView {
 }
 
 #[derive(Serialize)]
-pub struct AbsenteeView {
+pub struct AbsenteeStatus {
     pub name: String,
     pub rack: String,
     pub address: SocketAddr,
@@ -49,7 +50,7 @@ pub struct AbsenteeView {
 }
 
 #[derive(Serialize)]
-pub struct WriteOffView {
+pub struct WriteOffStatus {
     pub worker: String,
     pub norm: f64,
     pub step: u64,
@@ -65,15 +66,15 @@ pub struct Unanswered {
 
 /// From the host of a job that is still forming.
 #[derive(Serialize, Deserialize)]
-pub struct LobbyView {
+pub struct RendezvousStatus {
     pub workers: usize,
     pub present: Vec<String>,
-    pub quarrel: Option<String>,
+    pub conflict: Option<String>,
 }
 
 /// From one member.
 #[derive(Serialize, Deserialize)]
-pub struct Pulse {
+pub struct Metrics {
     pub step: u64,
     pub refusals: u64,
     pub seconds_since_commit: f32,

@@ -22,7 +22,7 @@ pub(crate) struct Keys {
     is_set: bool,
     signing: hmac::Key,
     /// The server name in a client's first message. It travels in the clear and proves nothing,
-    /// but strangers who cannot watch the network don't know it, so it earns patience.
+    /// but strangers who cannot watch the network don't know it, so it earns time.
     pub name: DnsName<'static>,
     pub client: Arc<ClientConfig>,
     pub server: Arc<ServerConfig>,

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ringsum_protocol::{Fault, Incarnation, Record, Stored};
+use ringsum_protocol::{Fault, Incarnation, Stored, View};
 
 use crate::checker::promise;
 use crate::packet::Packet;
@@ -30,7 +30,7 @@ pub enum Input {
     Suspect(Incarnation, Fault),
     Read(Result<Stored, String>),
     Swapped(Result<(), String>),
-    LookedUp(Arc<Record>),
+    LookedUp(Arc<View>),
     /// The gradient of this id is ready.
     Computed(u64),
     Order(Order),

@@ -13,7 +13,7 @@ pub enum Harm {
     Double,
     Pause,
     Storm,
-    PairCut,
+    PairPartition,
     Split,
     Flap,
     FalseSuspicion,
@@ -21,7 +21,7 @@ pub enum Harm {
     /// Some workers' calls reach the store, but its answers are lost.
     StoreUnheard,
     StoreForgets,
-    /// The store comes back with a record that it once held.
+    /// The store comes back with a view that it once held.
     OldStore,
     BadGradient,
     Diverge,
@@ -38,7 +38,7 @@ impl Harm {
     #[rustfmt::skip]
     pub const ALL: [Self; 24] = [
         Self::Crash, Self::PowerLoss, Self::LostFile, Self::OldFile, Self::Double, Self::Pause,
-        Self::Storm, Self::PairCut, Self::Split, Self::Flap, Self::FalseSuspicion,
+        Self::Storm, Self::PairPartition, Self::Split, Self::Flap, Self::FalseSuspicion,
         Self::StoreOutage, Self::StoreUnheard, Self::StoreForgets, Self::OldStore,
         Self::BadGradient, Self::Diverge, Self::Hang, Self::Withdraw, Self::Close, Self::Leave,
         Self::WriteOff, Self::Newcomer, Self::JobRestart,

@@ -6,12 +6,12 @@ use std::time::Duration;
 
 use crate::rng::Rng;
 
-/// The store's place among the hosts.
+/// The store's index among the hosts.
 pub const STORE: usize = usize::MAX;
 
 /// Nothing gets from the hosts in `from` to those in `to`.
 #[derive(Clone, Debug)]
-pub struct Cut {
+pub struct Partitioned {
     pub from: Side,
     pub to: Side,
     pub during: Range<Duration>,
@@ -49,9 +49,9 @@ pub enum Fate {
 
 pub struct Network {
     latency: Duration,
-    /// A connection survives a cut for this long, and then delivers what it was holding.
+    /// A connection survives a partition for this long, and then delivers what it was holding.
     persistence: Duration,
-    cuts: Vec<Cut>,
+    partitions: Vec<Partitioned>,
     pub storm: Storm,
 }
 
@@ -59,19 +59,23 @@ impl Network {
     pub const LONGEST_DELAY: Duration = Duration::from_millis(1_500);
 
     pub fn new(latency: Duration, persistence: Duration) -> Self {
-        Self { latency, persistence, cuts: Vec::new(), storm: Storm::default() }
+        Self { latency, persistence, partitions: Vec::new(), storm: Storm::default() }
     }
 
-    pub fn cut(&mut self, cut: Cut, one_way: bool) {
+    pub fn cut(&mut self, cut: Partitioned, one_way: bool) {
         if !one_way {
-            self.cuts.push(Cut { from: cut.to.clone(), to: cut.from.clone(), ..cut.clone() });
+            self.partitions.push(Partitioned {
+                from: cut.to.clone(),
+                to: cut.from.clone(),
+                ..cut.clone()
+            });
         }
-        self.cuts.push(cut);
+        self.partitions.push(cut);
     }
 
     /// Puts the store on the other side of every split, as when it restarts in another rack.
     pub fn move_store(&mut self) {
-        for cut in &mut self.cuts {
+        for cut in &mut self.partitions {
             if let (Side::Only(a), Side::AllBut(b)) | (Side::AllBut(a), Side::Only(b)) =
                 (&mut cut.from, &mut cut.to)
             {
@@ -84,16 +88,16 @@ impl Network {
         }
     }
 
-    pub fn forget_mended_cuts(&mut self, now: Duration) {
-        self.cuts.retain(|cut| cut.during.end > now);
+    pub fn forget_healed_partitions(&mut self, now: Duration) {
+        self.partitions.retain(|cut| cut.during.end > now);
     }
 
     /// When the present outage of this direction of a link began, and when it will end.
     pub fn outage(&self, from: usize, to: usize, now: Duration) -> Option<Range<Duration>> {
-        let severs = |cut: &&Cut| {
+        let severs = |cut: &&Partitioned| {
             cut.during.contains(&now) && cut.from.contains(from) && cut.to.contains(to)
         };
-        let outages = self.cuts.iter().filter(severs).map(|cut| cut.during.clone());
+        let outages = self.partitions.iter().filter(severs).map(|cut| cut.during.clone());
         outages.reduce(|a, b| a.start.min(b.start)..a.end.max(b.end))
     }
 

@@ -3,7 +3,7 @@
 use std::rc::Rc;
 use std::sync::Arc;
 
-use ringsum_protocol::{Attempt, Candidate, Message, Position, Record, RingId};
+use ringsum_protocol::{Attempt, Candidate, Message, Position, RingId, View};
 
 use crate::residual::Residual;
 use crate::tokens::{Outcome, Token};
@@ -15,7 +15,7 @@ pub enum Packet {
     WantNews(u64),
     News(News),
     Admit(Candidate, RingId),
-    Gift(Residual),
+    Handoff(Residual),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -30,9 +30,9 @@ pub type Piece = Option<Rc<[Token]>>;
 /// What a member can tell a worker that is behind.
 #[derive(Clone, Debug)]
 pub struct News {
-    pub record: Arc<Record>,
-    /// The turns since the one that was asked for, if the member still has them all.
-    pub turns: Vec<Rc<Outcome>>,
+    pub view: Arc<View>,
+    /// The rounds since the one that was asked for, if the member still has them all.
+    pub rounds: Vec<Rc<Outcome>>,
     /// Where a copy of its model stands.
     pub model: Position,
     pub stalled: bool,

@@ -1,14 +1,14 @@
-//! A worker's residual file: two slots, each sealed under the account that it belongs to.
+//! A worker's residual file: two slots, each sealed under the residual version that it belongs to.
 
 use std::rc::Rc;
 
-use ringsum_protocol::Account;
+use ringsum_protocol::ResidualVersion;
 
 use crate::tokens::Token;
 
 #[derive(Clone, Debug, Default)]
 pub struct Residual {
-    pub account: Account,
+    pub version: ResidualVersion,
     pub tokens: Rc<[Token]>,
 }
 
@@ -19,7 +19,7 @@ pub struct ResidualFile {
     /// The staged residual, or the one before the current. `None` while it is being written.
     pub other: Option<Residual>,
     /// A leaving worker's residual, and its tag.
-    pub gift: Option<(u32, Rc<[Token]>)>,
+    pub handoff: Option<(u32, Rc<[Token]>)>,
 }
 
 impl ResidualFile {
@@ -28,36 +28,41 @@ impl ResidualFile {
         if self.run == run { self.clone() } else { Self { run, ..Self::default() } }
     }
 
-    fn sealed(&self) -> impl Iterator<Item = Account> {
-        [&self.current].into_iter().chain(&self.other).map(|slot| slot.account)
+    fn sealed(&self) -> impl Iterator<Item = ResidualVersion> {
+        [&self.current].into_iter().chain(&self.other).map(|slot| slot.version)
     }
 
     /// The versions that we could produce.
-    pub fn holds(&self) -> Vec<Account> {
-        self.sealed().chain(self.sealed().filter_map(|account| self.with_gift(account))).collect()
+    pub fn holds(&self) -> Vec<ResidualVersion> {
+        self.sealed()
+            .chain(self.sealed().filter_map(|version| self.with_handoff(version)))
+            .collect()
     }
 
-    fn with_gift(&self, account: Account) -> Option<Account> {
-        self.gift.as_ref().map(|&(tag, _)| account.with_gift(tag))
+    fn with_handoff(&self, version: ResidualVersion) -> Option<ResidualVersion> {
+        self.handoff.as_ref().map(|&(tag, _)| version.with_handoff(tag))
     }
 
-    /// Makes the version that the record names the current one. Returns whether that took the gift.
-    pub fn settle(&mut self, account: Account, seated: bool) -> bool {
-        if self.select(account) {
+    /// Makes the version that the view names the current one. Returns whether that took the
+    /// handoff.
+    pub fn settle(&mut self, version: ResidualVersion, admitted: bool) -> bool {
+        if self.select(version) {
             return false;
         }
-        let before_gift = self.sealed().find(|&sealed| self.with_gift(sealed) == Some(account));
-        if let Some(before_gift) = before_gift
-            && let Some((_, gift)) = self.gift.take()
+        let before_handoff =
+            self.sealed().find(|&sealed| self.with_handoff(sealed) == Some(version));
+        if let Some(before_handoff) = before_handoff
+            && let Some((_, handoff)) = self.handoff.take()
         {
-            self.select(before_gift);
-            let tokens = [&*self.current.tokens, &*gift].concat().into();
-            self.replace(Residual { account, tokens });
-        } else if seated {
-            // An absentee must not do this: it would claim the account, and escape its write-off.
-            (self.current, self.other) = (Residual { account, ..Residual::default() }, None);
+            self.select(before_handoff);
+            let tokens = [&*self.current.tokens, &*handoff].concat().into();
+            self.replace(Residual { version, tokens });
+        } else if admitted {
+            // An absentee must not do this: it would claim the residual version, and escape its
+            // write-off.
+            (self.current, self.other) = (Residual { version, ..Residual::default() }, None);
         }
-        before_gift.is_some()
+        before_handoff.is_some()
     }
 
     fn replace(&mut self, residual: Residual) {
@@ -69,11 +74,11 @@ impl ResidualFile {
         self.replace(staged);
     }
 
-    /// Makes the slot of `account` the current one, if there is such a slot.
-    fn select(&mut self, account: Account) -> bool {
-        if self.current.account != account && self.sealed().any(|sealed| sealed == account) {
+    /// Makes the slot of `version` the current one, if there is such a slot.
+    fn select(&mut self, version: ResidualVersion) -> bool {
+        if self.current.version != version && self.sealed().any(|sealed| sealed == version) {
             self.flip();
         }
-        self.current.account == account
+        self.current.version == version
     }
 }

@@ -4,17 +4,17 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 use ringsum_plan::{Plan, Route, Schedule};
-use ringsum_protocol::Record;
+use ringsum_protocol::View;
 
-/// Only a few of a plan's chunks carry tokens in any one turn, which keeps runs cheap.
+/// Only a few of a plan's chunks carry tokens in any one round, which keeps runs cheap.
 pub const LANES: usize = 2;
 
 /// Every member's route for every chunk.
 pub struct Routes(Vec<Vec<Route>>);
 
 impl Routes {
-    pub fn new(record: &Record, schedule: Schedule, blocks: usize) -> Self {
-        let racks = Vec::from_iter(record.members.iter().map(|seat| seat.worker.rack.as_str()));
+    pub fn new(view: &View, schedule: Schedule, blocks: usize) -> Self {
+        let racks = Vec::from_iter(view.members.iter().map(|member| member.worker.rack.as_str()));
         let result_len = |blocks: Range<usize>| blocks.len() * 3_000;
         let plan = Plan::new(&racks, schedule, 2, blocks, &result_len);
         Self((0..racks.len()).map(|member| plan.routes(member)).collect())
@@ -29,8 +29,8 @@ impl Routes {
         peers
     }
 
-    pub fn lane(&self, member: usize, turn: u64, lane: usize) -> &Route {
+    pub fn lane(&self, member: usize, round: u64, lane: usize) -> &Route {
         let routes = &self.0[member];
-        &routes[(turn as usize * LANES + lane) % routes.len()]
+        &routes[(round as usize * LANES + lane) % routes.len()]
     }
 }

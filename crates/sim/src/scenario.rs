@@ -26,8 +26,8 @@ pub struct Scenario {
 
 impl Scenario {
     pub fn draw(rng: &mut Rng) -> Self {
-        // Most bugs need few workers, and small runs are cheap. The tree of votes gains a level at
-        // 18 members, and another at 274.
+        // Most bugs need few workers, and small runs are cheap. The tree of votes gains a level
+        // at 18 members, and another at 274.
         let workers = match rng.within(0..=9_999) {
             0 => rng.within(300..=340),
             1..300 => rng.within(18..=40),
@@ -46,7 +46,7 @@ impl Scenario {
             schedule: rng.one_of([Schedule::Flat, Schedule::Nested, Schedule::Direct]),
             blocks: rng.one_of([1, 2, 5, 16]),
             timing: Timing {
-                patience: milliseconds(rng, 300..=1_500),
+                heartbeat_timeout: milliseconds(rng, 300..=1_500),
                 step_timeout: milliseconds(rng, 2_000..=4_000),
             },
             latency: milliseconds(rng, 20..=200) / workers.max(4) as u32,

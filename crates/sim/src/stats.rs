@@ -11,14 +11,14 @@ pub struct Stats {
     pub largest_ring: usize,
     pub events: u64,
     pub faults: BTreeMap<Harm, u64>,
-    pub turns: u64,
-    pub records: u64,
-    /// Counted once for each worker that sees the turn in this way.
+    pub rounds: u64,
+    pub views: u64,
+    /// Counted once for each worker that sees the round in this way.
     pub commits_after_stopping: u64,
     pub replays: u64,
     pub hand_overs: u64,
     pub write_offs: u64,
-    /// Writes to a store that had lost the record, or could not vouch for it.
+    /// Writes to a store that had lost the view, or could not vouch for it.
     pub restorations: u64,
     /// Runs that had to be restarted, since every member that held the latest step was dead.
     pub dead_ends: u64,
@@ -38,8 +38,8 @@ impl Stats {
         for (harm, count) in other.faults {
             *self.faults.entry(harm).or_default() += count;
         }
-        self.turns += other.turns;
-        self.records += other.records;
+        self.rounds += other.rounds;
+        self.views += other.views;
         self.commits_after_stopping += other.commits_after_stopping;
         self.replays += other.replays;
         self.hand_overs += other.hand_overs;

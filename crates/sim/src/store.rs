@@ -4,19 +4,20 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use ringsum_protocol::{Record, RingId, Stored};
+use ringsum_protocol::{RingId, Stored, View};
 
 use crate::rng::Rng;
 
 #[derive(Default)]
 pub struct Store {
     version: u64,
-    pub record: Option<Arc<Record>>,
-    /// It has restarted, and has not been read since. A write that was delayed may still go through.
-    is_unwitnessed: bool,
-    is_doubtful: bool,
-    /// Left by a member that found the record gone, so that newcomers can still find the ring.
-    pub signpost: Option<Arc<Record>>,
+    pub view: Option<Arc<View>>,
+    /// It has restarted, and has not been read since. A write that was delayed may still go
+    /// through.
+    lacks_process_ids: bool,
+    may_be_rolled_back: bool,
+    /// Left by a member that found the view gone, so that newcomers can still find the ring.
+    pub signpost: Option<Arc<View>>,
     /// What has been written to it since it last lost anything.
     written: Vec<RingId>,
     /// Every state that it has been in during this run of the job.
@@ -28,60 +29,64 @@ pub struct Store {
 #[derive(Clone, Default)]
 pub struct Backup {
     version: u64,
-    pub record: Option<Arc<Record>>,
+    pub view: Option<Arc<View>>,
 }
 
 impl Store {
-    pub fn come_back_with(&mut self, Backup { version, record }: Backup) {
-        (self.version, self.record, self.signpost) = (version, record, None);
-        self.is_unwitnessed = true;
+    pub fn come_back_with(&mut self, Backup { version, view }: Backup) {
+        (self.version, self.view, self.signpost) = (version, view, None);
+        self.lacks_process_ids = true;
         self.written.clear();
     }
 
-    /// As in `ringsum_store::Witnessed`, the first read after a restart casts doubt on the record.
+    /// As in `ringsum_store::Guarded`, the first read after a restart casts doubt on the view.
     pub fn read(&mut self, rng: &mut Rng) -> Stored {
-        if std::mem::take(&mut self.is_unwitnessed) {
-            self.is_doubtful = true;
-            self.hold(self.record.clone(), rng);
+        if std::mem::take(&mut self.lacks_process_ids) {
+            self.may_be_rolled_back = true;
+            self.hold(self.view.clone(), rng);
         }
-        Stored { version: self.version, record: self.record.clone(), is_doubtful: self.is_doubtful }
+        Stored {
+            version: self.version,
+            view: self.view.clone(),
+            may_be_rolled_back: self.may_be_rolled_back,
+        }
     }
 
-    pub fn write(&mut self, record: Arc<Record>, rng: &mut Rng) {
-        if !self.is_unwitnessed {
-            self.written.push(record.ring);
+    pub fn write(&mut self, view: Arc<View>, rng: &mut Rng) {
+        if !self.lacks_process_ids {
+            self.written.push(view.ring);
         }
-        self.is_doubtful = false;
-        self.hold(Some(record), rng);
+        self.may_be_rolled_back = false;
+        self.hold(Some(view), rng);
     }
 
-    fn hold(&mut self, record: Option<Arc<Record>>, rng: &mut Rng) {
-        (self.version, self.record) = (rng.bits(), record.clone());
-        self.backups.push(Backup { version: self.version, record });
+    fn hold(&mut self, view: Option<Arc<View>>, rng: &mut Rng) {
+        (self.version, self.view) = (rng.bits(), view.clone());
+        self.backups.push(Backup { version: self.version, view });
     }
 
     pub fn is_at(&self, version: u64) -> bool {
         self.version == version
     }
 
-    pub fn is_unwitnessed(&self) -> bool {
-        self.is_unwitnessed
+    pub fn lacks_process_ids(&self) -> bool {
+        self.lacks_process_ids
     }
 
     pub fn ring(&self) -> Option<RingId> {
-        self.record.as_ref().map(|record| record.ring)
+        self.view.as_ref().map(|view| view.ring)
     }
 
     pub fn vouches_for(&self, ring: RingId) -> bool {
-        self.ring() == Some(ring) && !self.is_doubtful && !self.is_unwitnessed
+        self.ring() == Some(ring) && !self.may_be_rolled_back && !self.lacks_process_ids
     }
 
     pub fn has_forgotten_since(&self, ring: RingId) -> bool {
         !self.written.contains(&ring)
     }
 
-    pub fn look_up(&self) -> Option<Arc<Record>> {
-        self.record.clone().or_else(|| self.signpost.clone())
+    pub fn look_up(&self) -> Option<Arc<View>> {
+        self.view.clone().or_else(|| self.signpost.clone())
     }
 }
 
@@ -93,7 +98,7 @@ pub struct Call {
 
 pub enum Operation {
     Read,
-    Swap { version: u64, record: Arc<Record>, parent: RingId },
+    Swap { version: u64, view: Arc<View>, parent: RingId },
     LookUp,
-    Signpost(Arc<Record>),
+    Signpost(Arc<View>),
 }

@@ -38,8 +38,8 @@ impl Token {
 #[derive(Clone, Copy, Debug)]
 pub struct Gradient {
     pub id: u64,
-    /// The turn whose weights it was computed on.
-    pub turn: u64,
+    /// The round whose weights it was computed on.
+    pub round: u64,
     pub bad: bool,
 }
 
@@ -57,7 +57,7 @@ pub struct Contribution {
     pub residual_after: Vec<Token>,
 }
 
-/// What a caller gets back from a turn.
+/// What a caller gets back from a round.
 #[derive(Debug, PartialEq)]
 pub struct Outcome {
     pub attempt: Attempt,

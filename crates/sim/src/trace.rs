@@ -1,14 +1,14 @@
-//! The readable account of a run.
+//! The readable trace of a run.
 
 use std::fmt;
 
-use ringsum_protocol::{Account, Record};
+use ringsum_protocol::{ResidualVersion, View};
 
 /// How much of a run to print, as it happens.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, clap::ValueEnum)]
 pub enum Trace {
     Off,
-    /// Faults, records, and each worker's milestones.
+    /// Faults, views, and each worker's milestones.
     Story,
     /// Every input of every worker, too.
     Everything,
@@ -23,20 +23,20 @@ macro_rules! note {
 }
 pub(crate) use note;
 
-/// A record on one line. A worker is `name/incarnation@last turn counted+gifts`.
-pub struct Brief<'a>(pub &'a Record);
+/// A view on one line. A worker is `name/incarnation@last round counted+handoffs`.
+pub struct Brief<'a>(pub &'a View);
 
 impl fmt::Display for Brief<'_> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Record { ring, start, members, absent, write_offs, .. } = self.0;
-        write!(f, "ring {}.{:x} from turn {}:", ring.number, ring.nonce, start.turn)?;
-        let seated = members.iter().map(|seat| (&seat.worker, seat.account, None));
-        let absent = absent.iter().map(|a| (&a.worker, a.account, Some(a.reason)));
-        for (worker, Account { counted, gifts }, reason) in seated.chain(absent) {
+        let View { ring, start, members, absent, write_offs, .. } = self.0;
+        write!(f, "ring {}.{:x} from round {}:", ring.number, ring.nonce, start.round)?;
+        let admitted = members.iter().map(|member| (&member.worker, member.version, None));
+        let absent = absent.iter().map(|a| (&a.worker, a.version, Some(a.reason)));
+        for (worker, ResidualVersion { counted, handoffs }, reason) in admitted.chain(absent) {
             write!(f, " {}/{}", worker.name, worker.incarnation.0)?;
-            counted.map_or(Ok(()), |attempt| write!(f, "@{}", attempt.turn))?;
-            if gifts > 0 {
-                write!(f, "+{gifts:x}")?;
+            counted.map_or(Ok(()), |attempt| write!(f, "@{}", attempt.round))?;
+            if handoffs > 0 {
+                write!(f, "+{handoffs:x}")?;
             }
             reason.map_or(Ok(()), |reason| write!(f, "({reason:?})"))?;
         }

@@ -1,8 +1,8 @@
 //! Gets one answer from a store whose endpoints may be dead, silent or without a leader.
 //!
 //! A slow endpoint cannot be told from a silent one, and etcd sits for seven seconds on a request
-//! that it has passed to a dead leader. So a request is not given up when it is late: a copy goes to
-//! the next endpoint, and the first answer wins.
+//! that it has passed to a dead leader. So a request is not given up when it is late: a copy goes
+//! to the next endpoint, and the first answer wins.
 
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;

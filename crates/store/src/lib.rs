@@ -1,15 +1,15 @@
 //! Where a job's ring is recorded: a few keys, with linearizable reads and compare-and-swap.
 //!
 //! A [`Store`] is a client of the embedded [`Coordinator`], or of etcd. It connects only when it is
-//! used and lets go soon after, since a healthy job has no need of it. A [`Witnessed`] key also tells
+//! used and lets go soon after, since a healthy job has no need of it. A [`Guarded`] key also tells
 //! whether the store may have come back old.
 
 mod embedded;
 mod etcd;
 mod failover;
+mod guarded;
 mod pool;
 mod url;
-mod witnessed;
 
 use std::net::IpAddr;
 use std::time::Duration;
@@ -19,8 +19,8 @@ use serde::{Deserialize, Serialize};
 
 pub use embedded::Coordinator;
 pub use etcd::EtcdAccess;
+pub use guarded::{Guarded, Reading};
 use url::{Scheme, Url};
-pub use witnessed::{Reading, Witnessed};
 
 /// The largest value. By default etcd takes requests of up to 1.5 MiB, keys included.
 pub const VALUE_LIMIT_BYTES: usize = 1400 << 10;
@@ -113,8 +113,8 @@ impl Store {
     }
 
     /// A key whose reader must know if its value may be an old one.
-    pub fn witnessed<'a>(&'a self, key: &'a str) -> Witnessed<'a> {
-        Witnessed { store: self, key }
+    pub fn guarded<'a>(&'a self, key: &'a str) -> Guarded<'a> {
+        Guarded { store: self, key }
     }
 
     /// Reads a key, and sees every write that finished before the call.

@@ -48,7 +48,7 @@ def status(
         else:
             Console().print(draw(seen))
         if not watch:
-            raise typer.Exit(int(seen.pulse is None or seen.state is State.BLOCKED))
+            raise typer.Exit(int(seen.metrics is None or seen.state is State.BLOCKED))
         time.sleep(LOOK_EVERY_SECONDS)
 
 

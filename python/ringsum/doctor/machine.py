@@ -11,7 +11,7 @@ from rich.filesize import decimal
 import ringsum
 from ringsum.doctor.check import Check, Grade
 
-# Any worker may host the lobby, where all the others call, and it gives callers a quarter of its
+# Any worker may host the rendezvous, where all the others call. It gives callers a quarter of its
 # descriptors at a time.
 _DESCRIPTORS_A_WORKER = 2
 _LEAST_DESCRIPTORS = 1024

@@ -102,7 +102,7 @@ def _secret(status: Status, is_local: bool) -> Check:
 
 
 def _peers(status: Status) -> Check:
-    if status.pulse or status.lobby:
+    if status.metrics or status.rendezvous:
         return Check("peers", Grade.OK, f"job '{status.job}' answers, and is {status.state.value}")
     if status.state is State.UNREACHABLE:
         if not (finding := status.finding(Cause.JOB)):

@@ -23,7 +23,7 @@ class Figure:
         return statistics.median(values) if values else None
 
     def now(self, status: Status) -> float | None:
-        return self.median(status.pulse.recent[-_STEPS:]) if status.pulse else None
+        return self.median(status.metrics.recent[-_STEPS:]) if status.metrics else None
 
 
 FIGURES = [

@@ -10,9 +10,9 @@ from ringsum.watch.status import (
     Absentee,
     Cause,
     Finding,
-    Lobby,
     Member,
-    Pulse,
+    Metrics,
+    Rendezvous,
     Ring,
     State,
     by_number,
@@ -61,65 +61,69 @@ def of_no_answer(job: str, unanswered: Sequence[Mapping[str, str]]) -> tuple[Sta
     return State.UNREACHABLE, Finding(Cause.JOB, text, fix)
 
 
-def of_lobby(lobby: Lobby) -> Finding:
-    missing = _missing(lobby)
-    text = f"{len(lobby.present)} of {lobby.workers} workers have arrived"
-    text = f"{some_of(missing)} missing: {text}" if missing else f"{text}: {some_of(lobby.present)}"
+def of_rendezvous(rendezvous: Rendezvous) -> Finding:
+    missing = _missing(rendezvous)
+    text = f"{len(rendezvous.present)} of {rendezvous.workers} workers have arrived"
+    text = (
+        f"{some_of(missing)} missing: {text}"
+        if missing
+        else f"{text}: {some_of(rendezvous.present)}"
+    )
     fix = "A worker with a wrong secret or address never gets this far: run `ringsum doctor` there."
-    return Finding(Cause.MISSING, text, lobby.quarrel or fix, missing)
+    return Finding(Cause.MISSING, text, rendezvous.conflict or fix, missing)
 
 
-def _missing(lobby: Lobby) -> list[str]:
+def _missing(rendezvous: Rendezvous) -> list[str]:
     """Known only if the workers are named for their ranks, as they are by default."""
-    prefix = re.sub(r"\d+$", "", lobby.present[0]) if lobby.present else ""
-    expected = {f"{prefix}{rank}" for rank in range(lobby.workers)}
-    present = set(lobby.present)
+    prefix = re.sub(r"\d+$", "", rendezvous.present[0]) if rendezvous.present else ""
+    expected = {f"{prefix}{rank}" for rank in range(rendezvous.workers)}
+    present = set(rendezvous.present)
     return sorted(expected - present, key=by_number) if present <= expected else []
 
 
-def of_ring(ring: Ring, pulse: Pulse) -> list[Finding]:
-    found = [*_of_step(pulse), *_of_pace(ring, pulse), *_of_absent(ring), *_of_write_offs(ring)]
-    if ring.is_doubtful:
-        text = "etcd may have come back old, so a change of ring now needs more survivors"
+def of_ring(ring: Ring, metrics: Metrics) -> list[Finding]:
+    found = [*_of_step(metrics), *_of_pace(ring, metrics), *_of_absent(ring), *_of_write_offs(ring)]
+    if ring.may_be_rolled_back:
+        text = "etcd may have come back old, so a view change now needs more survivors"
         fix = (
             "After a restart of etcd this passes within a few steps. If it stays, give "
             "RINGSUM_COORDINATOR client addresses at which etcd also serves /metrics."
         )
-        found.append(Finding(Cause.DOUBT, text, fix))
+        found.append(Finding(Cause.ROLLBACK, text, fix))
     return sorted(found, key=lambda finding: list(Cause).index(finding.cause))
 
 
-def _of_step(pulse: Pulse) -> Iterator[Finding]:
-    step = f"step {pulse.step}"
-    if pulse.blocked:
-        text, _, fix = pulse.blocked.rpartition("; ")
+def _of_step(metrics: Metrics) -> Iterator[Finding]:
+    step = f"step {metrics.step}"
+    if metrics.blocked:
+        text, _, fix = metrics.blocked.rpartition("; ")
         yield Finding(Cause.JOB, f"{step} cannot go on: {text or fix}", _sentence(text and fix))
-    if pulse.silent:
-        text = f"{some_of(pulse.silent)} silent: {step} is waiting"
-        fix = "It is paused or cut off. After `patience` seconds the ring goes on without it."
-        yield Finding(Cause.SILENT, text, fix, pulse.silent)
-    if awaited := [name for name in pulse.awaited if name not in pulse.silent]:
+    if metrics.silent:
+        text = f"{some_of(metrics.silent)} silent: {step} is waiting"
+        fix = "It is paused or cut off. After `heartbeat_timeout` seconds it is evicted."
+        yield Finding(Cause.SILENT, text, fix, metrics.silent)
+    if awaited := [name for name in metrics.awaited if name not in metrics.silent]:
         text = f"{some_of(awaited)} still computing: {step} is waiting for the gradient"
         fix = "The process lives and its link is well. Look at its training loop and data loader."
         yield Finding(Cause.COMPUTE, text, fix, awaited)
 
 
-def _of_pace(ring: Ring, pulse: Pulse) -> Iterator[Finding]:
+def _of_pace(ring: Ring, metrics: Metrics) -> Iterator[Finding]:
     """A bottleneck makes members finish at different times, which is no evidence on compute."""
     if slow := [member.name for member in ring.members if member.slow]:
         text = f"{some_of(slow)} on a slow link, and kept only because min_workers needs it"
         fix = f"{_MEND_LINK} Meanwhile it owns no stripe and relays nothing."
         yield Finding(Cause.LINK, text, fix, slow)
-    elif len(flows := _lasting_bottlenecks(ring, pulse)) > 1:
+    elif len(flows := _lasting_bottlenecks(ring, metrics)) > 1:
         yield _of_common_end(ring, flows) or _of_flow(flows[0])
-    elif not any(sample.bottleneck for sample in pulse.recent[-_LATE_STEPS:]):
-        yield from _of_compute(ring, pulse)
+    elif not any(sample.bottleneck for sample in metrics.recent[-_LATE_STEPS:]):
+        yield from _of_compute(ring, metrics)
 
 
-def _lasting_bottlenecks(ring: Ring, pulse: Pulse) -> list[_Flow]:
+def _lasting_bottlenecks(ring: Ring, metrics: Metrics) -> list[_Flow]:
     """Latest first. A step that a probe disturbed names none, and is known by being as slow."""
     members = {member.name: member for member in ring.members}
-    samples = pulse.recent[-_BOTTLENECK_STEPS:][::-1]
+    samples = metrics.recent[-_BOTTLENECK_STEPS:][::-1]
     slow_s = next((sample.exposed_s for sample in samples[:2] if sample.bottleneck), math.inf)
     lasting = takewhile(lambda sample: sample.exposed_s >= _AS_SLOW_SHARE * slow_s, samples)
     ends = [sample.bottleneck for sample in lasting if sample.bottleneck]
@@ -155,9 +159,9 @@ def _machine(member: Member) -> str:
     return member.address.rpartition(":")[0]
 
 
-def _of_compute(ring: Ring, pulse: Pulse) -> Iterator[Finding]:
+def _of_compute(ring: Ring, metrics: Metrics) -> Iterator[Finding]:
     delays: dict[str, list[float]] = {}
-    for sample in pulse.recent[-_LATE_STEPS:]:
+    for sample in metrics.recent[-_LATE_STEPS:]:
         if sample.late_s >= max(_LEAST_LATE_SECONDS, _LATE_SHARE * sample.period_s):
             delays.setdefault(sample.last_in, []).append(sample.late_s)
     for member in ring.members:
@@ -173,14 +177,14 @@ def _of_absent(ring: Ring) -> Iterator[Finding]:
         groups.setdefault((absentee.reason, absentee.ever_counted), []).append(absentee)
     for (reason, ever_counted), group in groups.items():
         first, names = min(group, key=lambda a: a.since_step), [a.name for a in group]
-        text = f"{some_of(names)} left out since step {first.since_step}: {first.why}"
+        text = f"{some_of(names)} evicted since step {first.since_step}: {first.why}"
         fix = _FIX_FOR_REASON.get(reason, "")
-        if reason == "Cut" or (reason == "Silent" and not ever_counted):
+        if reason == "Partitioned" or (reason == "Silent" and not ever_counted):
             fix = (
                 f"{first.name} tells the others to dial {first.address}. If that is wrong, set "
                 "RINGSUM_LISTEN or RINGSUM_ADVERTISE there. If not, check routes and firewalls."
             )
-        yield Finding(Cause.LINK if reason == "Slow" else Cause.LEFT_OUT, text, fix, names)
+        yield Finding(Cause.LINK if reason == "Slow" else Cause.EVICTED, text, fix, names)
 
 
 def _of_write_offs(ring: Ring) -> Iterator[Finding]:

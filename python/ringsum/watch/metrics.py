@@ -31,18 +31,18 @@ class StatusCollector(Collector):
             return family
 
         yield from _labelled(status)
-        ring, pulse = status.ring, status.pulse
-        if not (ring and pulse):
+        ring, metrics = status.ring, status.metrics
+        if not (ring and metrics):
             return
-        yield counter("steps", "Committed steps", pulse.step)
-        yield counter("refusals", "Steps refused for bad input", pulse.refusals)
+        yield counter("steps", "Committed steps", metrics.step)
+        yield counter("refusals", "Steps refused for bad input", metrics.refusals)
         yield counter("rings", "Rings that the job has had", ring.number)
         lost_at = max((lost.step for lost in ring.write_offs), default=-1)
         yield gauge("last_write_off_step", "When a residual was last written off, or -1", lost_at)
         yield gauge("members", "Workers in the ring", len(ring.members))
         yield gauge("workers", "Workers that the job was started with", ring.workers)
         yield gauge("min_workers", "Fewer than this refuse to go on", ring.min_workers)
-        yield gauge("since_commit_seconds", "Since the last commit", pulse.seconds_since_commit)
+        yield gauge("since_commit_seconds", "Since the last commit", metrics.seconds_since_commit)
         for figure in FIGURES:
             if (value := figure.now(status)) is not None:
                 yield gauge(figure.metric, figure.meaning, value)

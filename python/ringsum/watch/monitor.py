@@ -27,8 +27,8 @@ class Monitor:
         status = self._observer.look()
         with self._lock:
             self.status = status
-            if status.ring and status.pulse:
-                fresh = self._take_fresh(status.pulse.recent)
+            if status.ring and status.metrics:
+                fresh = self._take_fresh(status.metrics.recent)
                 point = {figure.field: figure.median(fresh) for figure in FIGURES}
                 self._points.append(
                     point | {"time": time.time(), "members": len(status.ring.members)}

@@ -9,9 +9,9 @@ from ringsum.watch import findings
 from ringsum.watch.status import (
     Absentee,
     Finding,
-    Lobby,
     Member,
-    Pulse,
+    Metrics,
+    Rendezvous,
     Ring,
     Sample,
     State,
@@ -37,25 +37,29 @@ class Observer:
             seen = json.loads(self._core.look())
         except (ConnectionError, PermissionError) as error:
             return self._status(State.UNREACHABLE, [findings.of_store(error)])
-        if seen["lobby"]:
-            lobby = Lobby(**seen["lobby"])
-            return self._status(State.FORMING, [findings.of_lobby(lobby)], lobby=lobby)
-        if not seen["pulse"]:
+        if seen["rendezvous"]:
+            rendezvous = Rendezvous(**seen["rendezvous"])
+            return self._status(
+                State.FORMING, [findings.of_rendezvous(rendezvous)], rendezvous=rendezvous
+            )
+        if not seen["metrics"]:
             state, finding = findings.of_no_answer(self.job, seen["unanswered"])
             return self._status(state, [finding])
-        ring, pulse = _ring(seen["ring"]), _pulse(seen["pulse"])
-        return self._status(_state(pulse), findings.of_ring(ring, pulse), ring=ring, pulse=pulse)
+        ring, metrics = _ring(seen["ring"]), _metrics(seen["metrics"])
+        return self._status(
+            _state(metrics), findings.of_ring(ring, metrics), ring=ring, metrics=metrics
+        )
 
     def _status(self, state: State, found: list[Finding], **parts: Any) -> Status:
         return Status(self.job, self.coordinator, state, found, **parts)
 
 
-def _state(pulse: Pulse) -> State:
-    if pulse.blocked:
+def _state(metrics: Metrics) -> State:
+    if metrics.blocked:
         return State.BLOCKED
-    if pulse.changing:
+    if metrics.changing:
         return State.CHANGING
-    return State.WAITING if pulse.awaited or pulse.silent else State.STEPPING
+    return State.WAITING if metrics.awaited or metrics.silent else State.STEPPING
 
 
 def _ring(fields: dict[str, Any]) -> Ring:
@@ -64,6 +68,6 @@ def _ring(fields: dict[str, Any]) -> Ring:
     return Ring(**fields)
 
 
-def _pulse(fields: dict[str, Any]) -> Pulse:
+def _metrics(fields: dict[str, Any]) -> Metrics:
     fields["recent"] = [Sample(**each) for each in fields["recent"]]
-    return Pulse(**fields)
+    return Metrics(**fields)

@@ -24,10 +24,10 @@ class Cause(str, Enum):
     SILENT = "silent"
     LINK = "link"
     COMPUTE = "compute"
-    LEFT_OUT = "left out"
+    EVICTED = "evicted"
     NETWORK = "network"
     WRITE_OFF = "write-off"
-    DOUBT = "doubt"
+    ROLLBACK = "rollback"
 
 
 @dataclass(frozen=True)
@@ -77,7 +77,7 @@ class Ring:
     members: list[Member]
     absent: list[Absentee]
     write_offs: list[WriteOff]
-    is_doubtful: bool = False
+    may_be_rolled_back: bool = False
     """etcd cannot show that it has not been restored from a backup since this was written."""
 
 
@@ -102,7 +102,7 @@ class Sample:
 
 
 @dataclass(frozen=True)
-class Pulse:
+class Metrics:
     """What one member knows."""
 
     step: int
@@ -119,10 +119,10 @@ class Pulse:
 
 
 @dataclass(frozen=True)
-class Lobby:
+class Rendezvous:
     workers: int
     present: list[str]
-    quarrel: str | None
+    conflict: str | None
 
 
 @dataclass(frozen=True)
@@ -133,8 +133,8 @@ class Status:
     findings: list[Finding]
     """The gravest first. Empty if all is well."""
     ring: Ring | None = None
-    pulse: Pulse | None = None
-    lobby: Lobby | None = None
+    metrics: Metrics | None = None
+    rendezvous: Rendezvous | None = None
 
     def finding(self, cause: Cause) -> Finding | None:
         return next((finding for finding in self.findings if finding.cause is cause), None)

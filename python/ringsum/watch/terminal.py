@@ -18,7 +18,7 @@ _MARKS = {
     Cause.SILENT: ("S", "bold red"),
     Cause.LINK: ("L", "bold magenta"),
     Cause.COMPUTE: ("C", "bold yellow"),
-    Cause.LEFT_OUT: ("X", "bold red"),
+    Cause.EVICTED: ("X", "bold red"),
 }
 
 
@@ -34,13 +34,13 @@ def headline(status: Status) -> Text:
 
 
 def summary(status: Status) -> str:
-    ring, pulse = status.ring, status.pulse
-    if not (ring and pulse):
+    ring, metrics = status.ring, status.metrics
+    if not (ring and metrics):
         return f"at {status.coordinator}"
     return (
-        f"step {pulse.step}, last commit {pulse.seconds_since_commit:.1f} s ago; "
+        f"step {metrics.step}, last commit {metrics.seconds_since_commit:.1f} s ago; "
         f"{len(ring.members)} of {ring.workers} workers (min {ring.min_workers}) "
-        f"in ring {ring.number}; {pulse.schedule}, {pulse.bits} bits"
+        f"in ring {ring.number}; {metrics.schedule}, {metrics.bits} bits"
     )
 
 

@@ -15,7 +15,8 @@ use crate::timeline::Activity;
 /// A chunk's tensors, or its children. It seldom has more, so a job seldom allocates.
 type Few<T> = SmallVec<[T; 16]>;
 
-/// A run gives out each of its chunks' jobs once, and the next run starts only when they have ended.
+/// A run gives out each of its chunks' jobs once, and the next run starts only when they have
+/// ended.
 pub struct Job {
     pub(super) attempt: Attempt,
     pub(super) routing: Arc<Routing>,
@@ -100,7 +101,7 @@ impl Job {
                 };
                 Refusal {
                     overflow: matches!(cause, Cause::Overflow),
-                    worker: self.routing.names[self.routing.place].clone(),
+                    worker: self.routing.names[self.routing.rank].clone(),
                     tensor: codec.layout().tensors()[tensor].name.clone(),
                     reason: reason.to_owned(),
                 }
@@ -129,6 +130,12 @@ impl Job {
     fn label(&self, refused: bool) -> Label {
         let owned = self.routing.chunks[self.chunk].route.parent.is_none();
         let pass = if owned { Pass::Gather } else { Pass::Reduce };
-        Label { ring: self.attempt.ring, turn: self.attempt.turn, chunk: self.chunk, pass, refused }
+        Label {
+            ring: self.attempt.ring,
+            round: self.attempt.round,
+            chunk: self.chunk,
+            pass,
+            refused,
+        }
     }
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use ringsum_codec::Layout;
 use ringsum_plan::{Leaves, Plan, Route, Schedule, Site};
-use ringsum_protocol::{Incarnation, Record};
+use ringsum_protocol::{Incarnation, View};
 
 pub struct Chunk {
     pub route: Route,
@@ -18,13 +18,13 @@ pub struct Chunk {
     pub children: Range<usize>,
     /// The length of each child's message.
     pub child_bytes: Vec<usize>,
-    /// Chunks of lower rank are sent first.
-    pub rank: usize,
+    /// Chunks of lower priority number are sent first.
+    pub priority: usize,
 }
 
 pub struct Routing {
-    pub record: Arc<Record>,
-    pub place: usize,
+    pub view: Arc<View>,
+    pub rank: usize,
     pub names: Arc<Vec<String>>,
     pub schedule: Schedule,
     pub warning: Option<String>,
@@ -37,23 +37,23 @@ pub struct Routing {
 
 impl Routing {
     pub fn new(
-        record: Arc<Record>,
-        place: usize,
+        view: Arc<View>,
+        rank: usize,
         schedule: Schedule,
         bits: u8,
         layout: &Layout,
     ) -> Self {
-        let workers = record.members.iter().map(|seat| &seat.worker);
+        let workers = view.members.iter().map(|member| &member.worker);
         let sites =
             Vec::from_iter(workers.map(|w| Site { rack: &w.rack, machine: Some(w.address.ip()) }));
-        let leaves = Leaves::new(&Vec::from_iter(record.members.iter().map(|seat| seat.slow)));
+        let leaves = Leaves::new(&Vec::from_iter(view.members.iter().map(|member| member.slow)));
         let sites = leaves.of_carriers(&sites);
         let result_len = |blocks| layout.message_len(blocks, bits);
         let plan = Plan::new(&sites, schedule, bits, layout.block_count(), &result_len);
 
         let mut chunks: Vec<Chunk> = Vec::new();
         let mut chunks_of = vec![Vec::new(); layout.tensors().len()];
-        for (index, route) in leaves.routes(&plan, place).into_iter().enumerate() {
+        for (index, route) in leaves.routes(&plan, rank).into_iter().enumerate() {
             let blocks = plan.blocks(index);
             let tensors = layout.tensors_in(blocks.clone());
             chunks_of[tensors.clone()].iter_mut().for_each(|chunks| chunks.push(index));
@@ -69,16 +69,17 @@ impl Routing {
                 result_bytes,
                 children,
                 child_bytes,
-                rank: 0,
+                priority: 0,
             });
         }
-        for (rank, chunk) in leaves.send_order(&plan, place).into_iter().enumerate() {
-            chunks[chunk].rank = rank;
+        for (priority, chunk) in leaves.send_order(&plan, rank).into_iter().enumerate() {
+            chunks[chunk].priority = priority;
         }
-        let names = Arc::new(record.members.iter().map(|seat| seat.worker.name.clone()).collect());
+        let names =
+            Arc::new(view.members.iter().map(|member| member.worker.name.clone()).collect());
         Self {
-            record,
-            place,
+            view,
+            rank,
             names,
             schedule: plan.schedule(),
             warning: plan.warning(),
@@ -88,8 +89,8 @@ impl Routing {
         }
     }
 
-    pub fn incarnation(&self, place: usize) -> Incarnation {
-        self.record.members[place].worker.incarnation
+    pub fn incarnation(&self, rank: usize) -> Incarnation {
+        self.view.members[rank].worker.incarnation
     }
 
     /// The members that we send gradients to.

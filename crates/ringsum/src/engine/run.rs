@@ -49,7 +49,7 @@ pub struct Run {
     relays: VecDeque<usize>,
     window: Window,
     decodes: VecDeque<usize>,
-    /// Frames to send, and the places of the members to send them to.
+    /// Frames to send, and the ranks of the members to send them to.
     pub outgoing: Vec<(usize, Frame)>,
 
     unencoded: usize,
@@ -116,7 +116,7 @@ impl Run {
     fn feed(&mut self, index: usize) {
         self.chunks[index].unsupplied -= 1;
         if self.chunks[index].unsupplied == 0 {
-            self.window.open(self.routing.chunks[index].rank);
+            self.window.open(self.routing.chunks[index].priority);
         }
         self.provide(index);
     }
@@ -129,7 +129,7 @@ impl Run {
         }
         let chunk = &self.routing.chunks[index];
         if chunk.route.children.is_empty() {
-            self.window.queue(chunk.rank, index);
+            self.window.queue(chunk.priority, index);
         } else {
             self.relays.push_back(index);
         }
@@ -140,7 +140,7 @@ impl Run {
         let index = frame.label.chunk;
         let (chunk, state) =
             self.routing.chunks.get(index).zip(self.chunks.get(index)).ok_or(Unexpected)?;
-        let is_sender = |place| self.routing.incarnation(place) == from;
+        let is_sender = |rank| self.routing.incarnation(rank) == from;
         let fits = |len| {
             if frame.label.refused {
                 Refusal::in_frame(&frame).is_some()
@@ -176,10 +176,10 @@ impl Run {
 
     fn take_result(&mut self, index: usize, frame: Frame) {
         let sinks = &self.routing.chunks[index].route.result_to;
-        self.outgoing.extend(sinks.iter().map(|&place| (place, frame.clone())));
+        self.outgoing.extend(sinks.iter().map(|&rank| (rank, frame.clone())));
         self.chunks[index].result = Some(frame);
         self.decodes.push_back(index);
-        self.window.close(self.routing.chunks[index].rank, Instant::now());
+        self.window.close(self.routing.chunks[index].priority, Instant::now());
     }
 
     /// How many jobs [`Run::next_job`] is sure to give.

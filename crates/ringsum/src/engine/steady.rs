@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use ringsum_codec::{Settings, TensorSpec};
 use ringsum_plan::Schedule;
-use ringsum_protocol::{Candidate, Incarnation, Quorum, Record, Timing, Worker, found};
+use ringsum_protocol::{Candidate, Incarnation, Peer, Quorum, Timing, View, bootstrap};
 use ringsum_secure::Secret;
 
 use super::{Routing, Run, Submission, Workspace};
@@ -16,19 +16,19 @@ use crate::{Config, Log};
 const MEMBERS: usize = 6;
 const VALUES: usize = 1 << 19;
 
-fn first_record() -> Record {
-    let candidates = Vec::from_iter((0..MEMBERS).map(|place| {
-        let (name, incarnation) = (format!("w{place}"), Incarnation(place as _));
+fn first_view() -> View {
+    let candidates = Vec::from_iter((0..MEMBERS).map(|rank| {
+        let (name, incarnation) = (format!("w{rank}"), Incarnation(rank as _));
         let address = ([127, 0, 0, 1], 0).into();
         Candidate {
-            worker: Worker { name, rack: String::new(), address, incarnation },
+            worker: Peer { name, rack: String::new(), address, incarnation },
             holds: vec![],
         }
     }));
-    found(&candidates, None, Quorum { workers: MEMBERS, min_workers: MEMBERS }, 0)
+    bootstrap(&candidates, None, Quorum { workers: MEMBERS, min_workers: MEMBERS }, 0)
 }
 
-fn member(record: &Arc<Record>, place: usize, dir: &std::path::Path) -> (Arc<Routing>, Workspace) {
+fn member(view: &Arc<View>, rank: usize, dir: &std::path::Path) -> (Arc<Routing>, Workspace) {
     let never = Duration::MAX;
     let config = Config {
         tensors: vec![TensorSpec { name: "weight".into(), shape: vec![VALUES], exact: false }],
@@ -37,12 +37,12 @@ fn member(record: &Arc<Record>, place: usize, dir: &std::path::Path) -> (Arc<Rou
         coordinator: String::new(),
         job: "steady".into(),
         secret: Secret::new(None),
-        quorum: record.quorum,
-        name: record.members[place].worker.name.clone(),
+        quorum: view.quorum,
+        name: view.members[rank].worker.name.clone(),
         rack: String::new(),
         listen: None,
         advertise: None,
-        timing: Timing { patience: never, step_timeout: never },
+        timing: Timing { heartbeat_timeout: never, step_timeout: never },
         join_timeout: never,
         write_off_after: never,
         shares_model: false,
@@ -54,16 +54,16 @@ fn member(record: &Arc<Record>, place: usize, dir: &std::path::Path) -> (Arc<Rou
     };
     let mut workspace = Workspace::open(&config).unwrap();
     let Workspace { residual, codec, .. } = &mut workspace;
-    residual.settle(Stamp { run: record.run, account: Default::default() }, true, codec).unwrap();
-    let routing = Routing::new(record.clone(), place, config.schedule, 32, codec.layout());
+    residual.settle(Stamp { run: view.run, version: Default::default() }, true, codec).unwrap();
+    let routing = Routing::new(view.clone(), rank, config.schedule, 32, codec.layout());
     (Arc::new(routing), workspace)
 }
 
 #[test]
 fn a_steady_step_allocates_nothing_for_each_chunk() {
-    let (record, dir) = (Arc::new(first_record()), tempfile::tempdir().unwrap());
-    let members = Vec::from_iter((0..MEMBERS).map(|place| member(&record, place, dir.path())));
-    let (pool, attempt) = (Arc::new(Pool::new(usize::MAX)), record.start.attempt(record.ring));
+    let (view, dir) = (Arc::new(first_view()), tempfile::tempdir().unwrap());
+    let members = Vec::from_iter((0..MEMBERS).map(|rank| member(&view, rank, dir.path())));
+    let (pool, attempt) = (Arc::new(Pool::new(usize::MAX)), view.start.attempt(view.ring));
     let mut submission = Submission::new(0, 1);
     submission.gradients[0] = Some(Arc::new(vec![1.0; VALUES]));
     submission.finished = Some(Instant::now());
@@ -73,13 +73,13 @@ fn a_steady_step_allocates_nothing_for_each_chunk() {
             |(routing, _): &(Arc<Routing>, _)| Run::new(attempt, routing.clone(), &submission);
         let (mut runs, mut sent) = (Vec::from_iter(members.iter().map(start)), Vec::new());
         while !runs.iter().all(Run::is_finished) {
-            for (place, (routing, workspace)) in members.iter().enumerate() {
-                while let Some(job) = runs[place].next_job(&submission) {
-                    runs[place].complete(job.perform(workspace, &pool));
+            for (rank, (routing, workspace)) in members.iter().enumerate() {
+                while let Some(job) = runs[rank].next_job(&submission) {
+                    runs[rank].complete(job.perform(workspace, &pool));
                 }
-                sent.append(&mut runs[place].outgoing);
+                sent.append(&mut runs[rank].outgoing);
                 for (to, frame) in sent.drain(..) {
-                    runs[to].receive(routing.incarnation(place), frame).unwrap();
+                    runs[to].receive(routing.incarnation(rank), frame).unwrap();
                 }
             }
         }

@@ -1,4 +1,5 @@
-//! What the caller has handed in for one turn. It outlives any attempt, so that one can be retried.
+//! What the caller has handed in for one round. It outlives any attempt, so that one can be
+//! retried.
 
 use std::fmt;
 use std::sync::Arc;
@@ -11,8 +12,9 @@ use crate::net::Frame;
 /// One tensor's values, in the caller's own memory.
 pub type Gradient = Arc<dyn AsRef<[f32]> + Send + Sync>;
 
-/// Why a turn is refused. It travels in place of a chunk's values, and ends up in the result, so
-/// that members who agree on the result agree on the refusal. Where several meet, the least goes on.
+/// Why a round is refused. It travels in place of a chunk's values, and ends up in the result, so
+/// that members who agree on the result agree on the refusal. Where several meet, the least goes
+/// on.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Refusal {
     /// `worker` is only where the sum grew too large, so any other refusal says more.
@@ -40,8 +42,8 @@ impl fmt::Display for Refusal {
 }
 
 pub struct Submission {
-    /// The turn whose weights the gradient was computed on. It never counts in another.
-    pub turn: u64,
+    /// The round whose weights the gradient was computed on. It never counts in another.
+    pub round: u64,
     /// By tensor. Once `finished`, a missing one counts as zero.
     pub gradients: Vec<Option<Gradient>>,
     pub refusal: Option<Refusal>,
@@ -51,7 +53,7 @@ pub struct Submission {
 }
 
 impl Submission {
-    pub fn new(turn: u64, tensors: usize) -> Self {
-        Self { turn, gradients: vec![None; tensors], refusal: None, finished: None, attempts: 0 }
+    pub fn new(round: u64, tensors: usize) -> Self {
+        Self { round, gradients: vec![None; tensors], refusal: None, finished: None, attempts: 0 }
     }
 }

@@ -1,11 +1,12 @@
 //! Flow control: which of the chunks that start with us may go.
 //!
 //! A chunk is open from when we have its tensors until we have its result. One may start if few
-//! open chunks rank before it, and that bounds every queue on the way. It cannot deadlock: the
+//! open chunks come before it, and that bounds every queue on the way. It cannot deadlock: the
 //! first chunk that anyone lacks is near the front of everyone's order.
 //!
-//! Open chunks are counted, and not measured by the distance between ranks, since a backward pass
-//! need not follow the order of ranks. Each jump would wait for the whole pipeline to drain.
+//! Open chunks are counted, and not measured by the distance between priorities, since a backward
+//! pass need not follow the order of priorities. Each jump would wait for the whole pipeline to
+//! drain.
 
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
@@ -16,9 +17,9 @@ const STALLED_AFTER: Duration = Duration::from_millis(50);
 
 pub struct Window {
     size: usize,
-    /// Their ranks, sorted.
+    /// Their priorities, sorted.
     open: VecDeque<usize>,
-    /// Open chunks that start with us and have yet to, by rank.
+    /// Open chunks that start with us and have yet to, by priority.
     waiting: BinaryHeap<Reverse<(usize, usize)>>,
     /// When the first open chunk last left.
     slid: Instant,
@@ -30,12 +31,12 @@ impl Window {
         Self { size, open, waiting, slid: now }
     }
 
-    pub fn open(&mut self, rank: usize) {
-        self.open.insert(self.open.partition_point(|&other| other < rank), rank);
+    pub fn open(&mut self, priority: usize) {
+        self.open.insert(self.open.partition_point(|&other| other < priority), priority);
     }
 
-    pub fn close(&mut self, rank: usize, now: Instant) {
-        if let Ok(place) = self.open.binary_search(&rank) {
+    pub fn close(&mut self, priority: usize, now: Instant) {
+        if let Ok(place) = self.open.binary_search(&priority) {
             self.open.remove(place);
             if place == 0 {
                 self.slid = now;
@@ -44,12 +45,13 @@ impl Window {
     }
 
     /// This open chunk starts with us.
-    pub fn queue(&mut self, rank: usize, chunk: usize) {
-        self.waiting.push(Reverse((rank, chunk)));
+    pub fn queue(&mut self, priority: usize, chunk: usize) {
+        self.waiting.push(Reverse((priority, chunk)));
     }
 
     pub fn may_start(&self) -> bool {
-        self.next_rank().is_some_and(|rank| self.open.get(self.size).is_none_or(|&end| rank < end))
+        self.next_priority()
+            .is_some_and(|priority| self.open.get(self.size).is_none_or(|&end| priority < end))
     }
 
     /// Takes the next chunk that may start.
@@ -62,14 +64,14 @@ impl Window {
     /// finishes. They would fill the window, and end all overlap.
     pub fn forget_stalled(&mut self, now: Instant) {
         if now - self.slid > STALLED_AFTER {
-            let next = self.next_rank().unwrap_or(usize::MAX);
-            self.open.retain(|&rank| rank >= next);
+            let next = self.next_priority().unwrap_or(usize::MAX);
+            self.open.retain(|&priority| priority >= next);
             self.slid = now;
         }
     }
 
-    fn next_rank(&self) -> Option<usize> {
-        self.waiting.peek().map(|&Reverse((rank, _))| rank)
+    fn next_priority(&self) -> Option<usize> {
+        self.waiting.peek().map(|&Reverse((priority, _))| priority)
     }
 }
 
@@ -77,17 +79,17 @@ impl Window {
 mod tests {
     use super::*;
 
-    /// Queues a chunk of each rank, and returns all that may then start.
+    /// Queues a chunk of each priority, and returns all that may then start.
     fn offer(window: &mut Window, ranks: impl IntoIterator<Item = usize>) -> Vec<usize> {
-        for rank in ranks {
-            window.open(rank);
-            window.queue(rank, rank);
+        for priority in ranks {
+            window.open(priority);
+            window.queue(priority, priority);
         }
         std::iter::from_fn(|| window.start()).collect()
     }
 
     #[test]
-    fn chunks_start_by_rank_and_each_result_lets_one_more_go() {
+    fn chunks_start_by_priority_and_each_result_lets_one_more_go() {
         let now = Instant::now();
         let mut window = Window::new(3, 10, now);
         assert_eq!(offer(&mut window, (0..10).rev()), [0, 1, 2]);
@@ -96,7 +98,7 @@ mod tests {
     }
 
     #[test]
-    fn a_jump_in_rank_does_not_wait_for_the_chunks_in_flight() {
+    fn a_jump_in_priority_does_not_wait_for_the_chunks_in_flight() {
         let mut window = Window::new(3, 100, Instant::now());
         assert_eq!(offer(&mut window, [10, 11]), [10, 11]);
         assert_eq!(offer(&mut window, [98, 99]), [98]);

@@ -1,4 +1,4 @@
-//! What a link carries: chunks, protocol messages and pings, each as a header and a payload.
+//! What a link carries: chunks, protocol messages and heartbeats, each as a header and a payload.
 //!
 //! The connection vouches for the job and the sender, so a frame names neither, and a result can be
 //! passed on as the very bytes that it came in.
@@ -11,11 +11,11 @@ use parking_lot::Mutex;
 use ringsum_protocol::{Message, RingId};
 use tokio::io::{AsyncRead, AsyncReadExt};
 
-/// Far above the largest chunk or record.
+/// Far above the largest chunk or view.
 const PAYLOAD_LIMIT_BYTES: usize = 8 << 20;
 /// Every frame starts with its kind, and its payload's length.
 const PREFIX_BYTES: usize = 5;
-/// A chunk's goes on with its ring, turn and number.
+/// A chunk's goes on with its ring, round and number.
 const HEADER_BYTES: usize = PREFIX_BYTES + 20;
 
 const PING: u8 = 0;
@@ -34,7 +34,7 @@ pub enum Pass {
 #[derive(Clone, Copy, Debug)]
 pub struct Label {
     pub ring: RingId,
-    pub turn: u64,
+    pub round: u64,
     pub chunk: usize,
     pub pass: Pass,
     /// The payload is a refusal, and not values.
@@ -123,7 +123,7 @@ impl Pool {
         header[1..5].copy_from_slice(&(payload_bytes as u32).to_le_bytes());
         header[5..9].copy_from_slice(&label.ring.number.to_le_bytes());
         header[9..13].copy_from_slice(&label.ring.nonce.to_le_bytes());
-        header[13..21].copy_from_slice(&label.turn.to_le_bytes());
+        header[13..21].copy_from_slice(&label.round.to_le_bytes());
         header[21..25].copy_from_slice(&(label.chunk as u32).to_le_bytes());
         frame
     }
@@ -168,7 +168,7 @@ pub async fn read(from: &mut (impl AsyncRead + Unpin), pool: &Arc<Pool>) -> io::
                     number: from.read_u32_le().await?,
                     nonce: from.read_u32_le().await?,
                 },
-                turn: from.read_u64_le().await?,
+                round: from.read_u64_le().await?,
                 chunk: from.read_u32_le().await? as usize,
                 pass: if kind & GATHER == 0 { Pass::Reduce } else { Pass::Gather },
                 refused: kind & REFUSED != 0,
@@ -187,7 +187,7 @@ mod tests {
 
     const LABEL: Label = Label {
         ring: RingId { number: 0, nonce: 0 },
-        turn: 0,
+        round: 0,
         chunk: 0,
         pass: Pass::Gather,
         refused: false,

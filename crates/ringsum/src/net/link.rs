@@ -61,7 +61,7 @@ pub struct Link {
     pub(super) open: AtomicBool,
     pub(super) carries_chunks: AtomicBool,
     /// Set by traffic, and cleared by whoever watches the link. `spoke` counts only chunks, and
-    /// `used` all but pings.
+    /// `used` all but heartbeats.
     pub(super) heard: AtomicBool,
     pub(super) spoke: AtomicBool,
     pub(super) used: AtomicBool,

@@ -5,12 +5,12 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
-use ringsum_protocol::{Fault, Incarnation, Message, Worker};
+use ringsum_protocol::{Fault, Incarnation, Message, Peer};
 use ringsum_secure::Stream;
 use tokio::runtime::Handle;
 use tokio::task::AbortHandle;
 
-use super::door::{DialError, Identity, Purpose};
+use super::acceptor::{DialError, Identity, Purpose};
 use super::frame::{self, Frame};
 use super::link::{Link, Listen};
 use super::meter::Reading;
@@ -18,9 +18,9 @@ use super::silence::Silence;
 
 /// A link to a worker that is no longer a neighbour is closed once unused for this long.
 const LINGER: Duration = Duration::from_secs(5);
-/// How many times in each `patience` a link is looked at, and pinged if it is idle.
-const LOOKS_PER_PATIENCE: u32 = 10;
-/// However long the `patience`, a peer that is silent for twice this can then be named.
+/// How many times in each `heartbeat_timeout` a link is looked at, and pinged if it is idle.
+const LOOKS_PER_TIMEOUT: u32 = 10;
+/// However long the `heartbeat_timeout`, a peer that is silent for twice this can then be named.
 const LONGEST_LOOK_INTERVAL: Duration = Duration::from_secs(1);
 
 struct Watched {
@@ -41,19 +41,34 @@ pub struct Links<L> {
     peers: HashMap<Incarnation, Vec<Watched>>,
     /// Those that we send chunks to in this ring.
     sinks: HashSet<Incarnation>,
-    /// Peers that have lately been silent for a third of `patience`, and when they last were.
+    /// Peers that have lately been silent for a third of `heartbeat_timeout`, and when they last
+    /// were.
     lapses: HashMap<Incarnation, Instant>,
     identity: Identity,
-    patience: Duration,
+    heartbeat_timeout: Duration,
     looked: Instant,
     listener: Weak<L>,
     runtime: Handle,
 }
 
 impl<L: Listen> Links<L> {
-    pub fn new(identity: Identity, patience: Duration, listener: Weak<L>, runtime: Handle) -> Self {
+    pub fn new(
+        identity: Identity,
+        heartbeat_timeout: Duration,
+        listener: Weak<L>,
+        runtime: Handle,
+    ) -> Self {
         let (peers, sinks, lapses) = Default::default();
-        Self { peers, sinks, lapses, identity, patience, looked: Instant::now(), listener, runtime }
+        Self {
+            peers,
+            sinks,
+            lapses,
+            identity,
+            heartbeat_timeout,
+            looked: Instant::now(),
+            listener,
+            runtime,
+        }
     }
 
     pub fn accept(&mut self, peer: Incarnation, stream: Stream) {
@@ -61,7 +76,7 @@ impl<L: Listen> Links<L> {
     }
 
     /// Opens a link to this worker, unless there is one.
-    pub fn connect(&mut self, to: &Worker) {
+    pub fn connect(&mut self, to: &Peer) {
         if !self.peers.contains_key(&to.incarnation) {
             let (identity, worker) = (self.identity.clone(), to.clone());
             self.start(to.incarnation, async move { identity.dial(&worker, Purpose::Link).await });
@@ -105,7 +120,7 @@ impl<L: Listen> Links<L> {
         }
     }
 
-    pub fn send_chunk(&mut self, to: &Worker, frame: Frame) {
+    pub fn send_chunk(&mut self, to: &Peer, frame: Frame) {
         self.connect(to);
         if let Some(link) = self.link(to.incarnation) {
             link.send_chunk(frame);
@@ -129,8 +144,9 @@ impl<L: Listen> Links<L> {
         self.sinks = sinks;
     }
 
-    /// Lets go of the links to these peers that have missed a ping. After a cut has healed, TCP may
-    /// take seconds to try again, and that silence would be held against a healthy member.
+    /// Lets go of the links to these peers that have missed a heartbeat. After a partition has
+    /// healed, TCP may take seconds to try again, and that silence would be held against a healthy
+    /// member.
     pub fn drop_lagging(&mut self, peers: impl Fn(Incarnation) -> bool) {
         let limit = 2 * self.look_interval();
         self.retain(|watched| watched.silence.counted() < limit || !peers(watched.link.peer));
@@ -147,10 +163,10 @@ impl<L: Listen> Links<L> {
     }
 
     pub fn look_interval(&self) -> Duration {
-        (self.patience / LOOKS_PER_PATIENCE).min(LONGEST_LOOK_INTERVAL)
+        (self.heartbeat_timeout / LOOKS_PER_TIMEOUT).min(LONGEST_LOOK_INTERVAL)
     }
 
-    /// The peers that have been quiet for longer than any pause between pings.
+    /// The peers that have been quiet for longer than any pause between heartbeats.
     pub fn quiet(&self) -> impl Iterator<Item = Incarnation> {
         let is_quiet = |watched: &Watched| watched.silence.counted() >= 2 * LONGEST_LOOK_INTERVAL;
         self.peers
@@ -172,7 +188,7 @@ impl<L: Listen> Links<L> {
 
     /// Pings idle links, closes those that are not needed, and returns the peers that went silent.
     pub fn look(&mut self, is_needed: impl Fn(Incarnation) -> bool) -> Vec<Incarnation> {
-        let (interval, patience) = (self.look_interval(), self.patience);
+        let (interval, heartbeat_timeout) = (self.look_interval(), self.heartbeat_timeout);
         if self.looked.elapsed() < interval {
             return Vec::new();
         }
@@ -181,7 +197,7 @@ impl<L: Listen> Links<L> {
             std::mem::replace(&mut self.looked, Instant::now()).elapsed().min(2 * interval);
         let (mut silent, busy_round_trip) = (Vec::new(), self.busy_round_trip());
         let mut lapses = std::mem::take(&mut self.lapses);
-        lapses.retain(|_, at| at.elapsed() < patience);
+        lapses.retain(|_, at| at.elapsed() < heartbeat_timeout);
         self.retain(|watched| {
             let Watched { link, silence, unused_for, .. } = watched;
             silence.lasted += elapsed;
@@ -199,10 +215,10 @@ impl<L: Listen> Links<L> {
             if !link.spoke.swap(false, Relaxed) {
                 link.ping();
             }
-            if silence.counted() >= patience / 3 {
+            if silence.counted() >= heartbeat_timeout / 3 {
                 lapses.insert(link.peer, Instant::now());
             }
-            let is_silent = silence.counted() >= patience;
+            let is_silent = silence.counted() >= heartbeat_timeout;
             if is_silent {
                 silent.push(link.peer);
             }
@@ -212,8 +228,9 @@ impl<L: Listen> Links<L> {
         silent
     }
 
-    /// The longest round trip of the links that carry chunks, if some link has missed a ping. They
-    /// see a queue grow, while a link with one ping at the back of it has yet to learn anything.
+    /// The longest round trip of the links that carry chunks, if some link has missed a heartbeat.
+    /// They see a queue grow, while a link with one heartbeat at the back of it has yet to learn
+    /// anything.
     fn busy_round_trip(&self) -> Option<Duration> {
         let links = || self.peers.values().flatten();
         let busy = links().filter(|watched| watched.link.carries_chunks.load(Relaxed));

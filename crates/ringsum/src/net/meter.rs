@@ -1,4 +1,5 @@
-//! Reads the kernel's own account of a connection. It sends nothing, and costs a step one system call.
+//! Reads the kernel's own account of a connection. It sends nothing, and costs a step one system
+//! call.
 
 use std::os::fd::{AsRawFd, BorrowedFd, RawFd};
 use std::time::Duration;
@@ -40,7 +41,8 @@ impl Meter {
         })
     }
 
-    /// The longest round trip that TCP expects. Only acknowledgements move it, so a cut does not.
+    /// The longest round trip that TCP expects. Only acknowledgements move it, so a partition does
+    /// not.
     pub fn longest_round_trip(&self) -> Duration {
         let info = self.0.lock().and_then(|(socket, _)| read(socket));
         let micros = info.map_or(0, |i| u64::from(i.tcpi_rtt) + 4 * u64::from(i.tcpi_rttvar));

@@ -1,16 +1,16 @@
 //! Connections between workers, and what travels on them.
 //!
 //! A *link* joins two neighbours in a ring, and carries frames both ways for as long as they are.
-//! Links and calls both come in through the worker's one *door*.
+//! Links and calls both come in through the worker's one *acceptor*.
 
-mod door;
+mod acceptor;
 mod frame;
 mod link;
 mod links;
 mod meter;
 mod silence;
 
-pub use door::{DialError, Door, Identity, Purpose, Visitor};
+pub use acceptor::{Acceptor, DialError, Identity, Inbound, Purpose};
 pub use frame::{Frame, Label, Pass, Pool};
 pub use link::{Link, Listen};
 pub use links::Links;

@@ -1,13 +1,14 @@
 //! How much of a link's silence is held against its peer.
 //!
-//! Behind a slow link a ping waits in queues, and then for TCP to resend what went before it. But
-//! there acknowledgements come late, whereas a paused worker's come at once, and across a cut none
-//! come at all. So silence counts for less where round trips have been seen to be long.
+//! Behind a slow link a heartbeat waits in queues, and then for TCP to resend what went before it.
+//! But there acknowledgements come late, whereas a paused worker's come at once, and across a
+//! partition none come at all. So silence counts for less where round trips have been seen to be
+//! long.
 
 use std::time::Duration;
 
-/// Silence counts in full up to this round trip. Beyond it, the default `patience` lasts for four:
-/// two attempts to resend, and the journey.
+/// Silence counts in full up to this round trip. Beyond it, the default `heartbeat_timeout` lasts
+/// for four: two attempts to resend, and the journey.
 const LONG_ROUND_TRIP: Duration = Duration::from_millis(750);
 /// Keeps a bound on recovery, whatever the network does.
 const MOST_STRETCH: f64 = 10.0;

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::MutexGuard;
 use ringsum_codec::Layout;
-use ringsum_protocol::Account;
+use ringsum_protocol::ResidualVersion;
 
 use super::{Alarm, Node, Settling, State};
 use crate::config::Config;
@@ -132,44 +132,44 @@ impl Node {
         true
     }
 
-    /// Picks the version of the residual that the record names.
+    /// Picks the version of the residual that the view names.
     fn settle(&self, state: &mut MutexGuard<'_, State>, forget: bool) {
-        let (record, me) = (state.member.record().clone(), self.me());
-        let seated = state.member.place().is_some();
-        if !seated && record.members.iter().any(|seat| seat.worker.name == me.name) {
+        let (view, me) = (state.worker.view().clone(), self.me());
+        let admitted = state.worker.rank().is_some();
+        if !admitted && view.members.iter().any(|member| member.worker.name == me.name) {
             state.settling = Settling::Unknown;
             return self.lagging.notify_one();
         }
-        let account = record.find(&me.name).map(|(_, account)| account).unwrap_or_default();
+        let version = view.find(&me.name).map(|(_, version)| version).unwrap_or_default();
 
         state.settling = Settling::Underway;
-        // Taken before the state is let go, so that two records are settled in their order.
+        // Taken before the state is let go, so that two views are settled in their order.
         let mut workspace = self.workspace.write();
         let settled = MutexGuard::unlocked(state, move || {
             let Workspace { residual, codec, .. } = &mut *workspace;
             if forget {
                 residual.forget();
             }
-            if seated && let Some((step, norm)) = residual.orphan(record.run) {
+            if admitted && let Some((step, norm)) = residual.orphan(view.run) {
                 let line = format!(
                     "the store has no record of the run that left a residual here after step \
                      {step}, so this is a new job, and that residual (norm {norm:.3e}) is written off"
                 );
                 self.say(Level::Warning, line);
             }
-            let found = residual.settle(Stamp { run: record.run, account }, seated, codec)?;
-            if seated && !found && account != Account::default() {
-                let line = "the residual that the record names is not here, so it is lost, and \
+            let found = residual.settle(Stamp { run: view.run, version }, admitted, codec)?;
+            if admitted && !found && version != ResidualVersion::default() {
+                let line = "the residual that the view names is not here, so it is lost, and \
                             this worker goes on from zero";
                 self.say(Level::Error, line.to_owned());
             }
-            std::io::Result::Ok(record.ring)
+            std::io::Result::Ok(view.ring)
         });
         match settled {
             Err(error) => {
                 self.fail(state, Error::Failed(format!("cannot keep the residual: {error}")))
             }
-            Ok(ring) if ring == state.member.record().ring => state.settling = Settling::Done,
+            Ok(ring) if ring == state.worker.view().ring => state.settling = Settling::Done,
             Ok(_) => {}
         }
         self.lagging.notify_one();

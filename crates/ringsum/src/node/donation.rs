@@ -1,4 +1,5 @@
-//! Gives a snapshot, which is our model and codec between two turns, to a worker that cannot replay.
+//! Gives a snapshot, which is our model and codec between two rounds, to a worker that cannot
+//! replay.
 //!
 //! Only the caller can save its model, so a snapshot with one waits for the caller's next call.
 
@@ -7,8 +8,8 @@ use std::time::{Duration, Instant};
 use ringsum_protocol::{Position, RingId};
 
 use super::{Node, State};
-use crate::call::{SnapshotHeader, Supply};
 use crate::net::BULK_BYTES;
+use crate::rpc::{SnapshotHeader, Supply};
 
 /// A newcomer that has not called for this long has caught up, or has gone.
 const WANTED_FOR: Duration = Duration::from_secs(30);
@@ -26,9 +27,9 @@ pub struct Donation {
     pub awaits_model: bool,
     pub is_saving: bool,
     offer: Option<Offer>,
-    /// The state that we joined with, for the other founders, until the first turn commits. Their
-    /// scripts have yet to do what ours has done since, such as load a checkpoint.
-    founding: Option<Offer>,
+    /// The state that we joined with, for the other first members, until the first round commits.
+    /// Their scripts have yet to do what ours has done since, such as load a checkpoint.
+    bootstrap: Option<Offer>,
     /// How many snapshots have been fetched to the end.
     pub given: usize,
 }
@@ -44,13 +45,13 @@ impl Donation {
         self.wanted = Some(Instant::now());
     }
 
-    /// Whether the ring should keep history for a worker that no record lists yet.
+    /// Whether the ring should keep history for a worker that no view lists yet.
     pub fn is_wanted(&self) -> bool {
         self.wanted.is_some_and(|at| at.elapsed() < WANTED_FOR)
     }
 
     pub fn is_being_fetched(&self) -> bool {
-        self.founding.as_ref().is_some_and(|offer| offer.fetched.elapsed() < OFFERED_FOR)
+        self.bootstrap.as_ref().is_some_and(|offer| offer.fetched.elapsed() < OFFERED_FOR)
     }
 
     pub fn offer(&mut self, ring: RingId, position: Position, codec: Vec<u8>, model: Vec<u8>) {
@@ -62,22 +63,22 @@ impl Donation {
     }
 
     /// Returns whether there was an offer to keep.
-    pub fn keep_for_founders(&mut self) -> bool {
-        self.founding = self.offer.take();
-        self.founding.is_some()
+    pub fn keep_for_first_members(&mut self) -> bool {
+        self.bootstrap = self.offer.take();
+        self.bootstrap.is_some()
     }
 
-    pub(super) fn for_founder(&self, ring: RingId, turn: u64) -> Option<SnapshotHeader> {
-        let header = self.founding.as_ref()?.header;
-        (header.position.turn >= turn).then_some(SnapshotHeader { ring, ..header })
+    pub(super) fn for_first_member(&self, ring: RingId, round: u64) -> Option<SnapshotHeader> {
+        let header = self.bootstrap.as_ref()?.header;
+        (header.position.round >= round).then_some(SnapshotHeader { ring, ..header })
     }
 
-    pub(super) fn end_founding(&mut self) {
-        self.founding = None;
+    pub(super) fn end_bootstrap(&mut self) {
+        self.bootstrap = None;
     }
 
     pub(super) fn part(&mut self, id: u64, offset: usize) -> Option<Vec<u8>> {
-        let mut offers = self.offer.iter_mut().chain(&mut self.founding);
+        let mut offers = self.offer.iter_mut().chain(&mut self.bootstrap);
         let offer = offers.find(|offer| offer.header.id == id)?;
         let rest = offer.bytes.get(offset..).unwrap_or_default();
         offer.fetched = Instant::now();
@@ -97,7 +98,7 @@ impl State {
         let is_recent = |at: Instant| at.elapsed() < CALLER_SEEN_EVERY;
         if catch_up.needs_snapshot && catch_up.snapshot.is_none() {
             Supply::Lacking
-        } else if !self.is_level() {
+        } else if !self.is_caught_up() {
             Supply::Unready
         } else if donation.is_saving || catch_up.caller_seen.is_some_and(is_recent) {
             Supply::AtOnce
@@ -108,16 +109,17 @@ impl State {
 }
 
 impl Node {
-    /// A snapshot as of `turn` or later, if we have one yet. Without `model`, it is of this very turn.
+    /// A snapshot as of `round` or later, if we have one yet. Without `model`, it is of this very
+    /// round.
     pub(super) fn snapshot(
         &self,
         state: &mut State,
         model: bool,
-        turn: u64,
+        round: u64,
     ) -> Option<SnapshotHeader> {
-        let (ring, position) = (state.member.record().ring, state.member.position());
+        let (ring, position) = (state.worker.view().ring, state.worker.position());
         let donation = &mut state.donation;
-        let is_stale = |at: Position| at.turn < turn || (!model && at != position);
+        let is_stale = |at: Position| at.round < round || (!model && at != position);
         donation.offer.take_if(|offer| is_stale(offer.header.position));
         if model {
             donation.model_asked_for = Some(Instant::now());

@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use ringsum_protocol::{
-    Commit, Fault, Incarnation, Message, Output, Reason, Record, Summary, Verdict, Vote,
+    Commit, Fault, Incarnation, Message, Output, Reason, ResultDigest, Summary, View, Vote,
 };
 
 use super::catch_up::seek;
@@ -14,7 +14,7 @@ use crate::encoding::digest;
 use crate::engine::{Done, Finished, Routing, Run};
 use crate::error::Error;
 use crate::failpoint;
-use crate::history::Turn;
+use crate::history::Round;
 use crate::net::{Frame, Link, Listen, Pool};
 use crate::report;
 use crate::timeline::Activity;
@@ -25,23 +25,23 @@ impl Node {
             return;
         }
         let now = self.now();
-        own_up_to_a_cut(state, now);
-        state.member.tick(now);
-        while let Some(output) = state.member.poll() {
+        step_down_at_a_partition(state, now);
+        state.worker.tick(now);
+        while let Some(output) = state.worker.poll() {
             self.carry_out(state, output);
             if state.failure.is_some() {
                 return;
             }
         }
 
-        let attempt = state.member.attempt();
+        let attempt = state.worker.attempt();
         if state.run.take_if(|run| Some(run.attempt) != attempt).is_some() {
             state.links.drop_chunks();
         }
-        if state.member.is_stopped() {
+        if state.worker.is_stopped() {
             self.hurry.notify_one();
             if state.watch.stopped_for(now) > Duration::from_millis(5) {
-                failpoint::reach("reported", state.member.position().step);
+                failpoint::reach("reported", state.worker.position().step);
             }
         }
         self.start_run(state, now);
@@ -51,25 +51,25 @@ impl Node {
     fn carry_out(&self, state: &mut State, output: Output) {
         match output {
             Output::Send { to, message } => {
-                let record = state.member.record();
-                if let Some(place) = record.place_of(to) {
-                    state.links.connect(&record.members[place].worker);
+                let view = state.worker.view();
+                if let Some(rank) = view.rank_of(to) {
+                    state.links.connect(&view.members[rank].worker);
                 }
                 state.links.send_message(to, &message);
             }
             Output::Commit(commit) => self.commit(state, commit),
-            Output::Ring(record) => self.enter_ring(state, record),
+            Output::Ring(view) => self.enter_ring(state, view),
             Output::ReadStore => self.spawn(|node| async move {
-                let stored = node.registry.record().await.map_err(|error| error.to_string());
-                node.update(|state, now| state.member.store_read(stored, now));
+                let stored = node.registry.view().await.map_err(|error| error.to_string());
+                node.update(|state, now| state.worker.store_read(stored, now));
             }),
-            Output::SwapStore { version, record } => self.spawn(|node| async move {
-                let swapped = node.registry.swap_record(version, &record).await;
-                failpoint::reach("swapped", record.start.step);
+            Output::SwapStore { version, view } => self.spawn(|node| async move {
+                let swapped = node.registry.swap_view(version, &view).await;
+                failpoint::reach("swapped", view.start.step);
                 let swapped = swapped.map(drop).map_err(|error| error.to_string());
-                node.update(|state, now| state.member.store_swapped(swapped, now));
+                node.update(|state, now| state.worker.store_swapped(swapped, now));
             }),
-            Output::Seek(record) => self.spawn(|node| async move { seek(&node, &record).await }),
+            Output::Seek(view) => self.spawn(|node| async move { seek(&node, &view).await }),
             Output::StoreForgot if state.watch.should_advertise() => {
                 self.spawn(|node| async move {
                     if let Ok((version, _)) = node.registry.host().await {
@@ -88,10 +88,10 @@ impl Node {
         }
     }
 
-    fn enter_ring(&self, state: &mut State, record: Arc<Record>) {
+    fn enter_ring(&self, state: &mut State, view: Arc<View>) {
         let me = self.me();
-        let listed = record.find(&me.name).map(|(worker, _)| worker);
-        let was_listed = state.catch_up.enter_ring(&record, me);
+        let listed = view.find(&me.name).map(|(worker, _)| worker);
+        let was_listed = state.catch_up.enter_ring(&view, me);
         if was_listed && let Some(other) = listed.filter(|&other| other != me) {
             let error = format!(
                 "another worker named {}, at {}, has taken this one's place",
@@ -99,9 +99,7 @@ impl Node {
             );
             return self.fail(state, Error::Failed(error));
         }
-        if record
-            .absentee(&me.name)
-            .is_some_and(|a| a.worker == *me && a.reason == Reason::Diverged)
+        if view.absentee(&me.name).is_some_and(|a| a.worker == *me && a.reason == Reason::Diverged)
         {
             let error = "this worker computed other bits than the rest of the ring; suspect its \
                          memory or processor, or a load_state_dict that was not made alike on \
@@ -109,45 +107,44 @@ impl Node {
             return self.fail(state, Error::Failed(error.to_owned()));
         }
 
-        state.skip_earlier_life(self, &record);
+        state.skip_earlier_life(self, &view);
         let forget =
             (was_listed && listed.is_none()) || state.settling == Settling::Due { forget: true };
         state.settling = Settling::Due { forget };
         (state.run, state.ready) = (None, None);
-        state.early.retain(|(_, frame)| frame.label.ring.number >= record.ring.number);
+        state.early.retain(|(_, frame)| frame.label.ring.number >= view.ring.number);
         state.early_bytes = state.early.iter().map(|(_, frame)| frame.footprint()).sum();
 
-        let last = state.routing.as_ref().map(|routing| &routing.record);
-        state.links.drop_lagging(|peer| last.is_none_or(|last| last.place_of(peer).is_none()));
+        let last = state.routing.as_ref().map(|routing| &routing.view);
+        state.links.drop_lagging(|peer| last.is_none_or(|last| last.rank_of(peer).is_none()));
 
         let (schedule, bits) = (self.config.schedule, self.config.codec.bits);
-        let place = record.place_of(me.incarnation);
-        state.routing = place.map(|place| {
-            Arc::new(Routing::new(record.clone(), place, schedule, bits, &self.layout))
-        });
+        let rank = view.rank_of(me.incarnation);
+        state.routing = rank
+            .map(|rank| Arc::new(Routing::new(view.clone(), rank, schedule, bits, &self.layout)));
         self.pool.clear();
         let mut sinks = Default::default();
         if let Some(routing) = &state.routing {
-            sinks = routing.sinks().into_iter().map(|place| routing.incarnation(place)).collect();
-            state.member.meet(routing.sinks().into_iter().chain(routing.sources()));
+            sinks = routing.sinks().into_iter().map(|rank| routing.incarnation(rank)).collect();
+            state.worker.meet(routing.sinks().into_iter().chain(routing.sources()));
         }
         state.links.enter_ring(sinks);
-        self.announce_ring(state, &record);
+        self.announce_ring(state, &view);
         self.lagging.notify_one();
         self.news.notify_all();
     }
 
-    /// Starts the current attempt, once the caller has begun its turn.
+    /// Starts the current attempt, once the caller has begun its round.
     fn start_run(&self, state: &mut State, now: Duration) {
         let (Some(attempt), Some(submission), Some(routing)) =
-            (state.member.attempt(), &mut state.submission, &state.routing)
+            (state.worker.attempt(), &mut state.submission, &state.routing)
         else {
             return;
         };
         if state.run.is_some()
             || state.ready.is_some()
             || state.settling != Settling::Done
-            || submission.turn != attempt.turn
+            || submission.round != attempt.round
         {
             return;
         }
@@ -166,19 +163,20 @@ impl Node {
     }
 
     fn take_chunk(&self, state: &mut State, from: Incarnation, frame: Frame, now: Duration) {
-        let (ring, turn) = (frame.label.ring, frame.label.turn);
+        let (ring, round) = (frame.label.ring, frame.label.round);
         let sound = match &mut state.run {
-            Some(run) if (ring, turn) == (run.attempt.ring, run.attempt.turn) => {
+            Some(run) if (ring, round) == (run.attempt.ring, run.attempt.round) => {
                 run.receive(from, frame).is_ok()
             }
-            _ if ring.number < state.member.record().ring.number
-                || turn < state.member.position().turn =>
+            _ if ring.number < state.worker.view().ring.number
+                || round < state.worker.position().round =>
             {
                 true
             }
             _ => {
-                // Our children cannot be more than an attempt or two ahead, at four times the width.
-                let limit = 16 * state.history.shares.result_bytes + (16 << 20);
+                // Our children cannot be more than an attempt or two ahead, at four times the
+                // width.
+                let limit = 16 * state.history.shards.result_bytes + (16 << 20);
                 let fits = state.early_bytes < limit;
                 if fits {
                     state.early_bytes += frame.footprint();
@@ -188,21 +186,21 @@ impl Node {
             }
         };
         if !sound {
-            state.member.suspect(from, Fault::Broken, now);
+            state.worker.suspect(from, Fault::Broken, now);
         }
     }
 
     fn send_chunks(&self, state: &mut State) {
         let (Some(run), Some(routing)) = (&mut state.run, &state.routing) else { return };
-        for (place, frame) in run.outgoing.drain(..) {
+        for (rank, frame) in run.outgoing.drain(..) {
             self.timeline.mark(Activity::send(frame.label));
-            state.links.send_chunk(&routing.record.members[place].worker, frame);
+            state.links.send_chunk(&routing.view.members[rank].worker, frame);
         }
     }
 
     /// Takes what a job made, unless its attempt has been given up.
     pub(super) fn complete(&self, state: &mut State, done: Done) {
-        let (attempt, current) = (done.attempt, state.member.attempt());
+        let (attempt, current) = (done.attempt, state.worker.attempt());
         let Some(run) =
             state.run.as_mut().filter(|run| run.attempt == attempt && current == Some(attempt))
         else {
@@ -211,7 +209,7 @@ impl Node {
         if let Some(checksum) = run.complete(done) {
             self.workspace.read().residual.seal_staged(attempt, checksum);
             failpoint::reach("staged", attempt.step);
-            state.member.contributed();
+            state.worker.contributed();
             self.die_soon_at("sent", attempt.step);
         }
         self.send_chunks(state);
@@ -240,7 +238,7 @@ impl Node {
         drop(workspace);
 
         let refusal = finished.refusal.clone();
-        let verdict = Verdict {
+        let result = ResultDigest {
             digest: digest(&(finished.digest, state_digest)),
             refused: refusal.is_some(),
         };
@@ -251,33 +249,34 @@ impl Node {
             shortest_wait_s: wait_s,
             longest_wait_s: wait_s,
             traffic: self.traffic(state),
-            ..report::summarize(&measures, state.member.position().step)
+            ..report::summarize(&measures, state.worker.position().step)
         };
-        let (number, routing) = (state.member.position().turn, &finished.routing);
-        let (ring, members) = (routing.record.ring, routing.names.clone());
-        let turn = Turn { number, ring, verdict, members, refusal, state_digest };
-        state.ready = Some(Ready { turn, finished, measures });
+        let (number, routing) = (state.worker.position().round, &finished.routing);
+        let (ring, members) = (routing.view.ring, routing.names.clone());
+        let round = Round { number, ring, result, members, refusal, state_digest };
+        state.ready = Some(Ready { round, finished, measures });
         self.timeline.mark(Activity::Ready);
-        state.member.ready(Vote { verdict, summary }, self.now());
+        state.worker.ready(Vote { result, summary }, self.now());
     }
 
     fn commit(&self, state: &mut State, Commit { attempt, summary, keep_history }: Commit) {
-        let Ready { turn, finished, measures } = state.ready.take().expect("only the ready commit");
-        assert_eq!((turn.ring, turn.number), (attempt.ring, attempt.turn));
+        let Ready { round, finished, measures } =
+            state.ready.take().expect("only the ready commit");
+        assert_eq!((round.ring, round.number), (attempt.ring, attempt.round));
         failpoint::reach("decided", attempt.step);
-        if turn.refusal.is_none() {
+        if round.refusal.is_none() {
             let mut workspace = self.workspace.write();
             workspace.residual.commit();
             workspace.codec.commit();
         }
         failpoint::reach("committed", attempt.step);
         self.timeline.mark(Activity::Commit);
-        state.donation.end_founding();
+        state.donation.end_bootstrap();
 
         if keep_history {
             let for_newcomer = summary.map_or(state.donation.is_wanted(), |all| all.keep_history);
             state.history.keep(
-                turn.clone(),
+                round.clone(),
                 &finished.results,
                 &finished.routing,
                 for_newcomer,
@@ -286,8 +285,8 @@ impl Node {
         } else {
             state.history.clear();
         }
-        let outcome = state.outcome.insert(Outcome { turn, measures, summary });
-        state.vitals.note(attempt.step, outcome, self.now());
+        let outcome = state.outcome.insert(Outcome { round, measures, summary });
+        state.recent_steps.note(attempt.step, outcome, self.now());
         if let Some(summary) = summary.filter(|summary| !summary.traffic.disturbed) {
             self.note_bottleneck(state, summary.bottleneck());
         }
@@ -301,18 +300,20 @@ impl Node {
         fault: Fault,
         now: Duration,
     ) {
-        if state.member.is_stopped() || state.member.neighbours().any(|w| w.incarnation == peer) {
+        if state.worker.is_stopped() || state.worker.neighbours().any(|w| w.incarnation == peer) {
             state.catch_up.lost_touch(peer, fault);
-            state.member.suspect(peer, fault, now);
+            state.worker.suspect(peer, fault, now);
         }
     }
 }
 
-/// When a cut heals, TCP resumes each link in its own time, and the last may run out of `patience`.
+/// When a partition heals, TCP resumes each link in its own time, and the last may run out of
+/// `heartbeat_timeout`.
 /// The ring sees only two members that have lost touch. One of them knows that it lost more.
-fn own_up_to_a_cut(State { member, links, .. }: &mut State, now: Duration) {
-    if member.is_at_a_cut() && links.lost_most_of(member.neighbours().map(|w| w.incarnation)) {
-        member.excuse(Reason::Cut, now);
+fn step_down_at_a_partition(State { worker, links, .. }: &mut State, now: Duration) {
+    if worker.is_at_a_partition() && links.lost_most_of(worker.neighbours().map(|w| w.incarnation))
+    {
+        worker.excuse(Reason::Partitioned, now);
     }
 }
 
@@ -326,7 +327,7 @@ impl Listen for Node {
     }
 
     fn on_message(&self, from: Incarnation, message: Message) {
-        self.update(|state, now| state.member.receive(from, message, now));
+        self.update(|state, now| state.worker.receive(from, message, now));
     }
 
     fn on_chunk(&self, from: Incarnation, frame: Frame) {

@@ -8,12 +8,12 @@ mod catch_up;
 mod compute;
 mod donation;
 mod drive;
-mod gift;
+mod handoff;
 mod inbox;
+mod metrics;
 mod probe;
 mod serve;
 mod slow_link;
-mod vitals;
 mod watch;
 
 use std::collections::VecDeque;
@@ -23,7 +23,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex, MutexGuard, RwLock};
 use ringsum_codec::{Layout, Measure};
-use ringsum_protocol::{Incarnation, Member, Position, Record, Summary, Worker, WriteOff};
+use ringsum_protocol::{Incarnation, Peer, Position, Summary, View, Worker, WriteOff};
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, Semaphore};
 use tokio_util::sync::CancellationToken;
@@ -32,31 +32,31 @@ pub use self::catch_up::Snapshot;
 use self::catch_up::{CatchUp, keep_up};
 use self::donation::Donation;
 use self::inbox::Inbox;
+use self::metrics::RecentSteps;
 use self::slow_link::SlowLink;
-use self::vitals::Vitals;
 use self::watch::Watch;
-use crate::call::Phone;
 use crate::config::Config;
 use crate::engine::{Finished, Routing, Run, Submission, Workspace};
 use crate::error::Error;
-use crate::history::{History, Turn};
+use crate::history::{History, Round};
+use crate::job_config::JobConfig;
 use crate::log::Level;
-use crate::net::{Door, Frame, Links, Pool, Visitor};
+use crate::net::{Acceptor, Frame, Inbound, Links, Pool};
 use crate::registry::Registry;
-use crate::terms::Terms;
+use crate::rpc::RpcClient;
 use crate::timeline::Timeline;
 
 pub struct Node {
     pub config: Config,
     pub layout: Layout,
-    /// Of our [`Terms`].
+    /// Of our [`JobConfig`].
     fingerprint: u64,
-    pub phone: Phone,
+    pub rpc: RpcClient,
     pub registry: Registry,
     pub bytes_sent: AtomicU64,
-    /// On errands, which are answers to calls, and probes.
-    pub errand_bytes_sent: AtomicU64,
-    /// Of chunks and errands.
+    /// Background traffic: responses to requests, and probes.
+    pub background_bytes_sent: AtomicU64,
+    /// Of chunks and background traffic.
     bytes_received: AtomicU64,
     pub timeline: Timeline,
     pub inbox: Inbox,
@@ -84,12 +84,12 @@ pub struct Node {
 }
 
 pub struct State {
-    pub member: Member,
+    pub worker: Worker,
     pub links: Links<Node>,
     /// Why we cannot go on. It is never cleared.
     pub failure: Option<Error>,
 
-    /// `None` while we have no seat.
+    /// `None` while we are not a member.
     pub routing: Option<Arc<Routing>>,
     pub settling: Settling,
     pub submission: Option<Submission>,
@@ -103,7 +103,7 @@ pub struct State {
     early_bytes: usize,
     /// The result that we have voted for.
     ready: Option<Ready>,
-    /// A turn that has committed, until the caller takes it.
+    /// A round that has committed, until the caller takes it.
     pub outcome: Option<Outcome>,
     /// The position that the caller has seen.
     pub seen: Position,
@@ -112,52 +112,52 @@ pub struct State {
     pub donation: Donation,
     pub history: History,
     /// We are leaving, or are being handed a residual, and so take no other.
-    pub refuses_gifts: bool,
+    pub refuses_handoffs: bool,
     pub write_offs: VecDeque<WriteOff>,
-    vitals: Vitals,
+    recent_steps: RecentSteps,
     pub slow_link: SlowLink,
     watch: Watch,
 }
 
 impl State {
-    /// Whether we have a seat, and all that the ring has committed.
-    pub fn is_level(&self) -> bool {
-        let caught_up = self.member.position().turn >= self.member.record().start.turn;
-        self.member.place().is_some() && caught_up && !self.catch_up.needs_snapshot
+    /// Whether we are a member, and have all that the ring has committed.
+    pub fn is_caught_up(&self) -> bool {
+        let caught_up = self.worker.position().round >= self.worker.view().start.round;
+        self.worker.rank().is_some() && caught_up && !self.catch_up.needs_snapshot
     }
 
     /// Takes the members' word that the ring has come this far without us.
     pub fn catch_up_to(&mut self, position: Position) -> Result<(), Error> {
-        if self.member.place().is_some() && position.turn > self.member.record().start.turn {
+        if self.worker.rank().is_some() && position.round > self.worker.view().start.round {
             let what = format!("claim to have reached step {} without a member", position.step);
             return Err(Error::contradiction(what));
         }
-        self.member.caught_up(position);
+        self.worker.caught_up(position);
         Ok(())
     }
 }
 
-/// How far the residual has been brought into line with the current record.
+/// How far the residual has been brought into line with the current view.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Settling {
-    /// `forget`: the record no longer lists us, so what we hold is void.
+    /// `forget`: the view no longer lists us, so what we hold is void.
     Due {
         forget: bool,
     },
     Underway,
-    /// An earlier life of ours is still a member, so the record cannot say yet.
+    /// An earlier life of ours is still a member, so the view cannot say yet.
     Unknown,
     Done,
 }
 
 struct Ready {
-    turn: Turn,
+    round: Round,
     finished: Finished,
     measures: Vec<Measure>,
 }
 
 pub struct Outcome {
-    pub turn: Turn,
+    pub round: Round,
     /// Of this worker's own part, by tensor.
     pub measures: Vec<Measure>,
     pub summary: Option<Summary>,
@@ -167,28 +167,29 @@ pub struct Outcome {
 pub struct Parts {
     pub config: Config,
     pub workspace: Workspace,
-    pub phone: Phone,
+    pub rpc: RpcClient,
     pub registry: Registry,
-    pub door: Door,
+    pub acceptor: Acceptor,
 }
 
 impl Node {
     /// Must be called inside the runtime that is to run its tasks.
-    pub fn start(parts: Parts, record: Arc<Record>, visitors: Vec<Visitor>) -> Arc<Self> {
-        let Parts { config, workspace, phone, registry, door } = parts;
+    pub fn start(parts: Parts, view: Arc<View>, inbound_links: Vec<Inbound>) -> Arc<Self> {
+        let Parts { config, workspace, rpc, registry, acceptor } = parts;
         let layout = workspace.codec.layout().clone();
-        let mut member =
-            Member::new(phone.identity.me.clone(), config.timing, record.clone(), Duration::ZERO);
-        let catch_up = CatchUp::new(&config, &record, member.place());
-        if member.place().is_some() {
-            member.caught_up(record.start);
+        let mut worker =
+            Worker::new(rpc.identity.me.clone(), config.timing, view.clone(), Duration::ZERO);
+        let catch_up = CatchUp::new(&config, &view, worker.rank());
+        if worker.rank().is_some() {
+            worker.caught_up(view.start);
         }
         let result_bytes = layout.message_len(0..layout.block_count(), config.codec.bits);
 
         let node = Arc::new_cyclic(|this: &Weak<Self>| {
-            let (identity, patience) = (phone.identity.clone(), config.timing.patience);
+            let (identity, heartbeat_timeout) =
+                (rpc.identity.clone(), config.timing.heartbeat_timeout);
             let state = State {
-                links: Links::new(identity, patience, this.clone(), Handle::current()),
+                links: Links::new(identity, heartbeat_timeout, this.clone(), Handle::current()),
                 failure: None,
                 routing: None,
                 settling: Settling::Unknown,
@@ -200,26 +201,26 @@ impl Node {
                 early_bytes: 0,
                 ready: None,
                 outcome: None,
-                seen: member.position(),
+                seen: worker.position(),
                 catch_up,
                 donation: Donation::default(),
                 history: History::new(result_bytes, config.history),
-                refuses_gifts: false,
+                refuses_handoffs: false,
                 write_offs: VecDeque::new(),
-                vitals: Vitals::default(),
+                recent_steps: RecentSteps::default(),
                 slow_link: SlowLink::default(),
                 watch: Watch::default(),
-                member,
+                worker,
             };
             Self {
                 compute_threads: compute::thread_count(&config, &layout),
-                fingerprint: Terms::of(&config).fingerprint(),
+                fingerprint: JobConfig::of(&config).fingerprint(),
                 config,
                 layout,
-                phone,
+                rpc,
                 registry,
                 bytes_sent: AtomicU64::new(0),
-                errand_bytes_sent: AtomicU64::new(0),
+                background_bytes_sent: AtomicU64::new(0),
                 bytes_received: AtomicU64::new(0),
                 timeline: Timeline::default(),
                 inbox: Inbox::default(),
@@ -240,19 +241,19 @@ impl Node {
         });
         node.start_computing();
         node.update(|state, _| {
-            for visitor in visitors {
-                state.links.accept(visitor.worker.incarnation, visitor.stream);
+            for inbound in inbound_links {
+                state.links.accept(inbound.worker.incarnation, inbound.stream);
             }
         });
-        node.spawn(|node| async move { node.serve(door).await });
+        node.spawn(|node| async move { node.serve(acceptor).await });
         node.spawn(|node| async move { node.keep_time().await });
         node.spawn(|node| async move { node.collect_tensors().await });
         node.spawn(|node| async move { keep_up(&node).await });
         node
     }
 
-    pub fn me(&self) -> &Worker {
-        &self.phone.identity.me
+    pub fn me(&self) -> &Peer {
+        &self.rpc.identity.me
     }
 
     pub fn now(&self) -> Duration {

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
 use futures_util::stream::{FuturesUnordered, StreamExt};
-use ringsum_protocol::{Record, Worker};
+use ringsum_protocol::{Peer, View};
 use ringsum_secure::{Stream, socket_of};
 use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
@@ -18,8 +18,8 @@ use tokio::time::{sleep, timeout};
 use tokio_util::io::{InspectReader, InspectWriter};
 
 use super::Node;
-use crate::call::{Answer, Ask, shuffled};
 use crate::net::Purpose;
+use crate::rpc::{Request, Response, shuffled};
 
 /// Together they have room to spare, even if one is slow and all are busy.
 const PARTNERS: usize = 3;
@@ -34,9 +34,9 @@ const LIMIT: Duration = Duration::from_secs(6);
 impl Node {
     /// Bits a second, in the slower direction. `None` if there is no telling.
     pub(super) async fn probe(&self) -> Option<f64> {
-        let record = self.state.lock().member.record().clone();
-        let partners = self.partners(&record).into_iter().take(PARTNERS + 1);
-        let dials = partners.map(|partner| self.phone.identity.dial(partner, Purpose::Flood));
+        let view = self.state.lock().worker.view().clone();
+        let partners = self.partners(&view).into_iter().take(PARTNERS + 1);
+        let dials = partners.map(|partner| self.rpc.identity.dial(partner, Purpose::Flood));
         // One is dialled in reserve, so that a lost packet or a paused partner holds nothing up.
         let opened = FuturesUnordered::from_iter(dials).filter_map(|dial| ready(dial.ok()));
         let streams: Vec<Stream> = opened.take(PARTNERS).collect().await;
@@ -56,10 +56,10 @@ impl Node {
 
     /// What a probe of some other member nearby comes to.
     pub(super) async fn usual_rate(&self) -> Option<f64> {
-        let record = self.state.lock().member.record().clone();
-        let other = *self.partners(&record).first()?;
-        match timeout(LIMIT, self.phone.ask(other, &Ask::Probe)).await {
-            Ok(Ok(Answer::Rate(rate))) => Some(rate),
+        let view = self.state.lock().worker.view().clone();
+        let other = *self.partners(&view).first()?;
+        match timeout(LIMIT, self.rpc.call(other, &Request::Probe)).await {
+            Ok(Ok(Response::Rate(rate))) => Some(rate),
             _ => None,
         }
     }
@@ -74,10 +74,11 @@ impl Node {
     }
 
     /// Counts what passes through a connection that is not one of the ring's.
-    pub(super) fn as_errand(&self, stream: Stream) -> impl AsyncRead + AsyncWrite + Unpin {
+    pub(super) fn as_background(&self, stream: Stream) -> impl AsyncRead + AsyncWrite + Unpin {
         let received =
             |bytes: &[u8]| _ = self.bytes_received.fetch_add(bytes.len() as u64, Relaxed);
-        let sent = |bytes: &[u8]| _ = self.errand_bytes_sent.fetch_add(bytes.len() as u64, Relaxed);
+        let sent =
+            |bytes: &[u8]| _ = self.background_bytes_sent.fetch_add(bytes.len() as u64, Relaxed);
         InspectWriter::new(InspectReader::new(stream, received), sent)
     }
 
@@ -85,7 +86,7 @@ impl Node {
     async fn flood(&self, stream: Stream) -> io::Result<u64> {
         // Hanging up then throws away what the kernel still holds.
         _ = SockRef::from(socket_of(&stream)).set_linger(Some(Duration::ZERO));
-        let (mut reader, mut writer) = tokio::io::split(self.as_errand(stream));
+        let (mut reader, mut writer) = tokio::io::split(self.as_background(stream));
         let (mut zeros, mut sink) = (tokio::io::repeat(0), tokio::io::sink());
         tokio::select! {
             ended = tokio::io::copy(&mut zeros, &mut writer) => ended,
@@ -94,10 +95,10 @@ impl Node {
     }
 
     /// Healthy members on other machines, in a random order but those of our rack first.
-    fn partners<'a>(&self, record: &'a Record) -> Vec<&'a Worker> {
+    fn partners<'a>(&self, view: &'a View) -> Vec<&'a Peer> {
         let me = self.me();
-        let slow = Vec::from_iter(record.members.iter().filter(|s| s.slow).map(|s| &s.worker));
-        let mut others = shuffled(record, me);
+        let slow = Vec::from_iter(view.members.iter().filter(|s| s.slow).map(|s| &s.worker));
+        let mut others = shuffled(view, me);
         others.retain(|other| other.address.ip() != me.address.ip() && !slow.contains(other));
         others.sort_by_key(|other| other.rack != me.rack);
         others
@@ -105,7 +106,7 @@ impl Node {
 
     /// `None` if this thread was kept from running for so long that the fault may be its own.
     async fn throughput(&self) -> Option<f64> {
-        let sent = || self.bytes_sent.load(Relaxed) + self.errand_bytes_sent.load(Relaxed);
+        let sent = || self.bytes_sent.load(Relaxed) + self.background_bytes_sent.load(Relaxed);
         let counts = || [sent(), self.bytes_received.load(Relaxed)];
         let (before, began, mut ticks) = (counts(), Instant::now(), 0);
         while began.elapsed() < WINDOW {

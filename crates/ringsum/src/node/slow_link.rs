@@ -2,14 +2,14 @@
 //!
 //! The ring's own traffic points at a flow that holds steps up, but cannot say which end is at
 //! fault, if either. So each end probes its link, and compares that with another member's. Only a
-//! worker itself ever concludes that it is slow, and it then asks to be left out.
+//! worker itself ever concludes that it is slow, and it then asks to be evicted.
 //!
 //! Workers that share a machine never do. Each would measure only its share of the link, and the
 //! ring gains nothing until all of them are out. They stay, and the status names their machine.
 
 use std::time::{Duration, Instant};
 
-use ringsum_protocol::{Flow, Reason, Request, RingId, Seat};
+use ringsum_protocol::{Flow, Member, Proposal, Reason, RingId};
 use tokio::time::sleep;
 
 use super::{Node, State};
@@ -31,7 +31,7 @@ const USUAL_RATE_KEPT: Duration = Duration::from_secs(60);
 pub struct SlowLink {
     /// The last bottleneck that anyone looked into. All members know it, so few probe at a time.
     inquiry: Option<(RingId, Instant, Flow)>,
-    /// Whether the last turn's bottleneck began or ended with us.
+    /// Whether the last round's bottleneck began or ended with us.
     implicated: bool,
     /// Set for as long as we hold our link to be slow.
     finding: Option<Finding>,
@@ -55,26 +55,26 @@ impl SlowLink {
 }
 
 impl Node {
-    /// Takes the bottleneck, if any, of a turn that has just committed.
+    /// Takes the bottleneck, if any, of a round that has just committed.
     pub(super) fn note_bottleneck(&self, state: &mut State, bottleneck: Option<Flow>) {
         let (Some(routing), link) = (&state.routing, &mut state.slow_link) else { return };
-        link.implicated = bottleneck.is_some_and(|f| [f.from, f.to].contains(&routing.place));
+        link.implicated = bottleneck.is_some_and(|f| [f.from, f.to].contains(&routing.rank));
         let Some(flow) = bottleneck else { return };
-        let record = &routing.record;
-        // A ring's first turn also waits for its connections to open.
-        if state.member.position().turn <= record.start.turn + 1 {
+        let view = &routing.view;
+        // A ring's first round also waits for its connections to open.
+        if state.worker.position().round <= view.start.round + 1 {
             return;
         }
-        let is_known = |place| record.members.get(place).is_none_or(|seat: &Seat| seat.slow);
+        let is_known = |rank| view.members.get(rank).is_none_or(|member: &Member| member.slow);
         let is_stale = link.inquiry.is_some_and(|(ring, at, last)| {
-            ring == record.ring && at.elapsed() < INQUIRE_EVERY && flow.busy_s < 2.0 * last.busy_s
+            ring == view.ring && at.elapsed() < INQUIRE_EVERY && flow.busy_s < 2.0 * last.busy_s
         });
         if is_known(flow.from) || is_known(flow.to) || is_stale {
             return;
         }
-        link.inquiry = Some((record.ring, Instant::now(), flow));
-        let is_here = |seat: &&Seat| seat.worker.address.ip() == self.me().address.ip();
-        let is_alone = record.members.iter().filter(is_here).count() == 1;
+        link.inquiry = Some((view.ring, Instant::now(), flow));
+        let is_here = |member: &&Member| member.worker.address.ip() == self.me().address.ip();
+        let is_alone = view.members.iter().filter(is_here).count() == 1;
         if link.implicated && is_alone && !link.is_slow() {
             self.spawn(|node| async move { node.inquire().await });
         }
@@ -103,16 +103,17 @@ impl Node {
         self.bear_slowness().await;
     }
 
-    /// Keeps our seat, if we have one, in line with our finding. With none, `keep_up` retests.
+    /// Keeps our membership, if we have one, in line with our finding. With none, `keep_up`
+    /// retests.
     async fn bear_slowness(&self) {
         loop {
             let (is_over, retest) = self.update(|state, now| {
-                let (slow, member) = (state.slow_link.is_slow(), &mut state.member);
-                let marked = member.place().map(|place| member.record().members[place].slow);
+                let (slow, worker) = (state.slow_link.is_slow(), &mut state.worker);
+                let marked = worker.rank().map(|rank| worker.view().members[rank].slow);
                 match (slow, marked) {
-                    (true, Some(false)) => member.excuse(Reason::Slow, now),
+                    (true, Some(false)) => worker.excuse(Reason::Slow, now),
                     (false, Some(true)) => {
-                        member.request(Request::Recovered { of: self.me().incarnation }, now)
+                        worker.propose(Proposal::Recovered { of: self.me().incarnation }, now)
                     }
                     _ => {}
                 }

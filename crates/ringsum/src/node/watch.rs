@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use ringsum_protocol::{Fault, Incarnation, Reason, Record, Request};
+use ringsum_protocol::{Fault, Incarnation, Proposal, Reason, View};
 
 use super::{Node, State};
 use crate::log::{Level, some_of};
@@ -16,7 +16,7 @@ const WRITE_OFFS_KEPT: usize = 4096;
 
 #[derive(Default)]
 pub struct Watch {
-    last_record: Option<Arc<Record>>,
+    last_view: Option<Arc<View>>,
     absent_since: HashMap<Incarnation, Instant>,
     stopped_since: Option<Duration>,
     complained: Option<Instant>,
@@ -29,7 +29,7 @@ impl Watch {
         now - *self.stopped_since.get_or_insert(now)
     }
 
-    /// Whether to tell a store that has lost the record, once more, where newcomers can find us.
+    /// Whether to tell a store that has lost the view, once more, where newcomers can find us.
     pub fn should_advertise(&mut self) -> bool {
         is_due(&mut self.advertised, ADVERTISE_EVERY)
     }
@@ -47,19 +47,19 @@ impl Node {
     pub(super) async fn keep_time(&self) {
         loop {
             let (interval, stopped) = self.update(|state, now| {
-                let member = &state.member;
+                let worker = &state.worker;
                 let silent =
-                    state.links.look(|peer| member.neighbours().any(|w| w.incarnation == peer));
+                    state.links.look(|peer| worker.neighbours().any(|w| w.incarnation == peer));
                 for peer in silent {
                     self.suspect(state, peer, Fault::Silent, now);
                 }
-                state.links.quiet().for_each(|peer| state.member.miss(peer));
+                state.links.quiet().for_each(|peer| state.worker.miss(peer));
                 self.complain(state);
                 self.write_off_the_long_absent(state, now);
                 state.donation.expire();
                 (
-                    state.member.tick_interval().min(state.links.look_interval()),
-                    state.member.is_stopped(),
+                    state.worker.tick_interval().min(state.links.look_interval()),
+                    state.worker.is_stopped(),
                 )
             });
             tokio::select! {
@@ -70,10 +70,11 @@ impl Node {
     }
 
     fn complain(&self, state: &mut State) {
-        let (step, awaited) = (state.member.position().step, state.member.awaited());
-        let silent = state.member.silent();
-        let complaint = match state.member.blocked() {
-            // At the end of a job the others close while we may still be busy, and that is no trouble.
+        let (step, awaited) = (state.worker.position().step, state.worker.awaited());
+        let silent = state.worker.silent();
+        let complaint = match state.worker.blocked() {
+            // At the end of a job the others close while we may still be busy, and that is no
+            // trouble.
             Some(_) if state.submission.is_none() => return,
             Some(blocked) => format!("step {step} cannot go on: {blocked}"),
             None if !silent.is_empty() => {
@@ -88,51 +89,52 @@ impl Node {
     }
 
     fn write_off_the_long_absent(&self, state: &mut State, now: Duration) {
-        if state.member.place() != Some(0) {
+        if state.worker.rank() != Some(0) {
             return;
         }
         for (&of, since) in &state.watch.absent_since {
             if since.elapsed() >= self.config.write_off_after {
-                state.member.request(Request::WriteOff { of }, now);
+                state.worker.propose(Proposal::WriteOff { of }, now);
             }
         }
     }
 
-    /// Notes a new record, and logs what is new in it.
-    pub(super) fn announce_ring(&self, state: &mut State, record: &Arc<Record>) {
+    /// Notes a new view, and logs what is new in it.
+    pub(super) fn announce_ring(&self, state: &mut State, view: &Arc<View>) {
         let watch = &mut state.watch;
-        let last = watch.last_record.replace(record.clone());
+        let last = watch.last_view.replace(view.clone());
         watch.stopped_since = None;
 
         let mut since = std::mem::take(&mut watch.absent_since);
-        let mut left_out = Vec::<(Reason, Vec<&str>)>::new();
-        for absentee in &record.absent {
+        let mut evicted = Vec::<(Reason, Vec<&str>)>::new();
+        for absentee in &view.absent {
             let (worker, reason) = (&absentee.worker, absentee.reason);
             let known = since.remove(&worker.incarnation);
             watch.absent_since.insert(worker.incarnation, known.unwrap_or_else(Instant::now));
-            match left_out.iter_mut().find(|(same, _)| *same == reason) {
+            match evicted.iter_mut().find(|(same, _)| *same == reason) {
                 _ if known.is_some() => {}
                 Some((_, names)) => names.push(&worker.name),
-                None => left_out.push((reason, vec![&worker.name])),
+                None => evicted.push((reason, vec![&worker.name])),
             }
         }
-        let (number, members, step) = (record.ring.number, record.members.len(), record.start.step);
+        let (number, members, step) = (view.ring.number, view.members.len(), view.start.step);
         self.say(Level::Info, format!("ring {number} has {members} members from step {step}"));
-        for (reason, names) in left_out.into_iter().filter(|_| last.is_some()) {
+        for (reason, names) in evicted.into_iter().filter(|_| last.is_some()) {
             self.say(
                 Level::Warning,
-                format!("{} left out from step {step}: {reason}", some_of(&names)),
+                format!("{} evicted from step {step}: {reason}", some_of(&names)),
             );
         }
 
-        let slow = record.members.iter().filter(|seat| seat.slow).map(|seat| &seat.worker.name);
+        let slow =
+            view.members.iter().filter(|member| member.slow).map(|member| &member.worker.name);
         if let slow @ [_, ..] = &Vec::from_iter(slow)[..] {
             let line = "its link is slow, but min_workers needs it, so it stays and relays nothing";
             self.say(Level::Warning, format!("{} holds the ring up: {line}", some_of(slow)));
         }
 
         let known_up_to = last.as_ref().map_or(0, |last| last.ring.number);
-        for lost in record.write_offs.iter().filter(|lost| lost.ring > known_up_to) {
+        for lost in view.write_offs.iter().filter(|lost| lost.ring > known_up_to) {
             if last.is_some() || lost.ring == number {
                 let (worker, norm, step) = (&lost.worker, lost.norm, lost.step);
                 let line = format!(

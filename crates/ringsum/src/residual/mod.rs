@@ -1,7 +1,8 @@
 //! A worker's residual: the version that counts, and the one that is being staged beside it.
 //!
 //! A step can commit with the contribution of a worker that has just died, so a worker cannot know
-//! by itself which of the two counts. Both are kept, sealed with their accounts, and the record says.
+//! by itself which of the two counts. Both are kept, sealed with their residual versions, and the
+//! view says.
 
 mod slot;
 
@@ -11,7 +12,7 @@ use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::PathBuf;
 
 use ringsum_codec::Codec;
-use ringsum_protocol::{Account, Attempt};
+use ringsum_protocol::{Attempt, ResidualVersion};
 
 pub use self::slot::{Home, Slot, Stamp};
 use crate::config::Config;
@@ -19,7 +20,7 @@ use crate::encoding::digest;
 use crate::floats::Floats;
 use crate::log::Level;
 
-pub const GIFT: &str = "gift";
+pub const HANDOFF: &str = "handoff";
 
 pub struct Residual {
     pub home: Home,
@@ -27,7 +28,7 @@ pub struct Residual {
     /// The slot that counts. `None` if neither does, which stands for zero.
     current: Option<usize>,
     /// A leaving worker's residual, stamped with its tag.
-    gift: Option<Slot>,
+    handoff: Option<Slot>,
 }
 
 impl Residual {
@@ -64,8 +65,9 @@ impl Residual {
                 first.remove();
             }
         })?;
-        let gift = home.path(GIFT).filter(|path| path.exists()).map(|_| open(GIFT)).transpose()?;
-        Ok(Self { slots: [first, second], current: None, gift, home })
+        let handoff =
+            home.path(HANDOFF).filter(|path| path.exists()).map(|_| open(HANDOFF)).transpose()?;
+        Ok(Self { slots: [first, second], current: None, handoff, home })
     }
 
     /// The versions that we could produce, the latest known to have committed first. If none is
@@ -75,20 +77,21 @@ impl Residual {
             self.slots.iter_mut().filter_map(|slot| Some((slot.is_committed(), slot.stamp()?))),
         );
         held.sort_by_key(|(committed, stamp)| {
-            std::cmp::Reverse((*committed, stamp.account.counted))
+            std::cmp::Reverse((*committed, stamp.version.counted))
         });
         let mut stamps = Vec::from_iter(held.iter().map(|(_, stamp)| *stamp));
         if let Some((false, stamp)) = held.first() {
-            stamps.insert(0, Stamp { account: Account::default(), ..*stamp });
+            stamps.insert(0, Stamp { version: ResidualVersion::default(), ..*stamp });
         }
-        let with_gift = Vec::from_iter(stamps.iter().filter_map(|&stamp| self.with_gift(stamp)));
-        stamps.extend(with_gift);
+        let with_handoff =
+            Vec::from_iter(stamps.iter().filter_map(|&stamp| self.with_handoff(stamp)));
+        stamps.extend(with_handoff);
         stamps
     }
 
-    fn with_gift(&self, Stamp { run, account }: Stamp) -> Option<Stamp> {
-        let gift = self.gift.as_ref()?.stamp().filter(|gift| gift.run == run)?;
-        Some(Stamp { run, account: account.with_gift(gift.account.gifts) })
+    fn with_handoff(&self, Stamp { run, version }: Stamp) -> Option<Stamp> {
+        let handoff = self.handoff.as_ref()?.stamp().filter(|handoff| handoff.run == run)?;
+        Some(Stamp { run, version: version.with_handoff(handoff.version.handoffs) })
     }
 
     /// The last step and the norm of a residual that a run other than `run` has left here.
@@ -96,40 +99,40 @@ impl Residual {
         let latest = self.holdings().first().copied().filter(|stamp| stamp.run != run)?;
         let slot = self.slots.iter_mut().find(|slot| slot.stamp() == Some(latest))?;
         let energy: f64 = slot.values_mut().iter().map(|&value| f64::from(value).powi(2)).sum();
-        Some((latest.account.counted?.step, energy.sqrt()))
+        Some((latest.version.counted?.step, energy.sqrt()))
     }
 
-    /// Makes the version that the record names the current one. Returns whether we had it.
+    /// Makes the version that the view names the current one. Returns whether we had it.
     ///
-    /// Nothing is erased until we are `seated`, since an outsider's record may be out of date.
-    pub fn settle(&mut self, wanted: Stamp, seated: bool, codec: &Codec) -> io::Result<bool> {
+    /// Nothing is erased until we are `admitted`, since an outsider's view may be out of date.
+    pub fn settle(&mut self, wanted: Stamp, admitted: bool, codec: &Codec) -> io::Result<bool> {
         let find = |matches: &dyn Fn(Stamp) -> bool| {
             (0..2).find(|&slot| self.slots[slot].stamp().is_some_and(matches))
         };
-        let (exact, before_gift) =
-            (find(&|s| s == wanted), find(&|s| self.with_gift(s) == Some(wanted)));
-        self.current = exact.or(before_gift);
-        if seated {
-            self.slots.iter_mut().chain(&mut self.gift).try_for_each(Slot::publish)?;
+        let (exact, before_handoff) =
+            (find(&|s| s == wanted), find(&|s| self.with_handoff(s) == Some(wanted)));
+        self.current = exact.or(before_handoff);
+        if admitted {
+            self.slots.iter_mut().chain(&mut self.handoff).try_for_each(Slot::publish)?;
         }
-        match (exact, before_gift) {
+        match (exact, before_handoff) {
             (Some(slot), _) => self.slots[slot].mark_committed(),
             (None, Some(_)) => {
-                let mut gift = self.gift.take().expect("with_gift found it");
+                let mut handoff = self.handoff.take().expect("with_handoff found it");
                 self.rewrite(wanted, codec, |new, old| {
                     let sums =
-                        old.iter().zip(gift.values_mut()).map(|(ours, theirs)| ours + *theirs);
+                        old.iter().zip(handoff.values_mut()).map(|(ours, theirs)| ours + *theirs);
                     new.iter_mut().zip(sums).for_each(|(new, sum)| *new = sum);
                 });
-                gift.remove();
+                handoff.remove();
             }
-            (None, None) if seated => {
+            (None, None) if admitted => {
                 self.forget();
                 self.rewrite(wanted, codec, |new, _| new.fill(0.0));
             }
             (None, None) => {}
         }
-        Ok(exact.or(before_gift).is_some())
+        Ok(exact.or(before_handoff).is_some())
     }
 
     /// Our residual has been handed over or written off, and must never count again.
@@ -138,9 +141,9 @@ impl Residual {
         self.current = None;
     }
 
-    /// Replaces the values, from a checkpoint, and keeps the account.
+    /// Replaces the values, from a checkpoint, and keeps the residual version.
     pub fn replace(&mut self, run: u64, codec: &Codec, fill: impl FnOnce(&mut [f32])) {
-        let stamp = self.stamp().unwrap_or(Stamp { run, account: Account::default() });
+        let stamp = self.stamp().unwrap_or(Stamp { run, version: ResidualVersion::default() });
         self.rewrite(stamp, codec, |new, _| fill(new));
         let replaced = self.spare();
         self.slots[replaced].unseal();
@@ -157,9 +160,9 @@ impl Residual {
         self.commit();
     }
 
-    /// Puts away the last gift, to make room for another, or takes one in.
-    pub fn hold_gift(&mut self, gift: Option<Slot>) {
-        if let Some(old) = std::mem::replace(&mut self.gift, gift) {
+    /// Puts away the last handoff, to make room for another, or takes one in.
+    pub fn hold_handoff(&mut self, handoff: Option<Slot>) {
+        if let Some(old) = std::mem::replace(&mut self.handoff, handoff) {
             old.remove();
         }
     }
@@ -186,8 +189,8 @@ impl Residual {
 
     /// Every piece is staged. From now on `attempt` may commit without our knowledge.
     pub fn seal_staged(&self, attempt: Attempt, checksum: u64) {
-        let Stamp { run, account } = self.stamp().expect("a member's residual is settled");
-        let stamp = Stamp { run, account: Account { counted: Some(attempt), ..account } };
+        let Stamp { run, version } = self.stamp().expect("a member's residual is settled");
+        let stamp = Stamp { run, version: ResidualVersion { counted: Some(attempt), ..version } };
         self.slots[self.spare()].seal(stamp, checksum);
     }
 
@@ -199,12 +202,12 @@ impl Residual {
     }
 
     pub fn remove_files(&self) {
-        self.slots.iter().chain(&self.gift).for_each(Slot::remove);
+        self.slots.iter().chain(&self.handoff).for_each(Slot::remove);
     }
 
     /// Lets the next worker of this name use the files in place.
     pub fn unlock_files(&self) {
-        self.slots.iter().chain(&self.gift).for_each(Slot::unlock);
+        self.slots.iter().chain(&self.handoff).for_each(Slot::unlock);
     }
 
     fn spare(&self) -> usize {

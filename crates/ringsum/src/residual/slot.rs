@@ -1,7 +1,8 @@
 //! One version of a residual: a mapped file, with a seal that says which version it is.
 //!
-//! Writing to the mapping is all that it takes to outlive the process. Nothing is synced, so after a
-//! power loss the file may be old or torn: the seal covers the values, and such a file is not used.
+//! Writing to the mapping is all that it takes to outlive the process. Nothing is synced, so after
+//! a power loss the file may be old or torn: the seal covers the values, and such a file is not
+//! used.
 
 use std::fs::{self, File, TryLockError};
 use std::io;
@@ -9,7 +10,7 @@ use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 use parking_lot::Mutex;
-use ringsum_protocol::Account;
+use ringsum_protocol::ResidualVersion;
 use serde::{Deserialize, Serialize};
 
 use crate::encoding::{digest, encode};
@@ -24,7 +25,7 @@ const COMMITTED_AT: usize = SEAL_FLOATS - 1;
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Stamp {
     pub run: u64,
-    pub account: Account,
+    pub version: ResidualVersion,
 }
 
 /// Whose files these are, and where.

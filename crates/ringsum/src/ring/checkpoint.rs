@@ -33,7 +33,7 @@ impl Ring {
         caller: &mut dyn Caller,
     ) -> Result<(), Error> {
         self.withdraw(&mut self.node.state.lock());
-        let run = self.node.state.lock().member.record().run;
+        let run = self.node.state.lock().worker.view().run;
         let (mut workspace, step) = self.settled_workspace(caller, true)?;
         if let Some(codec) = codec {
             workspace.load_state(step, codec).map_err(Error::Failed)?;
@@ -53,11 +53,11 @@ impl Ring {
             if to_write && let Some(failure) = &state.failure {
                 return Some(Err(failure.clone()));
             }
-            if to_write && (state.member.in_doubt() || state.outcome.is_some()) {
+            if to_write && (state.worker.in_doubt() || state.outcome.is_some()) {
                 let why = "the last step's outcome must be fetched first, with catch_up()";
                 return Some(Err(Error::OutcomeUnknown(why.to_owned())));
             }
-            let step = state.member.position().step;
+            let step = state.worker.position().step;
             (state.settling == Settling::Done).then(|| Ok((self.node.workspace.write(), step)))
         })
     }

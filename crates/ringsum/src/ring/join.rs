@@ -1,23 +1,23 @@
-//! Starting a worker: its memory, its threads, its door, and its way into the job.
+//! Starting a worker: its memory, its threads, its acceptor, and its way into the job.
 
 use std::io;
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use ringsum_protocol::{Incarnation, Worker};
+use ringsum_protocol::{Incarnation, Peer};
 use ringsum_secure::{Listener, random};
 
 use super::{Caller, Model, POLL_EVERY, Ring};
-use crate::call::Phone;
 use crate::config::Config;
 use crate::descriptors;
 use crate::engine::Workspace;
 use crate::error::Error;
-use crate::lobby::find_job;
-use crate::net::{Door, Identity};
+use crate::net::{Acceptor, Identity};
 use crate::node::{Node, Parts, Settling};
 use crate::registry::Registry;
+use crate::rendezvous::find_job;
+use crate::rpc::RpcClient;
 
 /// Above this many values, sending and receiving each need a thread to fill a fast link.
 const TWO_NETWORK_THREADS_ABOVE: usize = 1 << 28;
@@ -59,8 +59,8 @@ impl Ring {
         let sums = workspace.sums.clone();
         let start = async {
             let mut parts = open(config, workspace, deadline).await?;
-            let (record, visitors) = find_job(&mut parts, deadline).await?;
-            Ok(Node::start(parts, record, visitors))
+            let (view, inbound_links) = find_job(&mut parts, deadline).await?;
+            Ok(Node::start(parts, view, inbound_links))
         };
         let interrupt = async {
             loop {
@@ -78,9 +78,9 @@ impl Ring {
 
     fn wait_for_state(&self, deadline: Instant, caller: &mut dyn Caller) -> Result<(), Error> {
         let config = &self.node.config;
-        let (first, place) = {
+        let (first, rank) = {
             let state = self.node.state.lock();
-            (state.member.record().clone(), state.member.place())
+            (state.worker.view().clone(), state.worker.rank())
         };
         self.wait(caller, Model::AtRest, |state| {
             if !state.catch_up.needs_snapshot && state.settling == Settling::Done {
@@ -89,27 +89,27 @@ impl Ring {
             (Instant::now() >= deadline)
                 .then(|| Err(config.join_timed_out(state.trouble().as_deref().unwrap_or(NO_DONOR))))
         })?;
-        match place.filter(|_| config.same_start && first.members.len() > 1) {
-            Some(place) => self.pass_model_on(first.members.len(), place, caller),
+        match rank.filter(|_| config.same_start && first.members.len() > 1) {
+            Some(rank) => self.pass_model_on(first.members.len(), rank, caller),
             None => Ok(()),
         }
     }
 
-    /// The first model spreads down a binary tree. A founder stays for its children, in case its
-    /// script is about to end, but not for one that has found it slow and asked another.
+    /// The first model spreads down a binary tree. A first member stays for its children, in case
+    /// its script is about to end, but not for one that has found it slow and asked another.
     fn pass_model_on(
         &self,
-        founders: usize,
-        place: usize,
+        first_members: usize,
+        rank: usize,
         caller: &mut dyn Caller,
     ) -> Result<(), Error> {
         let mut state = self.node.state.lock();
-        while !state.donation.keep_for_founders() {
+        while !state.donation.keep_for_first_members() {
             self.save_model(&mut state, caller)?;
         }
         drop(state);
 
-        let children = founders.saturating_sub(2 * place + 1).min(2);
+        let children = first_members.saturating_sub(2 * rank + 1).min(2);
         self.wait(caller, Model::AtRest, |state| {
             let donation = &state.donation;
             (donation.given >= children || !donation.is_being_fetched()).then_some(Ok(()))
@@ -162,9 +162,9 @@ async fn open(config: &Config, workspace: Workspace, deadline: Instant) -> Resul
     let identity = Identity {
         job: config.job.clone(),
         secret: config.secret.clone(),
-        me: Worker { name, rack, address, incarnation: Incarnation(random()) },
+        me: Peer { name, rack, address, incarnation: Incarnation(random()) },
         dial_timeout: config.dial_timeout(),
     };
-    let (door, phone) = (Door::new(listener, identity.clone()), Phone::new(identity));
-    Ok(Parts { config: config.clone(), workspace, phone, registry, door })
+    let (acceptor, rpc) = (Acceptor::new(listener, identity.clone()), RpcClient::new(identity));
+    Ok(Parts { config: config.clone(), workspace, rpc, registry, acceptor })
 }

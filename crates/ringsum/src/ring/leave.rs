@@ -1,23 +1,23 @@
 //! Going while the job goes on.
 //!
-//! The residual is copied to a member, which then asks for a record that says so. Until that record
+//! The residual is copied to a member, which then asks for a view that says so. Until that view
 //! exists the copy is nothing, and once it does our own is, so it can never count twice.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use ringsum_protocol::{Account, Worker};
+use ringsum_protocol::{Peer, ResidualVersion};
 use serde_bytes::ByteBuf;
 
 use super::wait_limit::WaitLimit;
 use super::{Caller, Model, POLL_EVERY, Ring};
-use crate::call::{Answer, Ask, shuffled};
 use crate::error::Error;
 use crate::net::BULK_BYTES;
 use crate::node::{Node, Settling};
+use crate::rpc::{Request, Response, shuffled};
 
-/// How long an heir has to get its record written, before another is tried.
-const HEIR_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long a recipient has to get its view written, before another is tried.
+const RECIPIENT_TIMEOUT: Duration = Duration::from_secs(5);
 
 impl Ring {
     /// Hands the residual to a member that stays, and ends this worker. After an error it has not
@@ -27,11 +27,11 @@ impl Ring {
         self.withdraw(&mut node.state.lock());
         let mut limit = WaitLimit::new(&self.node.config);
         self.wait(caller, Model::Unknown, |state| {
-            // Once a record has passed our turn, it names the residual that counts.
-            let passed = state.member.position().turn < state.member.record().start.turn;
-            match state.may_move_residual() && (passed || !state.member.in_doubt()) {
+            // Once a view has passed our round, it names the residual that counts.
+            let passed = state.worker.position().round < state.worker.view().start.round;
+            match state.may_move_residual() && (passed || !state.worker.in_doubt()) {
                 true => {
-                    state.refuses_gifts = true;
+                    state.refuses_handoffs = true;
                     Some(Ok(()))
                 }
                 false => limit.reached(state).map(Err),
@@ -41,8 +41,8 @@ impl Ring {
         let runtime = self.runtime.lock().as_ref().map(|runtime| runtime.handle().clone());
         let offering = runtime.ok_or(Error::Closed)?.spawn(offer_residual(node.clone()));
         let left = self.wait(caller, Model::Unknown, |state| {
-            let record = state.member.record();
-            match record.find(&node.me().name) {
+            let view = state.worker.view();
+            match view.find(&node.me().name) {
                 None if state.settling == Settling::Done => Some(Ok(())),
                 _ if offering.is_finished() => {
                     let why = "no member stays to take this worker's residual; if the job is \
@@ -53,7 +53,7 @@ impl Ring {
             }
         });
         offering.abort();
-        node.state.lock().refuses_gifts = false;
+        node.state.lock().refuses_handoffs = false;
         left.inspect(|()| self.close())
     }
 }
@@ -62,15 +62,15 @@ impl Ring {
 async fn offer_residual(node: Arc<Node>) {
     let mut taken = Instant::now();
     while taken.elapsed() < 2 * node.config.refuse_after() {
-        let record = node.state.lock().member.record().clone();
+        let view = node.state.lock().worker.view().clone();
         let stamp = node.workspace.try_read().and_then(|workspace| workspace.residual.stamp());
-        let heirs = shuffled(&record, node.me());
-        match (heirs.first(), stamp) {
+        let recipients = shuffled(&view, node.me());
+        match (recipients.first(), stamp) {
             (None, _) => return,
-            (Some(heir), Some(stamp))
-                if send_residual(&node, heir, stamp.account).await.is_some() =>
+            (Some(recipient), Some(stamp))
+                if send_residual(&node, recipient, stamp.version).await.is_some() =>
             {
-                _ = tokio::time::timeout(HEIR_TIMEOUT, left_out(&node, heir)).await;
+                _ = tokio::time::timeout(RECIPIENT_TIMEOUT, evicted(&node, recipient)).await;
                 taken = Instant::now();
             }
             _ => tokio::time::sleep(Duration::from_millis(50)).await,
@@ -78,25 +78,25 @@ async fn offer_residual(node: Arc<Node>) {
     }
 }
 
-/// The ring waits for a member that is leaving, so a dead heir must not be waited for.
-async fn left_out(node: &Node, heir: &Worker) {
-    while node.state.lock().member.record().place_of(heir.incarnation).is_some() {
+/// The ring waits for a member that is leaving, so a dead recipient must not be waited for.
+async fn evicted(node: &Node, recipient: &Peer) {
+    while node.state.lock().worker.view().rank_of(recipient.incarnation).is_some() {
         tokio::time::sleep(POLL_EVERY).await;
     }
 }
 
-async fn send_residual(node: &Node, heir: &Worker, account: Account) -> Option<()> {
+async fn send_residual(node: &Node, recipient: &Peer, version: ResidualVersion) -> Option<()> {
     let total = 4 * node.layout.buffer_len();
     for offset in (0..total.max(1)).step_by(BULK_BYTES) {
         let bytes = {
             let residual = &node.workspace.read().residual;
             let values = residual
                 .values()
-                .filter(|_| residual.stamp().is_some_and(|s| s.account == account))?;
+                .filter(|_| residual.stamp().is_some_and(|s| s.version == version))?;
             ByteBuf::from(&bytemuck::cast_slice(values)[offset..total.min(offset + BULK_BYTES)])
         };
-        let Answer::Done =
-            node.phone.ask(heir, &Ask::Gift { account, offset, bytes }).await.ok()?
+        let Response::Done =
+            node.rpc.call(recipient, &Request::Handoff { version, offset, bytes }).await.ok()?
         else {
             return None;
         };

@@ -72,15 +72,15 @@ impl Ring {
     /// Committed steps that the caller has yet to be given, as far as we know.
     pub fn behind(&self) -> u64 {
         let state = self.node.state.lock();
-        state.catch_up.target.max(state.member.position()).step.saturating_sub(state.seen.step)
+        state.catch_up.target.max(state.worker.position()).step.saturating_sub(state.seen.step)
     }
 
     pub fn members(&self) -> Vec<String> {
-        let record = self.node.state.lock().member.record().clone();
-        record.members.iter().map(|seat| seat.worker.name.clone()).collect()
+        let view = self.node.state.lock().worker.view().clone();
+        view.members.iter().map(|member| member.worker.name.clone()).collect()
     }
 
-    /// The schedule in use. `None` while we have no seat.
+    /// The schedule in use. `None` while we are not a member.
     pub fn schedule(&self) -> Option<Schedule> {
         self.node.state.lock().routing.as_ref().map(|routing| routing.schedule)
     }
@@ -101,7 +101,7 @@ impl Ring {
     /// Ends this worker, and gives up its residual. A worker that has failed keeps it for the next.
     pub fn close(&self) {
         let healthy = self.node.update(|state, now| {
-            state.member.excuse(Reason::Closed, now);
+            state.worker.excuse(Reason::Closed, now);
             state.failure.is_none()
         });
         self.end(|residual| {

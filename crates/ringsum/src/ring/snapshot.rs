@@ -27,7 +27,7 @@ impl Ring {
         state.donation.is_saving = true;
         let model = MutexGuard::unlocked(state, || caller.save_state());
         (state.donation.is_saving, state.donation.awaits_model) = (false, false);
-        let ring = state.member.record().ring;
+        let ring = state.worker.view().ring;
         state.donation.offer(ring, position, codec, model.map_err(Error::Caller)?);
         Ok(())
     }
@@ -54,11 +54,11 @@ impl Ring {
             .inspect_err(|error| self.node.fail(state, error.clone()))?;
         (state.seen, state.outcome) = (snapshot.position, None);
         state.catch_up.note_loaded(snapshot.position);
-        // A founder passes on what it was given, and so need not save it again.
-        if state.member.place().is_some()
+        // A first member passes on what it was given, and so need not save it again.
+        if state.worker.rank().is_some()
             && let Some(Snapshot { position, model, codec }) = Arc::into_inner(snapshot)
         {
-            let ring = state.member.record().ring;
+            let ring = state.worker.view().ring;
             state.donation.offer(ring, position, codec, model);
         }
         self.node.lagging.notify_one();
@@ -68,11 +68,11 @@ impl Ring {
 }
 
 impl State {
-    /// The caller's model must be that of the ring's next turn, and our vote on that turn, which
+    /// The caller's model must be that of the ring's next round, and our vote on that round, which
     /// asks the ring to keep it for the newcomer, must be still to come.
     fn may_donate(&self) -> bool {
-        let in_time = !self.member.in_doubt() || self.member.is_stopped();
-        self.donation.awaits_model && self.is_level() && self.outcome.is_none() && in_time
+        let in_time = !self.worker.in_doubt() || self.worker.is_stopped();
+        self.donation.awaits_model && self.is_caught_up() && self.outcome.is_none() && in_time
     }
 
     pub(super) fn needs_model(&self) -> bool {

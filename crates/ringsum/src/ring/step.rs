@@ -1,6 +1,6 @@
-//! One turn, as the caller sees it: handing in tensors, and being given the next turn's outcome.
+//! One round, as the caller sees it: handing in tensors, and being given the next round's outcome.
 //!
-//! Every call gives the very next turn, whether it commits now, committed while the caller was
+//! Every call gives the very next round, whether it commits now, committed while the caller was
 //! interrupted, or is replayed. So the caller's model is always that of `State::seen`.
 
 use std::sync::Arc;
@@ -32,7 +32,7 @@ impl Ring {
         }
         self.withdraw(&mut state);
         self.donate_model(&mut state, caller)?;
-        state.submission = Some(Submission::new(state.seen.turn, self.layout().tensors().len()));
+        state.submission = Some(Submission::new(state.seen.round, self.layout().tensors().len()));
         self.node.follow_up(&mut state);
         Ok(())
     }
@@ -43,7 +43,7 @@ impl Ring {
         self.node.inbox.put(tensor, gradient);
     }
 
-    /// A whole turn, for a caller that has all its tensors.
+    /// A whole round, for a caller that has all its tensors.
     pub fn allreduce(
         &self,
         gradients: Vec<(usize, Gradient)>,
@@ -64,7 +64,7 @@ impl Ring {
         self.node.timeline.mark(Activity::Add { tensor });
     }
 
-    /// Makes this turn a refusal on every member. `reason` follows "tensor T of worker W".
+    /// Makes this round a refusal on every member. `reason` follows "tensor T of worker W".
     pub fn refuse(&self, tensor: String, reason: String) {
         let refusal =
             Refusal { overflow: false, worker: self.node.config.name.clone(), tensor, reason };
@@ -73,7 +73,7 @@ impl Ring {
         }
     }
 
-    /// Waits for the next turn's outcome.
+    /// Waits for the next round's outcome.
     pub fn finish(&self, caller: &mut dyn Caller) -> Result<Step, Error> {
         let began = Instant::now();
         self.node.timeline.mark(Activity::Finish);
@@ -82,17 +82,17 @@ impl Ring {
             let Some(submission) = &mut state.submission else { return };
             submission.finished = Some(began);
             state.run.iter_mut().for_each(|run| run.seal());
-            if submission.turn == state.member.position().turn {
-                state.member.hand_in(now);
+            if submission.round == state.worker.position().round {
+                state.worker.hand_in(now);
             }
         });
         let mut limit = WaitLimit::new(&self.node.config);
         let step = self.wait(caller, Model::AtRest, |state| {
-            self.next_turn(state).or_else(|| match &state.submission {
+            self.next_round(state).or_else(|| match &state.submission {
                 _ if state.failure.is_some() => None,
                 Some(_) => limit.reached(state).map(Err),
                 // A model has been loaded. Any other error would invite the same gradient again.
-                None => (state.is_level() || limit.reached(state).is_some())
+                None => (state.is_caught_up() || limit.reached(state).is_some())
                     .then_some(Err(Error::StaleGradient)),
             })
         });
@@ -100,14 +100,15 @@ impl Ring {
         step
     }
 
-    /// The next turn that was committed without the caller, or `None` once we are level and seated.
+    /// The next round that was committed without the caller, or `None` once we are caught up and
+    /// admitted.
     pub fn next_missed(&self, caller: &mut dyn Caller) -> Result<Option<Step>, Error> {
         self.withdraw(&mut self.node.state.lock());
         let mut limit = WaitLimit::new(&self.node.config);
-        self.wait(caller, Model::AtRest, |state| match self.next_turn(state) {
+        self.wait(caller, Model::AtRest, |state| match self.next_round(state) {
             Some(step) => Some(step.map(Some)),
             None if state.failure.is_some() => None,
-            None if state.is_level() && !state.member.in_doubt() => Some(Ok(None)),
+            None if state.is_caught_up() && !state.worker.in_doubt() => Some(Ok(None)),
             None => limit.reached(state).map(Err),
         })
     }
@@ -118,47 +119,47 @@ impl Ring {
         self.node.inbox.collect(state);
         if let Some(submission) = submission {
             let underway =
-                submission.attempts > 0 && submission.turn == state.member.position().turn;
+                submission.attempts > 0 && submission.round == state.worker.position().round;
             state.run = None;
-            state.member.withdraw(underway, self.node.now());
+            state.worker.withdraw(underway, self.node.now());
             self.node.follow_up(state);
         }
     }
 
-    fn next_turn(&self, state: &mut MutexGuard<'_, State>) -> Option<Result<Step, Error>> {
+    fn next_round(&self, state: &mut MutexGuard<'_, State>) -> Option<Result<Step, Error>> {
         if state.outcome.is_none() && state.failure.is_none() {
             self.replay(state);
         }
-        let Outcome { turn, measures, summary } = state.outcome.take()?;
+        let Outcome { round, measures, summary } = state.outcome.take()?;
         let number = state.seen.step;
-        state.seen = state.member.position();
-        assert_eq!(state.seen.turn, turn.number + 1, "the caller sees turns in order");
+        state.seen = state.worker.position();
+        assert_eq!(state.seen.round, round.number + 1, "the caller sees rounds in order");
 
         let attempts = state.submission.as_ref().map_or(0, |submission| submission.attempts);
         let report = Report::new(measures, summary, number, attempts);
-        Some(match turn.refusal {
+        Some(match round.refusal {
             Some(refusal) => Err(Error::BadInput(refusal)),
-            None => Ok(Step { number, members: turn.members, report }),
+            None => Ok(Step { number, members: round.members, report }),
         })
     }
 
-    /// Makes the next turn that we missed the outcome, if it has been fetched.
+    /// Makes the next round that we missed the outcome, if it has been fetched.
     fn replay(&self, state: &mut MutexGuard<'_, State>) {
         let Some(piece) = state.catch_up.missed.front().cloned() else { return };
-        let (turn, position) = (&piece.turn, state.member.position());
-        assert_eq!(turn.number, position.turn, "turns are fetched in order");
+        let (round, position) = (&piece.round, state.worker.position());
+        assert_eq!(round.number, position.round, "rounds are fetched in order");
         let measures = MutexGuard::unlocked(state, || {
             let mut workspace = self.node.workspace.write();
-            (workspace.state_digest() == turn.state_digest).then(|| match turn.refusal {
+            (workspace.state_digest() == round.state_digest).then(|| match round.refusal {
                 Some(_) => Vec::new(),
                 None => workspace.replay(position.step, &piece.bytes, self.node.threads()),
             })
         });
         let replayed = match measures {
             Some(measures) => {
-                state.catch_up_to(position.after(turn.ring, turn.verdict)).map(|()| {
+                state.catch_up_to(position.after(round.ring, round.result)).map(|()| {
                     state.catch_up.missed.pop_front();
-                    state.outcome = Some(Outcome { turn: turn.clone(), measures, summary: None });
+                    state.outcome = Some(Outcome { round: round.clone(), measures, summary: None });
                 })
             }
             None => {

@@ -32,7 +32,7 @@ impl<'a> WaitLimit<'a> {
         self.troubled_since =
             trouble.as_ref().map(|_| self.troubled_since.unwrap_or_else(Instant::now));
         // A store that is down is likely to be back soon, and needs nothing of the caller.
-        let limit = match state.member.blocked() {
+        let limit = match state.worker.blocked() {
             Some(Blocked::StoreUnreachable(_)) => step_timeout.max(refuse_after),
             _ => refuse_after,
         };
@@ -45,7 +45,7 @@ impl<'a> WaitLimit<'a> {
                 trouble
             }
             _ if hopeless => format!(
-                "{attempts} rings in a row have failed, and leaving out the worker at fault would \
+                "{attempts} rings in a row have failed, and evicting the worker at fault would \
                  leave fewer than min_workers; the log names it"
             ),
             _ => return None,
@@ -65,13 +65,13 @@ impl<'a> WaitLimit<'a> {
 impl State {
     /// Why we are getting no further, if we know.
     pub(super) fn trouble(&self) -> Option<String> {
-        let outsider = self.catch_up.trouble.clone().filter(|_| !self.is_level());
-        self.member.blocked().map(Blocked::to_string).or(outsider)
+        let outsider = self.catch_up.trouble.clone().filter(|_| !self.is_caught_up());
+        self.worker.blocked().map(Blocked::to_string).or(outsider)
     }
 
-    /// Whether a gradient of the caller's may count in a turn that it has not been given.
+    /// Whether a gradient of the caller's may count in a round that it has not been given.
     fn may_have_counted(&self, name: &str) -> bool {
-        let counted = self.member.record().find(name).and_then(|(_, account)| account.counted);
-        self.member.in_doubt() || counted.is_some_and(|attempt| attempt.turn >= self.seen.turn)
+        let counted = self.worker.view().find(name).and_then(|(_, version)| version.counted);
+        self.worker.in_doubt() || counted.is_some_and(|attempt| attempt.round >= self.seen.round)
     }
 }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use ringsum_protocol::Record;
+use ringsum_protocol::View;
 
 use super::promise;
 use crate::tokens::{Contribution, Name, Token};
@@ -29,20 +29,20 @@ pub struct Ledger {
 }
 
 impl Ledger {
-    pub fn may_inherit(&mut self, heir: Holder, tokens: &[Token]) {
+    pub fn may_inherit(&mut self, recipient: Holder, tokens: &[Token]) {
         for token in tokens {
-            self.debts.entry(*token).and_modify(|debt| debt.holders.push(heir));
+            self.debts.entry(*token).and_modify(|debt| debt.holders.push(recipient));
         }
     }
 
     /// Books a committed step. `sum` is `None` if no caller lived to see it.
     pub fn settle(
         &mut self,
-        record: &Record,
+        view: &View,
         contributions: &BTreeMap<Name, Contribution>,
         sum: Option<&[Token]>,
     ) {
-        self.write_off(record);
+        self.write_off(view);
         let mut put_in: Vec<Token> = Vec::new();
         for (worker, contribution) in contributions {
             for token in &contribution.residual_before {
@@ -59,7 +59,7 @@ impl Ledger {
 
         // Every member has shown its whole residual, so whatever is left must be with the absent.
         self.debts.retain(|token, Debt { holders, written_off }| {
-            let mut absentees = record.absent.iter().map(|a| Name::parse(&a.worker.name));
+            let mut absentees = view.absent.iter().map(|a| Name::parse(&a.worker.name));
             let absent = absentees.any(|name| holders.iter().any(|holder| holder.name == name));
             promise!("conservation", absent || *written_off, "{holders:?} lost {token:?} silently");
             absent
@@ -67,7 +67,7 @@ impl Ledger {
 
         let mut taken_out = Vec::new();
         for (&name, contribution) in contributions {
-            let holder = Holder { name, since_ring: record.ring.number };
+            let holder = Holder { name, since_ring: view.ring.number };
             for &token in &contribution.residual_after {
                 self.debts.insert(token, Debt { holders: vec![holder], written_off: false });
                 taken_out.push(token);
@@ -81,8 +81,8 @@ impl Ledger {
         }
     }
 
-    fn write_off(&mut self, record: &Record) {
-        for lost in &record.write_offs[self.write_offs_seen..] {
+    fn write_off(&mut self, view: &View) {
+        for lost in &view.write_offs[self.write_offs_seen..] {
             let worker = Name::parse(&lost.worker);
             self.debts.retain(|_, debt| {
                 let meant = |held: &mut Holder| held.name == worker && held.since_ring < lost.ring;
@@ -90,6 +90,6 @@ impl Ledger {
                 !debt.holders.is_empty()
             });
         }
-        self.write_offs_seen = record.write_offs.len();
+        self.write_offs_seen = view.write_offs.len();
     }
 }

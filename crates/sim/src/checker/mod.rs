@@ -1,5 +1,5 @@
 //! Holds what callers hand in and get back against the promises. It knows nothing of votes,
-//! tallies or accounts, and reads a record only for what it announces: members and write-offs.
+//! reports or versions, and reads a view only for what it announces: members and write-offs.
 
 mod ledger;
 mod lineage;
@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::sync::Arc;
 
-use ringsum_protocol::{Attempt, Incarnation, Position, Record, RingId};
+use ringsum_protocol::{Attempt, Incarnation, Position, RingId, View};
 
 use crate::tokens::{Contribution, Gradient, Name, Outcome, Token};
 use ledger::{Holder, Ledger};
@@ -24,12 +24,12 @@ pub(crate) use promise;
 
 #[derive(Default)]
 pub struct Checker {
-    records: BTreeMap<RingId, Arc<Record>>,
-    newest: Option<Arc<Record>>,
+    views: BTreeMap<RingId, Arc<View>>,
+    newest: Option<Arc<View>>,
     contributions: BTreeMap<Attempt, BTreeMap<Name, Contribution>>,
-    /// The first sight that any caller had of each turn.
-    turns: BTreeMap<u64, Rc<Outcome>>,
-    /// The next turn and step that each caller must see.
+    /// The first sight that any caller had of each round.
+    rounds: BTreeMap<u64, Rc<Outcome>>,
+    /// The next round and step that each caller must see.
     expected: BTreeMap<Incarnation, (u64, u64)>,
     /// The ledger after each sum, the latest last.
     ledgers: Vec<(Attempt, Ledger)>,
@@ -45,17 +45,17 @@ pub struct Checker {
 }
 
 impl Checker {
-    pub fn newest_record(&self) -> &Arc<Record> {
-        self.newest.as_ref().expect("the job has been founded")
+    pub fn newest_view(&self) -> &Arc<View> {
+        self.newest.as_ref().expect("the job has been bootstrapped")
     }
 
-    /// The last sum that any caller saw, and the record of its ring.
-    pub fn last_sum(&self) -> Option<(Attempt, &Record)> {
-        self.ledgers.last().map(|(attempt, _)| (*attempt, &*self.records[&attempt.ring]))
+    /// The last sum that any caller saw, and the view of its ring.
+    pub fn last_sum(&self) -> Option<(Attempt, &View)> {
+        self.ledgers.last().map(|(attempt, _)| (*attempt, &*self.views[&attempt.ring]))
     }
 
-    pub fn turn_count(&self) -> u64 {
-        self.turns.len() as u64
+    pub fn round_count(&self) -> u64 {
+        self.rounds.len() as u64
     }
 
     pub fn contributed(&mut self, worker: Name, attempt: Attempt, contribution: Contribution) {
@@ -66,7 +66,7 @@ impl Checker {
     /// The worker was told that its contribution does not count.
     pub fn disowned(&mut self, worker: Name, attempt: Attempt) {
         self.disowned.insert(attempt, worker);
-        if self.turns.get(&attempt.turn).is_some_and(|outcome| outcome.attempt == attempt) {
+        if self.rounds.get(&attempt.round).is_some_and(|outcome| outcome.attempt == attempt) {
             self.check_not_disowned(attempt);
         }
     }
@@ -85,9 +85,9 @@ impl Checker {
         self.doubled.insert(worker);
     }
 
-    pub fn may_inherit(&mut self, heir: Name, ring: RingId, tokens: &[Token]) {
+    pub fn may_inherit(&mut self, recipient: Name, ring: RingId, tokens: &[Token]) {
         for (_, ledger) in &mut self.ledgers {
-            ledger.may_inherit(Holder { name: heir, since_ring: ring.number }, tokens);
+            ledger.may_inherit(Holder { name: recipient, since_ring: ring.number }, tokens);
         }
     }
 
@@ -96,20 +96,20 @@ impl Checker {
     }
 
     pub fn loaded(&mut self, caller: Incarnation, position: Position) {
-        self.expected.insert(caller, (position.turn, position.step));
+        self.expected.insert(caller, (position.round, position.step));
     }
 
     pub fn delivered(&mut self, caller: Incarnation, outcome: &Rc<Outcome>) {
-        let Attempt { turn, step, .. } = outcome.attempt;
-        let next = (turn + 1, step + u64::from(outcome.sum.is_some()));
+        let Attempt { round, step, .. } = outcome.attempt;
+        let next = (round + 1, step + u64::from(outcome.sum.is_some()));
         let expected = self.expected.insert(caller, next).unwrap_or_default();
-        promise!("no gaps", expected == (turn, step), "{caller:?} saw {turn} for {expected:?}");
+        promise!("no gaps", expected == (round, step), "{caller:?} saw {round} for {expected:?}");
 
-        if let Some(first) = self.turns.get(&turn) {
+        if let Some(first) = self.rounds.get(&round) {
             promise!("agreement", first == outcome, "{caller:?} saw {outcome:?}, not {first:?}");
             return;
         }
-        self.turns.insert(turn, outcome.clone());
+        self.rounds.insert(round, outcome.clone());
         self.check_not_disowned(outcome.attempt);
         self.check_contributions(outcome);
         if outcome.sum.is_some() {
@@ -123,16 +123,15 @@ impl Checker {
     }
 
     fn check_contributions(&self, Outcome { attempt, sum, .. }: &Outcome) {
-        let (record, given) = (&self.records[&attempt.ring], &self.contributions[attempt]);
-        let members =
-            BTreeSet::from_iter(record.members.iter().map(|s| Name::parse(&s.worker.name)));
-        let enough = members.len() >= record.quorum.min_workers;
+        let (view, given) = (&self.views[&attempt.ring], &self.contributions[attempt]);
+        let members = BTreeSet::from_iter(view.members.iter().map(|s| Name::parse(&s.worker.name)));
+        let enough = members.len() >= view.quorum.min_workers;
         promise!("one side", enough, "only {members:?} committed {attempt:?}");
-        let all = members.len() == record.members.len() && given.keys().eq(&members);
+        let all = members.len() == view.members.len() && given.keys().eq(&members);
         promise!("exactly once", all, "{attempt:?} sums {:?} for {members:?}", given.keys());
 
         for (worker, Contribution { gradient, .. }) in given {
-            let fresh = gradient.turn == attempt.turn;
+            let fresh = gradient.round == attempt.round;
             promise!("exactly once", fresh, "{worker:?}'s stale {gradient:?} is in {attempt:?}");
             let withdrawn = self.withdrawn.contains(&gradient.id);
             promise!("abort", !withdrawn, "{worker:?} took back {gradient:?}");
@@ -149,72 +148,71 @@ impl Checker {
         let follows = attempt.step == last.map_or(0, |last| last + 1);
         promise!("no gaps", follows, "{attempt:?} follows step {last:?}");
         let contributions = &self.contributions[&attempt];
-        ledger.settle(&self.records[&attempt.ring], contributions, sum);
+        ledger.settle(&self.views[&attempt.ring], contributions, sum);
         self.ledgers.push((attempt, ledger));
         self.forfeited.retain(|worker, begun_before| {
             begun_before.contains(&attempt) || !contributions.contains_key(worker)
         });
     }
 
-    /// A worker acts on a record.
-    pub fn entered(&mut self, record: &Arc<Record>) {
-        let (ring, newest) = (record.ring, self.newest_record().ring);
-        if let Some(known) = self.records.get(&ring) {
+    /// A worker acts on a view.
+    pub fn entered(&mut self, view: &Arc<View>) {
+        let (ring, newest) = (view.ring, self.newest_view().ring);
+        if let Some(known) = self.views.get(&ring) {
             promise!(
                 "one side",
-                known == record || Arc::ptr_eq(known, record),
-                "two records are called {ring:?}"
+                known == view || Arc::ptr_eq(known, view),
+                "two views are called {ring:?}"
             );
         } else {
             promise!("one side", ring.number == newest.number + 1, "{ring:?} follows {newest:?}");
-            self.announced(record);
+            self.announced(view);
         }
     }
 
-    /// All workers have restarted, and go on from `record`. The store held `previous`.
-    pub fn founded(&mut self, record: &Arc<Record>, previous: Option<&Record>) {
-        if self.newest.as_ref().is_none_or(|newest| newest.run != record.run) {
+    /// All workers have restarted, and go on from `view`. The store held `previous`.
+    pub fn bootstrapped(&mut self, view: &Arc<View>, previous: Option<&View>) {
+        if self.newest.as_ref().is_none_or(|newest| newest.run != view.run) {
             *self = Self::default();
         }
-        let start = record.start;
-        let undoes_records =
-            previous.zip(self.newest.as_ref()).is_some_and(|(previous, newest)| {
-                let is_old = self.lineage.was_brought_back(previous.ring)
-                    || self.lineage.is_clouded(previous.ring);
-                // It may have a higher number, if an earlier restart went on from a lower one.
-                is_old && previous.ring != newest.ring
-            });
+        let start = view.start;
+        let undoes_views = previous.zip(self.newest.as_ref()).is_some_and(|(previous, newest)| {
+            let is_old = self.lineage.was_brought_back(previous.ring)
+                || self.lineage.is_clouded(previous.ring);
+            // It may have a higher number, if an earlier restart went on from a lower one.
+            is_old && previous.ring != newest.ring
+        });
         for (worker, sum) in self.recorded.iter().filter(|(w, _)| !self.doubled.contains(w)) {
-            let remembered = sum.turn < start.turn || undoes_records;
+            let remembered = sum.round < start.round || undoes_views;
             promise!("agreement", remembered, "the restart undid {sum:?}, which {worker:?} holds");
         }
-        self.turns.split_off(&start.turn);
+        self.rounds.split_off(&start.round);
         let undoes_sums =
-            self.ledgers.extract_if(.., |(sum, _)| sum.turn >= start.turn).count() > 0;
-        if undoes_sums || undoes_records {
+            self.ledgers.extract_if(.., |(sum, _)| sum.round >= start.round).count() > 0;
+        if undoes_sums || undoes_views {
             self.forfeit_all();
         }
         // The workers may all have died between committing a sum and handing it to their callers.
         if let Some(sum) = start.last_sum.filter(|&sum| self.last_sum().unzip().0 != Some(sum)) {
             self.settle(sum, None);
         }
-        self.announced(record);
+        self.announced(view);
     }
 
     fn forfeit_all(&mut self) {
         let workers = self.contributions.values().flat_map(BTreeMap::keys).copied();
-        let seats = self.records.values().flat_map(|record| &record.members);
-        let seated = seats.map(|seat| Name::parse(&seat.worker.name));
-        BTreeSet::from_iter(workers.chain(seated)).into_iter().for_each(|w| self.forfeits(w));
+        let size = self.views.values().flat_map(|view| &view.members);
+        let admitted = size.map(|member| Name::parse(&member.worker.name));
+        BTreeSet::from_iter(workers.chain(admitted)).into_iter().for_each(|w| self.forfeits(w));
     }
 
-    fn announced(&mut self, record: &Arc<Record>) {
-        for lost in record.write_offs.iter().filter(|lost| lost.ring == record.ring.number) {
+    fn announced(&mut self, view: &Arc<View>) {
+        for lost in view.write_offs.iter().filter(|lost| lost.ring == view.ring.number) {
             let worker = Name::parse(&lost.worker);
             let honest = self.forfeited.contains_key(&worker) || self.doubled.contains(&worker);
             promise!("conservation", honest, "{worker:?} was written off, but has its residual");
         }
-        self.records.insert(record.ring, record.clone());
-        self.newest = Some(record.clone());
+        self.views.insert(view.ring, view.clone());
+        self.newest = Some(view.clone());
     }
 }

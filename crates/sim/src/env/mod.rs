@@ -7,7 +7,7 @@ use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
-use ringsum_protocol::{Fault, Incarnation, Record, RingId};
+use ringsum_protocol::{Fault, Incarnation, RingId, View};
 
 use crate::agenda::{Agenda, Event, Input};
 use crate::checker::Checker;
@@ -72,7 +72,7 @@ impl Env {
         let mut rng = Rng::new(seed);
         let scenario = Scenario::draw(&mut rng);
         Self {
-            network: Network::new(scenario.latency, scenario.timing.patience),
+            network: Network::new(scenario.latency, scenario.timing.heartbeat_timeout),
             store: Store::default(),
             scenario,
             rng,
@@ -126,8 +126,8 @@ impl Env {
             && self.network.connects(host, host_of(peer), self.now())
     }
 
-    pub fn answering_members(&self, record: &Record, host: usize) -> Vec<Incarnation> {
-        let members = record.members.iter().map(|seat| seat.worker.incarnation);
+    pub fn answering_members(&self, view: &View, host: usize) -> Vec<Incarnation> {
+        let members = view.members.iter().map(|member| member.worker.incarnation);
         members.filter(|&peer| host_of(peer) != host && self.answers(peer, host)).collect()
     }
 
@@ -139,8 +139,8 @@ impl Env {
         }
         let pause = Some(self.hosts[theirs].paused.clone()).filter(|pause| pause.contains(&now));
         let mut silences = self.network.outage(theirs, ours, now).into_iter().chain(pause);
-        let patience = self.scenario.timing.patience;
-        silences.any(|silence| now >= silence.start + patience).then_some(Fault::Silent)
+        let heartbeat_timeout = self.scenario.timing.heartbeat_timeout;
+        silences.any(|silence| now >= silence.start + heartbeat_timeout).then_some(Fault::Silent)
     }
 
     pub fn send(&mut self, from: Incarnation, to: Incarnation, packet: Packet) {
@@ -162,14 +162,14 @@ impl Env {
 
     fn notice_break(&mut self, end: Incarnation, other: Incarnation) {
         if self.breaking.insert((end, other)) {
-            let delay = self.rng.up_to(self.scenario.timing.patience);
+            let delay = self.rng.up_to(self.scenario.timing.heartbeat_timeout);
             self.agenda.after(delay, Event::Process(end, Input::Suspect(other, Fault::Broken)));
         }
     }
 
-    pub fn routes(&mut self, record: &Record) -> Rc<Routes> {
-        let plan = || Rc::new(Routes::new(record, self.scenario.schedule, self.scenario.blocks));
-        self.routes.entry(record.ring).or_insert_with(plan).clone()
+    pub fn routes(&mut self, view: &View) -> Rc<Routes> {
+        let plan = || Rc::new(Routes::new(view, self.scenario.schedule, self.scenario.blocks));
+        self.routes.entry(view.ring).or_insert_with(plan).clone()
     }
 
     pub fn reached(&mut self, moment: Moment) {

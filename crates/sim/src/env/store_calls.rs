@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use ringsum_protocol::{Incarnation, Record};
+use ringsum_protocol::{Incarnation, View};
 
 use super::{Env, Moment, host_of};
 use crate::agenda::{Event, Input};
@@ -47,28 +47,28 @@ impl Env {
     fn apply(&mut self, operation: Operation) -> Option<Input> {
         match operation {
             Operation::Read => Some(Input::Read(Ok(self.store.read(&mut self.rng)))),
-            Operation::Swap { version, record, parent } => {
+            Operation::Swap { version, view, parent } => {
                 if self.store.is_at(version) {
-                    let (replaced, delayed) = (self.store.ring(), self.store.is_unwitnessed());
-                    self.stats.restorations += u64::from(record.restored || record.ring == parent);
-                    self.checker.lineage.stored(&record, parent, replaced, delayed);
-                    self.write_record(record);
+                    let (replaced, delayed) = (self.store.ring(), self.store.lacks_process_ids());
+                    self.stats.restorations += u64::from(view.restored || view.ring == parent);
+                    self.checker.lineage.stored(&view, parent, replaced, delayed);
+                    self.write_view(view);
                     self.reached(Moment::Swap);
                 }
                 Some(Input::Swapped(Ok(())))
             }
             Operation::LookUp => self.store.look_up().map(Input::LookedUp),
-            Operation::Signpost(record) => {
-                self.store.signpost = Some(record);
+            Operation::Signpost(view) => {
+                self.store.signpost = Some(view);
                 None
             }
         }
     }
 
-    pub fn write_record(&mut self, record: Arc<Record>) {
-        note!(self, "store: {}", Brief(&record));
-        self.stats.records += 1;
-        self.store.write(record, &mut self.rng);
+    pub fn write_view(&mut self, view: Arc<View>) {
+        note!(self, "store: {}", Brief(&view));
+        self.stats.views += 1;
+        self.store.write(view, &mut self.rng);
     }
 
     fn fail_call(&mut self, caller: Incarnation, failure: Option<Input>) {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use ringsum_plan::Route;
-use ringsum_protocol::{Account, Attempt, Summary, Verdict, Vote};
+use ringsum_protocol::{Attempt, ResidualVersion, ResultDigest, Summary, Vote};
 
 use super::Process;
 use crate::env::{Env, Moment};
@@ -40,14 +40,14 @@ impl Exchange {
 impl Process {
     /// Does whatever the pieces at hand allow.
     pub(super) fn exchange_pieces(&mut self, env: &mut Env) {
-        let (Some(attempt), Some(place)) = (self.member.attempt(), self.member.place()) else {
+        let (Some(attempt), Some(rank)) = (self.worker.attempt(), self.worker.rank()) else {
             return;
         };
         let current = self.exchange.take().filter(|exchange| exchange.attempt == attempt);
         let mut exchange = current.unwrap_or_else(|| Exchange::new(attempt));
-        let routes = env.routes(self.member.record());
+        let routes = env.routes(self.worker.view());
         for lane in 0..LANES {
-            let route = routes.lane(place, attempt.turn, lane);
+            let route = routes.lane(rank, attempt.round, lane);
             self.reduce(&mut exchange, lane, route, env);
             self.gather(&mut exchange, lane, route, env);
         }
@@ -80,7 +80,7 @@ impl Process {
         exchange.reduced[lane] = true;
         let last = !exchange.reduced.contains(&false);
         self.file.other = last.then(|| Residual {
-            account: Account { counted: Some(attempt), ..residual.account },
+            version: ResidualVersion { counted: Some(attempt), ..residual.version },
             tokens: exchange.staged.as_slice().into(),
         });
         self.save_file(env);
@@ -91,12 +91,12 @@ impl Process {
             if self.survives() {
                 env.checker.contributed(self.name, attempt, contribution);
             }
-            self.member.contributed();
+            self.worker.contributed();
             self.unsettled = Some(attempt);
         }
 
         let piece = good.then(|| sum.into());
-        match (route.parent, self.member.place()) {
+        match (route.parent, self.worker.rank()) {
             (Some(parent), Some(from)) => {
                 self.send_piece(parent.member, attempt, Label::Partial { lane, from }, piece, env);
             }
@@ -109,8 +109,8 @@ impl Process {
         if exchange.results[lane].is_none()
             && let Some(piece) = self.inbox.get(&(attempt, label)).cloned()
         {
-            for &place in &route.result_to {
-                self.send_piece(place, attempt, label, piece.clone(), env);
+            for &rank in &route.result_to {
+                self.send_piece(rank, attempt, label, piece.clone(), env);
             }
             exchange.results[lane] = Some(piece);
         }
@@ -123,15 +123,15 @@ impl Process {
         sum.iter_mut().for_each(|sum| sum.sort_unstable());
 
         // The last digest stands in for the state that decoding depends on.
-        let position = self.member.position();
+        let position = self.worker.position();
         let state = position.digest ^ u64::from(std::mem::take(&mut self.diverges));
         let digest = sum.iter().flatten().fold(mix(state), |hash, t| mix(hash ^ t.gradient()));
-        let verdict = Verdict { digest, refused: sum.is_none() };
-        let after = position.after(attempt.ring, verdict);
+        let result = ResultDigest { digest, refused: sum.is_none() };
+        let after = position.after(attempt.ring, result);
         exchange.outcome = Some(Rc::new(Outcome { attempt, sum, after }));
 
-        self.note(env, format_args!("is ready with turn {}", attempt.turn));
-        self.member.ready(Vote { verdict, summary: Summary::default() }, env.now());
+        self.note(env, format_args!("is ready with round {}", attempt.round));
+        self.worker.ready(Vote { result, summary: Summary::default() }, env.now());
         env.reached(Moment::Ready);
     }
 
@@ -143,7 +143,7 @@ impl Process {
         piece: Piece,
         env: &mut Env,
     ) {
-        let to = self.member.record().members[to].worker.incarnation;
+        let to = self.worker.view().members[to].worker.incarnation;
         self.send(to, Packet::Piece(attempt, label, piece), env);
     }
 }

@@ -1,4 +1,4 @@
-//! One life of a worker: the production [`Member`], inside a model of the runtime that drives it.
+//! One life of a worker: the production [`Worker`], inside a model of the runtime that drives it.
 
 mod exchange;
 mod rejoining;
@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ringsum_protocol::{
-    Attempt, Commit, Fault, Incarnation, Member, Output, Reason, Record, Request, RingId, Worker,
+    Attempt, Commit, Fault, Incarnation, Output, Peer, Proposal, Reason, RingId, View, Worker,
 };
 
 use crate::agenda::{Event, Input};
@@ -26,9 +26,9 @@ use trainer::Trainer;
 const CHORES_EVERY: Duration = Duration::from_millis(300);
 
 pub struct Process {
-    me: Worker,
+    me: Peer,
     name: Name,
-    pub member: Member,
+    pub worker: Worker,
     /// The number of effects on the world that it has left, so that it can die between any two.
     pub fuse: u64,
     trainer: Trainer,
@@ -38,9 +38,9 @@ pub struct Process {
     /// An attempt that we contributed to, and whose fate our caller has not been told.
     unsettled: Option<Attempt>,
     history: Vec<Rc<Outcome>>,
-    /// Some record has listed this incarnation.
+    /// Some view has listed this incarnation.
     listed: bool,
-    /// The last ring in which we were asked for a seat, which that ring will stop to give.
+    /// The last ring in which we were asked for admission, which that ring will stop to give.
     asked_in: Option<RingId>,
     wants_to_leave: bool,
     diverges: bool,
@@ -48,13 +48,13 @@ pub struct Process {
 }
 
 impl Process {
-    pub fn start(me: Worker, record: Arc<Record>, env: &mut Env) -> Self {
+    pub fn start(me: Peer, view: Arc<View>, env: &mut Env) -> Self {
         let host = &mut env.hosts[host_of(me.incarnation)];
         host.running = Some(me.incarnation);
         let mut process = Self {
             name: host.name,
-            file: host.file.open(record.run),
-            member: Member::new(me.clone(), env.scenario.timing, record, env.now()),
+            file: host.file.open(view.run),
+            worker: Worker::new(me.clone(), env.scenario.timing, view, env.now()),
             me,
             fuse: u64::MAX,
             trainer: Trainer::default(),
@@ -91,8 +91,8 @@ impl Process {
     pub fn is_untroubled(&self) -> bool {
         let doomed = self.fuse < u64::MAX / 2;
         let ordered = self.wants_to_leave || self.diverges || self.trainer.spoils_next;
-        let will_stop = self.asked_in == Some(self.member.record().ring);
-        !(doomed || ordered || will_stop || self.member.is_stopped())
+        let will_stop = self.asked_in == Some(self.worker.view().ring);
+        !(doomed || ordered || will_stop || self.worker.is_stopped())
     }
 
     pub fn handle(&mut self, input: Input, env: &mut Env) {
@@ -103,13 +103,13 @@ impl Process {
         match input {
             Input::Packet(from, packet) => self.receive(from, packet, env),
             Input::Suspect(peer, fault) => self.suspect(peer, fault, env),
-            Input::Read(result) => self.member.store_read(result, now),
-            Input::Swapped(result) => self.member.store_swapped(result, now),
+            Input::Read(result) => self.worker.store_read(result, now),
+            Input::Swapped(result) => self.worker.store_swapped(result, now),
             // A newcomer that has followed a signpost to a job that has ended looks afresh.
-            Input::LookedUp(record) if record.run != self.member.record().run && !self.listed => {
+            Input::LookedUp(view) if view.run != self.worker.view().run && !self.listed => {
                 self.exit();
             }
-            Input::LookedUp(record) => self.ask_member_of(&record, env),
+            Input::LookedUp(view) => self.ask_member_of(&view, env),
             Input::Computed(id) => self.computed(id, env),
             Input::Order(order) => self.obey(order, env),
             Input::Tick(due) if due == self.next_tick => self.next_tick = Duration::MAX,
@@ -119,11 +119,11 @@ impl Process {
         self.carry_out(env);
         self.exchange_pieces(env);
         self.carry_out(env);
-        self.settle_doubt(env);
-        self.member.tick(now);
+        self.check_for_rollback(env);
+        self.worker.tick(now);
         self.carry_out(env);
 
-        let due = now + self.member.tick_interval();
+        let due = now + self.worker.tick_interval();
         if due < self.next_tick {
             self.next_tick = due;
             env.agenda.at(due, Event::Process(self.id(), Input::Tick(due)));
@@ -132,35 +132,35 @@ impl Process {
 
     fn receive(&mut self, from: Incarnation, packet: Packet, env: &mut Env) {
         match packet {
-            Packet::Protocol(message) => self.member.receive(from, message, env.now()),
+            Packet::Protocol(message) => self.worker.receive(from, message, env.now()),
             Packet::Piece(attempt, label, piece) => _ = self.inbox.insert((attempt, label), piece),
-            Packet::WantNews(turn) => self.tell_news(from, turn, env),
+            Packet::WantNews(round) => self.tell_news(from, round, env),
             Packet::News(news) => self.hear_news(news, env),
             Packet::Admit(candidate, ring) => {
-                if self.member.place().is_some() && ring == self.member.record().ring {
+                if self.worker.rank().is_some() && ring == self.worker.view().ring {
                     self.asked_in = Some(ring);
                 }
-                self.member.request(Request::Admit { candidate, ring }, env.now());
+                self.worker.propose(Proposal::Admit { candidate, ring }, env.now());
             }
-            Packet::Gift(gift) => self.take_gift(from, gift, env),
+            Packet::Handoff(handoff) => self.take_handoff(from, handoff, env),
         }
     }
 
     fn suspect(&mut self, peer: Incarnation, fault: Fault, env: &mut Env) {
         env.breaking.remove(&(self.id(), peer));
-        // Across a cut, an attempt to dial again only times out.
+        // Across a partition, an attempt to dial again only times out.
         let within_reach = env.network.connects(self.host(), host_of(peer), env.now());
         let fault = if within_reach { fault } else { Fault::Silent };
-        if self.member.is_stopped() || self.member.neighbours().any(|w| w.incarnation == peer) {
-            self.member.suspect(peer, fault, env.now());
+        if self.worker.is_stopped() || self.worker.neighbours().any(|w| w.incarnation == peer) {
+            self.worker.suspect(peer, fault, env.now());
         }
     }
 
     fn do_chores(&mut self, env: &mut Env) {
-        let neighbours = Vec::from_iter(self.member.neighbours().map(|peer| peer.incarnation));
+        let neighbours = Vec::from_iter(self.worker.neighbours().map(|peer| peer.incarnation));
         for peer in neighbours {
             if let Some(fault) = env.diagnose(peer, self.id()) {
-                self.member.suspect(peer, fault, env.now());
+                self.worker.suspect(peer, fault, env.now());
             }
         }
         self.ask_for_news(env);
@@ -170,19 +170,19 @@ impl Process {
     }
 
     fn carry_out(&mut self, env: &mut Env) {
-        while let Some(output) = self.member.poll() {
+        while let Some(output) = self.worker.poll() {
             match output {
                 Output::Send { to, message } => self.send(to, Packet::Protocol(message), env),
                 Output::Commit(commit) => self.commit(&commit, env),
-                Output::Ring(record) => self.enter(&record, env),
+                Output::Ring(view) => self.enter(&view, env),
                 Output::ReadStore => self.call_store(Operation::Read, env),
-                Output::SwapStore { version, record } => {
-                    let parent = self.member.record().ring;
-                    self.call_store(Operation::Swap { version, record, parent }, env);
+                Output::SwapStore { version, view } => {
+                    let parent = self.worker.view().ring;
+                    self.call_store(Operation::Swap { version, view, parent }, env);
                 }
-                Output::Seek(record) => self.ask_member_of(&record, env),
+                Output::Seek(view) => self.ask_member_of(&view, env),
                 Output::StoreForgot => {
-                    self.call_store(Operation::Signpost(self.member.record().clone()), env);
+                    self.call_store(Operation::Signpost(self.worker.view().clone()), env);
                 }
                 Output::Replaced => self.exit(),
             }
@@ -200,22 +200,22 @@ impl Process {
                 env.checker.recorded_commit(self.name, commit.attempt);
             }
         }
-        self.inbox.retain(|(attempt, _), _| attempt.turn > commit.attempt.turn);
+        self.inbox.retain(|(attempt, _), _| attempt.round > commit.attempt.round);
         env.stats.commits_after_stopping += u64::from(commit.summary.is_none());
         self.deliver(outcome, env);
         env.reached(Moment::Commit);
     }
 
-    fn enter(&mut self, record: &Arc<Record>, env: &mut Env) {
-        self.note(env, format_args!("enters ring {}.{:x}", record.ring.number, record.ring.nonce));
+    fn enter(&mut self, view: &Arc<View>, env: &mut Env) {
+        self.note(env, format_args!("enters ring {}.{:x}", view.ring.number, view.ring.nonce));
         if !self.is_dead() {
-            env.checker.entered(record);
+            env.checker.entered(view);
         }
-        self.follow_account(record, env);
-        if let Some(place) = record.place_of(self.id()) {
-            self.member.meet(env.routes(record).peers(place));
+        self.follow_version(view, env);
+        if let Some(rank) = view.rank_of(self.id()) {
+            self.worker.meet(env.routes(view).peers(rank));
         }
-        let absentee = record.absentee(&self.me.name).filter(|a| a.worker == self.me);
+        let absentee = view.absentee(&self.me.name).filter(|a| a.worker == self.me);
         if absentee.is_some_and(|absentee| absentee.reason == Reason::Diverged) {
             self.exit();
         }

@@ -1,6 +1,6 @@
-//! Coming and going: replaying missed turns, asking for a seat, and handing a residual over.
+//! Coming and going: replaying missed rounds, asking for admission, and handing a residual over.
 
-use ringsum_protocol::{Candidate, Incarnation, Position, Record, Request};
+use ringsum_protocol::{Candidate, Incarnation, Position, Proposal, View};
 
 use super::Process;
 use crate::env::Env;
@@ -10,93 +10,91 @@ use crate::store::Operation;
 
 impl Process {
     fn is_behind(&self) -> bool {
-        self.member.position().turn < self.member.record().start.turn
+        self.worker.position().round < self.worker.view().start.round
     }
 
     fn answering_members(&self, env: &Env) -> Vec<Incarnation> {
-        env.answering_members(self.member.record(), self.host())
+        env.answering_members(self.worker.view(), self.host())
     }
 
-    pub(super) fn ask_member_of(&mut self, record: &Record, env: &mut Env) {
-        let members = env.answering_members(record, self.host());
+    pub(super) fn ask_member_of(&mut self, view: &View, env: &mut Env) {
+        let members = env.answering_members(view, self.host());
         if let Some(peer) = env.rng.pick(&members) {
-            self.send(peer, Packet::WantNews(self.member.position().turn), env);
+            self.send(peer, Packet::WantNews(self.worker.position().round), env);
         }
     }
 
     pub(super) fn ask_for_news(&mut self, env: &mut Env) {
-        if self.member.place().is_some() && !self.is_behind() {
+        if self.worker.rank().is_some() && !self.is_behind() {
             return;
         }
-        self.ask_member_of(&self.member.record().clone(), env);
-        if self.member.place().is_none() && env.rng.percent(30) {
+        self.ask_member_of(&self.worker.view().clone(), env);
+        if self.worker.rank().is_none() && env.rng.percent(30) {
             env.call_store(self.id(), Operation::LookUp);
         }
     }
 
-    pub(super) fn tell_news(&mut self, to: Incarnation, from_turn: u64, env: &mut Env) {
-        let first = self.history.iter().position(|outcome| outcome.attempt.turn == from_turn);
-        let turns = first.map_or(Vec::new(), |first| self.history[first..].to_vec());
-        let (record, model) = (self.member.record().clone(), self.member.position());
-        let stalled = self.member.is_stalled(env.now());
-        self.send(to, Packet::News(News { record, turns, model, stalled }), env);
+    pub(super) fn tell_news(&mut self, to: Incarnation, from_round: u64, env: &mut Env) {
+        let first = self.history.iter().position(|outcome| outcome.attempt.round == from_round);
+        let rounds = first.map_or(Vec::new(), |first| self.history[first..].to_vec());
+        let (view, model) = (self.worker.view().clone(), self.worker.position());
+        let stalled = self.worker.is_stalled(env.now());
+        self.send(to, Packet::News(News { view, rounds, model, stalled }), env);
     }
 
-    pub(super) fn hear_news(
-        &mut self,
-        News { record, turns, model, stalled }: News,
-        env: &mut Env,
-    ) {
-        if record.run != self.member.record().run {
+    pub(super) fn hear_news(&mut self, News { view, rounds, model, stalled }: News, env: &mut Env) {
+        if view.run != self.worker.view().run {
             return;
         }
-        self.member.offer(record, env.now());
+        self.worker.offer(view, env.now());
         self.carry_out(env);
 
-        let seated = self.member.place().is_some();
-        let goal = match seated {
-            true => self.member.record().start.turn,
-            // A worker with no model to load asks for its seat first, and catches up in it.
+        let admitted = self.worker.rank().is_some();
+        let goal = match admitted {
+            true => self.worker.view().start.round,
+            // A worker with no model to load asks for admission first, and catches up in it.
             false if env.rng.percent(20) => 0,
-            false => model.turn,
+            false => model.round,
         };
-        for outcome in turns.into_iter().filter(|outcome| outcome.after.turn <= goal) {
-            if outcome.attempt.turn == self.member.position().turn {
+        for outcome in rounds.into_iter().filter(|outcome| outcome.after.round <= goal) {
+            if outcome.attempt.round == self.worker.position().round {
                 env.stats.replays += 1;
-                self.member.caught_up(outcome.after);
+                self.worker.caught_up(outcome.after);
                 self.deliver(outcome, env);
             }
         }
-        if model.turn > self.member.position().turn && model.turn <= goal {
+        if model.round > self.worker.position().round && model.round <= goal {
             self.load_model(model, env);
         }
 
-        if !seated
-            && (stalled || self.member.is_rested(env.now()))
-            && self.trainer.wants_seat(env.now())
-            && let Some(&sponsor) = self.answering_members(env).first()
+        if !admitted
+            && (stalled || self.worker.is_rested(env.now()))
+            && self.trainer.wants_admission(env.now())
+            && let Some(&proposer) = self.answering_members(env).first()
         {
             let candidate = Candidate { worker: self.me.clone(), holds: self.file.holds() };
-            self.send(sponsor, Packet::Admit(candidate, self.member.record().ring), env);
+            self.send(proposer, Packet::Admit(candidate, self.worker.view().ring), env);
         }
     }
 
     pub fn load_model(&mut self, position: Position, env: &mut Env) {
-        self.note(env, format_args!("loads a model at turn {}", position.turn));
+        self.note(env, format_args!("loads a model at round {}", position.round));
         env.checker.loaded(self.id(), position);
-        self.member.caught_up(position);
+        self.worker.caught_up(position);
         self.history.clear();
         (self.unsettled, self.trainer) = (None, Default::default());
         self.compute(env);
     }
 
-    /// Offers our residual to any member, again and again until a record no longer lists us.
+    /// Offers our residual to any member, again and again until a view no longer lists us.
     /// If that takes too long, the caller goes back to training.
     pub(super) fn offer_residual(&mut self, env: &mut Env) {
         if self.trainer.is_leaving() {
             let members = self.answering_members(env);
             match env.rng.pick(&members).filter(|_| self.listed && env.rng.percent(90)) {
-                Some(heir) => self.send(heir, Packet::Gift(self.file.current.clone()), env),
+                Some(recipient) => {
+                    self.send(recipient, Packet::Handoff(self.file.current.clone()), env)
+                }
                 None => {
                     self.wants_to_leave = false;
                     self.compute(env);
@@ -105,24 +103,24 @@ impl Process {
         }
     }
 
-    pub(super) fn take_gift(&mut self, from: Incarnation, gift: Residual, env: &mut Env) {
-        if self.member.awaits_hand_over() || self.wants_to_leave || self.member.place().is_none() {
+    pub(super) fn take_handoff(&mut self, from: Incarnation, handoff: Residual, env: &mut Env) {
+        if self.worker.awaits_handoff() || self.wants_to_leave || self.worker.rank().is_none() {
             return;
         }
         self.note(env, format_args!("is offered the residual of {}", from.0));
-        env.checker.may_inherit(self.name, self.member.record().ring, &gift.tokens);
-        self.file.gift = Some((gift.account.tag(from), gift.tokens));
+        env.checker.may_inherit(self.name, self.worker.view().ring, &handoff.tokens);
+        self.file.handoff = Some((handoff.version.tag(from), handoff.tokens));
         self.save_file(env);
-        self.member.request(Request::HandOver { from, account: gift.account }, env.now());
+        self.worker.propose(Proposal::Handoff { from, version: handoff.version }, env.now());
     }
 
-    /// Brings our residual into line with a new record.
-    pub(super) fn follow_account(&mut self, record: &Record, env: &mut Env) {
-        match record.find(&self.me.name) {
-            Some((worker, account)) if *worker == self.me => {
+    /// Brings our residual into line with a new view.
+    pub(super) fn follow_version(&mut self, view: &View, env: &mut Env) {
+        match view.find(&self.me.name) {
+            Some((worker, version)) if *worker == self.me => {
                 self.listed = true;
-                let seated = record.place_of(self.id()).is_some();
-                env.stats.hand_overs += u64::from(self.file.settle(account, seated));
+                let admitted = view.rank_of(self.id()).is_some();
+                env.stats.hand_overs += u64::from(self.file.settle(version, admitted));
                 self.save_file(env);
             }
             Some(_) if self.listed => self.exit(),

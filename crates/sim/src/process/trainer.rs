@@ -1,9 +1,9 @@
-//! The caller: it computes gradients, sees turns, and sometimes hangs, gives up or goes away.
+//! The caller: it computes gradients, sees rounds, and sometimes hangs, gives up or goes away.
 
 use std::rc::Rc;
 use std::time::Duration;
 
-use ringsum_protocol::{Reason, Request};
+use ringsum_protocol::{Proposal, Reason};
 
 use super::Process;
 use crate::agenda::{Event, Input, Order};
@@ -36,7 +36,7 @@ impl Trainer {
         }
     }
 
-    pub fn wants_seat(&self, now: Duration) -> bool {
+    pub fn wants_admission(&self, now: Duration) -> bool {
         !self.is_leaving() && now >= self.hung_until
     }
 
@@ -60,14 +60,14 @@ impl Process {
     pub(super) fn computed(&mut self, id: u64, env: &mut Env) {
         if matches!(self.trainer.state, State::Computing(current) if current == id) {
             let bad = std::mem::take(&mut self.trainer.spoils_next);
-            let turn = self.member.position().turn;
-            self.trainer.state = State::Waiting(Gradient { id, turn, bad });
-            self.member.hand_in(env.now());
+            let round = self.worker.position().round;
+            self.trainer.state = State::Waiting(Gradient { id, round, bad });
+            self.worker.hand_in(env.now());
         }
     }
 
     pub(super) fn deliver(&mut self, outcome: Rc<Outcome>, env: &mut Env) {
-        self.note(env, format_args!("sees turn {}", outcome.attempt.turn));
+        self.note(env, format_args!("sees round {}", outcome.attempt.round));
         if self.survives() {
             env.checker.delivered(self.id(), &outcome);
         }
@@ -86,11 +86,11 @@ impl Process {
             Order::Leave => self.wants_to_leave = true,
             Order::WriteOff(of) => {
                 env.checker.forfeits(env.hosts[host_of(of)].name);
-                self.member.request(Request::WriteOff { of }, env.now());
+                self.worker.propose(Proposal::WriteOff { of }, env.now());
             }
             Order::Close => {
                 env.checker.forfeits(self.name);
-                self.member.excuse(Reason::Closed, env.now());
+                self.worker.excuse(Reason::Closed, env.now());
                 self.carry_out(env);
                 self.exit_for_good(env);
             }
@@ -98,12 +98,12 @@ impl Process {
     }
 
     /// Tells the caller, and the checker, when the protocol says that a gradient has not counted.
-    pub(super) fn settle_doubt(&mut self, env: &mut Env) {
-        if self.member.in_doubt() || self.is_dead() {
+    pub(super) fn check_for_rollback(&mut self, env: &mut Env) {
+        if self.worker.in_doubt() || self.is_dead() {
             return;
         }
         if let Some(attempt) = self.unsettled.take() {
-            self.note(env, format_args!("is told that turn {} did not count", attempt.turn));
+            self.note(env, format_args!("is told that round {} did not count", attempt.round));
             env.checker.disowned(self.name, attempt);
         }
         if std::mem::take(&mut self.trainer.gives_up) {
@@ -116,9 +116,9 @@ impl Process {
         if self.trainer.gradient().is_some() {
             self.note(env, format_args!("withdraws its gradient"));
             let sent = self.exchange.as_ref().is_some_and(|exchange| {
-                exchange.has_sent() && self.member.attempt() == Some(exchange.attempt)
+                exchange.has_sent() && self.worker.attempt() == Some(exchange.attempt)
             });
-            self.member.withdraw(sent, env.now());
+            self.worker.withdraw(sent, env.now());
             self.trainer.gives_up = false;
             self.compute(env);
         }

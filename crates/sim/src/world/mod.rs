@@ -1,4 +1,4 @@
-//! One run: processes start and die, events are handled in order, and the job is founded.
+//! One run: processes start and die, events are handled in order, and the job is bootstrapped.
 
 mod nemesis;
 mod recovery;
@@ -8,7 +8,7 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
 
-use ringsum_protocol::{Candidate, Fault, Incarnation, Record, Worker, found};
+use ringsum_protocol::{Candidate, Fault, Incarnation, Peer, View, bootstrap};
 
 use crate::agenda::{Event, Input};
 use crate::env::{Env, host_of};
@@ -37,7 +37,7 @@ impl World {
         for name in 0..world.env.scenario.quorum.workers {
             world.env.add_host(Name(name));
         }
-        world.found();
+        world.bootstrap();
         world.plan_fault();
         world.inspect();
         while !matches!(world.act, Act::Over) {
@@ -46,15 +46,15 @@ impl World {
                 Event::Process(to, input) => world.hand_to(to, input),
                 Event::Store(caller, call) => world.env.serve(caller, call),
                 Event::Start(host) => world.start(host),
-                Event::Found => world.found(),
+                Event::Found => world.bootstrap(),
                 Event::Strike(number) => world.strike(number),
                 Event::Inspect => world.inspect(),
             }
         }
         Stats {
             largest_ring: world.env.scenario.quorum.workers,
-            turns: world.env.checker.turn_count(),
-            write_offs: world.env.checker.newest_record().write_offs.len() as u64,
+            rounds: world.env.checker.round_count(),
+            write_offs: world.env.checker.newest_view().write_offs.len() as u64,
             ..world.env.stats
         }
     }
@@ -81,7 +81,7 @@ impl World {
         let Some(process) = self.processes.remove(&host) else { return };
         note!(self.env, "{:?}/{} is dead", self.env.hosts[host].name, process.id().0);
         (self.env.hosts[host].running, self.env.hosts[host].paused) = Default::default();
-        for neighbour in process.member.neighbours() {
+        for neighbour in process.worker.neighbours() {
             self.notice_death(neighbour.incarnation, process.id(), Fault::Broken);
         }
         self.after_death(host);
@@ -105,9 +105,9 @@ impl World {
         self.processes.get(&host_of(worker)).map(Box::as_ref).filter(|p| p.id() == worker)
     }
 
-    fn new_worker(&mut self, host: usize) -> Worker {
+    fn new_worker(&mut self, host: usize) -> Peer {
         let name = self.env.hosts[host].name;
-        Worker {
+        Peer {
             name: format!("{name:?}"),
             rack: format!("r{}", name.0 % self.env.scenario.racks),
             address: SocketAddr::from((Ipv4Addr::LOCALHOST, host as u16)),
@@ -119,25 +119,25 @@ impl World {
         if self.processes.contains_key(&host) || self.env.hosts[host].retired {
             return;
         }
-        // The store says whom to ask. Its record may never take effect.
+        // The store says whom to ask. Its view may never take effect.
         let stored = self.env.store.look_up().filter(|_| self.env.reaches_store(host));
-        let members = stored.map_or(Vec::new(), |record| self.env.answering_members(&record, host));
+        let members = stored.map_or(Vec::new(), |view| self.env.answering_members(&view, host));
         match self.env.rng.pick(&members).and_then(|member| self.running(member)) {
-            Some(process) => self.start_in(host, process.member.record().clone()),
+            Some(process) => self.start_in(host, process.worker.view().clone()),
             None => self.env.agenda.after(START_AGAIN, Event::Start(host)),
         }
     }
 
-    fn start_in(&mut self, host: usize, record: Arc<Record>) {
-        let process = Process::start(self.new_worker(host), record, &mut self.env);
+    fn start_in(&mut self, host: usize, view: Arc<View>) {
+        let process = Process::start(self.new_worker(host), view, &mut self.env);
         self.processes.insert(host, Box::new(process));
     }
 
     /// Starts the job, or restarts all of it: one process for each name, with the file on its host.
-    fn found(&mut self) {
+    fn bootstrap(&mut self) {
         (0..self.env.hosts.len()).for_each(|host| self.kill(host));
         let hosts = self.staff();
-        let previous = self.env.store.read(&mut self.env.rng).record;
+        let previous = self.env.store.read(&mut self.env.rng).view;
         let run = previous.as_ref().map_or(0, |previous| previous.run);
         let candidates = Vec::from_iter(hosts.into_iter().map(|host| Candidate {
             holds: self.env.hosts[host].file.open(run).holds(),
@@ -146,15 +146,15 @@ impl World {
 
         let env = &mut self.env;
         let quorum = env.scenario.quorum;
-        let record = Arc::new(found(&candidates, previous.as_deref(), quorum, env.rng.bits()));
-        if record.run != run {
+        let view = Arc::new(bootstrap(&candidates, previous.as_deref(), quorum, env.rng.bits()));
+        if view.run != run {
             env.store.backups.clear();
         }
-        env.write_record(record.clone());
-        env.checker.founded(&record, previous.as_deref());
+        env.write_view(view.clone());
+        env.checker.bootstrapped(&view, previous.as_deref());
         for Candidate { worker, .. } in candidates {
-            let mut process = Process::start(worker, record.clone(), env);
-            process.load_model(record.start, env);
+            let mut process = Process::start(worker, view.clone(), env);
+            process.load_model(view.start, env);
             self.processes.insert(host_of(process.id()), Box::new(process));
         }
     }

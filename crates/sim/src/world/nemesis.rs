@@ -10,7 +10,7 @@ use super::World;
 use crate::agenda::{Event, Input, Order};
 use crate::env::Moment;
 use crate::harm::Harm;
-use crate::network::{Cut, Network, STORE, Side, Storm};
+use crate::network::{Network, Partitioned, STORE, Side, Storm};
 use crate::residual::ResidualFile;
 use crate::store::Backup;
 use crate::tokens::Name;
@@ -54,7 +54,8 @@ impl World {
         let env = &mut self.env;
         let harm = env.rng.pick(&env.scenario.harms).expect("a scenario has harms");
         let scale = env.rng.one_of([1, 1, 4, 16]);
-        let during = env.now()..env.now() + env.rng.up_to(env.scenario.timing.patience * 4 / scale);
+        let during =
+            env.now()..env.now() + env.rng.up_to(env.scenario.timing.heartbeat_timeout * 4 / scale);
         let victim = env.rng.within(0..=env.hosts.len() - 1);
         note!(env, "FAULT {harm:?} at host {victim}, until {:?}", during.end);
         *env.stats.faults.entry(harm).or_default() += 1;
@@ -105,7 +106,7 @@ impl World {
                 env.network.storm = Storm { until: during.end, loss, delay, duplication };
                 self.disturb_until(during.end + Network::LONGEST_DELAY);
             }
-            Harm::PairCut => self.cut_pair(victim, other, during, one_way),
+            Harm::PairPartition => self.partition_pair(victim, other, during, one_way),
             Harm::Split => {
                 let mut side = self.some_hosts(victim);
                 side.extend(self.env.rng.percent(50).then_some(STORE));
@@ -126,15 +127,15 @@ impl World {
             Harm::StoreOutage => env.store.down_until = env.store.down_until.max(during.end),
             Harm::StoreUnheard => {
                 let (from, to) = (Side::Only([STORE].into()), Side::Only(self.some_hosts(victim)));
-                self.env.network.cut(Cut { from, to, during }, true);
+                self.env.network.cut(Partitioned { from, to, during }, true);
             }
             Harm::StoreForgets => self.restart_store(Backup::default(), during),
             Harm::OldStore => {
                 let recent = env.store.backups.len().saturating_sub(env.rng.one_of([2, 3, 30]));
                 let backup = env.rng.pick(&env.store.backups[recent..]);
-                let backup = backup.expect("the job has been founded");
+                let backup = backup.expect("the job has been bootstrapped");
                 if let Some(old) =
-                    backup.record.as_ref().filter(|old| Some(old.ring) != env.store.ring())
+                    backup.view.as_ref().filter(|old| Some(old.ring) != env.store.ring())
                 {
                     note!(env, "      with {}", Brief(old));
                     env.checker.lineage.bring_back(old.ring);
@@ -155,8 +156,8 @@ impl World {
             Harm::Close => self.tell(victim, Input::Order(Order::Close)),
             Harm::Leave => self.tell(victim, Input::Order(Order::Leave)),
             Harm::WriteOff => {
-                let record = env.checker.newest_record().clone();
-                if let Some(absentee) = env.rng.pick(&record.absent) {
+                let view = env.checker.newest_view().clone();
+                if let Some(absentee) = env.rng.pick(&view.absent) {
                     self.tell(victim, Input::Order(Order::WriteOff(absentee.worker.incarnation)));
                 }
             }
@@ -202,17 +203,23 @@ impl World {
     }
 
     fn some_hosts(&mut self, including: usize) -> BTreeSet<usize> {
-        let share = self.env.rng.one_of([0, 10, 30, 50]);
-        let hosts = (0..self.env.hosts.len()).filter(|_| self.env.rng.percent(share));
+        let shard = self.env.rng.one_of([0, 10, 30, 50]);
+        let hosts = (0..self.env.hosts.len()).filter(|_| self.env.rng.percent(shard));
         let hosts = hosts.chain([including]).collect();
         note!(self.env, "      hosts {hosts:?}");
         hosts
     }
 
-    pub(super) fn cut_pair(&mut self, a: usize, b: usize, during: Range<Duration>, one_way: bool) {
+    pub(super) fn partition_pair(
+        &mut self,
+        a: usize,
+        b: usize,
+        during: Range<Duration>,
+        one_way: bool,
+    ) {
         note!(self.env, "      host {a} from host {b}, one way: {one_way}");
         let (from, to) = (Side::Only([a].into()), Side::Only([b].into()));
-        self.env.network.cut(Cut { from, to, during }, one_way);
+        self.env.network.cut(Partitioned { from, to, during }, one_way);
     }
 
     pub(super) fn isolate(
@@ -226,6 +233,6 @@ impl World {
             (from, to) = (to, from);
         }
         note!(self.env, "      {from:?} from {to:?}, one way: {one_way}");
-        self.env.network.cut(Cut { from, to, during }, one_way);
+        self.env.network.cut(Partitioned { from, to, during }, one_way);
     }
 }

@@ -4,7 +4,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use ringsum_protocol::{Member, Record, Seat};
+use ringsum_protocol::{Member, View, Worker};
 
 use super::World;
 use crate::agenda::{Event, Input, Order};
@@ -17,8 +17,8 @@ use crate::trace::{Brief, note};
 const INSPECT_EVERY: Duration = Duration::from_millis(100);
 /// Each worker that was away may need a ring of its own, and a step in it.
 const HEALING_BOUND: Duration = Duration::from_secs(20);
-/// On top of twice `patience`, and `step_timeout` for a hung trainer. It covers the change of ring
-/// and two slow steps.
+/// On top of twice `heartbeat_timeout`, and `step_timeout` for a hung trainer. It covers the view
+/// change and two slow steps.
 const RECOVERY_BOUND: Duration = Duration::from_secs(5);
 
 pub enum Act {
@@ -32,7 +32,7 @@ pub enum Act {
 enum Lasting {
     Death,
     Hang,
-    PairCuts,
+    PairPartitions,
     Pause,
     Split,
     StoreOutage,
@@ -48,7 +48,7 @@ pub struct Watch {
 impl World {
     pub(super) fn inspect(&mut self) {
         self.env.agenda.after(INSPECT_EVERY, Event::Inspect);
-        self.env.network.forget_mended_cuts(self.env.now());
+        self.env.network.forget_healed_partitions(self.env.now());
         match self.act {
             Act::Faults if self.faults_are_over() => self.begin_healing(),
             Act::Healing(watch) => self.inspect_healing(watch),
@@ -83,7 +83,7 @@ impl World {
         if self.has_stepped(watch) && self.is_whole(&staff) {
             self.env.stats.slowest_healing = self.env.stats.slowest_healing.max(waited);
             self.inflict_lasting_fault(&staff);
-        } else if self.is_dead_end(self.env.checker.newest_record()) || self.awaits_dead_end() {
+        } else if self.is_dead_end(self.env.checker.newest_view()) || self.awaits_dead_end() {
             self.env.stats.dead_ends += 1;
             self.restart_job();
         } else if waited > HEALING_BOUND / 4 && self.cannot_restore() {
@@ -96,11 +96,11 @@ impl World {
 
     /// Plays the operator, who declares that the workers which nobody restarts are gone for good.
     fn write_off_the_retired(&mut self, staff: &[usize]) {
-        let record = self.env.checker.newest_record().clone();
+        let view = self.env.checker.newest_view().clone();
         let names = BTreeSet::from_iter(staff.iter().map(|&host| self.env.hosts[host].name));
-        for gone in record.absent.iter().map(|absentee| absentee.worker.incarnation) {
+        for gone in view.absent.iter().map(|absentee| absentee.worker.incarnation) {
             if !names.contains(&self.env.hosts[host_of(gone)].name) {
-                let asked = host_of(record.members[0].worker.incarnation);
+                let asked = host_of(view.members[0].worker.incarnation);
                 self.tell(asked, Input::Order(Order::WriteOff(gone)));
             }
         }
@@ -108,94 +108,99 @@ impl World {
 
     /// Whether the last sum was of all workers, so that the ledger has seen every residual.
     fn is_whole(&self, staff: &[usize]) -> bool {
-        let Some((_, record)) = self.env.checker.last_sum() else { return false };
-        let settled = |seat: &Seat| {
-            self.running(seat.worker.incarnation).is_some_and(|process| process.is_untroubled())
+        let Some((_, view)) = self.env.checker.last_sum() else { return false };
+        let settled = |member: &Member| {
+            self.running(member.worker.incarnation).is_some_and(|process| process.is_untroubled())
         };
-        self.env.store.vouches_for(record.ring)
-            && record.absent.is_empty()
-            && record.members.len() == staff.len()
-            && record.members.iter().all(settled)
+        self.env.store.vouches_for(view.ring)
+            && view.absent.is_empty()
+            && view.members.len() == staff.len()
+            && view.members.iter().all(settled)
     }
 
-    /// The latest record that a living member has acted on. A worker with no seat tells nobody.
-    fn known_record(&self) -> &Record {
-        let members = self.processes.values().map(|process| &process.member);
-        let known = members.filter(|member| member.place().is_some()).map(Member::record);
-        let latest = known.max_by_key(|record| record.ring.number);
-        latest.unwrap_or(self.env.checker.newest_record())
+    /// The latest view that a living member has acted on. A worker that is not a member tells
+    /// nobody.
+    fn known_view(&self) -> &View {
+        let members = self.processes.values().map(|process| &process.worker);
+        let known = members.filter(|member| member.rank().is_some()).map(Worker::view);
+        let latest = known.max_by_key(|view| view.ring.number);
+        latest.unwrap_or(self.env.checker.newest_view())
     }
 
     /// Nothing is promised once all members that hold the latest step are dead. A worker that has
-    /// been given a seat is not a member while nobody is left to tell it so.
-    fn is_dead_end(&self, record: &Record) -> bool {
-        let mut seated = self.processes.values().filter(|process| process.member.place().is_some());
-        let can_be_told = seated.any(|p| p.member.record().ring.number + 1 >= record.ring.number);
-        !self.living(record).any(|member| match member.record().ring == record.ring {
-            true => member.position().turn >= record.start.turn,
+    /// been admitted is not a member while nobody is left to tell it so.
+    fn is_dead_end(&self, view: &View) -> bool {
+        let mut admitted =
+            self.processes.values().filter(|process| process.worker.rank().is_some());
+        let can_be_told = admitted.any(|p| p.worker.view().ring.number + 1 >= view.ring.number);
+        !self.living(view).any(|member| match member.view().ring == view.ring {
+            true => member.position().round >= view.start.round,
             false => can_be_told,
         })
     }
 
-    /// Whether the store holds a next record that is a dead end, and no living member backs another.
+    /// Whether the store holds a next view that is a dead end, and no living member acknowledges
+    /// another.
     fn awaits_dead_end(&self) -> bool {
-        let newest = self.env.checker.newest_record();
-        self.env.store.record.as_ref().is_some_and(|next| {
-            let mut backed = self.living(newest).filter_map(Member::successor);
+        let newest = self.env.checker.newest_view();
+        self.env.store.view.as_ref().is_some_and(|next| {
+            let mut backed = self.living(newest).filter_map(Worker::successor);
             next.ring.number > newest.ring.number
                 && backed.all(|backed| backed.ring == next.ring)
                 && self.is_dead_end(next)
         })
     }
 
-    /// Nor if the store has lost the record, and enough members are dead to have gone on without
+    /// Nor if the store has lost the view, and enough members are dead to have gone on without
     /// the rest. Nor if the living are split between rival successors, and either some member has
     /// died or the store could vouch for neither. In both cases they must say that they refuse.
     fn cannot_restore(&self) -> bool {
-        let record = self.known_record();
-        let living = Vec::from_iter(self.living(record));
-        let (members, quorum) = (record.members.len(), record.quorum);
-        // To leave is not to die, unless some other fault may have silenced the leaver's last words.
+        let view = self.known_view();
+        let living = Vec::from_iter(self.living(view));
+        let (members, quorum) = (view.members.len(), view.quorum);
+        // To leave is not to die, unless some other fault may have silenced the leaver's last
+        // words.
         let is_gentle = |harm: &Harm| matches!(harm, Harm::Leave | Harm::StoreForgets);
         let some_died = living.len() < members && !self.env.stats.faults.keys().all(is_gentle);
-        let others = quorum.workers.max(members + record.absent.len()) - living.len();
+        let others = quorum.workers.max(members + view.absent.len()) - living.len();
         let outnumbered = living.len() * 2 <= members || others >= quorum.min_workers;
-        let is_lost = self.env.store.has_forgotten_since(record.ring);
+        let is_lost = self.env.store.has_forgotten_since(view.ring);
 
         let backed = living.iter().filter_map(|member| Some(member.successor()?.ring));
         let is_split = BTreeSet::from_iter(backed).len() > 1;
-        let lost_twice = self.env.checker.lineage.was_doubted_twice(record.ring);
+        let lost_twice = self.env.checker.lineage.was_distrusted_twice(view.ring);
         let is_hopeless =
             (is_lost && some_died && outnumbered) || (is_split && (some_died || lost_twice));
         is_hopeless && living.iter().all(|member| member.blocked().is_some())
     }
 
-    fn living<'a>(&'a self, record: &'a Record) -> impl Iterator<Item = &'a Member> {
+    fn living<'a>(&'a self, view: &'a View) -> impl Iterator<Item = &'a Worker> {
         let running =
-            record.members.iter().filter_map(|seat| self.running(seat.worker.incarnation));
-        running.map(|process| &process.member)
+            view.members.iter().filter_map(|member| self.running(member.worker.incarnation));
+        running.map(|process| &process.worker)
     }
 
     fn restart_job(&mut self) {
         note!(self.env, "THE JOB IS RESTARTED\n{}", self.describe());
-        self.found();
+        self.bootstrap();
         self.act = Act::Healing(self.watch());
     }
 
     fn inflict_lasting_fault(&mut self, staff: &[usize]) {
-        use Lasting::{Death, Hang, PairCuts, Pause, Split, StoreOutage};
+        use Lasting::{Death, Hang, PairPartitions, Pause, Split, StoreOutage};
         let spare = staff.len() - self.env.scenario.quorum.min_workers;
         let (rng, timing) = (&mut self.env.rng, self.env.scenario.timing);
         let fault = match spare {
             0 => StoreOutage,
-            _ => rng.one_of([Death, Hang, PairCuts, Pause, Split, StoreOutage]),
+            _ => rng.one_of([Death, Hang, PairPartitions, Pause, Split, StoreOutage]),
         };
         let picks = (0..rng.within(1..=spare.max(1))).map(|_| rng.pick(staff));
         let victims = BTreeSet::from_iter(picks.flatten());
         let (one_way, forever) = (rng.percent(40), self.env.now()..Duration::MAX / 2);
         note!(self.env, "A LASTING FAULT: {fault:?} at hosts {victims:?}");
         let notice = if fault == Hang { timing.step_timeout } else { Duration::ZERO };
-        self.act = Act::LastingFault(self.watch(), notice + timing.patience * 2 + RECOVERY_BOUND);
+        self.act =
+            Act::LastingFault(self.watch(), notice + timing.heartbeat_timeout * 2 + RECOVERY_BOUND);
 
         match fault {
             Death => victims.into_iter().for_each(|victim| {
@@ -205,17 +210,17 @@ impl World {
             Hang => victims.into_iter().for_each(|victim| {
                 self.tell(victim, Input::Order(Order::Hang(forever.end)));
             }),
-            PairCuts => victims.into_iter().for_each(|victim| {
+            PairPartitions => victims.into_iter().for_each(|victim| {
                 let other = self.env.rng.pick(staff).expect("there are workers");
-                self.cut_pair(victim, other, forever.clone(), one_way);
+                self.partition_pair(victim, other, forever.clone(), one_way);
             }),
             Pause => victims.into_iter().for_each(|v| self.env.hosts[v].paused = forever.clone()),
             Split => self.isolate(victims, forever, one_way),
             StoreOutage => {
                 self.env.store.down_until = forever.end;
-                // Not even a worker that asks for a seat may stop the ring now.
+                // Not even a worker that asks for admission may stop the ring now.
                 let host = self.env.add_host(Name(self.env.hosts.len()));
-                self.start_in(host, self.env.checker.newest_record().clone());
+                self.start_in(host, self.env.checker.newest_view().clone());
             }
         }
     }
@@ -232,12 +237,12 @@ impl World {
 
     fn describe(&self) -> String {
         let lines = self.processes.values().map(|process| {
-            let (id, member) = (process.id().0, &process.member);
-            let (turn, stopped, why) =
-                (member.position().turn, member.is_stopped(), member.blocked());
+            let (id, member) = (process.id().0, &process.worker);
+            let (round, stopped, why) =
+                (member.position().round, member.is_stopped(), member.blocked());
             format!(
-                "  {id} at turn {turn}, stopped: {stopped}, {why:?}, in {}",
-                Brief(member.record())
+                "  {id} at round {round}, stopped: {stopped}, {why:?}, in {}",
+                Brief(member.view())
             )
         });
         Vec::from_iter(lines).join("\n")

@@ -4,7 +4,7 @@ mod access;
 mod grpc;
 mod login;
 mod messages;
-mod roll_call;
+mod processes;
 mod seal;
 mod tls;
 
@@ -17,8 +17,8 @@ use messages::{
     CREATE_REVISION, Compare, EQUAL, GREATER, LESS, MEMBER_LIST, MemberListResponse, PutRequest,
     RANGE, RangeRequest, RangeResponse, RequestOp, TXN, TxnRequest, TxnResponse, VALUE,
 };
-pub(crate) use roll_call::Process;
-use roll_call::{Attendance, RollCall};
+pub(crate) use processes::Process;
+use processes::{Attendance, ProcessList};
 
 use crate::failover::{Answer, Failover};
 use crate::url::Url;
@@ -30,7 +30,7 @@ pub(crate) const MISSING_VERSION: u64 = 0;
 
 pub(crate) struct Client {
     failover: Failover<grpc::Members>,
-    roll_call: RollCall,
+    processes: ProcessList,
     secret: Secret,
     user: login::User,
 }
@@ -39,7 +39,7 @@ impl Client {
     pub fn new(url: &Url, secret: &Secret, access: &EtcdAccess) -> Result<Self, StoreError> {
         Ok(Self {
             failover: Failover::new(url, grpc::Members::new(url, access)?),
-            roll_call: RollCall::new(url, access)?,
+            processes: ProcessList::new(url, access)?,
             secret: secret.clone(),
             user: login::User::new(access),
         })
@@ -63,15 +63,15 @@ impl Client {
         Ok(Entry { version, serial, value: Some(value.to_vec()) })
     }
 
-    /// Asks after etcd's processes, until a majority of its members are found to be `witnesses`.
-    pub async fn roll_call(&self, witnesses: &[Process]) -> Result<Attendance, StoreError> {
+    /// Asks after etcd's processes, until a majority of its members are found among `process_ids`.
+    pub async fn processes(&self, process_ids: &[Process]) -> Result<Attendance, StoreError> {
         let list: MemberListResponse = match self.ask(MEMBER_LIST, &()).await {
             // etcd 3.5.28 tells only root. With no members, nobody can vouch for anything.
             Err(StoreError::Denied(_)) => MemberListResponse::default(),
             answer => answer?.value,
         };
         let voters = Vec::from_iter(list.members.into_iter().filter(|member| !member.is_learner));
-        Ok(self.roll_call.call(&voters, witnesses).await)
+        Ok(self.processes.call(&voters, process_ids).await)
     }
 
     pub async fn write(&self, write: &Write) -> Result<Answer<bool>, StoreError> {

@@ -116,8 +116,9 @@ impl Cluster {
     }
 
     fn start(tls: bool) -> Self {
-        // A port that was free a moment ago may not be when etcd starts or restarts. So each cluster
-        // has a loopback address to itself, and ports below those that the kernel hands out.
+        // A port that was free a moment ago may not be when etcd starts or restarts. So each
+        // cluster has a loopback address to itself, and ports below those that the kernel hands
+        // out.
         static NEXT: AtomicU8 = AtomicU8::new(2);
         let [.., high, low] = std::process::id().to_be_bytes();
         let ip = Ipv4Addr::new(127, high, low, NEXT.fetch_add(1, Ordering::Relaxed));

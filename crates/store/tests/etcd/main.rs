@@ -3,7 +3,7 @@
 mod cluster;
 #[path = "../common/mod.rs"]
 mod common;
-mod witnessed;
+mod guarded;
 
 use cluster::Cluster;
 use common::{Race, assert_denied, check_reads_and_writes, eventually, put, secret};
@@ -132,7 +132,7 @@ async fn a_user_needs_the_right_password_and_role_and_outlives_its_token() {
         "user add root:root",
         "user grant-role root root",
         "user add trainer:right",
-        "user add guest:right",
+        "user add participant:right",
         "role add jobs",
         "role grant-permission jobs --prefix readwrite /ringsum/",
         "user grant-role trainer jobs",
@@ -141,10 +141,10 @@ async fn a_user_needs_the_right_password_and_role_and_outlives_its_token() {
         etcd.etcdctl(command);
     }
     check_reads_and_writes(&store).await;
-    let witnessed = store.witnessed("witnessed");
-    assert!(witnessed.swap(witnessed.read().await.unwrap().version, b"1").await.unwrap());
-    assert!(!witnessed.read().await.unwrap().is_doubtful);
-    for stranger in [user("trainer", "wrong"), user("guest", "right"), open_plain(&url)] {
+    let guarded = store.guarded("witnessed");
+    assert!(guarded.swap(guarded.read().await.unwrap().version, b"1").await.unwrap());
+    assert!(!guarded.read().await.unwrap().may_be_rolled_back);
+    for stranger in [user("trainer", "wrong"), user("participant", "right"), open_plain(&url)] {
         assert_denied(eventually(|| put(&stranger, "ring", b"1")).await, "RINGSUM_ETCD_USER");
     }
 

@@ -23,7 +23,7 @@ Values = NDArray[np.float64]
 _BEFORE_ANY_STEP = -1
 _ZERO = np.zeros(1)
 _EPSILON = 2.0**-23
-# A write-off gives the norm "as last heard", which may be a step old, or from before a hand-over.
+# A write-off gives the norm "as last heard", which may be a step old, or from before a handoff.
 _NORM_SLACK = 4.0
 _MOST_GIFTS_AT_ONCE = 8
 

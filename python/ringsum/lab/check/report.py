@@ -18,7 +18,7 @@ def summary(verdict: Verdict) -> Iterator[str]:
         f"{len(history.all_runs())} runs, {len(verdict.recoveries)} faults, "
         f"{len(history.entries('aborted'))} calls aborted, "
         f"{len(history.entries('unknown'))} unknown, "
-        f"{ledger.hand_overs} hand-overs, {len(history.write_offs)} write-offs"
+        f"{ledger.hand_overs} handoffs, {len(history.write_offs)} write-offs"
     )
     yield (
         f"the books of {ledger.balanced_steps} steps can be drawn up, and rounding takes at most "
@@ -32,7 +32,7 @@ def summary(verdict: Verdict) -> Iterator[str]:
 
 
 def recovery_table(recoveries: Iterable[Recovery]) -> Iterator[str]:
-    """In Markdown. Bystanders are workers that were left out although the fault spared them."""
+    """In Markdown. Bystanders are workers that were evicted although the fault spared them."""
     by_fault = defaultdict(list)
     for recovery in recoveries:
         by_fault[recovery.fault].append(recovery)

@@ -30,7 +30,7 @@ class Fault:
     inject: Callable[[Scene], None]
     promise: Promise = Promise.GOES_ON
     within: float | None = None
-    """Seconds to the next committed step, with the default patience on an idle machine."""
+    """Seconds to the next committed step, with the default heartbeat_timeout on an idle machine."""
     needs_lab: bool = False
     needs_etcd: bool = False
     needs_workers: int = 0
@@ -64,7 +64,7 @@ def kill_at_once(scene: Scene) -> None:
 def kill_majority(scene: Scene) -> None:
     for _ in range(scene.random.randint(scene.spare + 1, scene.job.workers - 1)):
         kill(scene)
-    scene.linger(2 * scene.job.patience)
+    scene.linger(2 * scene.job.heartbeat_timeout)
 
 
 def kill_at(stage: str, scene: Scene) -> None:
@@ -105,7 +105,7 @@ def pause(scene: Scene) -> None:
 def pause_briefly(scene: Scene) -> None:
     worker = scene.pick_worker()
     worker.pause()
-    time.sleep(scene.job.patience * 2 / 3)
+    time.sleep(scene.job.heartbeat_timeout * 2 / 3)
     worker.resume()
 
 
@@ -179,7 +179,7 @@ def flap(scene: Scene) -> None:
     victims = scene.pick()
     for _ in range(3):
         scene.fleet.network.isolate(victims)
-        scene.linger(1.5 * scene.job.patience)
+        scene.linger(1.5 * scene.job.heartbeat_timeout)
         scene.fleet.network.heal()
         scene.linger(1.0)
 
@@ -195,13 +195,13 @@ def split_three_ways(scene: Scene) -> None:
     for _ in range(2):
         side = scene.pick(scene.job.workers // 3)
         scene.fleet.network.cut(side, scene.others(side))
-    time.sleep(scene.random.uniform(1, 6) * scene.job.patience)
+    time.sleep(scene.random.uniform(1, 6) * scene.job.heartbeat_timeout)
 
 
 def split_from_store(scene: Scene) -> None:
     """Only the smaller side reaches the store."""
     scene.fleet.network.isolate(scene.others(scene.pick(scene.spare)))
-    time.sleep(scene.random.uniform(1, 3) * scene.job.patience)
+    time.sleep(scene.random.uniform(1, 3) * scene.job.heartbeat_timeout)
 
 
 def kill_store(scene: Scene) -> None:
@@ -240,7 +240,7 @@ def restore_old_store(scene: Scene) -> None:
 
 
 def mislead_minority(scene: Scene) -> None:
-    """A minority misses a change of ring, and etcd comes back to tell it that there was none."""
+    """A minority misses a view change, and etcd comes back to tell it that there was none."""
     _etcd(scene).back_up()
     minority = scene.pick(scene.spare)
     stale = [scene.fleet.workers[name] for name in minority]
@@ -255,7 +255,7 @@ def mislead_minority(scene: Scene) -> None:
     _etcd(scene).restore()
     for worker in stale:
         worker.resume()
-    time.sleep(3 * scene.job.patience)
+    time.sleep(3 * scene.job.heartbeat_timeout)
 
 
 def kill_with_leader(scene: Scene) -> None:
@@ -279,7 +279,7 @@ def storm(scene: Scene) -> None:
         blows += [silence_host, cut_one_way]
     for _ in range(min(4, scene.spare)):
         scene.random.choice(blows)(scene)
-        scene.linger(scene.random.choice([0.05, 0.5, 1.5 * scene.job.patience]))
+        scene.linger(scene.random.choice([0.05, 0.5, 1.5 * scene.job.heartbeat_timeout]))
         if scene.random.random() < 0.3:
             scene.mend()
             scene.linger(1.0)
@@ -299,7 +299,7 @@ FAULTS = {
     "slow-compute": Fault(compute_slowly, Promise.REMOVES_NOBODY),
     "hang": Fault(hang),
     "leave": Fault(leave),
-    "kill-in-hand-over": Fault(kill_in_hand_over),
+    "kill-in-handoff": Fault(kill_in_hand_over),
     "replace": Fault(replace),
     "silent-host": Fault(silence_host, within=5, needs_lab=True),
     "silent-rack": Fault(silence_rack, within=5, needs_lab=True),

@@ -41,7 +41,7 @@ class RecordedJob:
     light: bool = False
     """Spends next to no time on the record, which then cannot show conservation."""
     min_workers: int | None = None
-    patience: float = 3.0
+    heartbeat_timeout: float = 3.0
     step_timeout: float = 10.0
     outage: float = 5.0
     """Seconds for which a fault of the store lasts."""
@@ -69,7 +69,7 @@ class Scene:
         env = {
             "RINGSUM_SCHEDULE": job.schedule,
             "RINGSUM_MIN_WORKERS": str(job.min_workers or job.workers // 2 + 1),
-            "RINGSUM_PATIENCE": str(job.patience),
+            "RINGSUM_HEARTBEAT_TIMEOUT": str(job.heartbeat_timeout),
             "RINGSUM_STEP_TIMEOUT": str(job.step_timeout),
             "OMP_NUM_THREADS": "1",
         }
@@ -185,7 +185,7 @@ class Scene:
         with next(iter(store.members.values())).on_its_host(), suppress(ConnectionError):
             observer = _core.Observer(store.url, self.fleet.env["RINGSUM_JOB"], self.fleet.secret)
             ring = json.loads(observer.look())["ring"]
-            return ring is not None and not ring["is_doubtful"]
+            return ring is not None and not ring["may_be_rolled_back"]
         return False
 
     def _withdraw_orders(self) -> None:

@@ -1,22 +1,23 @@
-//! How far a worker that is new, or was left out, has come in catching up with the ring.
+//! How far a worker that is new, or was evicted, has come in catching up with the ring.
 //!
-//! The `chase` only fetches. What it fetches is applied on the caller's thread, one turn to a call,
-//! since the caller must see every turn. So a worker gets its seat only once its caller is level too.
+//! The task only fetches. What it fetches is applied on the caller's thread, one round to a call,
+//! since the caller must see every round. So a worker is admitted only once its caller is caught up
+//! too.
 
-mod chase;
+mod bootstrap;
 mod fetch;
-mod founding;
 mod gap;
+mod task;
 
 use std::collections::{HashSet, VecDeque};
 use std::sync::Arc;
 use std::time::Instant;
 
-use ringsum_protocol::{Absentee, Fault, Incarnation, Position, Record, Worker};
+use ringsum_protocol::{Absentee, Fault, Incarnation, Peer, Position, View};
 
-pub use self::chase::{keep_up, seek};
+use self::bootstrap::Bootstrap;
 pub use self::fetch::Snapshot;
-use self::founding::Founding;
+pub use self::task::{keep_up, seek};
 use super::{Node, State};
 use crate::config::Config;
 use crate::error::Error;
@@ -29,7 +30,7 @@ const PREFETCH_BYTES: usize = 32 << 20;
 pub struct CatchUp {
     /// The furthest that we know the ring to have come.
     pub target: Position,
-    /// The turns that follow our position, ready to be replayed.
+    /// The rounds that follow our position, ready to be replayed.
     pub missed: VecDeque<Arc<Piece>>,
     pub needs_snapshot: bool,
     /// Ready to be loaded.
@@ -40,46 +41,46 @@ pub struct CatchUp {
     pub caller_seen: Option<Instant>,
 
     /// For the chase to take.
-    founding: Option<Founding>,
-    /// A copy from before this turn would only lead us to a turn that we must not replay.
+    bootstrap: Option<Bootstrap>,
+    /// A copy from before this round would only lead us to a round that we must not replay.
     useless_before: u64,
     listed: bool,
-    ever_seated: bool,
+    ever_admitted: bool,
     /// Those that we could not reach in our last ring.
     unreachable: HashSet<Incarnation>,
 }
 
 impl CatchUp {
-    pub fn new(config: &Config, record: &Record, place: Option<usize>) -> Self {
-        let founding =
-            place.filter(|_| config.same_start).and_then(|place| Founding::new(record, place));
-        Self { needs_snapshot: place.is_none() || founding.is_some(), founding, ..Self::default() }
+    pub fn new(config: &Config, view: &View, rank: Option<usize>) -> Self {
+        let bootstrap =
+            rank.filter(|_| config.same_start).and_then(|rank| Bootstrap::new(view, rank));
+        Self { needs_snapshot: rank.is_none() || bootstrap.is_some(), bootstrap, ..Self::default() }
     }
 
-    /// Returns whether the last record listed us.
-    pub fn enter_ring(&mut self, record: &Record, me: &Worker) -> bool {
-        self.target = self.target.max(record.start);
+    /// Returns whether the last view listed us.
+    pub fn enter_ring(&mut self, view: &View, me: &Peer) -> bool {
+        self.target = self.target.max(view.start);
         self.trouble = None;
-        if record.place_of(me.incarnation).is_some() {
-            self.ever_seated = true;
+        if view.rank_of(me.incarnation).is_some() {
+            self.ever_admitted = true;
             self.unreachable.clear();
         }
-        let listed = record.find(&me.name).is_some_and(|(worker, _)| worker == me);
+        let listed = view.find(&me.name).is_some_and(|(worker, _)| worker == me);
         std::mem::replace(&mut self.listed, listed)
     }
 
-    /// Gives up replaying, for a copy of a member's state as of `turn` or later.
-    fn start_over(&mut self, turn: u64) {
+    /// Gives up replaying, for a copy of a member's state as of `round` or later.
+    fn start_over(&mut self, round: u64) {
         self.missed.clear();
-        (self.needs_snapshot, self.useless_before) = (true, turn);
+        (self.needs_snapshot, self.useless_before) = (true, round);
     }
 
     /// The caller has loaded a snapshot, which may have become too old since it was asked for.
     pub fn note_loaded(&mut self, position: Position) {
-        (self.snapshot, self.needs_snapshot) = (None, position.turn < self.useless_before);
+        (self.snapshot, self.needs_snapshot) = (None, position.round < self.useless_before);
     }
 
-    /// Whether to fetch more turns.
+    /// Whether to fetch more rounds.
     fn has_room(&self) -> bool {
         let queued_bytes: usize = self.missed.iter().map(|piece| piece.bytes.len()).sum();
         !self.needs_snapshot && (self.missed.len() < 2 || queued_bytes < PREFETCH_BYTES)
@@ -95,25 +96,25 @@ impl CatchUp {
 impl State {
     /// Whether the ring may be waiting for us to catch up.
     fn is_awaited(&self) -> bool {
-        self.member.place().is_some() || self.catch_up.trouble.is_some()
+        self.worker.rank().is_some() || self.catch_up.trouble.is_some()
     }
 
     /// A restarted worker that replayed a step which had counted its earlier life would take the
     /// name in that step for its own. So its copy of the model must be from after that life.
-    pub fn skip_earlier_life(&mut self, node: &Node, record: &Record) {
+    pub fn skip_earlier_life(&mut self, node: &Node, view: &View) {
         let me = node.me();
-        let earlier = record.absentee(&me.name).filter(|absentee| absentee.worker != *me);
+        let earlier = view.absentee(&me.name).filter(|absentee| absentee.worker != *me);
         if let Some(Absentee { ended, .. }) = earlier
             && node.config.shares_model
-            && self.member.position().turn < ended.turn
+            && self.worker.position().round < ended.round
         {
-            self.catch_up.start_over(ended.turn);
+            self.catch_up.start_over(ended.round);
         }
     }
 
     /// The next step cannot be replayed. `why` completes "... step N".
     pub fn fall_back_on_snapshot(&mut self, node: &Node, why: &str) -> Result<(), Error> {
-        let why = format!("{why} step {}", self.member.position().step);
+        let why = format!("{why} step {}", self.worker.position().step);
         if !node.config.shares_model {
             return Err(Error::TooFarBehind(format!(
                 "this worker cannot catch up, since {why}; restart it from a recent checkpoint, or \
@@ -121,7 +122,7 @@ impl State {
             )));
         }
         node.say(Level::Warning, format!("fetching a copy of the model, since {why}"));
-        self.catch_up.start_over(self.member.position().turn + 1);
+        self.catch_up.start_over(self.worker.position().round + 1);
         Ok(())
     }
 }

@@ -12,18 +12,19 @@ use crate::{open, open_plain};
 const KEY: &str = "ring";
 
 async fn read(store: &Store) -> Reading {
-    eventually(|| async { store.witnessed(KEY).read().await }).await.unwrap()
+    eventually(|| async { store.guarded(KEY).read().await }).await.unwrap()
 }
 
 async fn write(store: &Store, value: &str) {
     let version = read(store).await.version;
-    assert!(store.witnessed(KEY).swap(version, value.as_bytes()).await.unwrap());
+    assert!(store.guarded(KEY).swap(version, value.as_bytes()).await.unwrap());
 }
 
 /// The value, with a question mark if it is doubtful.
 async fn shown(store: &Store) -> String {
-    let Reading { value, is_doubtful, .. } = read(store).await;
-    String::from_utf8(value.unwrap_or_default()).unwrap() + if is_doubtful { "?" } else { "" }
+    let Reading { value, may_be_rolled_back, .. } = read(store).await;
+    String::from_utf8(value.unwrap_or_default()).unwrap()
+        + if may_be_rolled_back { "?" } else { "" }
 }
 
 /// Writes "old", saves a snapshot of it called "backup", and returns its version.
@@ -46,7 +47,10 @@ async fn a_value_from_a_snapshot_is_doubtful_until_it_is_written_again() {
 
     etcd.restart_from("backup", &[0, 1, 2]);
     assert!(
-        eventually(|| async { store.witnessed(KEY).inspect().await }).await.unwrap().is_doubtful
+        eventually(|| async { store.guarded(KEY).inspect().await })
+            .await
+            .unwrap()
+            .may_be_rolled_back
     );
     assert_eq!(shown(&store).await, "old?");
     assert_eq!(shown(&open(&etcd.url(), &access)).await, "old?");
@@ -63,7 +67,7 @@ async fn a_swap_that_is_delayed_until_after_a_restore_leaves_a_doubtful_value() 
 
     etcd.restart_from("backup", &[0, 1, 2]);
     let rival = open_plain(&etcd.url());
-    assert!(rival.witnessed(KEY).swap(version, b"rival").await.unwrap());
+    assert!(rival.guarded(KEY).swap(version, b"rival").await.unwrap());
     assert_eq!(shown(&rival).await, "rival?");
 }
 
@@ -91,7 +95,7 @@ async fn a_value_that_is_put_back_by_hand_is_doubtful() {
     write(&store, "new").await;
 
     etcd.put_by_hand("/ringsum/ring", printed.strip_suffix(b"\n").unwrap());
-    assert!(!store.witnessed(KEY).swap(version, b"rival").await.unwrap());
+    assert!(!store.guarded(KEY).swap(version, b"rival").await.unwrap());
     assert_eq!(shown(&store).await, "old?");
 
     // In time the key has again been written as often as it had then.
@@ -110,7 +114,7 @@ async fn a_key_that_was_missing_is_never_missing_in_the_same_way_again() {
     let missing = read(&store).await;
     write(&store, "later").await;
     etcd.etcdctl("del /ringsum/ring");
-    assert!(!store.witnessed(KEY).swap(missing.version, b"delayed").await.unwrap());
+    assert!(!store.guarded(KEY).swap(missing.version, b"delayed").await.unwrap());
 }
 
 #[tokio::test]

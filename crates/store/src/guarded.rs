@@ -1,10 +1,10 @@
 //! A value that says so if the store may have come back with an old copy of it.
 //!
-//! A process cannot tell an old disk from a current one. So the value names its *witnesses*: the
+//! A process cannot tell an old disk from a current one. So the value lists the ids of the
 //! processes of etcd that were running before it was written. While a majority of its members
-//! are witnesses, etcd has not been restored from a backup. Once they are not, the value is
-//! *doubtful* until it is next swapped.
-//! The embedded coordinator has no disk, and needs no witnesses.
+//! are on that list, etcd has not been restored from a backup. Once they are not, the value is
+//! *possibly rolled back* until it is next swapped.
+//! The embedded coordinator has no disk, and needs no such list.
 
 use serde::{Deserialize, Serialize};
 
@@ -15,36 +15,36 @@ use crate::{Client, Entry, Serial, Store, StoreError};
 const READ_TRIES: usize = 8;
 
 /// One key of a [`Store`]. It must be read and written only through this.
-pub struct Witnessed<'a> {
+pub struct Guarded<'a> {
     pub(crate) store: &'a Store,
     pub(crate) key: &'a str,
 }
 
-/// What a [`Witnessed`] key holds.
+/// What a [`Guarded`] key holds.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Reading {
-    /// For [`Witnessed::swap`].
+    /// For [`Guarded::swap`].
     pub version: u64,
     /// `None` if nothing has been swapped in, or the store has lost it.
     pub value: Option<Vec<u8>>,
     /// The store may have held a later value, and lost it.
-    pub is_doubtful: bool,
+    pub may_be_rolled_back: bool,
 }
 
 #[derive(Default, Serialize, Deserialize)]
 struct Envelope {
-    witnesses: Vec<Process>,
+    process_ids: Vec<Process>,
     /// What [`Entry::serial`] must be. It is not, if someone has put this value back by hand.
     serial: Serial,
-    is_doubtful: bool,
+    may_be_rolled_back: bool,
     #[serde(with = "serde_bytes")]
     value: Option<Vec<u8>>,
 }
 
 impl Envelope {
     fn into_reading(self, entry: &Entry, check: Check) -> Reading {
-        let is_doubtful = self.is_doubtful || check == Check::Unanswered;
-        Reading { version: entry.version, value: self.value, is_doubtful }
+        let may_be_rolled_back = self.may_be_rolled_back || check == Check::Unanswered;
+        Reading { version: entry.version, value: self.value, may_be_rolled_back }
     }
 }
 
@@ -57,8 +57,8 @@ enum Check {
     Unanswered,
 }
 
-impl Witnessed<'_> {
-    /// The value, doubtful or not. This is cheap, and writes nothing.
+impl Guarded<'_> {
+    /// The value, rolled back or not. This is cheap, and writes nothing.
     pub async fn peek(&self) -> Result<Option<Vec<u8>>, StoreError> {
         Ok(self.open().await?.1.value)
     }
@@ -92,37 +92,37 @@ impl Witnessed<'_> {
         }
         let value = Some(value.to_vec());
         // A doubt that no write can end would otherwise fill etcd with copies.
-        if value == envelope.value && !envelope.is_doubtful {
+        if value == envelope.value && !envelope.may_be_rolled_back {
             return Ok(true);
         }
-        self.write(&entry, Envelope { value, is_doubtful: false, ..envelope }).await
+        self.write(&entry, Envelope { value, may_be_rolled_back: false, ..envelope }).await
     }
 
     /// Brings the witnesses and the doubt up to date.
     async fn check(&self, entry: &Entry, envelope: &mut Envelope) -> Result<Check, StoreError> {
         let Client::Etcd(etcd) = &self.store.client else { return Ok(Check::Unchanged) };
-        let known = &envelope.witnesses;
-        let attendance = etcd.roll_call(known).await?;
-        let is_witnessed = attendance.has_a_majority_of(known);
+        let known = &envelope.process_ids;
+        let attendance = etcd.processes(known).await?;
+        let has_process_ids = attendance.has_a_majority_of(known);
         // A missing key is given a version of its own, or a write that was delayed could find it
         // missing once more.
         let is_missing = entry.version == etcd::MISSING_VERSION;
-        let has_restarted = attendance.is_a_majority() && !is_witnessed;
+        let has_restarted = attendance.is_a_majority() && !has_process_ids;
         if has_restarted || is_missing || entry.serial != envelope.serial {
-            (envelope.witnesses, envelope.is_doubtful) = (attendance.present, true);
+            (envelope.process_ids, envelope.may_be_rolled_back) = (attendance.present, true);
             return Ok(Check::Amended);
         }
-        if !is_witnessed {
+        if !has_process_ids {
             return Ok(Check::Unanswered);
         }
 
         let new = Vec::from_iter(attendance.present.into_iter().filter(|p| !known.contains(p)));
         // They are of the same cluster only if the witnesses have outlived their start.
-        if new.is_empty() || !etcd.roll_call(known).await?.has_a_majority_of(known) {
+        if new.is_empty() || !etcd.processes(known).await?.has_a_majority_of(known) {
             return Ok(Check::Unchanged);
         }
-        envelope.witnesses.retain(|old| new.iter().all(|new| !new.is_same_member(old)));
-        envelope.witnesses.extend(new);
+        envelope.process_ids.retain(|old| new.iter().all(|new| !new.is_same_member(old)));
+        envelope.process_ids.extend(new);
         Ok(Check::Amended)
     }
 

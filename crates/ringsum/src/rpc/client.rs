@@ -5,12 +5,12 @@ use std::io;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use ringsum_protocol::{Incarnation, Worker};
+use ringsum_protocol::{Incarnation, Peer};
 use ringsum_secure::{Stream, read_value, write_value};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::time::timeout;
 
-use super::{Answer, Ask};
+use super::{Request, Response};
 use crate::net::{DialError, Identity, Purpose};
 
 const LIMIT_BYTES: usize = 32 << 20;
@@ -20,27 +20,27 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
 const LINES_KEPT: usize = 32;
 
 /// Makes calls, and keeps a few lines open for the next ones.
-pub struct Phone {
+pub struct RpcClient {
     pub identity: Identity,
     lines: Mutex<HashMap<Incarnation, Stream>>,
 }
 
-impl Phone {
+impl RpcClient {
     pub fn new(identity: Identity) -> Self {
         Self { identity, lines: Mutex::default() }
     }
 
-    pub async fn ask(&self, whom: &Worker, ask: &Ask) -> Result<Answer, DialError> {
-        let limit = match ask {
-            Ask::History { .. }
-            | Ask::SnapshotPart { .. }
-            | Ask::Gift { .. }
-            | Ask::Probe
-            | Ask::Reach(_) => BULK_TIMEOUT,
+    pub async fn call(&self, whom: &Peer, request: &Request) -> Result<Response, DialError> {
+        let limit = match request {
+            Request::History { .. }
+            | Request::SnapshotPart { .. }
+            | Request::Handoff { .. }
+            | Request::Probe
+            | Request::Reach(_) => BULK_TIMEOUT,
             _ => self.identity.dial_timeout,
         };
-        let exchange = async |mut line: Stream| -> io::Result<Answer> {
-            write_value(&mut line, ask).await?;
+        let exchange = async |mut line: Stream| -> io::Result<Response> {
+            write_value(&mut line, request).await?;
             let answer = read_value(&mut line, LIMIT_BYTES).await?;
             let mut lines = self.lines.lock();
             if lines.len() >= LINES_KEPT {
@@ -62,7 +62,7 @@ impl Phone {
     }
 
     /// Whether this very incarnation is running, and within reach.
-    pub async fn reaches(&self, whom: &Worker) -> bool {
+    pub async fn reaches(&self, whom: &Peer) -> bool {
         self.identity.dial(whom, Purpose::Call).await.is_ok()
     }
 
@@ -72,10 +72,10 @@ impl Phone {
 }
 
 /// `None` once the caller has gone.
-pub async fn next_ask(line: &mut (impl AsyncRead + Unpin)) -> Option<Ask> {
+pub async fn next_request(line: &mut (impl AsyncRead + Unpin)) -> Option<Request> {
     timeout(IDLE_TIMEOUT, read_value(line, LIMIT_BYTES)).await.ok()?.ok()
 }
 
-pub async fn answer(line: &mut (impl AsyncWrite + Unpin), answer: &Answer) -> Option<()> {
+pub async fn answer(line: &mut (impl AsyncWrite + Unpin), answer: &Response) -> Option<()> {
     timeout(BULK_TIMEOUT, write_value(line, answer)).await.ok()?.ok()
 }

@@ -3,7 +3,7 @@
 use std::io;
 use std::time::Duration;
 
-use ringsum_protocol::{Incarnation, Worker};
+use ringsum_protocol::{Incarnation, Peer};
 use ringsum_secure::{
     ConnectError, Listener, Secret, Stream, connect, read_value, socket_of, write_value,
 };
@@ -51,13 +51,13 @@ pub enum DialError {
 pub struct Identity {
     pub job: String,
     pub secret: Secret,
-    pub me: Worker,
+    pub me: Peer,
     pub dial_timeout: Duration,
 }
 
 impl Identity {
     /// Opens a connection to this very incarnation.
-    pub async fn dial(&self, to: &Worker, purpose: Purpose) -> Result<Stream, DialError> {
+    pub async fn dial(&self, to: &Peer, purpose: Purpose) -> Result<Stream, DialError> {
         let keep_trying = async {
             loop {
                 match connect(to.address, &self.secret).await {
@@ -94,7 +94,7 @@ impl Identity {
         read_value(stream, GREETING_LIMIT_BYTES).await
     }
 
-    fn recognise(&self, theirs: Greeting) -> Result<(Worker, Purpose, Incarnation), DialError> {
+    fn recognise(&self, theirs: Greeting) -> Result<(Peer, Purpose, Incarnation), DialError> {
         if theirs.job != self.job {
             return Err(DialError::Gone);
         }
@@ -114,44 +114,44 @@ fn tune(stream: &Stream) {
 }
 
 /// A worker of our job that has dialled us.
-pub struct Visitor {
-    pub worker: Worker,
+pub struct Inbound {
+    pub worker: Peer,
     pub purpose: Purpose,
     pub stream: Stream,
 }
 
-pub struct Door {
+pub struct Acceptor {
     listener: Listener,
     identity: Identity,
-    greetings: JoinSet<Option<Visitor>>,
+    greetings: JoinSet<Option<Inbound>>,
 }
 
-impl Door {
+impl Acceptor {
     pub fn new(listener: Listener, identity: Identity) -> Self {
         Self { listener, identity, greetings: JoinSet::new() }
     }
 
     /// Cancel-safe.
-    pub async fn next(&mut self) -> Visitor {
+    pub async fn next(&mut self) -> Inbound {
         loop {
             tokio::select! {
                 stream = self.listener.accept() => {
                     self.greetings.spawn(Self::welcome(self.identity.clone(), stream));
                 }
                 Some(greeted) = self.greetings.join_next() => {
-                    if let Ok(Some(visitor)) = greeted {
-                        return visitor;
+                    if let Ok(Some(inbound)) = greeted {
+                        return inbound;
                     }
                 }
             }
         }
     }
 
-    async fn welcome(identity: Identity, mut stream: Stream) -> Option<Visitor> {
+    async fn welcome(identity: Identity, mut stream: Stream) -> Option<Inbound> {
         let us = identity.me.incarnation;
         let theirs =
             timeout(GREETING_TIMEOUT, identity.greet(&mut stream, Purpose::Call, us)).await;
         let (worker, purpose, wanted) = identity.recognise(theirs.ok()?.ok()?).ok()?;
-        (wanted == us).then_some(Visitor { worker, purpose, stream })
+        (wanted == us).then_some(Inbound { worker, purpose, stream })
     }
 }

@@ -11,7 +11,7 @@ use crate::config::Config;
 use crate::encoding::digest;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Terms {
+pub struct JobConfig {
     tensors: Vec<TensorSpec>,
     codec: Settings,
     schedule: Schedule,
@@ -20,7 +20,7 @@ pub struct Terms {
     same_start: bool,
 }
 
-impl Terms {
+impl JobConfig {
     pub fn of(config: &Config) -> Self {
         let Config { schedule, quorum, shares_model, same_start, .. } = *config;
         let (tensors, codec) = (config.tensors.clone(), config.codec.clone());

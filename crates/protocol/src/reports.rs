@@ -1,16 +1,17 @@
 //! What the members of a stopped ring know about it.
 //!
-//! A tally only grows, and merging is order-blind, so it can be gossiped over whatever links still
-//! work. There is no leader to lose: anyone whose tally is full enough may write the next record.
+//! A set of reports only grows, and merging is order-blind, so it can be gossiped over whatever
+//! links still work. There is no leader to lose: anyone whose reports are full enough may write the
+//! next view.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use crate::record::{Position, Reason, RingId, Verdict};
 use crate::set::MemberSet;
+use crate::view::{Position, Reason, ResultDigest, RingId};
 
-/// How far a member has come in the attempt at its next turn.
+/// How far a member has come in the attempt at its next round.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Progress {
     /// Some of its contribution has not left it, so nobody can be ready.
@@ -18,7 +19,7 @@ pub enum Progress {
     /// Its residual is staged, and all of its contribution may have left it.
     Sent,
     /// It holds all the result's bytes.
-    Ready(Verdict),
+    Ready(ResultDigest),
 }
 
 /// Where a member stood when it stopped.
@@ -33,7 +34,7 @@ pub struct Report {
 pub enum Fault {
     /// A connection closed, and may have lost frames. That says nothing yet about the member.
     Broken,
-    /// Nothing was heard from it for `patience`.
+    /// Nothing was heard from it for `heartbeat_timeout`.
     Silent,
     /// Its host says that nobody listens at its address, or another incarnation does.
     Gone,
@@ -41,37 +42,37 @@ pub enum Fault {
 
 /// Says that one member has heard nothing from another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Accusation {
-    pub accused: usize,
-    pub accuser: usize,
+pub struct Suspicion {
+    pub suspect: usize,
+    pub observer: usize,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Tally {
-    /// Members are never more than a turn apart, so there are few distinct reports.
+pub struct Reports {
+    /// Members are never more than a round apart, so there are few distinct reports.
     pub reports: BTreeMap<Report, MemberSet>,
-    pub accusations: BTreeSet<Accusation>,
+    pub suspicions: BTreeSet<Suspicion>,
     /// Members whose processes are gone. Who found that out does not matter, and would be news.
     pub gone: MemberSet,
-    /// Members that ask to be left out.
+    /// Members that ask to be evicted.
     pub excused: BTreeMap<usize, Reason>,
-    /// Members that hold requests, and so should be the first to write.
-    pub sponsors: MemberSet,
-    /// The residual norms of the accused and the excused, from whoever last heard them.
+    /// Members that hold proposals, and so should be the first to write.
+    pub proposers: MemberSet,
+    /// The residual norms of the suspects and the excused, from whoever last heard them.
     pub norms: BTreeMap<usize, f64>,
-    /// The members that back each successor to this ring. A member backs one at most.
-    pub backers: BTreeMap<RingId, MemberSet>,
+    /// The members that acknowledge each successor to this ring. A member acknowledges one at most.
+    pub acks: BTreeMap<RingId, MemberSet>,
     /// Someone is waiting for the next ring.
     pub wanted: bool,
 }
 
-impl Tally {
+impl Reports {
     /// Returns whether we learnt anything.
     pub fn merge(&mut self, other: &Self) -> bool {
         let entries = self.entries();
         // Nearly all are known already, and one pass over both finds that out fastest.
-        let new = Vec::from_iter(other.accusations.difference(&self.accusations).copied());
-        self.accusations.extend(new);
+        let new = Vec::from_iter(other.suspicions.difference(&self.suspicions).copied());
+        self.suspicions.extend(new);
         for (&member, &reason) in &other.excused {
             self.excused.entry(member).or_insert(reason);
         }
@@ -80,27 +81,27 @@ impl Tally {
         }
         self.wanted |= other.wanted;
 
-        let mut grew = self.sponsors.merge(&other.sponsors) | self.gone.merge(&other.gone);
+        let mut grew = self.proposers.merge(&other.proposers) | self.gone.merge(&other.gone);
         for (&report, members) in &other.reports {
             grew |= self.reports.entry(report).or_default().merge(members);
         }
-        for (&successor, members) in &other.backers {
-            grew |= self.backers.entry(successor).or_default().merge(members);
+        for (&successor, members) in &other.acks {
+            grew |= self.acks.entry(successor).or_default().merge(members);
         }
         grew || self.entries() > entries
     }
 
     fn entries(&self) -> usize {
-        self.accusations.len() + self.excused.len() + self.norms.len() + usize::from(self.wanted)
+        self.suspicions.len() + self.excused.len() + self.norms.len() + usize::from(self.wanted)
     }
 
-    /// Whether it names only places in a ring of this size.
+    /// Whether it names only ranks in a ring of this size.
     pub fn fits(&self, members: usize) -> bool {
         let sets =
-            self.reports.values().chain(self.backers.values()).chain([&self.sponsors, &self.gone]);
-        let accusations = self.accusations.iter().flat_map(|a| [&a.accused, &a.accuser]);
-        let mut places = accusations.chain(self.excused.keys()).chain(self.norms.keys());
-        sets.into_iter().all(|set| set.fits(members)) && places.all(|&place| place < members)
+            self.reports.values().chain(self.acks.values()).chain([&self.proposers, &self.gone]);
+        let suspicions = self.suspicions.iter().flat_map(|a| [&a.suspect, &a.observer]);
+        let mut ranks = suspicions.chain(self.excused.keys()).chain(self.norms.keys());
+        sets.into_iter().all(|set| set.fits(members)) && ranks.all(|&rank| rank < members)
     }
 
     pub fn reporters(&self) -> MemberSet {
@@ -116,8 +117,8 @@ impl Tally {
     }
 
     /// The members that have been found dead or silent.
-    pub fn accused(&self) -> MemberSet {
-        self.accusations.iter().map(|a| a.accused).chain(self.gone.iter()).collect()
+    pub fn suspects(&self) -> MemberSet {
+        self.suspicions.iter().map(|a| a.suspect).chain(self.gone.iter()).collect()
     }
 
     pub fn has_closed(&self, member: usize) -> bool {
@@ -130,20 +131,20 @@ impl Tally {
         self.gone.iter().chain(closed).collect()
     }
 
-    pub fn backs_a_successor(&self, member: usize) -> bool {
-        self.backers.values().any(|backers| backers.contains(member))
+    pub fn acknowledged_a_successor(&self, member: usize) -> bool {
+        self.acks.values().any(|acks| acks.contains(member))
     }
 
     /// Whether every member has reported, or been found dead or silent.
-    pub fn accounts_for(&self, members: usize) -> bool {
-        let mut accounted = self.reporters();
-        accounted.merge(&self.accused());
-        accounted.len() == members
+    pub fn covers(&self, members: usize) -> bool {
+        let mut covered = self.reporters();
+        covered.merge(&self.suspects());
+        covered.len() == members
     }
 
     /// The pairs of `live` members that cannot reach each other.
-    pub fn cuts(&self, live: impl Fn(usize) -> bool) -> impl Iterator<Item = [usize; 2]> {
-        let pairs = self.accusations.iter().map(|a| [a.accused, a.accuser]);
+    pub fn partitions(&self, live: impl Fn(usize) -> bool) -> impl Iterator<Item = [usize; 2]> {
+        let pairs = self.suspicions.iter().map(|a| [a.suspect, a.observer]);
         pairs.filter(move |ends| ends.iter().all(|&end| live(end)))
     }
 
@@ -152,9 +153,9 @@ impl Tally {
         self.reports.keys().map(|report| report.position).max()
     }
 
-    /// Whether some reporter stopped short of its contribution to `turn`. If so, this ring's
-    /// attempt at that turn can never commit, whoever writes the next record.
-    pub fn dooms(&self, turn: u64) -> bool {
-        self.reports.keys().any(|r| (r.position.turn, r.progress) <= (turn, Progress::Partial))
+    /// Whether some reporter stopped short of its contribution to `round`. If so, this ring's
+    /// attempt at that round can never commit, whoever writes the next view.
+    pub fn dooms(&self, round: u64) -> bool {
+        self.reports.keys().any(|r| (r.position.round, r.progress) <= (round, Progress::Partial))
     }
 }

@@ -87,7 +87,7 @@ def reach(moment):
         os.kill(os.getpid(), signal.SIGSTOP)
 logging.basicConfig(level=logging.INFO)
 logging.getLogger("ringsum").addFilter(lambda r: "ring 1 has" in r.getMessage() and reach("seated"))
-settings = {"name": name, "workers": int(workers), "patience": 1, "state_dir": state_dir}
+settings = {"name": name, "workers": int(workers), "heartbeat_timeout": 1, "state_dir": state_dir}
 callbacks = {"save_state": lambda: reach("saving") or name.encode(), "load_state": len}
 with ringsum.join({}, coordinator, same_start=True, **callbacks, **settings) as ring:
     while len(ring.allreduce({}).members) < int(workers):
@@ -110,23 +110,27 @@ def test_a_first_model_whose_holder_is_only_paused_is_waited_for(
     job: Job, caplog: pytest.LogCaptureFixture
 ) -> None:
     loaded: list[bytes] = []
-    settings = {"patience": 1, "save_state": lambda: loaded[0], "load_state": loaded.append}
+    settings = {
+        "heartbeat_timeout": 1,
+        "save_state": lambda: loaded[0],
+        "load_state": loaded.append,
+    }
     with founder(job, "w0", 3, stops="saving") as first:
         others = [job.start(take_part, job, name, 3, **settings) for name in ("w1", "w2")]
         until(lambda: "first model" in caplog.text)
-        assert "founded anew" not in caplog.text
+        assert "bootstrapped anew" not in caplog.text
         first.send_signal(signal.SIGCONT)
         assert [other.result() for other in others] == [None, None]
     assert loaded == [b"w0"] * 2
 
 
-@pytest.mark.parametrize("stops", ["seated", "in the lobby"])
-def test_a_founder_that_was_left_out_with_no_model_does_not_hold_up_founding_anew(
+@pytest.mark.parametrize("stops", ["seated", "in the rendezvous"])
+def test_a_founder_that_was_evicted_with_no_model_does_not_hold_up_founding_anew(
     job: Job, stops: str, caplog: pytest.LogCaptureFixture
 ) -> None:
-    """One that was paused in the lobby never hears of the first ring, nor that it had a seat."""
+    """One paused in the rendezvous never hears of the first ring, nor that it was in it."""
     loaded: list[bytes] = []
-    settings = {"patience": 1, "load_state": loaded.append}
+    settings = {"heartbeat_timeout": 1, "load_state": loaded.append}
 
     def die() -> bytes:
         os.waitpid(last.pid, os.WUNTRACED)
@@ -140,17 +144,19 @@ def test_a_founder_that_was_left_out_with_no_model_does_not_hold_up_founding_ane
 
     def until_arrived(count: int) -> None:
         observer = Observer(job.coordinator.url, "default")
-        look_until(observer, lambda status: status.lobby and len(status.lobby.present) == count)
+        look_until(
+            observer, lambda status: status.rendezvous and len(status.rendezvous.present) == count
+        )
 
     others = [job.start(work, name) for name in ("w1", "w2", "w3")]
     until_arrived(3)
     with founder(job, "w4", 5, stops) as last:
         until_arrived(4)
-        if stops == "in the lobby":
+        if stops == "in the rendezvous":
             last.send_signal(signal.SIGSTOP)
         others.append(job.start(work, "w0"))
         until(lambda: "waiting for w4, which may hold" in caplog.text)
         last.send_signal(signal.SIGCONT)
-        until(lambda: "founded anew" in caplog.text)
+        until(lambda: "bootstrapped anew" in caplog.text)
         assert [other.result() for other in others] == [None] * 4
     assert loaded == [b"of w0's next life"] * 3

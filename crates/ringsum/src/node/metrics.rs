@@ -1,28 +1,31 @@
-//! A member's side of the status: its share of each turn's figures, and the ring's for recent steps.
+//! A member's side of the status: its share of each round's figures, and the ring's for recent
+//! steps.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use ringsum_protocol::{Flow, Record, Summary, Traffic, Worker};
+use ringsum_protocol::{Flow, Peer, Summary, Traffic, View};
 
 use super::{Node, Outcome, State};
-use crate::status::{Pulse, Sample};
+use crate::status::{Metrics, Sample};
 
 const STEPS_KEPT: usize = 32;
-/// A step or a flow with fewer bytes than this takes the time of its hops, and says nothing of links.
+/// A step or a flow with fewer bytes than this takes the time of its hops, and says nothing of
+/// links.
 const METERED_BYTES: u64 = 16 << 10;
-/// A turn can tell of only one flow, which has two ends. So a flow counts this much for each end that
-/// it shares with the last one told of. An end that keeps coming up even so is behind the slow link.
+/// A round can tell of only one flow, which has two ends. So a flow counts this much for each end
+/// that it shares with the last one told of. An end that keeps coming up even so is behind the slow
+/// link.
 const SHARED_END_WEIGHT: f32 = 0.85;
 
 #[derive(Default)]
-pub struct Vitals {
+pub struct RecentSteps {
     recent: VecDeque<Kept>,
     last_commit: Duration,
     last_bottleneck: Option<Flow>,
-    /// The bytes sent for the ring, and on errands, that earlier votes have told of.
+    /// The bytes sent for the ring, and as background traffic, that earlier votes have told of.
     bytes_told: [u64; 2],
 }
 
@@ -35,10 +38,10 @@ struct Kept {
     sum_energy: f64,
 }
 
-impl Vitals {
+impl RecentSteps {
     pub fn note(&mut self, step: u64, outcome: &Outcome, now: Duration) {
         let period = now - std::mem::replace(&mut self.last_commit, now);
-        let Some(summary) = outcome.summary.filter(|_| outcome.turn.refusal.is_none()) else {
+        let Some(summary) = outcome.summary.filter(|_| outcome.round.refusal.is_none()) else {
             return;
         };
         self.last_bottleneck = summary.bottleneck().or(self.last_bottleneck);
@@ -46,7 +49,7 @@ impl Vitals {
             self.recent.pop_front();
         }
         let sum_energy = outcome.measures.iter().map(|measure| measure.sum_energy).sum();
-        let members = outcome.turn.members.clone();
+        let members = outcome.round.members.clone();
         self.recent.push_back(Kept { step, period, members, summary, sum_energy });
     }
 }
@@ -54,7 +57,7 @@ impl Vitals {
 impl Kept {
     fn sample(&self, values: usize) -> Sample {
         let Self { summary, members, .. } = self;
-        let name = |place: usize| members.get(place).cloned().unwrap_or_default();
+        let name = |rank: usize| members.get(rank).cloned().unwrap_or_default();
         let float32_ring_bytes = 2 * (members.len() - 1) * size_of::<f32>() * values;
         Sample {
             step: self.step,
@@ -71,12 +74,12 @@ impl Kept {
 }
 
 /// The ends of a flow between racks are those racks, and those of any other are machines.
-fn shared_ends(record: &Record, earlier: Flow, later: [&Worker; 2]) -> i32 {
-    let [Some(from), Some(to)] = [earlier.from, earlier.to].map(|place| record.members.get(place))
+fn shared_ends(view: &View, earlier: Flow, later: [&Peer; 2]) -> i32 {
+    let [Some(from), Some(to)] = [earlier.from, earlier.to].map(|rank| view.members.get(rank))
     else {
         return 0;
     };
-    let is_shared = |end: &Worker| match from.worker.rack == to.worker.rack {
+    let is_shared = |end: &Peer| match from.worker.rack == to.worker.rack {
         true => later.iter().any(|other| other.address.ip() == end.address.ip()),
         false => later.iter().any(|other| other.rack == end.rack),
     };
@@ -86,44 +89,45 @@ fn shared_ends(record: &Record, earlier: Flow, later: [&Worker; 2]) -> i32 {
 impl Node {
     /// What we have sent since our last vote.
     pub(super) fn traffic(&self, state: &mut State) -> Traffic {
-        let totals = [&self.bytes_sent, &self.errand_bytes_sent].map(|count| count.load(Relaxed));
-        let told = std::mem::replace(&mut state.vitals.bytes_told, totals);
-        let (sent_bytes, errand_bytes) = (totals[0] - told[0], totals[1] - told[1]);
-        let Some(from) = state.member.place().filter(|_| sent_bytes >= METERED_BYTES) else {
-            return Traffic::new(sent_bytes, errand_bytes, []);
+        let totals =
+            [&self.bytes_sent, &self.background_bytes_sent].map(|count| count.load(Relaxed));
+        let told = std::mem::replace(&mut state.recent_steps.bytes_told, totals);
+        let (sent_bytes, background_bytes) = (totals[0] - told[0], totals[1] - told[1]);
+        let Some(from) = state.worker.rank().filter(|_| sent_bytes >= METERED_BYTES) else {
+            return Traffic::new(sent_bytes, background_bytes, []);
         };
         let readings = state.links.readings().filter(|(_, sent)| sent.bytes >= METERED_BYTES);
-        let (record, last) = (state.member.record(), state.vitals.last_bottleneck);
+        let (view, last) = (state.worker.view(), state.recent_steps.last_bottleneck);
         let flows = readings.filter_map(|(peer, sent)| {
-            let to = record.place_of(peer)?;
-            let ends = [self.me(), &record.members[to].worker];
-            let shared = last.map_or(0, |last| shared_ends(record, last, ends));
+            let to = view.rank_of(peer)?;
+            let ends = [self.me(), &view.members[to].worker];
+            let shared = last.map_or(0, |last| shared_ends(view, last, ends));
             let busy_s = SHARED_END_WEIGHT.powi(shared) * sent.busy_us as f32 / 1e6;
             // Beside the flows inside a machine, any that leaves it would stand out.
             let leaves_machine = ends[0].address.ip() != ends[1].address.ip();
             leaves_machine.then_some(Flow { from, to, bytes: sent.bytes as f32, busy_s })
         });
-        Traffic::new(sent_bytes, errand_bytes, flows)
+        Traffic::new(sent_bytes, background_bytes, flows)
     }
 
-    pub(super) fn pulse(&self, state: &State, now: Duration) -> Pulse {
-        let (member, vitals) = (&state.member, &state.vitals);
-        let position = member.position().max(member.record().start);
+    pub(super) fn metrics(&self, state: &State, now: Duration) -> Metrics {
+        let (worker, recent_steps) = (&state.worker, &state.recent_steps);
+        let position = worker.position().max(worker.view().start);
         let tensors = 0..self.layout.tensors().len();
         let values = tensors.map(|tensor| self.layout.tensor_values(tensor).len()).sum();
         let schedule = state.routing.as_ref().map_or(self.config.schedule, |r| r.schedule);
         let owned = |names: Vec<&str>| names.into_iter().map(str::to_owned).collect();
-        Pulse {
+        Metrics {
             step: position.step,
-            refusals: position.turn - position.step,
-            seconds_since_commit: (now - vitals.last_commit).as_secs_f32(),
+            refusals: position.round - position.step,
+            seconds_since_commit: (now - recent_steps.last_commit).as_secs_f32(),
             schedule: schedule.to_string(),
             bits: self.config.codec.bits,
-            changing: member.is_stopped(),
-            blocked: member.blocked().map(ToString::to_string),
-            awaited: owned(member.awaited()),
-            silent: owned(member.silent()),
-            recent: vitals.recent.iter().map(|kept| kept.sample(values)).collect(),
+            changing: worker.is_stopped(),
+            blocked: worker.blocked().map(ToString::to_string),
+            awaited: owned(worker.awaited()),
+            silent: owned(worker.silent()),
+            recent: recent_steps.recent.iter().map(|kept| kept.sample(values)).collect(),
         }
     }
 }

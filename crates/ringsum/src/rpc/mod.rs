@@ -1,52 +1,52 @@
-//! Calls: questions that one worker asks another, and their answers. Most come from a worker that is
-//! not a member, and none is part of a healthy step.
+//! Calls: questions that one worker asks another, and their answers. Most come from a worker that
+//! is not a member, and none is part of a healthy step.
 
-mod canvass;
-mod phone;
+mod client;
+mod hedge;
 
 use std::ops::Range;
 use std::sync::Arc;
 
-use ringsum_protocol::{Account, Candidate, Incarnation, Position, Record, RingId, Worker};
+use ringsum_protocol::{Candidate, Incarnation, Peer, Position, ResidualVersion, RingId, View};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
-pub use self::canvass::{first_answer, shuffled};
-pub use self::phone::{Phone, answer, next_ask};
+pub use self::client::{RpcClient, answer, next_request};
+pub use self::hedge::{first_response, shuffled};
 use crate::history::Piece;
+use crate::job_config::JobConfig;
 use crate::residual::Stamp;
-use crate::status::{LobbyView, Pulse};
-use crate::terms::Terms;
+use crate::status::{Metrics, RendezvousStatus};
 
 #[derive(Serialize, Deserialize)]
-pub enum Ask {
-    /// To the host of a lobby. `replaces` is an earlier bearer of our name that we found dead.
+pub enum Request {
+    /// To the host of a rendezvous. `replaces` is an earlier bearer of our name that we found dead.
     Enrol {
         holds: Vec<Stamp>,
         fingerprint: u64,
         replaces: Option<Incarnation>,
     },
-    /// Answered with the record, or with the terms if they are not ours.
+    /// Answered with the view, or with the job config if it is not ours.
     Join {
         fingerprint: u64,
     },
-    Record,
+    View,
     Standing,
-    /// From an observer, to a member or to the host of a lobby.
+    /// From an observer, to a member or to the host of a rendezvous.
     Status,
     /// To measure its own link, so that the caller can compare.
     Probe,
     /// To dial this worker, and say whether that worked.
-    Reach(Worker),
-    /// One share of each of these turns' results.
+    Reach(Peer),
+    /// One shard of each of these rounds' results.
     History {
-        turns: Range<u64>,
-        share: usize,
+        rounds: Range<u64>,
+        shard: usize,
     },
-    /// The codec's state and, if `model`, the caller's too, as of `turn` or later.
+    /// The codec's state and, if `model`, the caller's too, as of `round` or later.
     Snapshot {
         model: bool,
-        turn: u64,
+        round: u64,
     },
     SnapshotPart {
         id: u64,
@@ -57,15 +57,15 @@ pub enum Ask {
         ring: RingId,
     },
     /// The next part of the residual of a worker that is leaving.
-    Gift {
-        account: Account,
+    Handoff {
+        version: ResidualVersion,
         offset: usize,
         bytes: ByteBuf,
     },
 }
 
 #[derive(Serialize, Deserialize)]
-pub enum Answer {
+pub enum Response {
     Done,
     /// Not now, or not from this worker.
     Later,
@@ -73,24 +73,24 @@ pub enum Answer {
     CallerAway,
     /// It has the history that was asked for, but is sending some to another worker.
     Busy,
-    /// `quarrel` tells of a worker that was refused, and so may never come.
+    /// `conflict` tells of a worker that was refused, and so may never come.
     Enrolled {
         present: usize,
-        quarrel: Option<String>,
+        conflict: Option<String>,
         given_up: bool,
     },
-    NameTaken(Worker),
-    OtherTerms(Box<Terms>),
-    Record(Arc<Record>),
+    NameTaken(Peer),
+    OtherConfig(Box<JobConfig>),
+    View(Arc<View>),
     Standing(Standing),
-    Pulse(Box<Pulse>),
-    Lobby(LobbyView),
+    Metrics(Box<Metrics>),
+    Rendezvous(RendezvousStatus),
     /// In bits a second.
     Rate(f64),
     Reached(bool),
     History {
         pieces: Vec<Piece>,
-        next_turn: u64,
+        next_round: u64,
     },
     Snapshot(SnapshotHeader),
     Bytes(ByteBuf),
@@ -110,7 +110,7 @@ pub struct Standing {
 #[derive(Clone, Copy, PartialEq, PartialOrd, Serialize, Deserialize)]
 pub enum Supply {
     Lacking,
-    /// It has one, but has yet to load it or to bring it level.
+    /// It has one, but has yet to load it or to bring it up to date.
     Unready,
     /// It can save it in its caller's next call.
     AtNextCall,

@@ -64,19 +64,19 @@ impl Attendance {
     }
 
     /// Fewer would not do: a member that was away while the others were restored rejoins them.
-    pub fn has_a_majority_of(&self, witnesses: &[Process]) -> bool {
-        self.present.iter().filter(|process| witnesses.contains(process)).count() >= self.majority
+    pub fn has_a_majority_of(&self, process_ids: &[Process]) -> bool {
+        self.present.iter().filter(|process| process_ids.contains(process)).count() >= self.majority
     }
 }
 
-pub(super) struct RollCall {
+pub(super) struct ProcessList {
     endpoints: Vec<String>,
     tls: Option<TlsConnector>,
     /// Each call begins at the next endpoint, so that a member that has restarted is soon met.
     calls: AtomicUsize,
 }
 
-impl RollCall {
+impl ProcessList {
     pub fn new(url: &Url, access: &EtcdAccess) -> Result<Self, StoreError> {
         Ok(Self {
             endpoints: url.endpoints.clone(),
@@ -85,7 +85,7 @@ impl RollCall {
         })
     }
 
-    pub async fn call(&self, voters: &[Member], witnesses: &[Process]) -> Attendance {
+    pub async fn call(&self, voters: &[Member], process_ids: &[Process]) -> Attendance {
         let endpoints = self.endpoints_of(voters);
         let first = self.calls.fetch_add(1, Relaxed) % endpoints.len();
         let tries = endpoints.len().max(LEAST_TRIES);
@@ -96,7 +96,8 @@ impl RollCall {
         let mut attendance = Attendance { present: Vec::new(), majority: voters.len() / 2 + 1 };
         let mut asked =
             FuturesUnordered::from_iter(unasked.by_ref().take(attendance.majority).map(ask));
-        while !attendance.has_a_majority_of(witnesses) && attendance.present.len() < voters.len() {
+        while !attendance.has_a_majority_of(process_ids) && attendance.present.len() < voters.len()
+        {
             let answer = match timeout(ASK_NEXT_AFTER, asked.next()).await {
                 Ok(None) => break,
                 answer => answer.ok().flatten().flatten(),
@@ -106,7 +107,7 @@ impl RollCall {
                     && attendance.present.iter().all(|other| !other.is_same_member(new))
             });
             // Each try that does not bring a witness is replaced.
-            if !new.as_ref().is_some_and(|new| witnesses.contains(new)) {
+            if !new.as_ref().is_some_and(|new| process_ids.contains(new)) {
                 asked.extend(unasked.next().map(ask));
             }
             attendance.present.extend(new);

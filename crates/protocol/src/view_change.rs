@@ -1,33 +1,33 @@
-//! The timing of a change of ring: whom to probe, and who tries the store first.
+//! The timing of a view change: whom to probe, and who tries the store first.
 
 use std::time::Duration;
 
 use crate::blocked::Blocked;
 use crate::gossip::Gossip;
-use crate::record::Reason;
+use crate::reports::Reports;
 use crate::set::MemberSet;
 use crate::succession::Successor;
-use crate::tally::Tally;
+use crate::view::Reason;
 
-/// The head start that each rank of writers gives the rank before it. Ranks double in size.
+/// The head start that each group of writers gives the group before it. Groups double in size.
 const HEAD_START: Duration = Duration::from_millis(250);
-/// Lets the reports of the accused overtake the accusations, where they are alive after all.
+/// Lets the reports of the suspects overtake the suspicions, where they are alive after all.
 const SETTLE: Duration = Duration::from_millis(20);
-/// How long it takes an absent worker to see that the ring is stalled, and to ask for a seat.
+/// How long it takes an absent worker to see that the ring is stalled, and to ask for admission.
 const TIME_TO_ASK: Duration = Duration::from_secs(1);
 /// Even a member that is all alone looks at the store every few seconds.
 const MOST_FRAGMENTS: usize = 16;
 
-/// One member's view of its stopped ring.
+/// One member's picture of its stopped ring.
 #[derive(Clone, Debug)]
-pub struct Change {
-    pub tally: Tally,
+pub struct ViewChange {
+    pub reports: Reports,
     pub gossip: Gossip,
     pub successor: Option<Successor>,
     pub blocked: Option<Blocked>,
     me: usize,
     members: usize,
-    /// When we stop waiting for the members that nobody has heard from, or accused.
+    /// When we stop waiting for the members that nobody has heard from, or suspected.
     deadline: Duration,
     complete_since: Option<Duration>,
     /// A successor that we have heard of is left to spread by itself until then.
@@ -37,16 +37,16 @@ pub struct Change {
     tried_store: Option<Duration>,
 }
 
-impl Change {
-    pub fn new(me: usize, members: usize, now: Duration, patience: Duration) -> Self {
+impl ViewChange {
+    pub fn new(me: usize, members: usize, now: Duration, heartbeat_timeout: Duration) -> Self {
         Self {
-            tally: Tally::default(),
+            reports: Reports::default(),
             gossip: Gossip::new(me, members),
             successor: None,
             blocked: None,
             me,
             members,
-            deadline: now + patience,
+            deadline: now + heartbeat_timeout,
             complete_since: None,
             spreads_until: None,
             probed: now,
@@ -55,26 +55,27 @@ impl Change {
         }
     }
 
-    /// Notes the time at which the tally became as full as it is likely to get.
-    pub fn observe(&mut self, now: Duration, patience: Duration) {
-        // Whoever went silent with the accused has already had its `patience`.
-        if !self.tally.accusations.is_empty() {
-            self.deadline = self.deadline.min(now + patience / 4);
+    /// Notes the time at which the reports became as full as they are likely to get.
+    pub fn observe(&mut self, now: Duration, heartbeat_timeout: Duration) {
+        // Whoever went silent with the suspects has already had its `heartbeat_timeout`.
+        if !self.reports.suspicions.is_empty() {
+            self.deadline = self.deadline.min(now + heartbeat_timeout / 4);
         }
-        if now >= self.deadline || self.tally.accounts_for(self.members) {
+        if now >= self.deadline || self.reports.covers(self.members) {
             self.complete_since.get_or_insert(now);
         }
-        if !self.tally.backers.is_empty() {
+        if !self.reports.acks.is_empty() {
             self.spreads_until.get_or_insert(now + 5 * self.probe_interval());
         }
     }
 
     /// Whether a successor is on its way round the ring, which probes and reads would only slow.
     pub fn is_spreading(&self, now: Duration) -> bool {
-        !self.tally.backers.is_empty() && self.spreads_until.is_none_or(|until| now < until)
+        !self.reports.acks.is_empty() && self.spreads_until.is_none_or(|until| now < until)
     }
 
-    /// Each probe may open a connection, and a large ring's gossip takes longer to make it needless.
+    /// Each probe may open a connection, and a large ring's gossip takes longer to make it
+    /// needless.
     fn probe_interval(&self) -> Duration {
         Duration::from_micros(100_000 + 400 * self.members as u64)
     }
@@ -100,13 +101,13 @@ impl Change {
         let member = (self.me + distance as usize) % self.members;
         // Whoever passed on a report may have died before it could pass on a successor.
         let heard = match &self.successor {
-            Some(ours) => self.tally.backers[&ours.record.ring].contains(member),
-            None => self.tally.backers.is_empty() && self.tally.reporters().contains(member),
+            Some(ours) => self.reports.acks[&ours.view.ring].contains(member),
+            None => self.reports.acks.is_empty() && self.reports.reporters().contains(member),
         };
-        (!heard && !self.tally.gone.contains(member)).then_some(member)
+        (!heard && !self.reports.gone.contains(member)).then_some(member)
     }
 
-    /// Whether to go to the store now. Usually one member does, and the rest hear of its record
+    /// Whether to go to the store now. Usually one member does, and the rest hear of its view
     /// before their time comes. If it cannot, twice as many try, and so on.
     pub fn try_store(&mut self, now: Duration) -> bool {
         let due = match (self.tried_store, self.complete_since) {
@@ -116,7 +117,8 @@ impl Change {
                 now >= at + pause * self.fragments()
             }
             (None, Some(since)) => {
-                let settle = if self.tally.accused().len() == 0 { Duration::ZERO } else { SETTLE };
+                let settle =
+                    if self.reports.suspects().len() == 0 { Duration::ZERO } else { SETTLE };
                 now >= since
                     + settle
                     + HEAD_START * (u32::BITS - self.writers_ahead().leading_zeros())
@@ -129,37 +131,42 @@ impl Change {
     }
 
     /// Into how many groups like ours the ring may have broken, if ours is too small to go on. Each
-    /// has writers of its own, and together they must not ask more of the store than one ring would.
+    /// has writers of its own, and together they must not ask more of the store than one ring
+    /// would.
     fn fragments(&self) -> u32 {
         let is_helpless = matches!(self.blocked, Some(Blocked::TooFew { .. }))
-            && !self.tally.sponsors.contains(self.me);
-        let fragments = self.members / self.tally.reporters().len().max(1);
+            && !self.reports.proposers.contains(self.me);
+        let fragments = self.members / self.reports.reporters().len().max(1);
         if is_helpless { fragments.min(MOST_FRAGMENTS) as u32 } else { 1 }
     }
 
     /// Whether to write a successor. One that is on its way to us must not be given a rival.
     pub fn may_write(&self) -> bool {
-        let accused = self.tally.accused();
-        let mut backers = self.tally.backers.values().flat_map(MemberSet::iter);
+        let suspect = self.reports.suspects();
+        let mut acks = self.reports.acks.values().flat_map(MemberSet::iter);
         self.complete_since.is_some()
             && self.successor.is_none()
-            && backers.all(|b| accused.contains(b))
+            && acks.all(|b| suspect.contains(b))
     }
 
-    /// A writer never cuts itself off, so those at the end of most cuts write last.
+    /// A writer never cuts itself off, so those at the end of most partitions write last.
     fn writers_ahead(&self) -> u32 {
-        let (tally, reporters) = (&self.tally, self.tally.reporters());
-        let willing =
-            |m| reporters.contains(m) && !tally.gone.contains(m) && !tally.excused.contains_key(&m);
-        let mut cuts = vec![0; self.members];
-        tally.cuts(willing).flatten().for_each(|end| cuts[end] += 1);
-        let rank = |member: usize| (cuts[member], !tally.sponsors.contains(member), member);
-        let ours = rank(self.me);
-        (0..self.members).filter(|&member| willing(member) && rank(member) < ours).count() as u32
+        let (reports, reporters) = (&self.reports, self.reports.reporters());
+        let willing = |m| {
+            reporters.contains(m) && !reports.gone.contains(m) && !reports.excused.contains_key(&m)
+        };
+        let mut partitions = vec![0; self.members];
+        reports.partitions(willing).flatten().for_each(|end| partitions[end] += 1);
+        let precedence =
+            |member: usize| (partitions[member], !reports.proposers.contains(member), member);
+        let ours = precedence(self.me);
+        (0..self.members).filter(|&member| willing(member) && precedence(member) < ours).count()
+            as u32
     }
 
     /// When a job ends its members close one by one, and nobody needs a ring of those that remain.
     pub fn is_winding_down(&self) -> bool {
-        !self.tally.wanted && self.tally.excused.values().any(|&reason| reason == Reason::Closed)
+        !self.reports.wanted
+            && self.reports.excused.values().any(|&reason| reason == Reason::Closed)
     }
 }

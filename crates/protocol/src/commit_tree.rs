@@ -1,4 +1,4 @@
-//! A healthy turn's commit: votes are gathered up a tree, and the outcome is announced down it.
+//! A healthy round's commit: votes are gathered up a tree, and the outcome is announced down it.
 
 use std::array::from_fn;
 use std::collections::BTreeMap;
@@ -6,8 +6,8 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::record::Verdict;
 use crate::traffic::{Flow, Traffic};
+use crate::view::ResultDigest;
 
 /// A hop costs more than a message, so the tree is wide: two levels reach 273 members.
 const FAN_OUT: usize = 16;
@@ -21,7 +21,7 @@ pub fn children(member: usize, members: usize) -> Range<usize> {
     first.min(members)..(first + FAN_OUT).min(members)
 }
 
-/// What members add up about a turn as they vote. The commit does not depend on any of it.
+/// What members add up about a round as they vote. The commit does not depend on any of it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Summary {
     pub error_energy: f64,
@@ -56,10 +56,10 @@ impl Summary {
     }
 }
 
-/// Says that a member, and all those below it in the tree, are ready with this verdict.
+/// Says that a member, and all those below it in the tree, are ready with this result digest.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Vote {
-    pub verdict: Verdict,
+    pub result: ResultDigest,
     pub summary: Summary,
 }
 
@@ -69,19 +69,19 @@ pub enum Count {
     Split,
 }
 
-/// The votes of one member and its children, for one turn.
+/// The votes of one member and its children, for one round.
 #[derive(Clone, Debug, Default)]
-pub struct Ballot {
+pub struct Votes {
     votes: BTreeMap<usize, Vote>,
 }
 
-impl Ballot {
+impl Votes {
     /// Takes one of the `expected` votes. Only the last of them gives a count.
     pub fn cast(&mut self, voter: usize, vote: Vote, expected: usize) -> Count {
         if self.votes.insert(voter, vote).is_some() || self.votes.len() < expected {
             return Count::Waiting;
         }
-        if self.votes.values().any(|other| other.verdict != vote.verdict) {
+        if self.votes.values().any(|other| other.result != vote.result) {
             return Count::Split;
         }
         let summary = self.votes.values().map(|vote| vote.summary).reduce(Summary::add);

@@ -1,0 +1,295 @@
+//! A member whose ring is ending: stopping, reporting, acknowledging the next view, and entering
+//! it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use super::{Output, Phase, Worker};
+use crate::blocked::Blocked;
+use crate::commit_tree::{self, Votes};
+use crate::decide::{Proposal, version_of};
+use crate::message::Body;
+use crate::reports::{Fault, Progress, Report, Reports, Suspicion};
+use crate::succession::{Standing, Successor, check_acks};
+use crate::view::{Incarnation, Position, Reason, View};
+use crate::view_change::ViewChange;
+
+/// How long we wait for a view that we asked for, before we ask someone else.
+const ASK_AGAIN: Duration = Duration::from_millis(500);
+
+impl Worker {
+    /// Our link to `peer` has failed.
+    pub fn suspect(&mut self, peer: Incarnation, fault: Fault, now: Duration) {
+        let (Some(suspect), observer) = (self.view.rank_of(peer), self.rank) else { return };
+        let is_neighbour = self.neighbours.contains(&suspect);
+        let Some(change) = self.stop(now) else { return };
+        let reports = &mut change.reports;
+        let may_be_a_partition =
+            is_neighbour && reports.acks.is_empty() && reports.reporters().contains(suspect);
+        match fault {
+            // The driver dials again, and so finds out whether the peer is gone.
+            Fault::Broken => {
+                let reports = Body::Stopped(reports.clone().into());
+                self.send(suspect, reports);
+            }
+            Fault::Gone => change.gossip.has_news |= reports.gone.insert(suspect),
+            // In a partition, each link across it and each probe would otherwise be news.
+            Fault::Silent if reports.suspects().contains(suspect) && !may_be_a_partition => {}
+            Fault::Silent => {
+                change.gossip.has_news |=
+                    reports.suspicions.insert(Suspicion { suspect, observer });
+            }
+        }
+    }
+
+    /// Asks to be evicted from the next ring.
+    pub fn excuse(&mut self, reason: Reason, now: Duration) {
+        let (me, norm) = (self.rank, self.own_norm());
+        let Some(change) = self.stop(now) else { return };
+        change.reports.excused.insert(me, reason);
+        change.reports.norms.insert(me, norm);
+        // At once, since a member that is closing will not tick again.
+        let reports = Body::Stopped(change.reports.clone().into());
+        self.gossip(&reports);
+    }
+
+    /// Whether we have lost touch with a member that lives, so that one of the two must go.
+    pub fn is_at_a_partition(&self) -> bool {
+        let Phase::Stopped(change) = &self.phase else { return false };
+        let (reports, reporters) = (&change.reports, change.reports.reporters());
+        let would_stay = |m| reporters.contains(m) && !reports.excused.contains_key(&m);
+        reports.partitions(would_stay).any(|ends| ends.contains(&self.rank))
+    }
+
+    /// Takes on a proposal, to be put in the next view if we are the one to write it.
+    pub fn propose(&mut self, proposal: Proposal, now: Duration) {
+        if self.rank().is_none()
+            || !self.is_current(&proposal)
+            || self.proposals.contains(&proposal)
+        {
+            return;
+        }
+        self.store_is_up &= !self.proposals.is_empty();
+        self.proposals.push(proposal);
+        // A leaving member hands in nothing, so there may be no end of round to wait for.
+        if self.awaits_handoff() {
+            self.stop(now);
+        }
+    }
+
+    /// Whether we still hold a proposal to take over a leaving worker's residual.
+    pub fn awaits_handoff(&self) -> bool {
+        self.proposals.iter().any(|proposal| matches!(proposal, Proposal::Handoff { .. }))
+    }
+
+    fn is_current(&self, proposal: &Proposal) -> bool {
+        match *proposal {
+            Proposal::Admit { ring, .. } => ring == self.view.ring,
+            Proposal::Handoff { from, version } => {
+                let position = self.position.max(self.view.start);
+                from != self.me.incarnation
+                    && version_of(&self.view, from, position) == Some(version)
+            }
+            Proposal::Recovered { of } => {
+                self.view.rank_of(of).is_some_and(|rank| self.view.members[rank].slow)
+            }
+            Proposal::WriteOff { of } => {
+                self.view.absent.iter().any(|a| a.worker.incarnation == of)
+            }
+        }
+    }
+
+    /// Stops for good in this ring, and reports where we stand. `None` if we are outside it.
+    pub(super) fn stop(&mut self, now: Duration) -> Option<&mut ViewChange> {
+        if let Phase::Stepping(_) = self.phase {
+            let members = self.view.members.len();
+            let mut change =
+                ViewChange::new(self.rank, members, now, self.timing.heartbeat_timeout);
+            let report = Report { position: self.position, progress: self.progress };
+            change.reports.reports.entry(report).or_default().insert(self.rank);
+            if !self.proposals.is_empty() {
+                change.reports.proposers.insert(self.rank);
+            }
+            self.phase = Phase::Stopped(Box::new(change));
+            self.lateness = None;
+        }
+        match &mut self.phase {
+            Phase::Stopped(change) => Some(change),
+            _ => None,
+        }
+    }
+
+    pub(super) fn hear_reports(&mut self, sender: usize, reports: &Reports, now: Duration) {
+        if !reports.fits(self.view.members.len()) {
+            return;
+        }
+        // We have kept the round waiting just as long, and must not cost it a second
+        // `step_timeout`.
+        if reports.excused.values().any(|&reason| reason == Reason::Idle) && self.is_awaited() {
+            self.excuse(Reason::Idle, now);
+        }
+        let stranger = !self.neighbours.contains(&sender);
+        let Some(change) = self.stop(now) else { return };
+        change.gossip.has_news |= change.reports.merge(reports);
+
+        // A probe may be the only way across a gap, so its sender becomes a neighbour.
+        if stranger {
+            change.gossip.has_news = true;
+            self.neighbours.insert(sender);
+        }
+        if let Some(latest) = reports.latest() {
+            self.commit_if_passed(latest);
+        }
+        if self.successor().is_none() && reports.acknowledged_a_successor(sender) {
+            self.ask_for_view(self.view.members[sender].worker.incarnation, now);
+        }
+        self.enter_if_acknowledged(now);
+    }
+
+    /// If someone is one round past the attempt that we are ready with, that attempt has committed.
+    fn commit_if_passed(&mut self, position: Position) {
+        if let Progress::Ready(result) = self.progress
+            && position == self.position.after(self.view.ring, result)
+        {
+            self.commit(result, None);
+        }
+    }
+
+    pub(super) fn tick_stopped(&mut self, now: Duration) {
+        let Phase::Stopped(change) = &mut self.phase else { return };
+        let reports = &mut change.reports;
+        if !self.proposals.is_empty() {
+            change.gossip.has_news |= reports.proposers.insert(self.rank);
+        }
+        if !reports.wanted && (self.handed_in.is_some() || !self.proposals.is_empty()) {
+            (reports.wanted, change.gossip.has_news) = (true, true);
+        }
+        for suspect in reports.suspects().iter() {
+            if let Some(&norm) = self.norms.get(&self.view.members[suspect].worker.incarnation) {
+                reports.norms.entry(suspect).or_insert_with(|| {
+                    change.gossip.has_news = true;
+                    norm
+                });
+            }
+        }
+        change.observe(now, self.timing.heartbeat_timeout);
+
+        let active = !change.is_winding_down() && !change.is_spreading(now);
+        let mut told = change.gossip.recipients(&self.neighbours, now);
+        told.extend(change.probe(now).filter(|_| active));
+        let try_store = active && self.store_call.is_none() && change.try_store(now);
+        if !told.is_empty() {
+            let reports = Body::Stopped(change.reports.clone().into());
+            told.into_iter().for_each(|rank| self.send(rank, reports.clone()));
+        }
+        if try_store {
+            self.read_store(now);
+        }
+        self.enter_if_acknowledged(now);
+    }
+
+    pub(super) fn ask_for_view(&mut self, holder: Incarnation, now: Duration) {
+        if self.asked_for_view.is_none_or(|at| now >= at + ASK_AGAIN) {
+            self.asked_for_view = Some(now);
+            self.reply(holder, Body::WantView);
+        }
+    }
+
+    /// The view that we acknowledge.
+    pub fn successor(&self) -> Option<&Arc<View>> {
+        let Phase::Stopped(change) = &self.phase else { return None };
+        change.successor.as_ref().map(|successor| &successor.view)
+    }
+
+    /// Acknowledges a successor, unless we acknowledge another.
+    pub(super) fn acknowledge(&mut self, Successor { view, standing }: Successor, now: Duration) {
+        let (me, ring) = (self.rank, view.ring);
+        let follows = ring.number.checked_sub(1) == Some(self.view.ring.number);
+        if view.run != self.view.run || !follows {
+            return;
+        }
+        // Others count a member that has closed among the dead.
+        let Some(change) = self.stop(now).filter(|change| !change.reports.has_closed(me)) else {
+            return;
+        };
+        let successor = Successor { view, standing: Standing::MaybeRolledBack };
+        let ours = change.successor.get_or_insert(successor);
+        if ours.view.ring == ring {
+            ours.standing.merge(standing);
+            change.gossip.has_news |= change.reports.acks.entry(ring).or_default().insert(me);
+            self.asked_for_view = None;
+            self.enter_if_acknowledged(now);
+        }
+    }
+
+    fn enter_if_acknowledged(&mut self, now: Duration) {
+        let Phase::Stopped(change) = &mut self.phase else { return };
+        let Some(Successor { view, standing }) = &change.successor else { return };
+        let (view, acks) = (view.clone(), &change.reports.acks[&view.ring]);
+        match check_acks(&self.view, standing, acks) {
+            Ok(()) => self.enter(view, now),
+            // A busy machine can make it late, which is no cause for alarm.
+            Err(_)
+                if change.is_spreading(now.saturating_sub(self.timing.heartbeat_timeout / 2)) => {}
+            Err(why) if view.rank_of(self.me.incarnation).is_some() => self.block(why),
+            Err(_) => self.block(Blocked::Evicted),
+        }
+    }
+
+    /// Another worker has shown us the view of its ring.
+    pub fn offer(&mut self, view: Arc<View>, now: Duration) {
+        if view.run == self.view.run && view.ring.number > self.view.ring.number {
+            self.enter(view, now);
+        }
+    }
+
+    pub(super) fn enter(&mut self, view: Arc<View>, now: Duration) {
+        // However many rings have passed, none committed a round with us in it, so our entry still
+        // says where our last one ended.
+        let rank = view.rank_of(self.me.incarnation);
+        let absentee = view.absentee(&self.me.name).filter(|a| a.worker == self.me);
+        if let Some(ended) = rank.map(|_| view.start).or(absentee.map(|a| a.ended)) {
+            self.commit_if_passed(ended);
+        }
+
+        // A handoff must not take effect twice, though the leaver be back under the same residual
+        // version.
+        let handoffs = |view: &View| view.find(&self.me.name).map(|(_, version)| version.handoffs);
+        if handoffs(&view) != handoffs(&self.view) {
+            self.proposals.retain(|proposal| !matches!(proposal, Proposal::Handoff { .. }));
+        }
+        self.unsettled = self.in_doubt() && self.position.round < view.start.round;
+        let told = Vec::from_iter(self.neighbours().map(|peer| peer.incarnation));
+        self.neighbours.clear();
+        self.view = view.clone();
+        self.progress = Progress::Partial;
+        self.backoff.enter_ring(rank.is_some(), now);
+        (self.lateness, self.store_forgot, self.asked_for_view) = (None, None, None);
+        // Some may be waiting for our acknowledgement, and we may be about to leave.
+        for peer in told {
+            self.reply(peer, Body::Announce);
+        }
+        self.norms
+            .retain(|&worker, _| worker == self.me.incarnation || view.rank_of(worker).is_some());
+        self.outputs.push_back(Output::Ring(view.clone()));
+
+        let proposals = std::mem::take(&mut self.proposals);
+        let Some(rank) = rank else {
+            self.phase = Phase::Outside;
+            // We may be the only one to know, if we wrote this view ourselves.
+            for rank in 0..view.members.len().min(2) {
+                self.send(rank, Body::Announce);
+            }
+            return;
+        };
+        (self.rank, self.phase) = (rank, Phase::Stepping(Votes::default()));
+        self.meet(commit_tree::children(rank, view.members.len()).chain(commit_tree::parent(rank)));
+        for proposal in proposals {
+            self.propose(proposal, now);
+        }
+        // Only a handoff leaves a ring short. It waits for more workers.
+        if view.members.len() < view.quorum.min_workers {
+            self.stop(now);
+        }
+    }
+}

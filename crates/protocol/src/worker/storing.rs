@@ -1,0 +1,177 @@
+//! A member's calls to the store: reading it, and writing the next view to it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use super::{Output, Phase, StoreCall, Stored, Worker};
+use crate::blocked::Blocked;
+use crate::decide::{Decision, StoreState};
+use crate::set::MemberSet;
+use crate::succession::{Standing, Successor};
+use crate::view::{View, fingerprint};
+
+impl Worker {
+    pub(super) fn read_store(&mut self, now: Duration) {
+        if self.store_call.is_none() {
+            let (asked_in, held_proposals) = (self.view.ring, !self.proposals.is_empty());
+            self.store_call = Some(StoreCall::Read { asked_in, held_proposals, dead: self.dead() });
+            self.store_watched = now;
+            self.outputs.push_back(Output::ReadStore);
+        }
+    }
+
+    pub(super) fn swap_store(&mut self, version: u64, view: Arc<View>) {
+        self.store_call = Some(StoreCall::Swap);
+        self.outputs.push_back(Output::SwapStore { version, view });
+    }
+
+    fn dead(&self) -> MemberSet {
+        match &self.phase {
+            Phase::Stopped(change) => change.reports.dead(),
+            _ => MemberSet::default(),
+        }
+    }
+
+    pub fn store_read(&mut self, result: Result<Stored, String>, now: Duration) {
+        let Some(StoreCall::Read { asked_in, held_proposals, dead }) = self.store_call.take()
+        else {
+            return;
+        };
+        self.store_is_up = held_proposals && result.is_ok();
+        let Stored { version, view, may_be_rolled_back } = match result {
+            Ok(stored) => stored,
+            Err(error) => return self.block(Blocked::StoreUnreachable(error)),
+        };
+        let ours = self.view.ring;
+        match view {
+            Some(view) if view.run != self.view.run => {
+                if self.is_stopped() {
+                    self.outputs.push_back(Output::Replaced);
+                }
+            }
+            // The answer may be older than the view that reached us meanwhile.
+            _ if asked_in != ours => {}
+            Some(view) if view.ring.number > ours.number => {
+                let is_first = !view.restored && !may_be_rolled_back;
+                let standing = if is_first {
+                    Standing::First { buried: dead }
+                } else {
+                    Standing::MaybeRolledBack
+                };
+                self.follow(Successor { view, standing }, now);
+            }
+            Some(view) if view.ring == ours && !may_be_rolled_back => {
+                self.store_forgot = None;
+                self.write_next_view(version, StoreState::Current, now);
+            }
+            Some(view) if view.ring == ours => {
+                self.restore(version, StoreState::MaybeRolledBack, now)
+            }
+            _ => self.restore(version, StoreState::Lost, now),
+        }
+    }
+
+    /// Won or lost, we read what came of it. The store may have come back old since our last read.
+    pub fn store_swapped(&mut self, result: Result<(), String>, now: Duration) {
+        let Some(StoreCall::Swap) = self.store_call.take() else { return };
+        match result {
+            Ok(()) if self.is_stopped() => self.read_store(now),
+            Ok(()) => {}
+            Err(error) => self.block(Blocked::StoreUnreachable(error)),
+        }
+    }
+
+    /// The store holds a later view than ours.
+    fn follow(&mut self, later: Successor, now: Duration) {
+        self.stop(now);
+        let is_next = later.view.ring.number - 1 == self.view.ring.number;
+        // It may have taken effect among workers that we have never met.
+        if !is_next || self.successor().is_some() {
+            self.outputs.push_back(Output::Seek(later.view.clone()));
+        }
+        if is_next { self.acknowledge(later, now) } else { self.block(Blocked::Evicted) }
+    }
+
+    /// The store, at this version, has lost our view, or cannot vouch that it is the latest.
+    fn restore(&mut self, version: u64, memory: StoreState, now: Duration) {
+        if self.store_forgot.is_none_or(|(seen, _)| seen != version) {
+            self.store_forgot = Some((version, self.position.round));
+        }
+        if self.is_stopped() {
+            self.outputs.push_back(Output::StoreForgot);
+            self.write_next_view(version, memory, now);
+        }
+    }
+
+    fn write_next_view(&mut self, version: u64, memory: StoreState, now: Duration) {
+        let Phase::Stopped(change) = &self.phase else { return };
+        if !change.may_write() {
+            return;
+        }
+        let decision = Decision {
+            view: &self.view,
+            reports: &change.reports,
+            proposals: &self.proposals,
+            writer: self.rank,
+            nonce: fingerprint([self.me.incarnation.0, now.as_nanos() as u64]),
+            memory,
+            absent_had_time: change.absent_had_time(now),
+            typical_norm: self.own_norm(),
+        };
+        match decision.next_view() {
+            Ok(view) => self.swap_store(version, Arc::new(view)),
+            Err(blocked) => self.block(blocked),
+        }
+    }
+
+    pub(super) fn block(&mut self, why: Blocked) {
+        let Phase::Stopped(change) = &mut self.phase else { return };
+        // A worker that is cut off from everyone should blame the partition, and not the store.
+        let present = change.reports.reporters();
+        let too_few = (present.len() < self.view.quorum.min_workers).then(|| {
+            let missing = (0..self.view.members.len()).filter(|&rank| !present.contains(rank));
+            Blocked::too_few(&self.view, present.len(), missing)
+        });
+        change.blocked = Some(match why {
+            Blocked::StoreUnreachable(_) => too_few.unwrap_or(why),
+            _ => why,
+        });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::decide::bootstrap;
+    use crate::decide::tests::candidate;
+    use crate::reports::Fault;
+    use crate::view::Quorum;
+    use crate::worker::Timing;
+
+    /// A swap that is delayed until the store is restored can meet the version that a rival met.
+    #[test]
+    fn rivals_for_one_version_of_the_store_have_different_names() {
+        let first_members = [candidate("a", 0, &[]), candidate("b", 1, &[])];
+        let view =
+            Arc::new(bootstrap(&first_members, None, Quorum { workers: 2, min_workers: 1 }, 0));
+        let timing = Timing { heartbeat_timeout: Duration::ZERO, step_timeout: Duration::MAX };
+
+        let [first, second] = [0, 1].map(|rank| {
+            let me = first_members[rank].worker.clone();
+            let mut member = Worker::new(me, timing, view.clone(), Duration::ZERO);
+            member.suspect(
+                first_members[1 - rank].worker.incarnation,
+                Fault::Silent,
+                Duration::ZERO,
+            );
+            (0..2).for_each(|second| member.tick(Duration::from_secs(second)));
+            let stored = Stored { version: 7, view: Some(view.clone()), may_be_rolled_back: false };
+            member.store_read(Ok(stored), Duration::from_secs(1));
+            std::iter::from_fn(|| member.poll()).find_map(|output| match output {
+                Output::SwapStore { view, .. } => Some(view.ring),
+                _ => None,
+            })
+        });
+        assert_ne!(first.unwrap(), second.unwrap());
+    }
+}

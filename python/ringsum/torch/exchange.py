@@ -62,7 +62,11 @@ class Exchange:
         sizes |= {note: len(table) + 1 for table, note in self._row_notes.items()}
         self._shapes = {name: tuple(parameter.shape) for parameter, name in self._names.items()}
         notes = {name: (size,) for name, size in sizes.items()}
-        self.ring = join(self._shapes | notes, exact=notes, **settings)
+        exact = set(settings.get("exact", ()))
+        if unknown := exact - parameters.keys():
+            raise Unsupported(f"exact names what is not a trained parameter: {sorted(unknown)}")
+        exact = {*notes, *(self._names[parameters[name]] for name in exact)}
+        self.ring = join(self._shapes | notes, **{**settings, "exact": exact})
 
     @cached_property
     def _bridge(self) -> Bridge:

@@ -14,7 +14,7 @@ from torch.futures import Future
 from torch.nn.parallel import DistributedDataParallel
 
 from ringsum.step import Step
-from ringsum.torch.companions import find_scaler
+from ringsum.torch.discovery import find_scaler
 from ringsum.torch.exchange import Exchange
 from ringsum.torch.support import Unsupported
 

@@ -7,7 +7,7 @@ which, so its own clipping, schedule and scaler do to this replica what they did
 
 import logging
 import math
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import contextmanager
 from typing import Any, NoReturn
 
@@ -20,6 +20,7 @@ from ringsum.errors import BadInput
 from ringsum.step import Array, Step
 from ringsum.torch import backward
 from ringsum.torch.buffers import Buffers
+from ringsum.torch.discovery import unwrap
 from ringsum.torch.exchange import Exchange, Notes, Outcome
 from ringsum.torch.replica import FINGERPRINT_BITS, Replica, Stateful
 from ringsum.torch.support import Unsupported, check_layers, check_optimizers, check_parameters
@@ -42,7 +43,7 @@ class DataParallel(nn.Module):
         shared_buffers: Buffers that the forward pass changes, besides running statistics.
         check_replicas: Raise `Diverged` on a worker whose weights differ from the majority's.
         quorum_timeout: Seconds for which a step waits while too few workers are within reach.
-        settings: For `ringsum.join`.
+        settings: For `ringsum.join`. `exact` takes the names of parameters.
 
     Attributes:
         module: The model that was wrapped.
@@ -64,10 +65,12 @@ class DataParallel(nn.Module):
         **settings: Any,
     ) -> None:
         super().__init__()
-        optimizers = optimizer if isinstance(optimizer, Sequence) else [optimizer]
+        optimizers = [*map(unwrap, optimizer if isinstance(optimizer, Sequence) else [optimizer])]
         schedulers = scheduler if isinstance(scheduler, Sequence) else [scheduler]
         parameters = {name: p for name, p in module.named_parameters() if p.requires_grad}
         self._summed = list(parameters.values())
+        if taken := settings.keys() & {"save_state", "load_state", "same_start"}:
+            raise Unsupported(f"DataParallel sets {sorted(taken)} itself; add state with also=")
         check_layers(module)
         check_parameters(parameters)
         check_optimizers(optimizers, set(self._summed))
@@ -168,7 +171,9 @@ class DataParallel(nn.Module):
     def _start(self) -> None:
         if not self._replica.started:
             self._is_stale = self._replica.joined_late
-            self._replica.start()
+            # A script that never calls the wrapper gets here only inside its first backward pass.
+            with backward.unnoticed([*self.module.parameters(), *self.module.buffers()]):
+                self._replica.start()
 
     def _load(self, data: bytes) -> None:
         # The script may yet run backward through an earlier forward pass. It will not count.
@@ -212,6 +217,7 @@ class DataParallel(nn.Module):
         self._in_step = True
         self._objection = Unsupported("the last backward pass raised, and so was not summed")
         backward.call_at_end(self._finish)
+        self._missed = self._missed or self._exchange.next_missed()
         if self._missed is None:
             self._exchange.begin(0 if self._is_stale else self._weight, self._replica.loss_scale())
 
@@ -269,8 +275,25 @@ class DataParallel(nn.Module):
             self._objection = outcome
 
     @torch.compiler.disable
-    def _before_update(self, optimizer: Optimizer, *_: object) -> None:
+    def _before_update(self, optimizer: Optimizer, args: Any, kwargs: Any) -> Any:
         check_optimizers([optimizer], set(self._summed))
+        position = next((at for at, each in enumerate(args) if callable(each)), None)
+        closure: Callable[[], Any] | None = args[position] if position else kwargs.get("closure")
+        if closure is None:
+            self._check_gradients(optimizer)
+            return None
+
+        def checked() -> Any:
+            """The gradients that the optimizer will use are those that its closure leaves."""
+            loss = closure()
+            self._check_gradients(optimizer)
+            return loss
+
+        if position:
+            return (*args[:position], checked, *args[position + 1 :]), kwargs
+        return args, {**kwargs, "closure": checked}
+
+    def _check_gradients(self, optimizer: Optimizer) -> None:
         # A scaler calls a fused optimizer even after an overflow, and tells it so.
         is_skipping = isinstance(self._objection, BadInput) and hasattr(optimizer, "found_inf")
         if self._objection and not is_skipping and any(p.grad is not None for p in self._summed):

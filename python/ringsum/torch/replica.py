@@ -12,7 +12,7 @@ from torch.optim import Optimizer
 
 from ringsum.errors import Error
 from ringsum.step import Array
-from ringsum.torch.companions import find_scaler, find_schedulers
+from ringsum.torch.discovery import find_scaler, find_schedulers
 from ringsum.torch.packing import bytes_of, pack, unpack
 from ringsum.torch.support import Unsupported
 
@@ -47,7 +47,7 @@ class Replica:
         self._weights = [weight for weight in module.parameters() if weight.requires_grad]
         self._schedulers, self._others = schedulers, others
         self._looks_for_scaler = scaler is None
-        self._companions: list[Stateful] | None = None
+        self._stateful: list[Stateful] | None = None
         self._running_job: bytes | None = None
 
     @property
@@ -57,7 +57,7 @@ class Replica:
 
     @property
     def started(self) -> bool:
-        return self._companions is not None
+        return self._stateful is not None
 
     def start(self) -> None:
         """The script has finished setting up.
@@ -67,13 +67,13 @@ class Replica:
         """
         if self._looks_for_scaler:
             self.scaler = find_scaler()
-        companions = [*(self._schedulers or find_schedulers(self.optimizers)), *self._others]
+        stateful = [*(self._schedulers or find_schedulers(self.optimizers)), *self._others]
         if self.scaler is not None:
             # It makes its scale on first use, and a replay may come before that.
             self.scaler.scale(torch.zeros((), device=self._weights[0].device))
-            companions.append(self.scaler)
-        pack([part.state_dict() for part in companions])  # Fail now, and not when a worker joins.
-        self._companions = companions
+            stateful.append(self.scaler)
+        pack([part.state_dict() for part in stateful])  # Fail now, and not when a worker joins.
+        self._stateful = stateful
         if self._running_job is not None:
             self.load(self._running_job)
             self._running_job = None
@@ -89,8 +89,8 @@ class Replica:
             "module": self._module.state_dict(),
             "optimizers": [optimizer.state_dict() for optimizer in self.optimizers],
         }
-        if self._companions is not None:
-            state["companions"] = [(type(c).__name__, c.state_dict()) for c in self._companions]
+        if self._stateful is not None:
+            state["stateful"] = [(type(c).__name__, c.state_dict()) for c in self._stateful]
         return pack(state)
 
     def load(self, data: bytes) -> None:
@@ -101,14 +101,14 @@ class Replica:
         self._module.load_state_dict(weights)
         for optimizer, saved in zip(self.optimizers, state["optimizers"], strict=True):
             optimizer.load_state_dict(saved)
-        if self._companions is None:
-            self._running_job = data if "companions" in state else None
+        if self._stateful is None:
+            self._running_job = data if "stateful" in state else None
             return
-        ours = [type(companion).__name__ for companion in self._companions]
-        if ours != (theirs := [kind for kind, _ in state["companions"]]):
+        ours = [type(part).__name__ for part in self._stateful]
+        if ours != (theirs := [kind for kind, _ in state["stateful"]]):
             raise Unsupported(f"this worker trains with {ours}, and the job with {theirs}")
-        for companion, (_, saved) in zip(self._companions, state["companions"], strict=True):
-            companion.load_state_dict(saved)
+        for part, (_, saved) in zip(self._stateful, state["stateful"], strict=True):
+            part.load_state_dict(saved)
 
     def fingerprint(self) -> Array:
         """The bits of a hash of a sample of a few parameters, other ones each step.

@@ -22,6 +22,15 @@ def find_scaler() -> GradScaler | None:
     return scalers[0] if scalers else None
 
 
+def unwrap(optimizer: Any) -> Any:
+    """The optimizer inside wrappers such as Accelerate's and Lightning's, which does the work."""
+    for attribute in ("optimizer", "_optimizer"):
+        inner = getattr(optimizer, "__dict__", {}).get(attribute)
+        if isinstance(inner, Optimizer):
+            return unwrap(inner)
+    return optimizer
+
+
 def find_schedulers(optimizers: Sequence[Optimizer]) -> list[LRScheduler]:
     """In an order that is the same in every process."""
     live = _live(LRScheduler)
@@ -29,7 +38,9 @@ def find_schedulers(optimizers: Sequence[Optimizer]) -> list[LRScheduler]:
     parts = [part for scheduler in live for part in getattr(scheduler, "_schedulers", ())]
     found = []
     for optimizer in optimizers:
-        ours = [s for s in live if getattr(s, "optimizer", None) is optimizer and s not in parts]
+        ours = [
+            s for s in live if unwrap(getattr(s, "optimizer", s)) is optimizer and s not in parts
+        ]
         by_kind = {type(scheduler).__name__: scheduler for scheduler in ours}
         if len(by_kind) < len(ours):
             raise Unsupported("an optimizer has two schedulers of a kind; list all with scheduler=")

@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! cargo run --release -p ringsum-codec --example speed -- [values=1.2e9] [threads=1] [bits=2] \
-//!     [columns=4096] [children=1] [any key of Settings::tune=...]
+//!     [columns=4096] [children=1] [dtype=bfloat16] [any key of Settings::tune=...]
 //! ```
 //!
 //! At full size this needs 16 GB of memory.
@@ -16,7 +16,9 @@ use memmap2::MmapMut;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use rand_distr::StandardNormal;
-use ringsum_codec::{Codec, Encode, Message, Settings, TensorSpec, simd_level};
+use ringsum_codec::{
+    Codec, Dtype, Encode, Message, Settings, Sink, Source, TensorSpec, simd_level,
+};
 
 const TENSOR_LEN: usize = 4 << 20;
 const CHUNK_BLOCKS: usize = 1024;
@@ -28,13 +30,20 @@ struct Options {
     threads: usize,
     columns: usize,
     children: usize,
+    dtype: Dtype,
     settings: Settings,
 }
 
 fn options() -> Result<Options, Box<dyn Error>> {
     let settings = Settings::new(2)?;
-    let mut options =
-        Options { values: 1_200_000_000, threads: 1, columns: 4096, children: 1, settings };
+    let mut options = Options {
+        values: 1_200_000_000,
+        threads: 1,
+        columns: 4096,
+        children: 1,
+        dtype: Dtype::Float32,
+        settings,
+    };
     for argument in std::env::args().skip(1) {
         let (key, value) = argument.split_once('=').ok_or("arguments look like threads=4")?;
         match key {
@@ -42,6 +51,7 @@ fn options() -> Result<Options, Box<dyn Error>> {
             "threads" => options.threads = value.parse()?,
             "columns" => options.columns = value.parse()?,
             "children" => options.children = value.parse()?,
+            "dtype" if value == "bfloat16" => options.dtype = Dtype::Bfloat16,
             "bits" => options.settings.bits = Settings::new(value.parse()?)?.bits,
             _ => options.settings.tune(key, value)?,
         }
@@ -71,6 +81,7 @@ struct Worker {
     codec: Codec,
     gradients: Vec<MmapMut>,
     children: usize,
+    dtype: Dtype,
 }
 
 impl Worker {
@@ -107,7 +118,8 @@ impl Worker {
         let mut received = Vec::new();
         for [blocks, values, bytes] in self.places(&stripe.chunks) {
             let tensors = &self.gradients[self.codec.layout().tensors_in(blocks.clone())];
-            let gradients: Vec<_> = tensors.iter().map(|tensor| Some(cast_slice(tensor))).collect();
+            let source = |bytes| Some(Source { dtype: self.dtype, bytes, factor: 1.0 });
+            let gradients: Vec<_> = tensors.iter().map(|tensor| source(&tensor[..])).collect();
             stripe.result[bytes.clone()].clone_into(&mut received);
             let job = Encode {
                 step,
@@ -126,8 +138,12 @@ impl Worker {
 
     fn decode(&self, step: u64, stripe: &mut Stripe) {
         for [blocks, values, bytes] in self.places(&stripe.chunks) {
-            let sums = &mut cast_slice_mut(&mut stripe.staged)[values];
-            self.codec.decode(step, blocks, &stripe.result[bytes], sums);
+            let (dtype, size) = (self.dtype, self.dtype.size());
+            let mut sums = &mut stripe.staged[values.start * size..];
+            self.codec.decode_into(step, blocks, &stripe.result[bytes], |_, values| {
+                let bytes = sums.split_off_mut(..values.len() * size).expect("room for the chunk");
+                Sink { dtype, bytes, factor: 1.0 }
+            });
         }
     }
 }
@@ -149,7 +165,7 @@ fn seconds_on_threads(stripes: &mut [Stripe], work: impl Fn(&mut Stripe) + Sync)
 }
 
 fn main() -> Result<(), Box<dyn Error>> {
-    let Options { values, threads, columns, children, settings } = options()?;
+    let Options { values, threads, columns, children, dtype, settings } = options()?;
     let spec = TensorSpec {
         name: "weight".into(),
         shape: vec![TENSOR_LEN / columns, columns],
@@ -158,10 +174,14 @@ fn main() -> Result<(), Box<dyn Error>> {
     let noise = SmallRng::seed_from_u64(0).sample_iter(StandardNormal);
     let gradient: Vec<f32> = noise.take(spec.value_count()).collect();
     let tensors = vec![spec; values.div_ceil(gradient.len())];
-    let mut gradients: Vec<_> = tensors.iter().map(|_| buffer(size_of_val(&*gradient))).collect();
-    gradients.iter_mut().for_each(|tensor| tensor.copy_from_slice(cast_slice(&gradient)));
+    // A bfloat16 is the upper half of a float32.
+    let bytes =
+        gradient.iter().flat_map(|value| value.to_le_bytes().into_iter().skip(4 - dtype.size()));
+    let bytes = Vec::from_iter(bytes);
+    let mut gradients: Vec<_> = tensors.iter().map(|_| buffer(bytes.len())).collect();
+    gradients.iter_mut().for_each(|tensor| tensor.copy_from_slice(&bytes));
 
-    let mut worker = Worker { codec: Codec::new(tensors, settings, 0), gradients, children };
+    let mut worker = Worker { codec: Codec::new(tensors, settings, 0), gradients, children, dtype };
     let blocks = worker.codec.layout().block_count();
     let stripe = |thread| worker.stripe(blocks * thread / threads..blocks * (thread + 1) / threads);
     let mut stripes: Vec<_> = (0..threads).map(stripe).collect();

@@ -14,6 +14,7 @@ use crate::random::Key;
 use crate::rotation::Tables;
 use crate::settings::Settings;
 use crate::simd::{self, Level, with_standard_floats};
+use crate::sink::Sink;
 use crate::tally::Tallies;
 
 /// An attempt is `begin`, then `encode` and `decode` of every block from any threads, and then
@@ -76,7 +77,7 @@ impl Codec {
         let tensors = self.layout.tensors_in(blocks());
         assert_eq!(job.gradients.len(), tensors.len());
         for (gradient, tensor) in job.gradients.iter().zip(&self.layout.tensors()[tensors]) {
-            assert!(gradient.is_none_or(|gradient| gradient.len() == tensor.value_count()));
+            assert!(gradient.is_none_or(|gradient| gradient.value_count() == tensor.value_count()));
         }
         for child in job.children {
             assert_eq!(child.bytes.len(), self.layout.message_len(blocks(), child.bits));
@@ -88,14 +89,41 @@ impl Codec {
         with_standard_floats(|| encode::encode(self.level, context, &self.measures, job))
     }
 
-    /// Decodes part of a step's result into `sums`, which is cut to `values(blocks)`. Each block
-    /// must be decoded once an attempt, in any order. Any bytes of the right length are accepted.
-    pub fn decode(&self, step: u64, blocks: Range<usize>, message: &[u8], sums: &mut [f32]) {
+    /// Decodes part of a step's result. Each block must be decoded once an attempt, in any order.
+    /// Any bytes of the right length are accepted.
+    ///
+    /// `sinks` is given a tensor and a range of its values, in order, and says where those go.
+    pub fn decode_into<'a>(
+        &self,
+        step: u64,
+        blocks: Range<usize>,
+        message: &[u8],
+        sinks: impl FnMut(usize, Range<usize>) -> Sink<'a>,
+    ) {
         assert_eq!(message.len(), self.layout.message_len(blocks.clone(), self.settings.bits));
-        assert_eq!(sums.len(), self.layout.values(blocks.clone()).len());
-        let (context, job) = (self.context(step), Decode { blocks, message, sums });
+        let (context, job) = (self.context(step), Decode { blocks, message });
         let sheet = &mut self.tallies.sheet();
-        with_standard_floats(|| decode::decode(self.level, context, &self.measures, sheet, job));
+        with_standard_floats(|| {
+            decode::decode(self.level, context, &self.measures, sheet, job, sinks)
+        });
+    }
+
+    /// As [`Codec::decode_into`], for a model-shaped buffer that is cut to `values(blocks)`.
+    pub fn decode(&self, step: u64, blocks: Range<usize>, message: &[u8], mut sums: &mut [f32]) {
+        let Range { start, end } = self.layout.values(blocks.clone());
+        assert_eq!(sums.len(), end - start);
+        self.decode_into(step, blocks, message, |tensor, values| {
+            let start = self.layout.tensor_values(tensor).start + values.start;
+            let (padding, rest) = {
+                let sums = std::mem::take(&mut sums);
+                sums.split_at_mut(sums.len() - (end - start))
+            };
+            padding.fill(0.0);
+            let (part, rest) = rest.split_at_mut(values.len());
+            sums = rest;
+            part.into()
+        });
+        sums.fill(0.0);
     }
 
     /// Of this attempt, by tensor. An exact tensor measures zero: errors are relative to what was

@@ -11,8 +11,7 @@ use crate::settings::PLAIN_BITS;
 use crate::simd::{Kernel, LANES, Vector, prefetch, rarely};
 use crate::stage::{Ledger, Stage};
 use crate::vectors::{
-    Aligned, ORDINARY_ENERGY, Values, add, blocks, blocks_mut, energy, load, padded, store, stream,
-    zeros,
+    Aligned, ORDINARY_ENERGY, Values, add, blocks, blocks_mut, energy, load, store, stream, zeros,
 };
 use crate::weights::Weigher;
 
@@ -36,24 +35,19 @@ impl<const N: usize> Kernel for Sum<'_, N> {
         let mut ledger = Ledger::<V>::new();
         let (mut scratch, mut sum) = (zeros::<V, N>(), Aligned([[0.0; LANES]; N]));
 
-        // After the whole blocks come zeros if the gradient is missing, or else one short block.
-        let gradient = gradient.unwrap_or_default();
-        let gradients = blocks::<N>(gradient);
-        let rest = padded::<N>(&gradient[gradients.len() * N * LANES..]);
         let messages = message.chunks_exact_mut(message::block_len(N, bits));
         let blocks = blocks::<N>(residual).iter().zip(blocks_mut::<N>(staged)).zip(messages);
 
         for (index, ((residual, staged), message)) in blocks.enumerate() {
             let number = run.first_block + index;
-            let gradient = gradients.get(index).unwrap_or(&rest);
             let (_, weights) = weigher.next_block::<V, N>(true);
             let coder = BlockCodec::new(context.tables, context.key.child(number as u64), weights);
 
             prefetch_ahead(residual);
             let input = if children.is_empty() {
-                Input::alone::<V>(gradient)
+                Input::alone::<V>(gradient.block::<V, N>(index, &mut sum.0))
             } else {
-                sum.0 = *gradient;
+                gradient.read::<V, N>(index, &mut sum.0);
                 Input::sum(&mut sum.0, children, &offset, index, coder, &mut scratch)
             };
             let residual_energy = energy::<V, N>(residual);
@@ -72,7 +66,7 @@ impl<const N: usize> Kernel for Sum<'_, N> {
                 continue;
             }
             if input.energy + residual_energy == 0.0 {
-                prefetch_ahead(gradient);
+                gradient.prefetch::<N>(index + PREFETCH_BLOCKS);
                 message.fill(0);
                 stream(&zeros::<V, N>(), staged);
                 continue;
@@ -85,7 +79,7 @@ impl<const N: usize> Kernel for Sum<'_, N> {
                 Outgoing { input: input.values, residual, fraction, rough_energy, stale };
             coder.compress(&compressor, outgoing, message, &mut scratch);
 
-            prefetch_ahead(gradient);
+            gradient.prefetch::<N>(index + PREFETCH_BLOCKS);
             let stage = Stage { input: input.values, residual, staged, number };
             match Header::read(message).ordinary_scale() {
                 Some(scale) if ORDINARY_ENERGY.contains(&(input.energy + residual_energy)) => {

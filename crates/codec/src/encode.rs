@@ -8,6 +8,7 @@ use crate::layout::{Form, Offset};
 use crate::measure::Measures;
 use crate::message::Message;
 use crate::simd::{self, Level};
+use crate::source::{IsFinite, Source};
 use crate::{compressed, plain};
 
 #[derive(Debug)]
@@ -15,7 +16,7 @@ pub struct Encode<'a> {
     pub step: u64,
     pub blocks: Range<usize>,
     /// One whole tensor for each of `tensors_in(blocks)`. `None` stands for zeros.
-    pub gradients: &'a [Option<&'a [f32]>],
+    pub gradients: &'a [Option<Source<'a>>],
     /// The same children in the same order give the same bits.
     pub children: &'a [Message<'a>],
     /// Cut to `values(blocks)`, as is `staged`.
@@ -51,7 +52,8 @@ pub(crate) fn encode(
     let mut offset = Offset::default();
     let mut checksum = 0_u64;
     for run in context.layout.runs(job.blocks) {
-        let gradient = job.gradients[run.tensor - first_tensor].map(|tensor| &tensor[run.values()]);
+        let gradient = job.gradients[run.tensor - first_tensor];
+        let gradient = gradient.map_or(Source::ZEROS, |tensor| tensor.part(run.values()));
         let hop = Hop {
             context,
             run,
@@ -70,7 +72,7 @@ pub(crate) fn encode(
             Form::Compressed { .. } => simd::run(level, compressed::Sum::<16>(hop)),
         };
         let Some(outcome) = outcome else {
-            let finite = gradient.unwrap_or_default().iter().all(|value| value.is_finite());
+            let finite = simd::run(level, IsFinite(gradient));
             let cause = if finite { Cause::Overflow } else { Cause::NotFinite };
             return Err(BadValue { tensor: run.tensor, cause });
         };

@@ -4,12 +4,13 @@ use crate::context::Context;
 use crate::layout::{Offset, Run};
 use crate::measure::Measure;
 use crate::message::Message;
+use crate::source::Source;
 
 /// All but `children` are cut to the run.
 pub struct Hop<'a> {
     pub context: Context<'a>,
     pub run: Run,
-    pub gradient: Option<&'a [f32]>,
+    pub gradient: Source<'a>,
     pub children: &'a [Message<'a>],
     /// Where the run starts in the children's messages.
     pub offset: Offset,

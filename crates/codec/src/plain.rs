@@ -5,8 +5,9 @@ use std::ops::Range;
 use crate::hop::{Hop, Outcome};
 use crate::layout::{BLOCK_LEN, Run};
 use crate::settings::PLAIN_BITS;
-use crate::simd::{Kernel, LANES, Vector};
-use crate::vectors::{self, add, blocks_mut, energy, store, zeros};
+use crate::simd::{Kernel, LANES, Vector, inlined};
+use crate::sink::Sink;
+use crate::vectors::{self, add, blocks_mut, energy, load, store, zeros};
 
 /// Fills up with zeros if `bytes` is short.
 #[inline(always)]
@@ -58,11 +59,11 @@ impl Kernel for Sum<'_> {
     #[inline(always)]
     fn run<V: Vector>(self) -> Option<Outcome> {
         let Hop { run, gradient, children, offset, residual, staged, message, .. } = self.0;
-        let gradient = gradient.map(bytemuck::cast_slice::<f32, u8>);
+        let mut buffer = [[0.0; LANES]; _];
         let mut outcome = Outcome::default();
         for (index, staged) in staged.chunks_mut(BLOCK_LEN).enumerate() {
             let bytes = || bytes_of(&run, index);
-            let mut sum = read::<V, LANES>(gradient.map_or(&[], |gradient| &gradient[bytes()]));
+            let mut sum = load::<V, LANES>(gradient.block::<V, _>(index, &mut buffer));
             for child in children {
                 sum = add(sum, &read(&child.bytes[offset.bytes(child.bits)..][bytes()]));
             }
@@ -83,18 +84,18 @@ impl Kernel for Sum<'_> {
 pub struct Deliver<'a> {
     pub run: Run,
     pub message: &'a [u8],
-    pub sums: &'a mut [f32],
+    pub sink: Sink<'a>,
 }
 
 impl Kernel for Deliver<'_> {
     type Output = f64;
 
     #[inline(always)]
-    fn run<V: Vector>(self) -> f64 {
+    fn run<V: Vector>(mut self) -> f64 {
         let mut sum_energy = 0.0;
-        for (index, sums) in self.sums.chunks_mut(BLOCK_LEN).enumerate() {
+        for index in 0..self.run.blocks {
             let block = read::<V, LANES>(&self.message[bytes_of(&self.run, index)]);
-            stream(&block, sums);
+            self.sink.write::<V, LANES>(index, inlined!(|i| block[i]));
             sum_energy += energy::<V, LANES>(&store(&block));
         }
         sum_energy

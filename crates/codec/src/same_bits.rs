@@ -58,7 +58,8 @@ fn skewed_transcript(level: Level, bits: u8, chunk_blocks: usize, skew: usize) -
             let mut checksum = 0_u64;
             let encode = |(chunk, blocks): (usize, &Range<usize>)| {
                 let tensors = layout.tensors_in(blocks.clone());
-                let gradients = tensors.map(|tensor| Some(&gradient[layout.tensor_values(tensor)]));
+                let gradients =
+                    tensors.map(|tensor| Some(gradient[layout.tensor_values(tensor)].into()));
                 let child = received
                     .as_ref()
                     .map(|(bits, all)| Message { bits: *bits, bytes: &all[chunk] });
@@ -108,11 +109,11 @@ const WHOLE: usize = 1000;
 #[test]
 fn every_build_gives_the_same_bits() {
     let expected = [
-        (1, 0xb75b_12b4_1eaf_411f),
-        (2, 0x4220_6d46_a792_2667),
-        (3, 0x14e2_2ab1_f529_d466),
-        (4, 0x994c_a952_c373_1a3a),
-        (8, 0x9e5c_7f5c_c3f3_6063),
+        (1, 0x32ce_a6ef_4064_e42a),
+        (2, 0x640a_9de9_2387_f3a7),
+        (3, 0xa21c_e9a6_e962_91fb),
+        (4, 0x80c9_d40a_e581_f099),
+        (8, 0xa69a_a9e5_8754_83dd),
         (32, 0xd5b1_6d62_070b_d5d3),
     ];
     for (bits, digest) in expected {

@@ -17,7 +17,7 @@ fn a_step_allocates_nothing() {
         let job = Encode {
             step: 0,
             blocks: blocks.clone(),
-            gradients: &[Some(&gradient), None],
+            gradients: &[Some(gradient[..].into()), None],
             children: &[Message { bits: 2, bytes: &child }],
             residual: &residual,
             staged: &mut staged,

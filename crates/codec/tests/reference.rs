@@ -86,7 +86,7 @@ fn encode(codec: &Codec, gradient: Option<&[f32]>, children: &[Message], bits: u
     let job = Encode {
         step: STEP,
         blocks: 0..1,
-        gradients: &[gradient],
+        gradients: &[gradient.map(Into::into)],
         children,
         residual: &residual,
         staged: &mut residual.clone(),

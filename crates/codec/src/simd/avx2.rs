@@ -7,10 +7,12 @@ use bytemuck::cast;
 use super::{Kernel, LANES, Line, Vector};
 
 pub fn is_available() -> bool {
-    is_x86_feature_detected!("avx2") && is_x86_feature_detected!("fma")
+    is_x86_feature_detected!("avx2")
+        && is_x86_feature_detected!("fma")
+        && is_x86_feature_detected!("f16c")
 }
 
-#[target_feature(enable = "avx2,fma")]
+#[target_feature(enable = "avx2,fma,f16c")]
 pub fn run<K: Kernel>(kernel: K) -> K::Output {
     let output = kernel.run::<Avx2>();
     _mm_sfence();
@@ -94,7 +96,7 @@ impl Vector for Avx2 {
     #[inline(always)]
     fn call<T>(work: impl FnOnce() -> T) -> T {
         #[inline(never)]
-        #[target_feature(enable = "avx2,fma")]
+        #[target_feature(enable = "avx2,fma,f16c")]
         fn call<T>(work: impl FnOnce() -> T) -> T {
             work()
         }
@@ -238,5 +240,36 @@ impl Vector for Avx2 {
     fn to_bytes(self) -> [u8; LANES] {
         let [a, b, c, d]: [__m128i; 4] = cast(self.and(Self::splat_bits(0xff)).0);
         cast(avx2!(_mm_packus_epi16(_mm_packus_epi32(a, b), _mm_packus_epi32(c, d))))
+    }
+
+    #[inline(always)]
+    fn from_halves(bytes: &[u8; 2 * LANES]) -> Self {
+        let [low, high]: [__m128i; 2] = cast(*bytes);
+        Self(cast(avx2!([_mm256_cvtepu16_epi32(low), _mm256_cvtepu16_epi32(high)])))
+    }
+
+    #[inline(always)]
+    fn pack_halves(self, next: Self) -> Self {
+        let [a, b, c, d]: [__m256i; 4] = cast([self.0, next.0]);
+        Self(cast(avx2!([
+            _mm256_permute4x64_epi64::<0b11_01_10_00>(_mm256_packus_epi32(a, b)),
+            _mm256_permute4x64_epi64::<0b11_01_10_00>(_mm256_packus_epi32(c, d)),
+        ])))
+    }
+
+    #[inline(always)]
+    fn from_float16(bytes: &[u8; 2 * LANES]) -> Self {
+        let [low, high]: [__m128i; 2] = cast(*bytes);
+        Self(avx2!([_mm256_cvtph_ps(low), _mm256_cvtph_ps(high)]))
+    }
+
+    #[inline(always)]
+    fn pack_float16(self, next: Self) -> Self {
+        const NEAREST: i32 = _MM_FROUND_TO_NEAREST_INT;
+        let ([a, b], [c, d]) = (self.0, next.0);
+        Self(cast(avx2!([
+            _mm256_set_m128i(_mm256_cvtps_ph::<NEAREST>(b), _mm256_cvtps_ph::<NEAREST>(a)),
+            _mm256_set_m128i(_mm256_cvtps_ph::<NEAREST>(d), _mm256_cvtps_ph::<NEAREST>(c)),
+        ])))
     }
 }

@@ -177,4 +177,30 @@ impl Vector for Avx512 {
     fn to_bytes(self) -> [u8; LANES] {
         cast(avx512!(_mm512_cvtepi32_epi8(cast(self.0))))
     }
+
+    #[inline(always)]
+    fn from_halves(bytes: &[u8; 2 * LANES]) -> Self {
+        Self(cast(avx512!(_mm512_cvtepu16_epi32(cast(*bytes)))))
+    }
+
+    #[inline(always)]
+    fn pack_halves(self, next: Self) -> Self {
+        let interleaved = avx512!(_mm512_packus_epi32(cast(self.0), cast(next.0)));
+        let order: __m512i = cast([0, 2, 4, 6, 1, 3, 5, 7_u64]);
+        Self(cast(avx512!(_mm512_permutexvar_epi64(order, interleaved))))
+    }
+
+    #[inline(always)]
+    fn from_float16(bytes: &[u8; 2 * LANES]) -> Self {
+        Self(avx512!(_mm512_cvtph_ps(cast(*bytes))))
+    }
+
+    #[inline(always)]
+    fn pack_float16(self, next: Self) -> Self {
+        Self(avx512!({
+            let low = _mm512_cvtps_ph::<_MM_FROUND_TO_NEAREST_INT>(self.0);
+            let high = _mm512_cvtps_ph::<_MM_FROUND_TO_NEAREST_INT>(next.0);
+            cast(_mm512_inserti64x4::<1>(_mm512_castsi256_si512(low), high))
+        }))
+    }
 }

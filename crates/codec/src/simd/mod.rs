@@ -22,8 +22,8 @@ pub const LANES: usize = 16;
 #[repr(C, align(64))]
 pub struct Line(pub [f32; LANES]);
 
-/// Every arithmetic method rounds once, as IEEE 754 prescribes. Those from `splat_bits` to `to_bytes`
-/// treat each lane as a `u32`.
+/// Every arithmetic method rounds once, as IEEE 754 prescribes. Those from `splat_bits` to
+/// `pack_halves` treat each lane as a `u32`.
 pub trait Vector: Copy {
     /// Whether a whole block fits in the registers, with room to work on it.
     const HOLDS_BLOCK: bool;
@@ -67,6 +67,14 @@ pub trait Vector: Copy {
     fn from_bytes(bytes: &[u8; LANES]) -> Self;
     /// Each lane's lowest byte.
     fn to_bytes(self) -> [u8; LANES];
+    /// Each lane's value is two bytes.
+    fn from_halves(bytes: &[u8; 2 * LANES]) -> Self;
+    /// The lower halves of our lanes, and then of `next`'s. The upper halves must be zero.
+    fn pack_halves(self, next: Self) -> Self;
+
+    fn from_float16(bytes: &[u8; 2 * LANES]) -> Self;
+    /// Our lanes as float16, and then `next`'s.
+    fn pack_float16(self, next: Self) -> Self;
 
     /// Changes nothing, but has the vector computed by this point. The compiler would put off a
     /// running total that nothing needs yet, and spill all its terms.

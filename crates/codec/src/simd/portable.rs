@@ -5,6 +5,8 @@
 
 use std::array::from_fn;
 
+use half::f16;
+
 use super::{Kernel, LANES, Line, Vector};
 
 pub fn run<K: Kernel>(kernel: K) -> K::Output {
@@ -148,5 +150,28 @@ impl Vector for Portable {
     #[cfg_attr(target_arch = "x86_64", inline(never))]
     fn to_bytes(self) -> [u8; LANES] {
         from_fn(|i| self.bits(i) as u8)
+    }
+
+    #[cfg_attr(target_arch = "x86_64", inline(never))]
+    fn from_halves(bytes: &[u8; 2 * LANES]) -> Self {
+        let halves: [u16; LANES] = bytemuck::cast(*bytes);
+        Self::from_bits(|i| halves[i].into())
+    }
+
+    #[cfg_attr(target_arch = "x86_64", inline(never))]
+    fn pack_halves(self, next: Self) -> Self {
+        Self(bytemuck::cast([self.0, next.0].map(|lanes| lanes.map(|lane| lane.to_bits() as u16))))
+    }
+
+    #[cfg_attr(target_arch = "x86_64", inline(never))]
+    fn from_float16(bytes: &[u8; 2 * LANES]) -> Self {
+        let halves: [u16; LANES] = bytemuck::cast(*bytes);
+        Self(halves.map(|half| f16::from_bits(half).to_f32()))
+    }
+
+    #[cfg_attr(target_arch = "x86_64", inline(never))]
+    fn pack_float16(self, next: Self) -> Self {
+        let narrow = |lane| f16::from_f32(lane).to_bits();
+        Self(bytemuck::cast([self.0, next.0].map(|lanes| lanes.map(narrow))))
     }
 }

@@ -114,7 +114,7 @@ impl Ring {
             let result = (owner + 1, self.codec.settings().bits);
             let (parent, bits) = self.tree.0.get(worker).copied().unwrap_or(result);
             let tensors = layout.tensors_in(blocks.clone());
-            let tensors = tensors.map(|t| Some(&gradients[worker][layout.tensor_values(t)]));
+            let tensors = tensors.map(|t| Some(gradients[worker][layout.tensor_values(t)].into()));
             let children =
                 inboxes[worker].iter().map(|(bits, bytes)| Message { bits: *bits, bytes });
             let mut message = vec![0xaa; layout.message_len(blocks.clone(), bits)];

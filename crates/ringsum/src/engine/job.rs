@@ -80,7 +80,9 @@ impl Job {
         let messages = chunk.route.children.iter().zip(children);
         let messages =
             messages.map(|(hop, child)| Message { bits: hop.bits, bytes: child.payload() });
-        let gradients = gradients.iter().map(|gradient| gradient.as_deref().map(AsRef::as_ref));
+        let gradients = gradients
+            .iter()
+            .map(|gradient| gradient.as_deref().map(|values| values.as_ref().into()));
         let residual = workspace.residual.values().expect("a member's residual is settled");
         let encoded = codec.encode(Encode {
             step: workspace.codec_step(self.attempt.step),

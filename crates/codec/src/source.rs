@@ -1,0 +1,110 @@
+//! Reads a gradient where its caller keeps it, one block at a time.
+
+use std::ops::Range;
+
+use crate::dtype::{Dtype, Words};
+use crate::layout::BLOCK_LEN;
+use crate::simd::{Kernel, LANES, Vector, inlined, prefetch, rarely};
+use crate::vectors::Values;
+
+/// A tensor's values. They count as if widened to float32 and multiplied by `factor`.
+#[derive(Clone, Copy, Debug)]
+pub struct Source<'a> {
+    pub dtype: Dtype,
+    pub bytes: &'a [u8],
+    pub factor: f32,
+}
+
+impl<'a> From<&'a [f32]> for Source<'a> {
+    fn from(values: &'a [f32]) -> Self {
+        Self { dtype: Dtype::Float32, bytes: bytemuck::cast_slice(values), factor: 1.0 }
+    }
+}
+
+impl<'a> Source<'a> {
+    /// Whatever lies past a source's end reads as zero.
+    pub(crate) const ZEROS: Self = Self { dtype: Dtype::Float32, bytes: &[], factor: 1.0 };
+
+    pub(crate) fn part(self, values: Range<usize>) -> Self {
+        let size = self.dtype.size();
+        Self { bytes: &self.bytes[values.start * size..values.end * size], ..self }
+    }
+
+    /// Block number `index`: in place if it needs no conversion, and otherwise in `buffer`.
+    #[inline(always)]
+    pub(crate) fn block<'b, V: Vector, const N: usize>(
+        self,
+        index: usize,
+        buffer: &'b mut Values<N>,
+    ) -> &'b Values<N>
+    where
+        'a: 'b,
+    {
+        if (self.dtype, self.factor) == (Dtype::Float32, 1.0)
+            && let Some(bytes) = self.bytes.chunks_exact(size_of::<Values<N>>()).nth(index)
+            && let Ok(block) = bytemuck::try_from_bytes(bytes)
+        {
+            return block;
+        }
+        self.read::<V, N>(index, buffer);
+        buffer
+    }
+
+    /// Converts block number `index` into `buffer`.
+    #[inline(always)]
+    pub(crate) fn read<V: Vector, const N: usize>(self, index: usize, buffer: &mut Values<N>) {
+        let len = N * LANES * self.dtype.size();
+        let mut bytes = self.bytes.get(index * len..).unwrap_or_default();
+        let mut padded: [Words; N];
+        if bytes.len() < len {
+            rarely();
+            padded = [[0; _]; N];
+            padded.as_flattened_mut()[..bytes.len()].copy_from_slice(bytes);
+            bytes = padded.as_flattened();
+        }
+        let factor = V::splat(self.factor);
+        let keep = inlined!(|i: usize, values: V| buffer[i] = values.mul(factor).to_array());
+        self.dtype.widen::<V, N>(bytes, keep);
+    }
+
+    /// Asks for block number `index`, which need not exist.
+    #[inline(always)]
+    pub(crate) fn prefetch<const N: usize>(self, index: usize) {
+        if self.bytes.is_empty() {
+            return;
+        }
+        let lines = N * self.dtype.size() / size_of::<f32>();
+        let first = self.bytes.as_ptr().cast::<Words>().wrapping_add(index * lines);
+        for line in 0..N / 2 {
+            prefetch(first.wrapping_add(line));
+        }
+        if lines == N {
+            for line in N / 2..N {
+                prefetch(first.wrapping_add(line));
+            }
+        }
+    }
+
+    pub(crate) fn value_count(self) -> usize {
+        self.bytes.len() / self.dtype.size()
+    }
+}
+
+/// Whether every value of a source is finite.
+pub(crate) struct IsFinite<'a>(pub Source<'a>);
+
+impl Kernel for IsFinite<'_> {
+    type Output = bool;
+
+    #[inline(always)]
+    fn run<V: Vector>(self) -> bool {
+        let mut block = [[0.0; LANES]; BLOCK_LEN / LANES];
+        for index in 0..self.0.value_count().div_ceil(BLOCK_LEN) {
+            self.0.read::<V, _>(index, &mut block);
+            if !block.as_flattened().iter().all(|value| value.is_finite()) {
+                return false;
+            }
+        }
+        true
+    }
+}

@@ -10,6 +10,7 @@ from typing import Any
 
 from . import corpora, model
 from .baselines import Float16, Float32, PowerSgd
+from .late import LateWorkers
 from .members import Members
 from .training import Summer, train
 
@@ -29,6 +30,8 @@ class Run:
     width: int = 64
     steps: int = 1000
     rate: float = 0.012
+    late: dict[str, Any] = field(default_factory=dict)
+    """For `LateWorkers`, if any are."""
 
 
 @dataclass(frozen=True)
@@ -49,9 +52,17 @@ def execute(run: Run, threads: int, on_point: Callable[[int, float], None]) -> R
     shapes = model.shapes_for(corpus, run.width)
     started = time.monotonic()
     curve = []
+    late = LateWorkers(corpus, seed=run.seed, **run.late) if run.late else None
     with _summer(run, shapes) as summer:
         for step, loss in train(
-            corpus, shapes, summer, steps=run.steps, rate=run.rate, seed=run.seed, threads=threads
+            corpus,
+            shapes,
+            summer,
+            steps=run.steps,
+            rate=run.rate,
+            seed=run.seed,
+            threads=threads,
+            late=late,
         ):
             curve.append((step, round(loss, 5)))
             on_point(step, loss)

@@ -44,6 +44,11 @@ def tuned(key: str, value: object) -> Run:
     return Run(f"`{key}` = {value}", settings={"tuning": {key: value}})
 
 
+def late(row: Run, cause: str, policy: str) -> Run:
+    label = f"{row.label}, 2% late by {cause}, {policy}"
+    return replace(row, label=label, late={"cause": cause, "policy": policy})
+
+
 def at_rates(row: Run, *rates: float) -> list[Run]:
     return [replace(row, label=f"rate {rate}", rate=rate) for rate in rates]
 
@@ -64,6 +69,15 @@ STUDIES = {
         FRESH_SEEDS,
     ),
     "gate": Study("The accuracy gate", [FLOAT32, DEFAULT, ring("direct", 2)], FRESH_SEEDS),
+    "late": Study(
+        "Late workers in every step",
+        [
+            FLOAT32,
+            DEFAULT,
+            *(late(DEFAULT, c, p) for c in ("chance", "rare data") for p in ("drop", "carry")),
+        ],
+        FRESH_SEEDS,
+    ),
     "large": Study(
         "Models 14 and 9 times larger",
         [replace(row, **LARGE) for row in (FLOAT32, DEFAULT, FEWER_STEPS, ring("direct", 2))],

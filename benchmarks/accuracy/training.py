@@ -9,6 +9,7 @@ import numpy as np
 
 from . import model
 from .corpora import Corpus
+from .late import LateWorkers
 
 BETAS = (0.9, 0.98)
 WEIGHT_DECAY = 0.01
@@ -56,6 +57,7 @@ def train(
     rate: float,
     seed: int,
     threads: int,
+    late: LateWorkers | None = None,
 ) -> Iterator[tuple[int, float]]:
     """Yields steps done and validation loss. The seed fixes the first weights and the batches."""
     rng = np.random.default_rng(seed)
@@ -75,7 +77,8 @@ def train(
             chosen = rng.choice(starts, workers)
             inputs, targets = zip(*(corpus.batch(chosen[shard]) for shard in shards), strict=True)
             list(pool.map(loss, inputs, targets, gradients))
-            gradient = summer.sum() / workers
+            batches = late.skip(chosen, summer.gradients) if late else workers
+            gradient = summer.sum() / batches
             gradient *= CLIP_NORM / max(CLIP_NORM, float(np.linalg.norm(gradient)))
             optimizer.step(gradient, rate * _schedule(step / steps))
             if step % VALIDATE_EVERY == 0 or step == steps:

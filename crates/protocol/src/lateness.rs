@@ -1,95 +1,130 @@
-//! Finds out who a slow round is waiting for.
+//! Finds out whom a slow round is waiting for, so that they can be named and can time out.
 //!
-//! A member that has waited a while starts a roll call, which spreads by gossip. A hung trainer's
-//! native threads still answer it, so the culprit names itself, and in the end excuses itself. A
-//! paused process cannot, so its neighbours name it.
+//! A member that has waited a while tells its neighbours in the commit tree, and they tell theirs.
+//! Each tells a neighbour who is late on its own side of that edge, so every member learns all
+//! the names and nothing goes round in circles. A hung trainer's native threads still take part, so
+//! it names itself. A paused process cannot, so its neighbours name it.
+//!
+//! A member pauses between notices for a quarter of the time that it has waited. So the number that
+//! it sends in a round grows with the logarithm of the wait, and not with the number of members.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::commit_tree;
 use crate::set::MemberSet;
 
+const LEAST_PAUSE: Duration = Duration::from_millis(200);
+
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Roll {
-    pub round: u64,
-    /// Members that had not handed in their gradient when they heard the call.
-    late: MemberSet,
-    /// Those of them that have since.
-    arrived: MemberSet,
+pub struct Laggards {
+    /// Members that have not handed in their gradient.
+    pub late: MemberSet,
     /// Members that a neighbour has not heard from for a while.
-    silent: MemberSet,
-    /// Those of them that have spoken since.
-    woken: MemberSet,
+    pub silent: MemberSet,
 }
 
-impl Roll {
-    pub fn fits(&self, members: usize) -> bool {
-        [&self.late, &self.arrived, &self.silent, &self.woken].iter().all(|set| set.fits(members))
+impl Laggards {
+    fn merge(&mut self, other: &Self) {
+        self.late.merge(&other.late);
+        self.silent.merge(&other.silent);
     }
+}
+
+/// Who is holding up `round`, on the sender's side of the tree.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Notice {
+    pub round: u64,
+    /// A notice replaces those with lower numbers.
+    sequence: u32,
+    laggards: Laggards,
+}
+
+impl Notice {
+    pub fn fits(&self, members: usize) -> bool {
+        self.laggards.late.fits(members) && self.laggards.silent.fits(members)
+    }
+}
+
+#[derive(Clone, Debug, Default)]
+struct Edge {
+    heard: Notice,
+    told: Option<Laggards>,
 }
 
 #[derive(Clone, Debug)]
 pub struct Lateness {
-    pub roll: Roll,
+    pub round: u64,
     pub since: Duration,
-    /// The roll has news for our neighbours.
-    unsent: bool,
-    gossiped: Duration,
+    /// What this member knows at first hand.
+    pub own: Laggards,
+    edges: BTreeMap<usize, Edge>,
+    sequence: u32,
+    /// No news is sent before then.
+    quiet_until: Duration,
+    last_sent: Duration,
 }
 
 impl Lateness {
-    pub fn new(round: u64, now: Duration) -> Self {
-        Self { roll: Roll { round, ..Roll::default() }, since: now, unsent: true, gossiped: now }
-    }
-
-    pub fn merge(&mut self, other: &Roll) {
-        self.unsent |= self.roll.late.merge(&other.late) | self.roll.arrived.merge(&other.arrived);
-        self.unsent |= self.roll.silent.merge(&other.silent) | self.roll.woken.merge(&other.woken);
-    }
-
-    pub fn miss(&mut self, member: usize) {
-        self.unsent |= self.roll.silent.insert(member);
-    }
-
-    pub fn answer(&mut self, me: usize, handed_in: bool) {
-        if self.roll.silent.contains(me) {
-            self.unsent |= self.roll.woken.insert(me);
-        }
-        if !handed_in {
-            self.unsent |= self.roll.late.insert(me);
-        } else if self.roll.late.contains(me) {
-            self.unsent |= self.roll.arrived.insert(me);
+    pub fn new(round: u64, rank: usize, members: usize, now: Duration) -> Self {
+        let neighbours = commit_tree::children(rank, members).chain(commit_tree::parent(rank));
+        Self {
+            round,
+            since: now,
+            own: Laggards::default(),
+            edges: neighbours.map(|neighbour| (neighbour, Edge::default())).collect(),
+            sequence: 0,
+            quiet_until: now,
+            last_sent: now,
         }
     }
 
-    /// Whether to send the roll to our neighbours now. It is repeated even without news, since they
-    /// may have gone on to another ring, and would no longer care that their answer was lost.
-    pub fn gossip(&mut self, now: Duration, repeat: Duration) -> bool {
-        let due = self.unsent || now >= self.gossiped + repeat;
-        if due {
-            (self.gossiped, self.unsent) = (now, false);
+    pub fn hear(&mut self, from: usize, notice: Notice) {
+        if let Some(edge) = self.edges.get_mut(&from)
+            && notice.sequence > edge.heard.sequence
+        {
+            edge.heard = notice;
         }
-        due
     }
 
-    pub fn silent(&self) -> impl Iterator<Item = usize> + '_ {
-        self.roll.silent.iter().filter(|&member| !self.roll.woken.contains(member))
+    pub fn laggards(&self) -> Laggards {
+        self.laggards_apart_from(None)
     }
 
-    pub fn awaited(&self) -> impl Iterator<Item = usize> + '_ {
-        self.roll.late.iter().filter(|&member| !self.roll.arrived.contains(member))
+    fn laggards_apart_from(&self, side: Option<usize>) -> Laggards {
+        let mut all = self.own.clone();
+        for (_, edge) in self.edges.iter().filter(|&(&neighbour, _)| Some(neighbour) != side) {
+            all.merge(&edge.heard.laggards);
+        }
+        all
     }
-}
 
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_roll_is_repeated_even_without_news() {
-        let mut lateness = Lateness::new(0, Duration::ZERO);
-        let (second, repeat) = (Duration::from_secs(1), Duration::from_secs(2));
-        assert_eq!([0, 1, 2].map(|n| lateness.gossip(n * second, repeat)), [true, false, true]);
+    /// The notices to send now, by recipient. They are repeated without news, after `repeat` at the
+    /// soonest: a neighbour may have gone on to a later view, and says so only when it is spoken to.
+    pub fn notices(&mut self, now: Duration, repeat: Duration) -> Vec<(usize, Notice)> {
+        if now < self.quiet_until {
+            return Vec::new();
+        }
+        let repeats = now >= self.last_sent + repeat.max((self.last_sent - self.since) / 2);
+        let (round, sequence) = (self.round, self.sequence + 1);
+        let (mut notices, mut has_news) = (Vec::new(), false);
+        for neighbour in Vec::from_iter(self.edges.keys().copied()) {
+            let laggards = self.laggards_apart_from(Some(neighbour));
+            let edge = self.edges.entry(neighbour).or_default();
+            let is_news = edge.told.replace(laggards.clone()).as_ref() != Some(&laggards);
+            has_news |= is_news;
+            if is_news || repeats {
+                notices.push((neighbour, Notice { round, sequence, laggards }));
+            }
+        }
+        if has_news {
+            self.quiet_until = now + LEAST_PAUSE.max((now - self.since) / 4);
+        }
+        if !notices.is_empty() {
+            (self.sequence, self.last_sent) = (sequence, now);
+        }
+        notices
     }
 }

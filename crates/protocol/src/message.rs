@@ -5,7 +5,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::commit_tree::Vote;
-use crate::lateness::Roll;
+use crate::lateness::Notice;
 use crate::reports::Reports;
 use crate::succession::Successor;
 use crate::view::{RingId, View};
@@ -33,7 +33,8 @@ pub enum Body {
         vote: Vote,
         norm: f64,
     },
-    Waiting(Roll),
+    /// Along the tree, either way, once a round is slow.
+    Waiting(Notice),
     Stopped(Arc<Reports>),
     /// Only names the sender's ring. Views are large, so they are pulled and not flooded.
     Announce,

@@ -210,21 +210,24 @@ impl Worker {
 
     /// The members that a slow round is known to be waiting for.
     pub fn awaited(&self) -> Vec<&str> {
-        let ranks = self.lateness.iter().flat_map(Lateness::awaited);
-        ranks.map(|rank| self.view.name(rank)).collect()
+        self.lateness.as_ref().map_or(Vec::new(), |lateness| self.names(&lateness.laggards().late))
     }
 
     /// The members that a slow round has not heard from, though `heartbeat_timeout` has not yet run
     /// out.
     pub fn silent(&self) -> Vec<&str> {
-        let ranks = self.lateness.iter().flat_map(Lateness::silent);
-        ranks.map(|rank| self.view.name(rank)).collect()
+        self.lateness.as_ref().map_or(Vec::new(), |late| self.names(&late.laggards().silent))
     }
 
-    /// `peer` has been quiet for a while. This only names it, in case a slow round wonders why.
-    pub fn miss(&mut self, peer: Incarnation) {
-        if let Some((lateness, rank)) = self.lateness.as_mut().zip(self.view.rank_of(peer)) {
-            lateness.miss(rank);
+    fn names(&self, ranks: &MemberSet) -> Vec<&str> {
+        ranks.iter().map(|rank| self.view.name(rank)).collect()
+    }
+
+    /// Just these peers have been quiet for a while. This only names them, in case a slow round
+    /// wonders why.
+    pub fn miss(&mut self, peers: impl Iterator<Item = Incarnation>) {
+        if let Some(lateness) = &mut self.lateness {
+            lateness.own.silent = peers.filter_map(|peer| self.view.rank_of(peer)).collect();
         }
     }
 
@@ -300,7 +303,7 @@ impl Worker {
                 }
             }
             (Body::Successor(successor), Some(_)) => self.acknowledge(successor, now),
-            (Body::Waiting(roll), Some(_)) => self.hear_roll(&roll, now),
+            (Body::Waiting(notice), Some(sender)) => self.hear_notice(sender, notice, now),
             (Body::Stopped(reports), Some(sender)) => self.hear_reports(sender, &reports, now),
         }
     }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use super::{Commit, Output, Phase, Worker};
 use crate::commit_tree::{self, Count, Summary, Vote, Votes};
-use crate::lateness::{Lateness, Roll};
+use crate::lateness::{Lateness, Notice};
 use crate::message::Body;
 use crate::reports::Progress;
 use crate::view::{Reason, ResultDigest};
@@ -100,7 +100,7 @@ impl Worker {
         self.position = self.position.after(self.view.ring, result);
         self.progress = Progress::Partial;
         self.handed_in = None;
-        self.lateness.take_if(|lateness| lateness.roll.round < self.position.round);
+        self.lateness.take_if(|lateness| lateness.round < self.position.round);
         if let Phase::Stepping(votes) = &mut self.phase {
             *votes = Votes::default();
         }
@@ -110,18 +110,23 @@ impl Worker {
         self.norms.get(&self.me.incarnation).copied().unwrap_or(0.0)
     }
 
-    pub(super) fn hear_roll(&mut self, roll: &Roll, now: Duration) {
-        let current = self.lateness.as_ref().map_or(self.position.round, |l| l.roll.round);
-        if roll.round < current || !roll.fits(self.view.members.len()) {
-            return;
+    pub(super) fn hear_notice(&mut self, sender: usize, notice: Notice, now: Duration) {
+        let current = self.lateness.as_ref().map_or(self.position.round, |late| late.round);
+        if notice.round >= current && notice.fits(self.view.members.len()) {
+            self.lateness.take_if(|lateness| lateness.round < notice.round);
+            self.lateness_of(notice.round, now).hear(sender, notice);
         }
-        self.lateness.take_if(|lateness| lateness.roll.round < roll.round);
-        self.lateness.get_or_insert_with(|| Lateness::new(roll.round, now)).merge(roll);
     }
 
+    fn lateness_of(&mut self, round: u64, now: Duration) -> &mut Lateness {
+        let (rank, members) = (self.rank, self.view.members.len());
+        self.lateness.get_or_insert_with(|| Lateness::new(round, rank, members, now))
+    }
+
+    /// Whether a slow round is waiting for our caller.
     pub(super) fn is_awaited(&self) -> bool {
-        let mut awaited = self.lateness.iter().flat_map(Lateness::awaited);
-        !self.is_stopped() && self.handed_in.is_none() && awaited.any(|rank| rank == self.rank)
+        let lacks_ours = |round| self.handed_in.is_none() || round != self.position.round;
+        !self.is_stopped() && self.lateness.as_ref().is_some_and(|late| lacks_ours(late.round))
     }
 
     pub(super) fn tick_stepping(&mut self, now: Duration) {
@@ -130,20 +135,22 @@ impl Worker {
             self.read_store(now);
         }
         self.stop_for_proposals(now);
+        self.watch_lateness(now);
+    }
 
-        let caught_up = self.attempt().is_some();
-        let roll_after = (self.timing.step_timeout / 4).min(Duration::from_secs(2));
-        if caught_up && self.handed_in.is_some_and(|since| now >= since + roll_after) {
-            self.lateness.get_or_insert_with(|| Lateness::new(self.position.round, now));
+    fn watch_lateness(&mut self, now: Duration) {
+        let slow_after = (self.timing.step_timeout / 4).min(Duration::from_secs(2));
+        if self.attempt().is_some() && self.handed_in.is_some_and(|at| now >= at + slow_after) {
+            self.lateness_of(self.position.round, now);
         }
+        let is_awaited = self.is_awaited();
         let Some(lateness) = &mut self.lateness else { return };
-        let handed_in = self.handed_in.is_some() && lateness.roll.round == self.position.round;
-        lateness.answer(self.rank, handed_in);
-        if !handed_in && now + roll_after >= lateness.since + self.timing.step_timeout {
-            self.excuse(Reason::Idle, now);
-        } else if lateness.gossip(now, roll_after) {
-            let roll = Body::Waiting(lateness.roll.clone());
-            self.gossip(&roll);
+        lateness.own.late = is_awaited.then_some(self.rank).into_iter().collect();
+        if is_awaited && now + slow_after >= lateness.since + self.timing.step_timeout {
+            return self.excuse(Reason::Idle, now);
+        }
+        for (neighbour, notice) in lateness.notices(now, slow_after) {
+            self.send(neighbour, Body::Waiting(notice));
         }
     }
 }

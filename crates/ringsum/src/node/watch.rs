@@ -53,7 +53,7 @@ impl Node {
                 for peer in silent {
                     self.suspect(state, peer, Fault::Silent, now);
                 }
-                state.links.quiet().for_each(|peer| state.worker.miss(peer));
+                state.worker.miss(state.links.quiet());
                 self.complain(state);
                 self.write_off_the_long_absent(state, now);
                 state.donation.expire();

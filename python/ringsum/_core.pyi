@@ -8,6 +8,7 @@ from ringsum.settings import Settings
 _Array = NDArray[np.float32]
 
 VERSION: str
+SHORTEST_SECRET: int
 
 def simd_level() -> str: ...
 def digest(arrays: Sequence[_Array]) -> int: ...

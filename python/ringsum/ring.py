@@ -9,7 +9,7 @@ import time
 import weakref
 from collections.abc import Iterator, Mapping
 from contextlib import AbstractContextManager, contextmanager
-from typing import Any, Literal, NamedTuple, overload
+from typing import Any, Literal, NamedTuple, NoReturn, cast, overload
 
 import numpy as np
 
@@ -333,3 +333,18 @@ def _close_at_exit() -> None:
             ring._detach()
         else:
             ring.close()
+
+
+class _Inherited:
+    """Stands in for the native ring in a forked child, which has none of its threads or files."""
+
+    def __getattr__(self, name: str) -> NoReturn:
+        raise Error("a ring does not survive a fork; call join() in the child")
+
+
+def _disown_in_child() -> None:
+    for ring in _open_rings:
+        ring._core = cast(_core.Ring, _Inherited())
+
+
+os.register_at_fork(after_in_child=_disown_in_child)

@@ -15,6 +15,7 @@ use pyo3::prelude::*;
 #[pymodule]
 fn _core(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add("VERSION", ringsum::VERSION)?;
+    module.add("SHORTEST_SECRET", ringsum_secure::SHORTEST_SECRET)?;
     module.add_function(wrap_pyfunction!(simd_level, module)?)?;
     module.add_function(wrap_pyfunction!(digest::digest, module)?)?;
     module.add_function(wrap_pyfunction!(plan::plan_cost, module)?)?;

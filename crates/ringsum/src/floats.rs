@@ -35,6 +35,8 @@ impl Floats {
         // SAFETY: this replaces only addresses that we have just reserved.
         unsafe { mmap(start, bytes, READ_WRITE, flags, file.as_fd(), 0) }?;
 
+        // A child's copy of the mapping would keep the file locked after we had died.
+        floats.advise(Advice::LinuxDontFork);
         let allocate = |at: usize, bytes: usize| {
             fallocate(file, FallocateFlags::empty(), at as u64, bytes as u64)
         };

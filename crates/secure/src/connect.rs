@@ -4,7 +4,6 @@ use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
 
 use tokio::io::AsyncReadExt;
-use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
 
 use crate::{Secret, Stream, WELCOME};
@@ -43,7 +42,7 @@ pub async fn connect(address: SocketAddr, secret: &Secret) -> Result<Stream, Con
 }
 
 async fn dial(address: SocketAddr, secret: &Secret) -> io::Result<Stream> {
-    let socket = TcpStream::connect(address).await?;
+    let socket = crate::new_socket(address)?.connect(address).await?;
     socket.set_nodelay(true)?;
     let connector = TlsConnector::from(secret.0.client.clone());
     let mut stream =

@@ -4,17 +4,22 @@
 //! are no certificates, so there is nothing to issue, and nothing that depends on a clock.
 
 mod connect;
+mod fork;
 mod listener;
 mod secret;
 mod tls;
 mod value;
 
+use std::io;
+use std::net::SocketAddr;
+
 use tokio::io::BufReader;
-use tokio::net::TcpStream;
+use tokio::net::{TcpSocket, TcpStream};
 
 pub use connect::{ConnectError, connect};
+pub use fork::close_on_fork;
 pub use listener::{BindError, Listener};
-pub use secret::{SIGNATURE_LEN, Secret, random};
+pub use secret::{SHORTEST_SECRET, SIGNATURE_LEN, Secret, random};
 pub use value::{read_value, write_value};
 
 /// An authenticated, encrypted connection with `TCP_NODELAY` set. See also [`socket_of`].
@@ -22,6 +27,10 @@ pub type Stream = tokio_rustls::TlsStream<BufReader<TcpStream>>;
 
 pub fn socket_of(stream: &Stream) -> &TcpStream {
     stream.get_ref().0.get_ref()
+}
+
+fn new_socket(address: SocketAddr) -> io::Result<TcpSocket> {
+    if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }.inspect(close_on_fork)
 }
 
 /// rustls reads 4 KiB at a time, which must not each be a system call.

@@ -14,12 +14,12 @@ use std::time::Duration;
 use rustix::process::{Resource, getrlimit};
 use rustls::server::Acceptor;
 use tokio::io::AsyncWriteExt;
-use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::net::{TcpListener, TcpStream};
 use tokio::task::{AbortHandle, Id, JoinError, JoinSet};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_rustls::LazyConfigAcceptor;
 
-use crate::{Secret, Stream, WELCOME};
+use crate::{SHORTEST_SECRET, Secret, Stream, WELCOME, close_on_fork};
 
 /// The kernel lowers this to `net.core.somaxconn`.
 const BACKLOG: u32 = 65_535;
@@ -34,9 +34,12 @@ const STRANGER_GRACE: Duration = Duration::from_millis(20);
 /// Why [`Listener::bind`] failed.
 #[derive(Debug, thiserror::Error)]
 pub enum BindError {
-    /// Anyone on the network could have joined the job.
-    #[error("refusing to listen on {0} without a secret: set RINGSUM_SECRET, or use 127.0.0.1")]
-    NoSecret(SocketAddr),
+    /// Anyone who reached the port could have guessed the secret offline, and joined the job.
+    #[error(
+        "refusing to listen on {0} without a secret of at least {SHORTEST_SECRET} characters: set \
+         RINGSUM_SECRET=$(openssl rand -hex 32) for the whole job, or use 127.0.0.1"
+    )]
+    WeakSecret(SocketAddr),
     /// The operating system refused.
     #[error("cannot listen on {0}: {1}")]
     Io(SocketAddr, io::Error),
@@ -63,8 +66,8 @@ struct Handshake {
 impl Listener {
     /// Starts to listen. Must be called inside a Tokio runtime.
     pub fn bind(address: SocketAddr, secret: &Secret) -> Result<Self, BindError> {
-        if !secret.is_set() && !address.ip().to_canonical().is_loopback() {
-            return Err(BindError::NoSecret(address));
+        if secret.is_weak() && !address.ip().to_canonical().is_loopback() {
+            return Err(BindError::WeakSecret(address));
         }
         let failed = |error| BindError::Io(address, error);
         let socket = listen(address).map_err(failed)?;
@@ -112,6 +115,7 @@ impl Listener {
     }
 
     fn start(&mut self, socket: TcpStream) {
+        close_on_fork(&socket);
         let knows_name = Arc::new(AtomicBool::new(false));
         let handshake = handshake(socket, self.secret.clone(), knows_name.clone());
         let task =
@@ -137,7 +141,7 @@ impl Listener {
 }
 
 fn listen(address: SocketAddr) -> io::Result<TcpListener> {
-    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    let socket = crate::new_socket(address)?;
     // A restarted process must get its port back while the old one's connections linger.
     socket.set_reuseaddr(true)?;
     socket.bind(address)?;

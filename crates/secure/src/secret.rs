@@ -12,6 +12,9 @@ use crate::tls;
 /// The bytes in a signature made by [`Secret::sign`].
 pub const SIGNATURE_LEN: usize = 32;
 
+/// Beyond loopback. Random hex digits give 64 bits at this length, and base 64 gives 96.
+pub const SHORTEST_SECRET: usize = 16;
+
 /// What the workers of a job share. Cheap to clone.
 ///
 /// Anyone who sees a handshake can test guesses offline, so a secret should be long and random.
@@ -19,7 +22,7 @@ pub const SIGNATURE_LEN: usize = 32;
 pub struct Secret(pub(crate) Arc<Keys>);
 
 pub(crate) struct Keys {
-    is_set: bool,
+    len: usize,
     signing: hmac::Key,
     /// The server name in a client's first message. It travels in the clear and proves nothing,
     /// but strangers who cannot watch the network don't know it, so it earns time.
@@ -35,7 +38,7 @@ impl Secret {
         let name = u64::from_be_bytes(derive(secret, "server name"));
         let (client, server) = tls::configs(&derive(secret, "key pair"));
         Self(Arc::new(Keys {
-            is_set: !secret.is_empty(),
+            len: secret.len(),
             signing: hmac::Key::new(hmac::HMAC_SHA256, &derive::<32>(secret, "signing")),
             name: format!("{name:016x}.ringsum").try_into().expect("hex digits make a DNS label"),
             client: Arc::new(client),
@@ -43,9 +46,9 @@ impl Secret {
         }))
     }
 
-    /// Whether there is a secret at all.
-    pub fn is_set(&self) -> bool {
-        self.0.is_set
+    /// Whether it is missing, or too short to withstand guessing.
+    pub fn is_weak(&self) -> bool {
+        self.0.len < SHORTEST_SECRET
     }
 
     /// Signs bytes that will rest where others can write.
@@ -61,7 +64,7 @@ impl Secret {
 
 impl fmt::Debug for Secret {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.write_str(if self.is_set() { "Secret(hidden)" } else { "Secret(none)" })
+        formatter.write_str(if self.0.len > 0 { "Secret(hidden)" } else { "Secret(none)" })
     }
 }
 

@@ -76,9 +76,9 @@ async fn connect_reports_that_nobody_listens() {
 
 #[tokio::test]
 async fn only_loopback_may_listen_without_a_secret() {
-    for none in [Secret::new(None), Secret::new(Some(""))] {
+    for none in [None, Some(""), Some("open sesame")].map(Secret::new) {
         let outcome = Listener::bind("0.0.0.0:0".parse().unwrap(), &none);
-        assert!(matches!(outcome, Err(BindError::NoSecret(_))));
+        assert!(matches!(outcome, Err(BindError::WeakSecret(_))));
         let mut listener = Listener::bind(LOOPBACK.parse().unwrap(), &none).unwrap();
         let (client, _) = tokio::join!(connect(listener.local_address(), &none), listener.accept());
         assert!(ringsum_secure::socket_of(&client.unwrap()).nodelay().unwrap());

@@ -148,6 +148,7 @@ impl Backing {
                 .truncate(false)
                 .mode(0o600)
                 .open(path)
+                .inspect(ringsum_secure::close_on_fork)
         };
         let mut backing = Self { file: open(&path)?, path, draft: None };
         match backing.file.try_lock() {

@@ -28,6 +28,12 @@ def test_a_sound_machine_passes_and_finds_its_peers(job: Job) -> None:
     assert well >= {"address", "store", "secret", "peers", "descriptors", "memory", "residual"}
 
 
+def test_the_machine_is_checked_even_without_a_coordinator() -> None:
+    done = command("doctor", "--values=1e6")
+    assert done.returncode == 0
+    assert grades(done.stdout)["memory"] == "ok" and "--coordinator" in done.stdout
+
+
 @pytest.mark.parametrize(
     ("arguments", "env", "subject", "fix"),
     [

@@ -1,5 +1,6 @@
 """`ringsum run` and the fleet beneath it: what workers are told, and what is left afterwards."""
 
+import json
 import os
 import select
 import signal
@@ -7,6 +8,7 @@ import subprocess
 import sys
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from importlib import metadata
 from pathlib import Path
 
 import pytest
@@ -80,6 +82,45 @@ def test_a_worker_that_fails_after_all_others_have_finished_is_not_restarted():
     done = run(f"{AFTER_W0} echo ran; exit 7", "-n", "2", "--restarts=1")
     assert (done.returncode, done.stdout) == (7, "[w1] ran\n")
     assert "the job is over" in done.stderr
+
+
+def test_workers_that_are_restarted_as_the_job_ends_do_not_wait_for_it(monkeypatch):
+    """The others outlive the ring, until both have been restarted."""
+    monkeypatch.setenv("RINGSUM_JOIN_TIMEOUT", "inf")
+    program = """
+import os, pathlib, time, numpy, ringsum
+starts = pathlib.Path(os.environ["RINGSUM_STATE_DIR"], "starts")
+with starts.open("a") as file:
+    file.write(".")
+with ringsum.join({"x": (4,)}) as ring:
+    ring.allreduce({"x": numpy.ones(4, numpy.float32)})
+if ring.name in ("w2", "w3"):
+    raise SystemExit(7)
+while len(starts.read_text()) < 6:
+    time.sleep(0.01)
+"""
+    done = run(f"exec {sys.executable} -c '{program}'", "-n", "4", "--restarts=3")
+    assert done.returncode == 7
+    assert done.stderr.count("exited with code 7; the job is over") == 2
+
+
+def test_status_finds_a_job_of_this_machine_without_its_address_or_secret(monkeypatch):
+    monkeypatch.setenv("RINGSUM_JOB", f"found-{os.getpid()}")
+    program = "import signal, ringsum; ring = ringsum.join({}); print(); signal.pause()"
+    command = launcher(f"exec {sys.executable} -c '{program}'", "-n", "2")
+    with subprocess.Popen(command, stdout=subprocess.PIPE) as job:
+        try:
+            job.stdout.readline()
+            status = [sys.executable, "-m", "ringsum", "status", "--json"]
+            seen = json.loads(subprocess.run(status, capture_output=True, check=True).stdout)
+        finally:
+            job.terminate()
+    assert [member["name"] for member in seen["ring"]["members"]] == ["w0", "w1"]
+
+
+def test_the_command_tells_its_version():
+    printed = subprocess.check_output([sys.executable, "-m", "ringsum", "--version"], text=True)
+    assert printed == f"ringsum {metadata.version('ringsum')}\n"
 
 
 @pytest.mark.parametrize("store", ["coordinator", "etcd"])

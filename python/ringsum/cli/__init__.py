@@ -3,9 +3,11 @@
 import signal
 import sys
 from types import FrameType
+from typing import Annotated
 
 import typer
 
+from ringsum import _core
 from ringsum.cli import bench, check, coordinator, doctor, lab, plan, run, status
 from ringsum.errors import Error
 
@@ -26,6 +28,21 @@ app.command()(doctor.doctor)
 app.command()(bench.bench)
 app.command()(plan.plan)
 app.command()(check.check)
+
+
+def _print_version(wanted: bool) -> None:
+    if wanted:
+        typer.echo(f"ringsum {_core.VERSION}")
+        raise typer.Exit
+
+
+@app.callback()
+def _common_options(
+    version: Annotated[
+        bool, typer.Option("--version", callback=_print_version, help="Print it, and exit.")
+    ] = False,
+) -> None:
+    pass
 
 
 def main() -> None:

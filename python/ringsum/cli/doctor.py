@@ -19,7 +19,7 @@ _STYLES = {
 
 
 def doctor(
-    coordinator: options.Coordinator,
+    coordinator: options.Coordinator = None,
     job: options.JobName = None,
     workers: Annotated[
         int, typer.Option(envvar=["RINGSUM_WORKERS", "WORLD_SIZE"], min=1, help="In the job.")
@@ -40,7 +40,9 @@ def doctor(
     """
     from ringsum.doctor import machine, network, rehearsal, residuals
 
-    observer = options.observer(coordinator, job)
+    if rehearse and coordinator is None:
+        raise typer.BadParameter("a rehearsal needs one", param_hint="--coordinator")
+    observer = None if coordinator is None else options.observer(coordinator, job)
     count = None if values is None else int(values)
     checks = [
         *network.checks(observer, count),
@@ -50,9 +52,9 @@ def doctor(
         *residuals.leftovers(),
         machine.simd(),
     ]
-    if rehearse and all(check.grade is not Grade.FAILED for check in checks):
+    if rehearse and observer and all(check.grade is not Grade.FAILED for check in checks):
         checks = [check for check in checks if "--rehearse" not in check.fix]
-        checks += rehearsal.rehearse(coordinator, observer.job)
+        checks += rehearsal.rehearse(observer.coordinator, observer.job)
 
     # A fix may hold a command, which must never be cut short.
     table = Table.grid(Column(), Column(), Column(overflow="fold"), padding=(0, 2))

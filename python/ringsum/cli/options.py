@@ -18,15 +18,15 @@ def _rate(text: str) -> float:
         raise typer.BadParameter(str(error)) from None
 
 
-def observer(coordinator: str, job: str | None) -> Observer:
+def observer(coordinator: str, job: str | None, secret: str | None = None) -> Observer:
     try:
-        return Observer(coordinator, job or launcher_job())
+        return Observer(coordinator, job or launcher_job(), secret)
     except ValueError as error:
         raise typer.BadParameter(str(error), param_hint="--coordinator") from None
 
 
 Coordinator = Annotated[
-    str,
+    str | None,
     typer.Option(
         envvar="RINGSUM_COORDINATOR",
         metavar="URL",

@@ -2,7 +2,7 @@
 
 import typer
 
-from ringsum.cli import options
+from ringsum.cli import local_jobs, options
 from ringsum.lab import Fleet, StoreKind
 
 
@@ -19,4 +19,5 @@ def run(
     """
     with Fleet(command, workers, store=store) as fleet:
         fleet.start()
+        local_jobs.publish(fleet)
         raise typer.Exit(fleet.wait(restarts))

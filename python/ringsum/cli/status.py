@@ -11,14 +11,14 @@ import typer
 from rich.console import Console
 from rich.live import Live
 
-from ringsum.cli import options
+from ringsum.cli import local_jobs, options
 from ringsum.watch import Observer, State
 from ringsum.watch.monitor import LOOK_EVERY_SECONDS, Monitor
 from ringsum.watch.terminal import draw
 
 
 def status(
-    coordinator: options.Coordinator,
+    coordinator: options.Coordinator = None,
     job: options.JobName = None,
     watch: Annotated[bool, typer.Option("--watch", help="Look again every second.")] = False,
     as_json: Annotated[bool, typer.Option("--json", help="One line for each look.")] = False,
@@ -31,9 +31,10 @@ def status(
 ) -> None:
     """Show a job's ring, its pace, and who holds it up. The secret comes from RINGSUM_SECRET.
 
+    A job of `ringsum run` on this machine is found without any options.
     The exit code is 1 unless the job has a ring that can go on.
     """
-    observer = options.observer(coordinator, job)
+    observer = _find(coordinator, job)
     if serve:
         _serve(observer, listen)
     if watch and not as_json:
@@ -50,6 +51,24 @@ def status(
         if not watch:
             raise typer.Exit(int(seen.metrics is None or seen.state is State.BLOCKED))
         time.sleep(LOOK_EVERY_SECONDS)
+
+
+def _find(coordinator: str | None, job: str | None) -> Observer:
+    local = [
+        env
+        for env in local_jobs.running()
+        if coordinator in (None, env["RINGSUM_COORDINATOR"]) and job in (None, env["RINGSUM_JOB"])
+    ]
+    if len(local) == 1:
+        return options.observer(*(local[0][key] for key in local_jobs.VARIABLES))
+    if coordinator is None:
+        urls = ", ".join(sorted(env["RINGSUM_COORDINATOR"] for env in local))
+        found = f"several jobs: {urls}" if local else "no job"
+        raise typer.BadParameter(
+            f"say which to show, since `ringsum run` has {found} on this machine",
+            param_hint="--coordinator",
+        )
+    return options.observer(coordinator, job)
 
 
 def _serve(observer: Observer, listen: str) -> NoReturn:

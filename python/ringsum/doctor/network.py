@@ -7,15 +7,19 @@ from ipaddress import ip_address
 
 import psutil
 
+from ringsum import _core
 from ringsum.doctor.check import Check, Grade
 from ringsum.settings import socket_address
 from ringsum.watch import Cause, Observer, State, Status
 
-_SHORTEST_SECRET = 16
 _NEW_SECRET = "RINGSUM_SECRET=$(openssl rand -hex 32)"
 
 
-def checks(observer: Observer, values: int | None) -> Iterator[Check]:
+def checks(observer: Observer | None, values: int | None) -> Iterator[Check]:
+    if observer is None:
+        fix = "Give --coordinator to check the address, the link, the store and the secret."
+        yield Check("network", Grade.UNCHECKED, "no coordinator is named", fix)
+        return
     is_local = False
     try:
         routed = observer.local_ip()
@@ -94,11 +98,12 @@ def _secret(status: Status, is_local: bool) -> Check:
     if finding := status.finding(Cause.SECRET):
         return Check("secret", Grade.FAILED, finding.text, finding.fix)
     fix = f"Give every worker, and the coordinator, the same {_NEW_SECRET}."
-    if not secret and not is_local:
-        return Check("secret", Grade.FAILED, "none is set, and only loopback may do without", fix)
-    if secret and len(secret) < _SHORTEST_SECRET:
-        return Check("secret", Grade.WARNING, "it is short enough to be guessed", fix)
-    return Check("secret", Grade.OK, "set" if secret else "none, which will do on loopback")
+    if len(secret) >= _core.SHORTEST_SECRET:
+        return Check("secret", Grade.OK, "set")
+    found = "short enough to be guessed" if secret else "none"
+    if is_local:
+        return Check("secret", Grade.OK, f"{found}, which will do on loopback")
+    return Check("secret", Grade.FAILED, f"{found}, which will do only on loopback", fix)
 
 
 def _peers(status: Status) -> Check:

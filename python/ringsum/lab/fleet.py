@@ -1,18 +1,24 @@
 """One job on this machine: its store, its workers and what they are told."""
 
+import json
 import os
 import secrets
 import signal
 from collections.abc import Mapping, Sequence
-from contextlib import ExitStack, closing
+from contextlib import ExitStack, closing, suppress
 from pathlib import Path
+from queue import Empty
+from typing import Any
 
+from ringsum import _core
 from ringsum.lab.errors import LabError
 from ringsum.lab.network import Network
-from ringsum.lab.process import Process
+from ringsum.lab.process import Process, kill_together
 from ringsum.lab.site import Output, Site, print_prefixed, raise_descriptor_limit
 from ringsum.lab.stores import StoreKind
 from ringsum.lab.topology import Topology
+
+_LOOK_EVERY_SECONDS = 0.5
 
 
 class Fleet:
@@ -78,31 +84,63 @@ class Fleet:
         for good, as a shell would give it.
         """
         waiting = [worker for worker in self.workers.values() if worker.starts]
+        failures: dict[Process, int] = {}
+        """The exit code of each worker's last run that failed by itself."""
         first_failure = 0
         while waiting:
-            while not (ended := [worker for worker in waiting if not worker.running]):
-                self.site.supervisor.exits.get()
-            for worker in ended:
-                code = worker.returncode or 0
+            is_stranded = self._wait_for_an_end(waiting)
+            for worker in [worker for worker in waiting if not worker.running]:
+                code = failures[worker] if is_stranded else worker.returncode or 0
+                failures[worker] = code
                 may_restart = code != 0 and worker.starts <= restarts
-                if may_restart and not self._is_over():
-                    self._announce(worker, f"restart {worker.starts} of {restarts}")
+                if may_restart and not is_stranded and not self._is_over():
+                    self._announce(worker, code, f"restart {worker.starts} of {restarts}")
                     worker.start()
                     continue
                 waiting.remove(worker)
                 if code != 0:
-                    left = "the job is over" if may_restart else f"{len(waiting)} still running"
-                    self._announce(worker, left)
+                    is_over = may_restart or is_stranded
+                    left = "the job is over" if is_over else f"{len(waiting)} still running"
+                    self._announce(worker, code, left)
                     first_failure = first_failure or (code if code > 0 else 128 - code)
         return first_failure
 
+    def look(self) -> dict[str, Any] | None:
+        """The job's status as the native observer gives it, or None if the store is down."""
+        # Threads stay in the namespace in which they were started.
+        with next(iter(self.store.members.values())).on_its_host(), suppress(ConnectionError):
+            observer = _core.Observer(self.store.url, self.env["RINGSUM_JOB"], self.secret)
+            return dict(json.loads(observer.look()))
+        return None
+
+    def _wait_for_an_end(self, workers: Sequence[Process]) -> bool:
+        """Returns True if we had to end them all, since they were restarted too late."""
+        while all(worker.running for worker in workers):
+            if self._are_stranded(workers):
+                kill_together(workers)
+                return True
+            with suppress(Empty):
+                self.site.supervisor.exits.get(timeout=_LOOK_EVERY_SECONDS)
+        return False
+
+    def _are_stranded(self, workers: Sequence[Process]) -> bool:
+        """Whether these, all that still run, wait at a rendezvous for others that have ended."""
+        if len(workers) == len(self.workers) or any(worker.starts == 1 for worker in workers):
+            return False
+        rendezvous = (self.look() or {}).get("rendezvous")
+        names = {worker.name for worker in workers}
+        return bool(
+            rendezvous
+            and names == set(rendezvous["present"])
+            and len(names) < rendezvous["workers"]
+        )
+
     def _is_over(self) -> bool:
-        """A restart needs a ring to come back to, or else all the workers to found a new one."""
+        """A restart needs a ring to come back to, or else all the workers to start a new one."""
         workers = self.workers.values()
         return any(w.returncode == 0 for w in workers) and not any(w.running for w in workers)
 
-    def _announce(self, worker: Process, consequence: str) -> None:
-        code = worker.returncode or 0
+    def _announce(self, worker: Process, code: int, consequence: str) -> None:
         fate = f"exited with code {code}" if code > 0 else f"died ({signal.strsignal(-code)})"
         self._output("ringsum", f"{worker.name} {fate}; {consequence}", True)
 

@@ -21,12 +21,12 @@ from ringsum.watch.status import (
 
 
 class Observer:
-    """The secret comes from `RINGSUM_SECRET`. Raises ValueError if the URL makes no sense."""
+    """By default the secret is `RINGSUM_SECRET`. Raises ValueError if the URL makes no sense."""
 
-    def __init__(self, coordinator: str, job: str) -> None:
+    def __init__(self, coordinator: str, job: str, secret: str | None = None) -> None:
         self.coordinator = coordinator
         self.job = job
-        self._core = _core.Observer(coordinator, job, os.environ.get("RINGSUM_SECRET") or None)
+        self._core = _core.Observer(coordinator, job, secret or os.environ.get("RINGSUM_SECRET"))
 
     def local_ip(self) -> str:
         """The address that routes to the store. Raises ConnectionError if there is none."""

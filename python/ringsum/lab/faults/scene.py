@@ -1,16 +1,14 @@
 """A recording job in the lab: how far it has come, whom to strike, and how to mend everything."""
 
-import json
 import random
 import signal
 import sys
 import time
 from collections.abc import Callable, Sequence
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack
 from dataclasses import dataclass, field
 from pathlib import Path
 
-from ringsum import _core
 from ringsum.lab.errors import LabError
 from ringsum.lab.faults import record, workload
 from ringsum.lab.faults.workload import Order
@@ -180,13 +178,8 @@ class Scene:
         self._withdraw_orders()
 
     def _store_has_record(self) -> bool:
-        store = self.fleet.store
-        # Threads stay in the namespace in which they were started.
-        with next(iter(store.members.values())).on_its_host(), suppress(ConnectionError):
-            observer = _core.Observer(store.url, self.fleet.env["RINGSUM_JOB"], self.fleet.secret)
-            ring = json.loads(observer.look())["ring"]
-            return ring is not None and not ring["may_be_rolled_back"]
-        return False
+        ring = (self.fleet.look() or {}).get("ring")
+        return ring is not None and not ring["may_be_rolled_back"]
 
     def _withdraw_orders(self) -> None:
         for order in Order:

@@ -14,7 +14,7 @@ function element(tag, attributes, ...children) {
 
 function round(value) {
   if (Number.isInteger(value)) return String(value);
-  return value < 0.01 ? value.toExponential(1) : String(Number(value.toPrecision(3)));
+  return value < 1e-6 ? value.toExponential(1) : String(Number(value.toPrecision(3)));
 }
 
 const clock = (seconds) => new Date(seconds * 1000).toLocaleTimeString([], { hour12: false });

@@ -1,6 +1,7 @@
 """Input that cannot be summed, and workers that do not belong together."""
 
 import socket
+from contextlib import suppress
 
 import numpy as np
 import pytest
@@ -114,6 +115,16 @@ def test_a_wrong_secret_is_refused_at_once(job: Job) -> None:
         job.join("w0", workers=1, secret="not the coordinator's")
 
 
+def test_a_short_secret_will_do_only_on_loopback() -> None:
+    with pytest.raises(ringsum.Error, match="at least 16 characters"):
+        ringsum.Coordinator("0.0.0.0:0", secret="open sesame")
+    with ringsum.Coordinator(secret="open sesame") as coordinator:
+        settings = {"name": "w0", "workers": 1, "secret": "open sesame"}
+        ringsum.join({"x": (1,)}, coordinator.url, **settings).close()
+        with pytest.raises(ringsum.JoinError, match="at least 16 characters"):
+            ringsum.join({"x": (1,)}, coordinator.url, listen="0.0.0.0", **settings)
+
+
 def test_listening_beyond_loopback_needs_a_secret(job: Job) -> None:
     with pytest.raises(ringsum.JoinError, match=r"(?i)secret"):
         job.join("w0", workers=1, listen="0.0.0.0")
@@ -131,3 +142,33 @@ def test_settings_come_from_the_launcher(job: Job, monkeypatch: pytest.MonkeyPat
     monkeypatch.setenv("SLURM_NTASKS", "1")
     with ringsum.join(SHAPES) as ring:
         assert (ring.members, ring.bits) == (("w0",), 4)
+
+
+def test_workers_whose_gradients_are_never_finite_are_evicted_and_the_rest_go_on(job: Job) -> None:
+    """The two relay for each other, and must not hide behind each other's refusals."""
+    rings = job.found(6)
+    job.step(rings)
+
+    def train(ring: ringsum.Ring) -> int:
+        gradients = gradient(SHAPES, 0)
+        gradients["bias"][0] = np.nan if ring.name in ("w1", "w2") else 0
+        for refusals in range(20):
+            with suppress(ringsum.BadInput):
+                assert ring.allreduce(gradients).members == ("w0", "w3", "w4", "w5")
+                return refusals
+        raise AssertionError("nobody was evicted")
+
+    calls = [job.start(train, ring) for ring in rings]
+    assert all("check its accelerator" in str(calls[rank].exception()) for rank in (1, 2))
+    assert [calls[rank].result() for rank in (0, 3, 4, 5)] == [8] * 4
+
+
+def test_nobody_is_evicted_while_most_gradients_overflow(job: Job) -> None:
+    rings = job.found(5)
+    gradients = [gradient(SHAPES, rank) for rank in range(5)]
+    for bad in gradients[:3]:
+        bad["bias"][0] = np.inf
+    for _ in range(20):
+        errors = job.errors(range(5), lambda rank: rings[rank].allreduce(gradients[rank]))
+        assert all(isinstance(error, ringsum.BadInput) for error in errors)
+    job.step(rings)

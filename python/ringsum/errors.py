@@ -16,10 +16,12 @@ class StepAborted(Error):
 class BadInput(StepAborted):
     """A worker handed in a gradient that cannot be summed. Every member raises the same."""
 
-    def __init__(self, message: str, worker: str, tensor: str) -> None:
-        super().__init__(message, worker, tensor)
+    def __init__(self, message: str, worker: str, tensor: str, repeats: int = 1) -> None:
+        super().__init__(message, worker, tensor, repeats)
         self.worker = worker
         self.tensor = tensor
+        self.repeats = repeats
+        """Above 1 if `worker` has caused this many refusals in a row, and is evicted for it."""
 
     def __str__(self) -> str:
         return str(self.args[0])

@@ -3,7 +3,6 @@
 import copy
 
 import pytest
-import ringsum
 import torch
 import torch.distributed as dist
 from ringsum.torch import HookState, Unsupported, ddp_hook
@@ -51,10 +50,10 @@ def a_resumed_run_continues_bit_for_bit(module):
         assert torch.equal(gradients(resumed, step), gradients(model, step))
 
 
-def a_nan_without_a_scaler_raises_on_every_rank(module):
+def a_nan_reaches_every_rank_as_under_ddp_and_the_job_goes_on(module):
     model, *_ = hooked(module, "nan")
-    with pytest.raises(ringsum.BadInput, match="w1"):
-        gradients(model, 0, [1.0, torch.nan][dist.get_rank()])
+    assert not gradients(model, 0, [1.0, torch.nan][dist.get_rank()]).isfinite().any()
+    assert gradients(model, 1).isfinite().all()
 
 
 def going_on_without_a_rank_is_refused(module):
@@ -68,6 +67,6 @@ if __name__ == "__main__":
     layers = nn.Sequential(*(nn.Linear(64, 64) for _ in range(4)))
     regrouping_buckets_loses_no_residual(layers)
     a_resumed_run_continues_bit_for_bit(layers)
-    a_nan_without_a_scaler_raises_on_every_rank(layers)
+    a_nan_reaches_every_rank_as_under_ddp_and_the_job_goes_on(layers)
     going_on_without_a_rank_is_refused(layers)
     dist.destroy_process_group()

@@ -35,6 +35,8 @@ pub struct Summary {
     pub shortest_wait_s: f32,
     pub longest_wait_s: f32,
     pub traffic: Traffic,
+    /// How many members' own gradients held a NaN or an infinity.
+    pub non_finite: usize,
 }
 
 impl Summary {
@@ -51,6 +53,7 @@ impl Summary {
             keep_history: self.keep_history || other.keep_history,
             longest_wait_s: self.longest_wait_s.max(other.longest_wait_s),
             traffic: self.traffic.add(other.traffic),
+            non_finite: self.non_finite.saturating_add(other.non_finite),
             ..last
         }
     }

@@ -90,7 +90,8 @@ impl Decision<'_> {
         // But one that keeps both ends of a partition may fail too soon for anyone to come to its
         // aid.
         let awaits_aid = !self.absent_had_time && view.absent.iter().any(|a| a.reason.may_return());
-        let last_resorts = [Reason::Slow, Reason::Partitioned, Reason::Idle, Reason::Diverged];
+        let last_resorts =
+            [Reason::Slow, Reason::Partitioned, Reason::Idle, Reason::NonFinite, Reason::Diverged];
         for doubt in
             last_resorts.into_iter().filter(|&doubt| !(awaits_aid && doubt == Reason::Partitioned))
         {

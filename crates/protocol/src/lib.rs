@@ -11,6 +11,7 @@
 //! - `gossip`, `view_change`: whom to tell, whom to probe, and whose turn it is to try the store.
 //! - `backoff`: how long a worker that keeps being evicted stays away.
 //! - `lateness`: who has yet to hand in a gradient.
+//! - `non_finite`: whose gradients are NaN round after round.
 //! - `traffic`: which flow, if any, held a turn up.
 //! - [`Worker`] joins these. Events go in, and [`Output`]s come out.
 
@@ -21,6 +22,7 @@ mod decide;
 mod gossip;
 mod lateness;
 mod message;
+mod non_finite;
 mod reports;
 mod set;
 mod succession;
@@ -33,6 +35,7 @@ pub use blocked::Blocked;
 pub use commit_tree::{Summary, Vote};
 pub use decide::{Candidate, Proposal, bootstrap};
 pub use message::Message;
+pub use non_finite::NON_FINITE_LIMIT;
 pub use reports::Fault;
 pub use traffic::{Flow, Traffic};
 pub use view::{

@@ -114,13 +114,14 @@ pub enum Reason {
     Idle,
     Slow,
     Diverged,
+    NonFinite,
     Closed,
 }
 
 impl Reason {
     /// Whether the same incarnation may come back, and so need the steps that it missed.
     pub fn may_return(self) -> bool {
-        !matches!(self, Self::Died | Self::Diverged | Self::Closed)
+        !matches!(self, Self::Died | Self::Diverged | Self::NonFinite | Self::Closed)
     }
 }
 
@@ -133,6 +134,7 @@ impl fmt::Display for Reason {
             Self::Idle => "it handed in no gradient within step_timeout",
             Self::Slow => "its link is slow",
             Self::Diverged => "it computed other bits than the rest",
+            Self::NonFinite => "its gradients held a NaN or an infinity, step after step",
             Self::Closed => "it closed its ring",
         })
     }

@@ -60,7 +60,8 @@ pub fn to_python(py: Python<'_>, error: Error) -> PyErr {
     let message = error.to_string();
     match error {
         Error::BadInput(refusal) => {
-            exceptions::BadInput::new_err((message, refusal.worker, refusal.tensor))
+            let steps = refusal.rounds();
+            exceptions::BadInput::new_err((message, refusal.worker, refusal.tensor, steps))
         }
         Error::StepAborted(_) => exceptions::StepAborted::new_err(message),
         Error::OutcomeUnknown(_) => exceptions::OutcomeUnknown::new_err(message),

@@ -20,6 +20,9 @@ from ringsum.torch.support import Unsupported, check_parameters
 
 logger = logging.getLogger("ringsum")
 
+_LEAST_LOSS_SCALE = 1e-30
+"""Much lower, and unscaling would itself overflow, on the healthy workers too."""
+
 T = TypeVar("T")
 Outcome = Step | BadInput
 Notes = Mapping[str, Array]
@@ -53,6 +56,7 @@ class Exchange:
             and layer.weight in self._names
         }
         self._pending: Pending | None = None
+        self._last_refusal = "none"
         self._weight = self._factor = 0.0
         self._added: set[Tensor] = set()
         self._handed_in: dict[str, Array] = {}
@@ -76,8 +80,9 @@ class Exchange:
 
     def begin(self, weight: float, loss_scale: float) -> None:
         """Gradients are unscaled on the way in, so that a residual outlives a change of scale."""
-        if loss_scale == 0:
-            raise Error("the loss scale has fallen to zero: no scale made the gradients finite")
+        if loss_scale < _LEAST_LOSS_SCALE:
+            why = "the loss scale has fallen to zero: no scale made the gradients finite"
+            raise Error(f"{why}. The last refusal: {self._last_refusal}")
         self._bridge.flush()
         self.discard()
         self._weight, self._factor = weight, weight / loss_scale
@@ -125,6 +130,7 @@ class Exchange:
         try:
             return self._persist(attempt)
         except BadInput as refusal:
+            self._last_refusal = str(refusal)
             return refusal
         finally:
             self.discard()

@@ -16,6 +16,7 @@ from torch.nn.parallel import DistributedDataParallel
 from ringsum.step import Step
 from ringsum.torch.discovery import find_scaler
 from ringsum.torch.exchange import Exchange
+from ringsum.torch.overflows import note_overflow
 from ringsum.torch.support import Unsupported
 
 
@@ -99,14 +100,14 @@ class HookState:
             averages = self._exchange.averages(outcome, self._loss_scale, self._gradients)
             for first, buffer, future in self._buckets:
                 future.set_result(averages[first] if buffer.is_sparse else buffer)
-        elif self._scaler is not None:
+        else:
+            # DDP cannot go on after an error in a hook, and would itself hand the script a NaN.
+            note_overflow(self.ring.name, outcome, self._scaler)
             for first, buffer, future in self._buckets:
                 is_sparse = buffer.is_sparse
                 future.set_result(
                     self._exchange.overflowed(first) if is_sparse else buffer.fill_(torch.inf)
                 )
-        else:
-            raise outcome
 
 
 def ddp_hook(state: HookState, bucket: GradBucket) -> Future[Tensor]:

@@ -22,6 +22,7 @@ from ringsum.torch import backward
 from ringsum.torch.buffers import Buffers
 from ringsum.torch.discovery import unwrap
 from ringsum.torch.exchange import Exchange, Notes, Outcome
+from ringsum.torch.overflows import note_overflow
 from ringsum.torch.replica import FINGERPRINT_BITS, Replica, Stateful
 from ringsum.torch.support import Unsupported, check_layers, check_optimizers, check_parameters
 
@@ -258,6 +259,7 @@ class DataParallel(nn.Module):
             scale = self._replica.loss_scale()
             gradients = self._exchange.averages(outcome, scale, _reusable_gradients(self._summed))
         elif self._replica.scaler is not None:
+            note_overflow(self.ring.name, outcome, self._replica.scaler)
             # Only where an optimizer will zero it, or the next step would overflow too.
             groups = (group for each in self._replica.optimizers for group in each.param_groups)
             updated = {parameter for group in groups for parameter in group["params"]}

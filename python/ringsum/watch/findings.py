@@ -36,6 +36,7 @@ _FIX_FOR_REASON = {
     "Silent": "It is paused, down, or its link is cut or choked. It returns by itself once it can.",
     "Idle": "Its training loop hangs: look at its stack, with py-spy for one.",
     "Slow": f"{_MEND_LINK} It returns by itself once probes show the link healthy.",
+    "NonFinite": "Check its accelerator and its data, then restart it.",
     "Diverged": "Suspect its memory or its processor.",
 }
 

@@ -19,6 +19,7 @@ use crate::commit_tree::{self, Summary, Votes};
 use crate::decide::Proposal;
 use crate::lateness::Lateness;
 use crate::message::{Body, Message};
+use crate::non_finite::NonFinite;
 use crate::reports::{Progress, Report};
 use crate::set::MemberSet;
 use crate::view::{Attempt, Incarnation, Peer, Position, RingId, View};
@@ -112,6 +113,7 @@ pub struct Worker {
     handed_in: Option<Duration>,
     lateness: Option<Lateness>,
     backoff: Backoff,
+    non_finite: NonFinite,
     proposals: Vec<Proposal>,
     /// The residual norms that we have heard, ours among them.
     norms: BTreeMap<Incarnation, f64>,
@@ -142,6 +144,7 @@ impl Worker {
             handed_in: None,
             lateness: None,
             backoff: Backoff::default(),
+            non_finite: NonFinite::default(),
             proposals: Vec::new(),
             norms: BTreeMap::new(),
             store_call: None,

@@ -39,6 +39,7 @@ impl Worker {
     pub fn ready(&mut self, vote: Vote, now: Duration) {
         assert!(self.attempt().is_some() && self.progress == Progress::Sent);
         self.progress = Progress::Ready(vote.result);
+        self.non_finite.is_ours = vote.summary.non_finite > 0;
         if !vote.result.refused {
             self.norms.insert(self.me.incarnation, vote.summary.residual_energy.sqrt());
         }
@@ -94,6 +95,10 @@ impl Worker {
     pub(super) fn commit(&mut self, result: ResultDigest, summary: Option<Summary>) {
         let keep_history = summary.is_none_or(|summary| summary.keep_history)
             || self.view.absent.iter().any(|absentee| absentee.reason.may_return());
+        let members = self.view.members.len();
+        let can_be_spared = members > self.view.quorum.min_workers;
+        let non_finite = summary.map_or(members, |summary| summary.non_finite);
+        self.non_finite.commit(result.refused && can_be_spared, non_finite, members);
         let attempt = self.position.attempt(self.view.ring);
         self.outputs.push_back(Output::Commit(Commit { attempt, summary, keep_history }));
 
@@ -129,7 +134,16 @@ impl Worker {
         !self.is_stopped() && self.lateness.as_ref().is_some_and(|late| lacks_ours(late.round))
     }
 
+    /// Whether our gradients have been non-finite for so long that we must refuse the next round
+    /// and say so. We then ask to be evicted.
+    pub fn is_faulty(&self) -> bool {
+        self.non_finite.has_reached_limit()
+    }
+
     pub(super) fn tick_stepping(&mut self, now: Duration) {
+        if self.non_finite.take_eviction() {
+            return self.excuse(Reason::NonFinite, now);
+        }
         let watches = self.rank < STORE_WATCHERS && now >= self.store_watched + WATCH_STORE_EVERY;
         if watches || (!self.proposals.is_empty() && now >= self.store_watched + TRY_STORE_EVERY) {
             self.read_store(now);

@@ -7,7 +7,7 @@ use ringsum_protocol::Attempt;
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::{Gradient, Refusal, Routing, Workspace};
+use super::{Gradient, Grounds, Refusal, Routing, Workspace};
 use crate::encoding::encode;
 use crate::net::{Frame, Label, Pass, Pool};
 use crate::timeline::Activity;
@@ -34,6 +34,8 @@ pub struct Done {
     pub attempt: Attempt,
     pub(super) chunk: usize,
     pub(super) made: Made,
+    /// Our own gradient holds a NaN or an infinity in this chunk.
+    pub(super) non_finite: bool,
 }
 
 pub(super) enum Made {
@@ -50,18 +52,25 @@ impl Job {
     }
 
     pub fn perform(self, workspace: &Workspace, pool: &Arc<Pool>) -> Done {
+        let mut non_finite = false;
         let made = match &self.work {
             Work::Decode(result) => self.decode(result, workspace),
             Work::Encode { gradients, children, refusal } => {
                 let refusals = children.iter().filter_map(Refusal::in_frame).chain(refusal.clone());
-                let encoded = match refusals.min() {
-                    Some(refusal) => Err(refusal),
-                    None => self.encode(gradients, children, workspace, pool),
-                };
-                encoded.unwrap_or_else(|refusal| self.refuse(&refusal, pool))
+                let earlier = refusals.min();
+                // Even in a refused round we must learn whether our own gradient is finite.
+                let children = if earlier.is_some() { &[] } else { &children[..] };
+                match (self.encode(gradients, children, workspace, pool), earlier) {
+                    (Ok(made), None) => made,
+                    (Ok(_), Some(earlier)) => self.refuse(&earlier, pool),
+                    (Err(ours), earlier) => {
+                        non_finite = ours.grounds == Grounds::Input;
+                        self.refuse(earlier.iter().fold(&ours, Ord::min), pool)
+                    }
+                }
             }
         };
-        Done { attempt: self.attempt, chunk: self.chunk, made }
+        Done { attempt: self.attempt, chunk: self.chunk, made, non_finite }
     }
 
     fn encode(
@@ -97,12 +106,12 @@ impl Job {
         });
         encoded.map(|checksum| Made::Message { frame, checksum }).map_err(
             |BadValue { tensor, cause }| {
-                let reason = match cause {
-                    Cause::NotFinite => "holds a NaN or an infinity",
-                    Cause::Overflow => "makes the sum overflow float32",
+                let (grounds, reason) = match cause {
+                    Cause::NotFinite => (Grounds::Input, "holds a NaN or an infinity"),
+                    Cause::Overflow => (Grounds::Overflow, "makes the sum overflow float32"),
                 };
                 Refusal {
-                    overflow: matches!(cause, Cause::Overflow),
+                    grounds,
                     worker: self.routing.names[self.routing.rank].clone(),
                     tensor: codec.layout().tensors()[tensor].name.clone(),
                     reason: reason.to_owned(),

@@ -15,5 +15,5 @@ mod workspace;
 pub use job::Done;
 pub use routing::Routing;
 pub use run::{Finished, Run};
-pub use submission::{Gradient, Refusal, Submission};
+pub use submission::{Gradient, Grounds, Refusal, Submission};
 pub use workspace::Workspace;

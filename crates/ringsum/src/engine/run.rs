@@ -26,6 +26,8 @@ pub struct Finished {
     pub results: Vec<Frame>,
     pub digest: u64,
     pub refusal: Option<Refusal>,
+    /// Our own gradient holds a NaN or an infinity.
+    pub non_finite: bool,
 }
 
 struct ChunkState {
@@ -57,6 +59,7 @@ pub struct Run {
     checksum: u64,
     digest: u64,
     refusal: Option<Refusal>,
+    non_finite: bool,
 }
 
 impl Run {
@@ -85,6 +88,7 @@ impl Run {
             checksum: 0,
             digest: 0,
             refusal: None,
+            non_finite: false,
             routing,
         };
         for (tensor, _) in submission.gradients.iter().enumerate().filter(|(_, g)| g.is_some()) {
@@ -207,7 +211,8 @@ impl Run {
 
     /// Takes what a job made. If that staged the last piece of the residual, returns the whole's
     /// checksum, and the residual must be sealed before `outgoing` is sent.
-    pub fn complete(&mut self, Done { chunk, made, .. }: Done) -> Option<u64> {
+    pub fn complete(&mut self, Done { chunk, made, non_finite, .. }: Done) -> Option<u64> {
+        self.non_finite |= non_finite;
         match made {
             Made::Message { frame, checksum } => {
                 match self.routing.chunks[chunk].route.parent {
@@ -233,6 +238,12 @@ impl Run {
 
     pub fn into_finished(self) -> Finished {
         let results = self.chunks.into_iter().filter_map(|chunk| chunk.result).collect();
-        Finished { routing: self.routing, results, digest: self.digest, refusal: self.refusal }
+        Finished {
+            routing: self.routing,
+            results,
+            digest: self.digest,
+            refusal: self.refusal,
+            non_finite: self.non_finite,
+        }
     }
 }

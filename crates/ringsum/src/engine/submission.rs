@@ -5,6 +5,7 @@ use std::fmt;
 use std::sync::Arc;
 use std::time::Instant;
 
+use ringsum_protocol::NON_FINITE_LIMIT;
 use serde::{Deserialize, Serialize};
 
 use crate::net::Frame;
@@ -17,14 +18,36 @@ pub type Gradient = Arc<dyn AsRef<[f32]> + Send + Sync>;
 /// on.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Refusal {
-    /// `worker` is only where the sum grew too large, so any other refusal says more.
-    pub overflow: bool,
+    pub grounds: Grounds,
     pub worker: String,
     pub tensor: String,
     pub reason: String,
 }
 
+/// The most telling first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Grounds {
+    /// The worker's gradients have been non-finite for so long that this round is its last.
+    FaultyWorker,
+    Input,
+    /// The worker is only where the sum grew too large.
+    Overflow,
+}
+
 impl Refusal {
+    pub fn of_faulty(worker: String) -> Self {
+        let reason = format!(
+            "has held a NaN or an infinity in {NON_FINITE_LIMIT} steps in a row, while most \
+             workers' did not, so that worker is evicted"
+        );
+        Self { grounds: Grounds::FaultyWorker, worker, tensor: "*".to_owned(), reason }
+    }
+
+    /// How many rounds in a row, this one the last, are known to be refused for this worker.
+    pub fn rounds(&self) -> u32 {
+        if self.grounds == Grounds::FaultyWorker { NON_FINITE_LIMIT + 1 } else { 1 }
+    }
+
     pub(super) fn in_frame(frame: &Frame) -> Option<Self> {
         frame.label.refused.then(|| postcard::from_bytes(frame.payload()).ok()).flatten()
     }

@@ -5,7 +5,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use ringsum_protocol::{
-    Commit, Fault, Incarnation, Message, Output, Reason, ResultDigest, Summary, View, Vote,
+    Absentee, Commit, Fault, Incarnation, Message, Output, Reason, ResultDigest, Summary, View,
+    Vote,
 };
 
 use super::catch_up::seek;
@@ -99,11 +100,7 @@ impl Node {
             );
             return self.fail(state, Error::Failed(error));
         }
-        if view.absentee(&me.name).is_some_and(|a| a.worker == *me && a.reason == Reason::Diverged)
-        {
-            let error = "this worker computed other bits than the rest of the ring; suspect its \
-                         memory or processor, or a load_state_dict that was not made alike on \
-                         every member";
+        if let Some(error) = view.absentee(&me.name).filter(|a| a.worker == *me).and_then(fatal) {
             return self.fail(state, Error::Failed(error.to_owned()));
         }
 
@@ -249,6 +246,7 @@ impl Node {
             shortest_wait_s: wait_s,
             longest_wait_s: wait_s,
             traffic: self.traffic(state),
+            non_finite: finished.non_finite.into(),
             ..report::summarize(&measures, state.worker.position().step)
         };
         let (number, routing) = (state.worker.position().round, &finished.routing);
@@ -314,6 +312,21 @@ fn step_down_at_a_partition(State { worker, links, .. }: &mut State, now: Durati
     if worker.is_at_a_partition() && links.lost_most_of(worker.neighbours().map(|w| w.incarnation))
     {
         worker.excuse(Reason::Partitioned, now);
+    }
+}
+
+/// What to tell a worker that was evicted for a fault of its own, and so must not return.
+fn fatal(absentee: &Absentee) -> Option<&'static str> {
+    match absentee.reason {
+        Reason::Diverged => Some(
+            "this worker computed other bits than the rest of the ring; suspect its memory or \
+             processor, or a load_state_dict that was not made alike on every member",
+        ),
+        Reason::NonFinite => Some(
+            "this worker is evicted, since its gradients held a NaN or an infinity step after \
+             step, while most workers' did not; check its accelerator and its data, then restart it",
+        ),
+        _ => None,
     }
 }
 

@@ -10,7 +10,7 @@ use parking_lot::MutexGuard;
 
 use super::wait_limit::WaitLimit;
 use super::{Caller, Model, Ring};
-use crate::engine::{Gradient, Refusal, Submission};
+use crate::engine::{Gradient, Grounds, Refusal, Submission};
 use crate::error::Error;
 use crate::node::{Outcome, State};
 use crate::report::Report;
@@ -32,7 +32,10 @@ impl Ring {
         }
         self.withdraw(&mut state);
         self.donate_model(&mut state, caller)?;
-        state.submission = Some(Submission::new(state.seen.round, self.layout().tensors().len()));
+        let mut submission = Submission::new(state.seen.round, self.layout().tensors().len());
+        submission.refusal =
+            state.worker.is_faulty().then(|| Refusal::of_faulty(self.node.config.name.clone()));
+        state.submission = Some(submission);
         self.node.follow_up(&mut state);
         Ok(())
     }
@@ -66,8 +69,12 @@ impl Ring {
 
     /// Makes this round a refusal on every member. `reason` follows "tensor T of worker W".
     pub fn refuse(&self, tensor: String, reason: String) {
-        let refusal =
-            Refusal { overflow: false, worker: self.node.config.name.clone(), tensor, reason };
+        let refusal = Refusal {
+            grounds: Grounds::Input,
+            worker: self.node.config.name.clone(),
+            tensor,
+            reason,
+        };
         if let Some(submission) = &mut self.node.state.lock().submission {
             submission.refusal.get_or_insert(refusal);
         }

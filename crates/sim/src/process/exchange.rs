@@ -131,7 +131,9 @@ impl Process {
         exchange.outcome = Some(Rc::new(Outcome { attempt, sum, after }));
 
         self.note(env, format_args!("is ready with round {}", attempt.round));
-        self.worker.ready(Vote { result, summary: Summary::default() }, env.now());
+        let non_finite = exchange.gradient.is_some_and(|gradient| gradient.bad).into();
+        let summary = Summary { non_finite, ..Summary::default() };
+        self.worker.ready(Vote { result, summary }, env.now());
         env.reached(Moment::Ready);
     }
 

@@ -90,7 +90,10 @@ impl Process {
     /// Whether no fault that was aimed at it has yet to take effect.
     pub fn is_untroubled(&self) -> bool {
         let doomed = self.fuse < u64::MAX / 2;
-        let ordered = self.wants_to_leave || self.diverges || self.trainer.spoils_next;
+        let ordered = self.wants_to_leave
+            || self.diverges
+            || self.trainer.bad_gradients > 0
+            || self.worker.is_faulty();
         let will_stop = self.asked_in == Some(self.worker.view().ring);
         !(doomed || ordered || will_stop || self.worker.is_stopped())
     }
@@ -119,7 +122,7 @@ impl Process {
         self.carry_out(env);
         self.exchange_pieces(env);
         self.carry_out(env);
-        self.check_for_rollback(env);
+        self.settle_doubt(env);
         self.worker.tick(now);
         self.carry_out(env);
 
@@ -216,7 +219,9 @@ impl Process {
             self.worker.meet(env.routes(view).peers(rank));
         }
         let absentee = view.absentee(&self.me.name).filter(|a| a.worker == self.me);
-        if absentee.is_some_and(|absentee| absentee.reason == Reason::Diverged) {
+        if absentee
+            .is_some_and(|absentee| matches!(absentee.reason, Reason::Diverged | Reason::NonFinite))
+        {
             self.exit();
         }
         env.reached(Moment::Ring);

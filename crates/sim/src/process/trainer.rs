@@ -3,7 +3,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use ringsum_protocol::{Proposal, Reason};
+use ringsum_protocol::{NON_FINITE_LIMIT, Proposal, Reason};
 
 use super::Process;
 use crate::agenda::{Event, Input, Order};
@@ -15,7 +15,8 @@ use crate::tokens::{Gradient, Outcome};
 pub struct Trainer {
     state: State,
     hung_until: Duration,
-    pub spoils_next: bool,
+    /// How many of its next gradients are not finite.
+    pub bad_gradients: u32,
     /// It takes its gradient back as soon as it is told that this is safe.
     gives_up: bool,
 }
@@ -59,7 +60,8 @@ impl Process {
 
     pub(super) fn computed(&mut self, id: u64, env: &mut Env) {
         if matches!(self.trainer.state, State::Computing(current) if current == id) {
-            let bad = std::mem::take(&mut self.trainer.spoils_next);
+            let bad = self.trainer.bad_gradients > 0 || self.worker.is_faulty();
+            self.trainer.bad_gradients = self.trainer.bad_gradients.saturating_sub(1);
             let round = self.worker.position().round;
             self.trainer.state = State::Waiting(Gradient { id, round, bad });
             self.worker.hand_in(env.now());
@@ -79,7 +81,10 @@ impl Process {
     pub(super) fn obey(&mut self, order: Order, env: &mut Env) {
         match order {
             Order::Hang(until) => self.trainer.hung_until = until,
-            Order::BadGradient => self.trainer.spoils_next = true,
+            Order::BadGradient => {
+                let is_faulty = env.rng.percent(30);
+                self.trainer.bad_gradients = if is_faulty { NON_FINITE_LIMIT + 1 } else { 1 };
+            }
             Order::Diverge => self.diverges = true,
             Order::Withdraw => self.trainer.gives_up = self.trainer.gradient().is_some(),
             Order::Interrupt => self.withdraw(env),
@@ -98,7 +103,7 @@ impl Process {
     }
 
     /// Tells the caller, and the checker, when the protocol says that a gradient has not counted.
-    pub(super) fn check_for_rollback(&mut self, env: &mut Env) {
+    pub(super) fn settle_doubt(&mut self, env: &mut Env) {
         if self.worker.in_doubt() || self.is_dead() {
             return;
         }

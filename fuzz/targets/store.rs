@@ -61,7 +61,7 @@ async fn against_etcd(swaps: bool, serve: impl AsyncFnOnce(TcpStream) -> Option<
     }
 }
 
-/// An etcd of one member that lacks the key, and answers each roll call with `bytes`.
+/// An etcd of one member that lacks the key, and answers each request for its metrics with `bytes`.
 async fn against_metrics(is_zipped: bool, bytes: &[u8]) {
     const MISSING_KEY_THEN_ONE_MEMBER: &[u8] = &[0, 0, 0, 4, 0x12, 2, 8, 1];
     const GZIP_HEADER: &[u8] = &[0x1f, 0x8b, 8, 0, 0, 0, 0, 0, 0, 0];
@@ -69,7 +69,8 @@ async fn against_metrics(is_zipped: bool, bytes: &[u8]) {
     let url = format!("etcd://{}", listener.local_addr().unwrap());
     let store = Store::open_with(&url, &SECRET, &EtcdAccess::default()).unwrap();
     let header = if is_zipped { GZIP_HEADER } else { &[] };
-    let answer = [b"HTTP/1.0 200 OK\r\n\r\n", header, bytes].concat();
+    let encoding = if is_zipped { "Content-Encoding: gzip\r\n" } else { "" };
+    let answer = [format!("HTTP/1.0 200 OK\r\n{encoding}\r\n").as_bytes(), header, bytes].concat();
     let serve = async {
         let (grpc, _) = listener.accept().await.unwrap();
         grpc.set_nodelay(true).unwrap();

@@ -102,21 +102,21 @@ impl Guarded<'_> {
     async fn check(&self, entry: &Entry, envelope: &mut Envelope) -> Result<Check, StoreError> {
         let Client::Etcd(etcd) = &self.store.client else { return Ok(Check::Unchanged) };
         let known = &envelope.process_ids;
-        let attendance = etcd.processes(known).await?;
-        let has_process_ids = attendance.has_a_majority_of(known);
+        let live = etcd.processes(known).await?;
+        let has_process_ids = live.has_a_majority_of(known);
         // A missing key is given a version of its own, or a write that was delayed could find it
         // missing once more.
         let is_missing = entry.version == etcd::MISSING_VERSION;
-        let has_restarted = attendance.is_a_majority() && !has_process_ids;
+        let has_restarted = live.is_a_majority() && !has_process_ids;
         if has_restarted || is_missing || entry.serial != envelope.serial {
-            (envelope.process_ids, envelope.may_be_rolled_back) = (attendance.present, true);
+            (envelope.process_ids, envelope.may_be_rolled_back) = (live.present, true);
             return Ok(Check::Amended);
         }
         if !has_process_ids {
             return Ok(Check::Unanswered);
         }
 
-        let new = Vec::from_iter(attendance.present.into_iter().filter(|p| !known.contains(p)));
+        let new = Vec::from_iter(live.present.into_iter().filter(|p| !known.contains(p)));
         // They are of the same cluster only if the witnesses have outlived their start.
         if new.is_empty() || !etcd.processes(known).await?.has_a_majority_of(known) {
             return Ok(Check::Unchanged);

@@ -18,7 +18,7 @@ use messages::{
     RANGE, RangeRequest, RangeResponse, RequestOp, TXN, TxnRequest, TxnResponse, VALUE,
 };
 pub(crate) use processes::Process;
-use processes::{Attendance, ProcessList};
+use processes::{LiveProcesses, ProcessList};
 
 use crate::failover::{Answer, Failover};
 use crate::url::Url;
@@ -64,7 +64,7 @@ impl Client {
     }
 
     /// Asks after etcd's processes, until a majority of its members are found among `process_ids`.
-    pub async fn processes(&self, process_ids: &[Process]) -> Result<Attendance, StoreError> {
+    pub async fn processes(&self, process_ids: &[Process]) -> Result<LiveProcesses, StoreError> {
         let list: MemberListResponse = match self.ask(MEMBER_LIST, &()).await {
             // etcd 3.5.28 tells only root. With no members, nobody can vouch for anything.
             Err(StoreError::Denied(_)) => MemberListResponse::default(),

@@ -9,8 +9,14 @@ use std::time::Duration;
 
 use flate2::read::GzDecoder;
 use futures_util::stream::{FuturesUnordered, StreamExt};
+use http_body_util::{BodyExt, Limited};
+use hyper::Request;
+use hyper::client::conn::http1;
+use hyper::header::{ACCEPT_ENCODING, CONTENT_ENCODING, HOST};
+use hyper_util::rt::TokioIo;
+use prometheus_parse::{Scrape, Value};
 use serde::{Deserialize, Serialize};
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 use tokio_rustls::TlsConnector;
@@ -25,13 +31,15 @@ const LEAST_TRIES: usize = 9;
 const ASK_NEXT_AFTER: Duration = Duration::from_millis(50);
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
 /// etcd 3.4 serves about 130 kB, and a tenth of that compressed.
-const METRICS_LIMIT_BYTES: u64 = 8 << 20;
+const METRICS_LIMIT_BYTES: usize = 8 << 20;
+const WANTED: [&str; 3] =
+    ["etcd_server_id", "process_start_time_seconds", "etcd_server_has_leader"];
 
 /// One life of one member of etcd.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Process {
     member: u64,
-    started: String,
+    started_ms: u64,
 }
 
 impl Process {
@@ -41,24 +49,26 @@ impl Process {
 
     /// A member with no leader is not part of the cluster that answers us, and does not count.
     fn from_metrics(metrics: &str) -> Option<Self> {
-        let metric = |name: &str| {
-            let mut lines = metrics.split_inclusive('\n');
-            lines.find_map(|line| line.strip_prefix(name)?.strip_suffix('\n'))
-        };
-        let member = metric("etcd_server_id{server_id=\"")?.split('"').next()?;
-        let member = u64::from_str_radix(member, 16).ok()?;
-        let started = metric("process_start_time_seconds ")?.to_owned();
-        (metric("etcd_server_has_leader ")? == "1").then_some(Self { member, started })
+        // A line that was cut short could pass for another start time.
+        let lines = metrics.split_inclusive('\n').filter_map(|line| line.strip_suffix('\n'));
+        let wanted = lines.filter(|line| WANTED.iter().any(|name| line.starts_with(name)));
+        let samples = Scrape::parse(wanted.map(|line| Ok(line.to_owned()))).ok()?.samples;
+        let [id, started, has_leader] =
+            WANTED.map(|name| samples.iter().find(|sample| sample.metric == name));
+        let member = u64::from_str_radix(id?.labels.get("server_id")?, 16).ok()?;
+        let Value::Untyped(started_s) = started?.value else { return None };
+        let process = Self { member, started_ms: (1e3 * started_s) as u64 };
+        (has_leader?.value == Value::Untyped(1.0)).then_some(process)
     }
 }
 
-/// Who answered a roll call.
-pub(crate) struct Attendance {
+/// The processes that answered.
+pub(crate) struct LiveProcesses {
     pub present: Vec<Process>,
     majority: usize,
 }
 
-impl Attendance {
+impl LiveProcesses {
     pub fn is_a_majority(&self) -> bool {
         self.present.len() >= self.majority
     }
@@ -85,34 +95,31 @@ impl ProcessList {
         })
     }
 
-    pub async fn call(&self, voters: &[Member], process_ids: &[Process]) -> Attendance {
+    pub async fn call(&self, voters: &[Member], process_ids: &[Process]) -> LiveProcesses {
         let endpoints = self.endpoints_of(voters);
         let first = self.calls.fetch_add(1, Relaxed) % endpoints.len();
         let tries = endpoints.len().max(LEAST_TRIES);
         let mut unasked = endpoints.iter().copied().cycle().skip(first).take(tries);
-        let ask =
-            |endpoint| async move { timeout(ANSWER_TIMEOUT, self.ask(endpoint)).await.ok()?.ok()? };
+        let ask = |endpoint| async move { timeout(ANSWER_TIMEOUT, self.ask(endpoint)).await.ok()? };
 
-        let mut attendance = Attendance { present: Vec::new(), majority: voters.len() / 2 + 1 };
-        let mut asked =
-            FuturesUnordered::from_iter(unasked.by_ref().take(attendance.majority).map(ask));
-        while !attendance.has_a_majority_of(process_ids) && attendance.present.len() < voters.len()
-        {
+        let mut live = LiveProcesses { present: Vec::new(), majority: voters.len() / 2 + 1 };
+        let mut asked = FuturesUnordered::from_iter(unasked.by_ref().take(live.majority).map(ask));
+        while !live.has_a_majority_of(process_ids) && live.present.len() < voters.len() {
             let answer = match timeout(ASK_NEXT_AFTER, asked.next()).await {
                 Ok(None) => break,
                 answer => answer.ok().flatten().flatten(),
             };
             let new = answer.filter(|new: &Process| {
                 voters.iter().any(|voter| voter.id == new.member)
-                    && attendance.present.iter().all(|other| !other.is_same_member(new))
+                    && live.present.iter().all(|other| !other.is_same_member(new))
             });
-            // Each try that does not bring a witness is replaced.
+            // Each try that does not bring one of `process_ids` is replaced.
             if !new.as_ref().is_some_and(|new| process_ids.contains(new)) {
                 asked.extend(unasked.next().map(ask));
             }
-            attendance.present.extend(new);
+            live.present.extend(new);
         }
-        attendance
+        live
     }
 
     /// Ours may be too few to reach a majority, and theirs may be out of our reach.
@@ -125,33 +132,30 @@ impl ProcessList {
         endpoints
     }
 
-    async fn ask(&self, endpoint: &str) -> io::Result<Option<Process>> {
+    async fn ask(&self, endpoint: &str) -> Option<Process> {
         let metrics = match &self.tls {
-            None => get_metrics(TcpStream::connect(endpoint).await?, endpoint).await?,
-            Some(tls) => get_metrics(tls::connect(tls, endpoint).await?, endpoint).await?,
+            None => get_metrics(TcpStream::connect(endpoint).await.ok()?, endpoint).await?,
+            Some(tls) => get_metrics(tls::connect(tls, endpoint).await.ok()?, endpoint).await?,
         };
-        Ok(Process::from_metrics(&metrics))
+        Process::from_metrics(&metrics)
     }
 }
 
-/// In HTTP/1.0 the answer is never chunked, and ends with the connection.
-async fn get_metrics(
-    mut stream: impl AsyncRead + AsyncWrite + Unpin,
-    host: &str,
-) -> io::Result<String> {
-    let request = format!("GET /metrics HTTP/1.0\r\nHost: {host}\r\nAccept-Encoding: gzip\r\n\r\n");
-    stream.write_all(request.as_bytes()).await?;
-    stream.flush().await?;
-    let mut answer = Vec::new();
-    stream.take(METRICS_LIMIT_BYTES).read_to_end(&mut answer).await?;
-
-    let header = answer.windows(4).position(|bytes| bytes == b"\r\n\r\n");
-    let body = &answer[header.ok_or(io::ErrorKind::InvalidData)? + 4..];
-    let unzipped = GzDecoder::new(body);
-    match unzipped.header() {
-        Some(_) => io::read_to_string(unzipped.take(METRICS_LIMIT_BYTES)),
-        None => io::read_to_string(body),
-    }
+async fn get_metrics(stream: impl AsyncRead + AsyncWrite + Unpin, host: &str) -> Option<String> {
+    let (mut sender, connection) = http1::handshake(TokioIo::new(stream)).await.ok()?;
+    let request = Request::get("/metrics").header(HOST, host).header(ACCEPT_ENCODING, "gzip");
+    let fetch = async move {
+        let response = sender.send_request(request.body(String::new()).ok()?).await.ok()?;
+        let is_zipped = response.headers().contains_key(CONTENT_ENCODING);
+        let body = Limited::new(response.into_body(), METRICS_LIMIT_BYTES).collect().await.ok()?;
+        let body = &body.to_bytes()[..];
+        match is_zipped {
+            true => io::read_to_string(GzDecoder::new(body).take(METRICS_LIMIT_BYTES as u64)).ok(),
+            false => io::read_to_string(body).ok(),
+        }
+    };
+    // The connection ends when `fetch` does, and lets go of its sender.
+    tokio::join!(fetch, connection).0
 }
 
 #[cfg(test)]

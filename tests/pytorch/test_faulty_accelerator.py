@@ -21,7 +21,7 @@ def train(job, rank, steps=STEPS, **settings):
             scaler.update()
             optimizer.zero_grad()
     except ringsum.Error as error:
-        return error
+        return str(error)
     finally:
         model.close()
     return model.last_step, scaler.get_scale()

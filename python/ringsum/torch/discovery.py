@@ -5,6 +5,7 @@ look among the live objects, once, when training starts.
 """
 
 import gc
+import threading
 from collections.abc import Sequence
 from typing import Any
 
@@ -13,6 +14,9 @@ from torch.optim import Optimizer
 from torch.optim.lr_scheduler import LRScheduler
 
 from ringsum.torch.support import Unsupported
+
+_searching = threading.Lock()
+"""One worker's search would keep alive the garbage that another is trying to collect."""
 
 
 def find_scaler() -> GradScaler | None:
@@ -56,10 +60,11 @@ def _live(kind: type) -> list[Any]:
     def instances() -> list[Any]:
         return [thing for thing in gc.get_referrers(*kinds) if type(thing) in kinds]
 
-    if not instances():
-        return []
-    gc.collect()  # An earlier run in this process may have left its own behind.
-    return instances()
+    with _searching:
+        if not instances():
+            return []
+        gc.collect()  # An earlier run in this process may have left its own behind.
+        return instances()
 
 
 def _with_subclasses(kind: type) -> set[type]:

@@ -16,7 +16,8 @@ def note_overflow(name: str, refusal: BadInput, scaler: GradScaler | None) -> No
     Meanwhile small float16 gradients would be flushed to zero.
     """
     is_routine = scaler is not None and refusal.repeats == 1
-    logger.log(logging.INFO if is_routine else logging.WARNING, "%s: %s", name, refusal)
+    # As text, since a handler that kept the exception would keep the whole trainer alive.
+    logger.log(logging.INFO if is_routine else logging.WARNING, "%s: %s", name, str(refusal))
     if scaler is not None and refusal.repeats > 1:
         state = scaler.state_dict()
         state["scale"] /= state["backoff_factor"] ** refusal.repeats

@@ -4,9 +4,11 @@ import os
 import re
 import subprocess
 import sys
+from pathlib import Path
 
 import pytest
 import ringsum
+from ringsum.doctor import Grade, machine
 from ringsum.lab import Fleet, Topology
 from support import needs_root
 from threaded_job import Job, crash
@@ -96,3 +98,23 @@ def test_a_worker_that_others_cannot_dial_is_told_so() -> None:
             done = subprocess.run(DOCTOR, env=env, capture_output=True, text=True)
     assert grades(done.stdout)["address"] == "failed"
     assert "cannot dial 127.0.0.1" in done.stdout and "on eth0" in done.stdout
+
+
+@pytest.mark.parametrize(
+    ("sysctl", "grade", "fix"),
+    [
+        ("5000", Grade.OK, ""),
+        ("200000", Grade.WARNING, "sysctl -w"),
+        (None, Grade.UNCHECKED, "ip route"),
+    ],
+)
+def test_a_kernel_that_cannot_resend_sooner_for_one_socket_is_told_what_to_set(
+    sysctl: str | None, grade: Grade, fix: str, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    unknown_option = 999
+    monkeypatch.setattr(machine, "_TCP_RTO_MIN_US", unknown_option)
+    monkeypatch.setattr(machine, "_RTO_SYSCTL", tmp_path / "sysctl")
+    if sysctl:
+        (tmp_path / "sysctl").write_text(sysctl)
+    found = machine.retransmission()
+    assert found.grade is grade and fix in found.fix

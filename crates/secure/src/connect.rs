@@ -42,8 +42,7 @@ pub async fn connect(address: SocketAddr, secret: &Secret) -> Result<Stream, Con
 }
 
 async fn dial(address: SocketAddr, secret: &Secret) -> io::Result<Stream> {
-    let socket = crate::new_socket(address)?.connect(address).await?;
-    socket.set_nodelay(true)?;
+    let socket = crate::tcp::connect(address).await?;
     let connector = TlsConnector::from(secret.0.client.clone());
     let mut stream =
         connector.connect(secret.0.name.clone().into(), crate::buffered(socket)).await?;

@@ -7,6 +7,7 @@ mod connect;
 mod fork;
 mod listener;
 mod secret;
+mod tcp;
 mod tls;
 mod value;
 

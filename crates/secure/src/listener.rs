@@ -153,7 +153,7 @@ async fn handshake(
     secret: Secret,
     knows_name: Arc<AtomicBool>,
 ) -> io::Result<Stream> {
-    socket.set_nodelay(true)?;
+    crate::tcp::tune(&socket)?;
     let hello = LazyConfigAcceptor::new(Acceptor::default(), crate::buffered(socket)).await?;
     let name_matches = hello.client_hello().server_name() == Some(secret.0.name.as_ref());
     knows_name.store(name_matches, Ordering::Relaxed);

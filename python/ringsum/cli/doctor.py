@@ -46,6 +46,7 @@ def doctor(
     count = None if values is None else int(values)
     checks = [
         *network.checks(observer, count),
+        machine.retransmission(),
         machine.descriptors(workers),
         machine.memory(count),
         residuals.room(count),

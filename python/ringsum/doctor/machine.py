@@ -1,8 +1,10 @@
-"""Checks of this machine alone: descriptors, memory and processor."""
+"""Checks of this machine alone: descriptors, memory, processor and TCP."""
 
 import os
 import platform
 import resource
+import socket
+from contextlib import suppress
 from pathlib import Path
 
 import psutil
@@ -18,6 +20,10 @@ _LEAST_DESCRIPTORS = 1024
 # In gradients: two versions of the residual, the sums, and frames.
 _MEMORY_COPIES = 3.3
 _CGROUP = Path("/sys/fs/cgroup")
+# The socket option needs Linux 6.15, and the sysctl 6.11.
+_TCP_RTO_MIN_US = 45
+_RTO_SYSCTL = Path("/proc/sys/net/ipv4/tcp_rto_min_us")
+_SHORT_RTO_US = 20_000
 
 
 def descriptors(workers: int) -> Check:
@@ -59,6 +65,23 @@ def simd() -> Check:
             "Use a processor with AVX2. A virtual machine may need its host's type passed through."
         )
     return Check("SIMD", Grade.WARNING, "portable code: the same bits, but slower", fix)
+
+
+def retransmission() -> Check:
+    subject = "retransmission"
+    with socket.socket() as probe, suppress(OSError):
+        probe.setsockopt(socket.IPPROTO_TCP, _TCP_RTO_MIN_US, _SHORT_RTO_US)
+        return Check(subject, Grade.OK, "resent within milliseconds")
+    try:
+        least_us = int(_RTO_SYSCTL.read_text())
+    except OSError:
+        found = "this kernel waits 200 ms to resend one, unless the route says otherwise"
+        fix = "If your network loses any, add `rto_min 5ms` to the route with `ip route change`."
+        return Check(subject, Grade.UNCHECKED, found, fix)
+    found = f"resent after at least {least_us / 1000:g} ms"
+    if least_us <= _SHORT_RTO_US:
+        return Check(subject, Grade.OK, found)
+    return Check(subject, Grade.WARNING, found, "Run: sysctl -w net.ipv4.tcp_rto_min_us=5000")
 
 
 def _free_memory() -> int:

@@ -1,0 +1,78 @@
+//! TCP connections on which a lost packet costs milliseconds.
+//!
+//! Linux's defaults suit the internet. It waits at least 200 ms to resend the last packet of a
+//! burst, and a second to resend a SYN. A step ends with thousands of such last packets.
+
+use std::io;
+use std::net::SocketAddr;
+use std::os::fd::AsRawFd;
+use std::time::Duration;
+
+use linux_raw_sys::net::TCP_RTO_MIN_US;
+use tokio::net::TcpStream;
+use tokio::time::{sleep, timeout};
+
+/// The first that the kernel takes. It refuses less than two of its ticks, of 1 to 10 ms each.
+/// TCP adds the measured round trip, so a long path is no worse off.
+const LEAST_RETRANSMISSION_TIMEOUTS_US: [libc::c_int; 2] = [5_000, 20_000];
+const FIRST_HEDGE_AFTER: Duration = Duration::from_millis(50);
+const LAST_HEDGE_AFTER: Duration = Duration::from_millis(400);
+
+/// Races later attempts against the first, which is kept in case the path is only slow.
+pub async fn connect(address: SocketAddr) -> io::Result<TcpStream> {
+    let attempt = || async { crate::new_socket(address)?.connect(address).await };
+    let hedges = async {
+        let mut wait = FIRST_HEDGE_AFTER;
+        sleep(wait).await;
+        loop {
+            wait = LAST_HEDGE_AFTER.min(2 * wait);
+            if let Ok(outcome) = timeout(wait, attempt()).await {
+                return outcome;
+            }
+        }
+    };
+    let socket = tokio::select! {
+        biased;
+        first = attempt() => first,
+        later = hedges => later,
+    }?;
+    tune(&socket)?;
+    Ok(socket)
+}
+
+/// Before Linux 6.15 the timeout can be set only for a whole host, which `ringsum doctor` asks for.
+pub fn tune(socket: &TcpStream) -> io::Result<()> {
+    let set_least_timeout = |micros: &libc::c_int| {
+        let (option, value) = (TCP_RTO_MIN_US as libc::c_int, std::ptr::from_ref(micros).cast());
+        let len = size_of_val(micros) as libc::socklen_t;
+        // SAFETY: the socket is open, and the kernel only reads `len` bytes at `value`.
+        unsafe { libc::setsockopt(socket.as_raw_fd(), libc::IPPROTO_TCP, option, value, len) == 0 }
+    };
+    _ = LEAST_RETRANSMISSION_TIMEOUTS_US.iter().any(set_least_timeout);
+    socket.set_nodelay(true)
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::net::TcpSocket;
+
+    use super::*;
+
+    /// A listener whose backlog is full drops SYNs. The clock is paused, so the kernel's own second
+    /// attempt, a real second later, cannot come to the rescue.
+    #[tokio::test(start_paused = true)]
+    async fn a_lost_syn_is_sent_again_before_the_kernel_would() {
+        let socket = TcpSocket::new_v4().unwrap();
+        socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
+        let listener = socket.listen(0).unwrap();
+        let address = listener.local_addr().unwrap();
+        let _fills_the_backlog = std::net::TcpStream::connect(address).unwrap();
+
+        let make_room = async {
+            sleep(FIRST_HEDGE_AFTER / 2).await;
+            listener.accept().await.unwrap()
+        };
+        let dial = timeout(Duration::from_secs(10), connect(address));
+        tokio::join!(dial, make_room).0.expect("no second SYN was sent").unwrap();
+    }
+}

@@ -20,6 +20,8 @@ SIZES = [
     {"workers": 13, "values": 200_000, "topology": Topology(10e6, rack_size=4), "compute": 0.02},
     {"workers": 5, "values": 2_400_000, "topology": Topology(50e6, rack_size=2), "compute": 0.02},
 ]
+# The labs share one machine.
+ALLOWANCE_S = 2.0
 JOBS = [
     RecordedJob(store=store, schedule=schedule, bad_input=0.05, **size)
     for size, schedule, store in itertools.product(SIZES, ["flat", "nested", "direct"], StoreKind)
@@ -30,7 +32,7 @@ def run_lab(job: RecordedJob, count: int, seed: int, records: Path) -> tuple[boo
     folder = records / f"{job.workers}-{job.schedule}-{job.store.value}"
     shutil.rmtree(folder, ignore_errors=True)
     nemesis.run(job, nemesis.draw(job, count, seed), folder, seed)
-    verdict = check(folder)
+    verdict = check(folder, ALLOWANCE_S)
     lines = [line for line in report.summary(verdict) if not line.startswith("kept")]
     print(f"{folder} (seed {seed})", *lines, sep="\n  ", flush=True)
     return not verdict.violations, verdict.recoveries

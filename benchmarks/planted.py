@@ -7,6 +7,8 @@ import sys
 from dataclasses import dataclass
 from pathlib import Path
 
+from ringsum.lab.check.recovery import BUSY_MACHINE_ALLOWANCE_S
+
 TREE = Path("target/planted").absolute()
 LAB = "lab -n 7 --rack-size 3 --rate 10mbit --values 2e5 --compute 0"
 FAULTS = "kill-at-ready,kill-at-voted,kill-at-committed,leave,lost-state,silent-host,"
@@ -18,6 +20,7 @@ class Bug:
     sound: str
     planted: str
     breaks: str
+    faults: str = FAULTS * 2
 
 
 BUGS = {
@@ -48,6 +51,13 @@ BUGS = {
         "}",
         "conservation",
     ),
+    "a view takes 20 s to reach the store": Bug(
+        "ringsum/src/node/drive.rs",
+        "let swapped = node.registry.swap_",
+        "tokio::time::sleep(Duration::from_secs(20)).await; let swapped = node.registry.swap_",
+        "recovery",
+        faults="kill",
+    ),
     "a lost residual is not announced": Bug(
         "ringsum/src/node/watch.rs", "state.write_offs.push_back(lost.clone());", "", "conservation"
     ),
@@ -72,7 +82,8 @@ def is_caught(bug: Bug) -> bool:
         "ringsum",
         *LAB.split(),
         "--record=record",
-        f"--faults={FAULTS * 2}",
+        f"--allowance={BUSY_MACHINE_ALLOWANCE_S}",
+        f"--faults={bug.faults}",
     ]
     verdict = subprocess.run(command, cwd=TREE, env=env, capture_output=True, text=True).stdout
     _, broken, how = verdict.partition(f"BROKEN  {bug.breaks}\n")

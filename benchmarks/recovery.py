@@ -20,6 +20,7 @@ SCALED = RecordedJob(
     values=1_200_000,
     compute=0,
     bad_input=0,
+    loaders=2,
 )
 OUTAGE = replace(SCALED, outage=30, bad_input=0.1)
 # Recording residuals would take these workers longer than their steps.
@@ -41,17 +42,17 @@ class Row:
     most_trials: int = sys.maxsize
     """For faults that take minutes each."""
     within: float | None = None
-    """Seconds, in place of each fault's own bound."""
+    """The target in seconds, in place of each fault's own bound."""
 
 
 ROWS = {
-    "kill": Row(["kill"]),
-    "silent-host": Row(["silent-host"]),
-    "silent-rack": Row(["silent-rack"]),
-    "one-way-cut": Row(["one-way-cut"]),
-    "pair-cut": Row(["pair-cut"]),
-    "split": Row(["split"]),
-    "kill-with-leader": Row(["kill-with-leader"]),
+    "kill": Row(["kill"], within=1.5),
+    "silent-host": Row(["silent-host"], within=5),
+    "silent-rack": Row(["silent-rack"], within=5),
+    "one-way-cut": Row(["one-way-cut"], within=5),
+    "pair-cut": Row(["pair-cut"], within=5),
+    "split": Row(["split"], within=5),
+    "kill-with-leader": Row(["kill-with-leader"], within=8),
     "brief-pause": Row(["brief-pause"]),
     "hang": Row(["hang"], most_trials=5),
     "slow-compute": Row(["slow-compute"], replace(SCALED, step_timeout=240), most_trials=1),
@@ -90,7 +91,7 @@ def main() -> None:
         recoveries += [labelled(recovery, name, row) for recovery in verdict.recoveries]
         violations += verdict.violations
     print(*report.recovery_table(recoveries), sep="\n")
-    sys.exit(bool(violations) or any(recovery.is_late for recovery in recoveries))
+    sys.exit(bool(violations) or any(recovery.lateness() for recovery in recoveries))
 
 
 if __name__ == "__main__":

@@ -1,5 +1,6 @@
 """`ringsum check` passes a true record, and names the promise that a doctored one breaks."""
 
+import itertools
 import json
 import shutil
 import subprocess
@@ -10,6 +11,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 from ringsum.lab.check import check
+from ringsum.lab.check.recovery import BUSY_MACHINE_ALLOWANCE_S
 from ringsum.lab.faults import nemesis, record
 from ringsum.lab.faults.record import Entry, pack, unpack
 from ringsum.lab.faults.scene import RecordedJob
@@ -113,6 +115,14 @@ def a_harmless_fault_removes_a_worker(forgery: Forgery) -> None:
     forgery.all("begin", fault="kill")[0]["promise"] = "removes nobody"
 
 
+def a_recovery_takes_20_s_longer(forgery: Forgery) -> None:
+    run, index = forgery.find(forgery.all("begin", fault="kill")[0])
+    killed = run[index + 1]["since"]
+    for entry in itertools.chain(*forgery.files.values()):
+        for key in entry.keys() & {"time", "since"}:
+            entry[key] += 20 * (entry[key] > killed)
+
+
 def the_job_never_recovers(forgery: Forgery) -> None:
     forgery.all("whole")[-1].update(kind="stuck", why="waited for ever")
 
@@ -135,6 +145,7 @@ def the_job_never_recovers(forgery: Forgery) -> None:
         (one_member_is_not_told_of_a_write_off, "write-offs are told to all"),
         (a_harmless_fault_removes_a_worker, "recovery"),
         (the_job_never_recovers, "recovery"),
+        (a_recovery_takes_20_s_longer, "recovery"),
     ],
 )
 def test_a_doctored_record_is_caught(
@@ -147,10 +158,23 @@ def test_a_doctored_record_is_caught(
     assert check(tmp_path).broken[promise]
 
 
+def run_check(folder: Path, *options: str) -> subprocess.CompletedProcess[str]:
+    command = [sys.executable, "-m", "ringsum", "check", str(folder), *options]
+    return subprocess.run(command, capture_output=True, text=True)
+
+
+def test_the_command_fails_on_a_late_recovery(true_record: Path, tmp_path: Path) -> None:
+    shutil.copytree(true_record, tmp_path, dirs_exist_ok=True)
+    forgery = Forgery(tmp_path)
+    a_recovery_takes_20_s_longer(forgery)
+    forgery.save()
+    checked = run_check(tmp_path)
+    assert checked.returncode == 1 and "LATE: kill took" in checked.stdout
+
+
 def test_a_true_record_passes_even_with_a_torn_last_line(true_record: Path, tmp_path: Path) -> None:
     shutil.copytree(true_record, tmp_path, dirs_exist_ok=True)
     with next(tmp_path.glob(record.RUNS)).open("a") as run:
         run.write('{"kind":"st')
-    command = [sys.executable, "-m", "ringsum", "check", str(tmp_path)]
-    checked = subprocess.run(command, capture_output=True, text=True)
+    checked = run_check(tmp_path, f"--allowance={BUSY_MACHINE_ALLOWANCE_S}")
     assert checked.returncode == 0 and "kept    conservation" in checked.stdout

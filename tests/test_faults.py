@@ -1,4 +1,7 @@
-"""Real processes under real faults keep every promise. How fast is for `make recovery` to say."""
+"""Real processes under real faults keep every promise.
+
+That includes the bound on recovery, to which `check` adds 8 s for a busy machine.
+"""
 
 import time
 from dataclasses import replace
@@ -67,6 +70,13 @@ def test_a_hung_trainer_is_named_and_evicted_after_step_timeout(tmp_path: Path) 
 def test_a_frozen_worker_returns_with_its_residual(tmp_path: Path) -> None:
     verdict = survive(LOOPBACK, ["pause"], tmp_path)
     assert verdict.recoveries[0].removed and verdict.history.write_offs == {}
+
+
+def test_a_worker_that_freezes_with_the_coordinator_costs_no_other_its_place(
+    tmp_path: Path,
+) -> None:
+    verdict = survive(replace(LOOPBACK, workers=9), ["pause-with-store"] * 2, tmp_path)
+    assert all(recovery.removed <= recovery.victims for recovery in verdict.recoveries)
 
 
 def test_a_worker_whose_name_was_taken_never_counts_again(tmp_path: Path) -> None:

@@ -86,6 +86,23 @@ def test_cuts_drop_just_what_they_name_add_up_and_heal():
 
 
 @needs_root
+def test_a_lossy_network_drops_its_share_of_packets():
+    with lab(loss=0.25) as network, ExitStack() as stack:
+        sender, receiver = (
+            stack.enter_context(socket_on(network, name, socket.SOCK_DGRAM))
+            for name in ["w0", "w5"]
+        )
+        receiver.bind(("", PORT))
+        arrived = 0
+        for _ in range(10):
+            for _ in range(100):
+                sender.sendto(b"?", (network.hosts["w5"].address, PORT))
+            while select.select([receiver], [], [], 0.1)[0]:
+                arrived += len(receiver.recv(1))
+    assert 650 < arrived < 850
+
+
+@needs_root
 def test_an_isolated_rack_still_talks_to_itself():
     with lab() as network:
         rack = network.racks["r1"]

@@ -64,6 +64,7 @@ def bench(
     oversubscription: options.Oversubscription = Topology.oversubscription,
     queue: options.HostQueue = Topology.queue,
     mtu: options.Mtu = Topology.mtu,
+    loss: options.Loss = Topology.loss,
     slow_link: options.SlowLink = None,
 ) -> None:
     """Time the sum, beside its peers if asked, and check its answers.
@@ -82,7 +83,8 @@ def bench(
     with ExitStack() as stack:
         run: Callable[[BenchJob], Record | None]
         if workers:
-            topology = Topology(rate, rack_size, oversubscription, queue, mtu) if rate else None
+            lab = Topology(rate, rack_size, oversubscription, queue, mtu, loss=loss)
+            topology = lab if rate or loss else None
             run = partial(run_locally, topology=topology, store=store, slow_link=slow_link)
         elif "RINGSUM_COORDINATOR" in os.environ:
             fleet = stack.enter_context(closing(RemoteFleet()))

@@ -22,6 +22,7 @@ def lab(
     oversubscription: options.Oversubscription = Topology.oversubscription,
     queue: options.HostQueue = Topology.queue,
     mtu: options.Mtu = Topology.mtu,
+    loss: options.Loss = Topology.loss,
     record: Annotated[
         Path | None,
         typer.Option(help="Where to record what every caller saw.", rich_help_panel=_FAULTS),
@@ -45,9 +46,10 @@ def lab(
     compute: Annotated[
         float, typer.Option(min=0, help="Mean seconds between steps.", rich_help_panel=_FAULTS)
     ] = 0.02,
+    allowance: options.Allowance = 0.0,
 ) -> None:
     """Like `run`, with each worker on a host of its own, in racks, on shaped links. Needs root."""
-    topology = Topology(rate, rack_size, oversubscription, queue, mtu)
+    topology = Topology(rate, rack_size, oversubscription, queue, mtu, loss=loss)
     if record and not command:
         from ringsum.lab.faults import nemesis
         from ringsum.lab.faults.scene import RecordedJob
@@ -55,7 +57,7 @@ def lab(
         job = RecordedJob(workers, store, topology, schedule, int(values), compute)
         kinds = [*filter(None, faults.split(",")), *nemesis.draw(job, random_faults, seed)]
         nemesis.run(job, kinds, record, seed, lambda line: typer.echo(line, err=True))
-        return check(record)
+        return check(record, allowance)
     if not command or record or faults or random_faults:
         raise typer.BadParameter("give either a COMMAND, or --record and any faults")
 

@@ -45,6 +45,19 @@ Restarts = Annotated[
         min=0, help="How many times a worker that fails is started again, unless the job is over."
     ),
 ]
+Allowance = Annotated[
+    float,
+    typer.Option(min=0, help="Seconds by which a recovery may pass its bound, on a busy machine."),
+]
+Loss = Annotated[
+    float,
+    typer.Option(
+        min=0,
+        max=1,
+        help="The share of packets that is lost, such as 0.01.",
+        rich_help_panel=_NETWORK,
+    ),
+]
 Rate = Annotated[
     float | None,
     typer.Option(

@@ -67,6 +67,8 @@ class Network:
             self._wire_spine()
             _in_parallel(self._wire_rack, self._switches)
             _in_parallel(self._wire_host, set(self.hosts.values()))
+            if topology.loss:
+                self._filter(self.racks, _lose_packets(topology.loss))
         except BaseException:
             self.close()
             raise
@@ -229,6 +231,14 @@ def _routes(device: str, far_mac: str, destinations: Iterable[str]) -> list[str]
         f"link set {device} up",
         f"neighbour add {_GATEWAY} lladdr {far_mac} dev {device} nud permanent",
         *(f"route add {to} via {_GATEWAY} dev {device} onlink" for to in destinations),
+    ]
+
+
+def _lose_packets(share: float) -> list[str]:
+    return [
+        "add table ip loss",
+        "add chain ip loss ports { type filter hook forward priority 0; }",
+        f'add rule ip loss ports oifname "p*" numgen random mod 1000000 < {share * 1e6:.0f} drop',
     ]
 
 

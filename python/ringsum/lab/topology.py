@@ -26,6 +26,8 @@ class Topology:
     mtu: int = 1500
     host_size: int = 1
     """How many workers share a host, and so its address and its link."""
+    loss: float = 0.0
+    """The share of packets lost on the way to a worker. One offloaded burst is lost whole."""
 
     def racks(self, workers: Sequence[str]) -> dict[str, list[str]]:
         starts = range(0, len(workers), self.rack_size)

@@ -23,7 +23,8 @@ class Verdict:
         return [f"{promise}: {how}" for promise, found in self.broken.items() for how in found]
 
 
-def check(folder: Path) -> Verdict:
+def check(folder: Path, allowance_s: float = recovery.BUSY_MACHINE_ALLOWANCE_S) -> Verdict:
+    """A recovery breaks its promise if it takes `allowance_s` longer than its bound."""
     history = History.read(folder)
     ledger = conservation.Ledger(history)
     found = {
@@ -34,7 +35,7 @@ def check(folder: Path) -> Verdict:
         "at most one side commits": steps.quorum(history),
         "conservation": ledger.violations,
         "write-offs are told to all": conservation.write_offs_are_told(history),
-        "recovery": recovery.violations(history),
+        "recovery": recovery.violations(history, allowance_s),
     }
     broken = {promise: list(violations) for promise, violations in found.items()}
     return Verdict(history, broken, ledger, recovery.recoveries(history))

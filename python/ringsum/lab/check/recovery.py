@@ -9,6 +9,10 @@ from ringsum.lab.check.history import History, Step
 from ringsum.lab.faults.catalogue import Promise
 from ringsum.lab.faults.record import Entry
 
+BUSY_MACHINE_ALLOWANCE_S = 8.0
+"""What tests add to each bound, since they share their cores with other tests."""
+_HEALTHY_STEPS = 3
+
 
 @dataclass(frozen=True)
 class Recovery:
@@ -17,17 +21,20 @@ class Recovery:
     seconds: float
     """From the fault until every member that stays has a step that was made in spite of it."""
     within: float | None
+    """The bound on `seconds`, on an idle machine."""
     longest_wait: float
     """Between two steps, from the fault until the job is whole again."""
     removed: frozenset[str]
     victims: frozenset[str]
 
-    @property
-    def is_late(self) -> bool:
-        return self.within is not None and self.seconds > self.within
+    def lateness(self, allowance_s: float = 0.0) -> str | None:
+        if self.within is None or self.seconds <= self.within + allowance_s:
+            return None
+        allowed = f" and an allowance of {allowance_s:g} s" if allowance_s else ""
+        return f"LATE: {self.fault} took {self.seconds:.2f} s, against {self.within:.2f} s{allowed}"
 
 
-def violations(history: History) -> Iterator[str]:
+def violations(history: History, allowance_s: float) -> Iterator[str]:
     last_fault = "the start"
     for entry in history.faults:
         last_fault = entry.get("fault", last_fault)
@@ -42,6 +49,8 @@ def violations(history: History) -> Iterator[str]:
     for recovery in recoveries(history):
         if recovery.promise is Promise.REMOVES_NOBODY and recovery.removed:
             yield f"{recovery.fault} removed {sorted(recovery.removed)}"
+        if lateness := recovery.lateness(allowance_s):
+            yield lateness
 
 
 def recoveries(history: History) -> list[Recovery]:
@@ -77,8 +86,17 @@ def _recovery(
         fault=begin["fault"],
         promise=Promise(begin["promise"]),
         seconds=next(recovered, math.inf) - since,
-        within=begin["within"],
+        within=_bound(begin, struck, [time for time, _ in committed]),
         longest_wait=max((b - a for a, b in itertools.pairwise(times)), default=0.0),
         removed=frozenset().union(*(everyone.difference(step.members) for _, step in during)),
         victims=frozenset(struck["victims"]),
     )
+
+
+def _bound(begin: Entry, struck: Entry, commits: list[float]) -> float | None:
+    if begin["within"] is None:
+        return None
+    healthy = [time for time in commits if time <= begin["time"]][-_HEALTHY_STEPS - 1 :]
+    step_s = max((b - a for a, b in itertools.pairwise(healthy)), default=0.0)
+    lasted_s = struck["time"] - struck["since"] if begin.get("lasts") else 0.0
+    return lasted_s + begin["within"] + step_s

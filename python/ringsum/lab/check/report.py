@@ -42,12 +42,13 @@ def recovery_table(recoveries: Iterable[Recovery]) -> Iterator[str]:
     yield row.format("-" * 18, *("-" * (len(column) - 1) + ":" for column in columns))
     for fault, trials in sorted(by_fault.items()):
         seconds = [trial.seconds for trial in trials]
+        bounds = [trial.within for trial in trials if trial.within]
         yield row.format(
             fault,
             len(trials),
             f"{statistics.median(seconds):.2f}",
             f"{max(seconds):.2f}",
-            trials[0].within or "",
+            f"{min(bounds):.2f}" if bounds else "",
             f"{max(trial.longest_wait for trial in trials):.2f}",
             sum(len(trial.removed - trial.victims) for trial in trials),
         )

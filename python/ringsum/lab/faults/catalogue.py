@@ -7,6 +7,7 @@ from enum import Enum
 from functools import partial
 from pathlib import Path
 
+from ringsum.lab.faults import bounds
 from ringsum.lab.faults.intruder import pester
 from ringsum.lab.faults.scene import RecordedJob, Scene
 from ringsum.lab.faults.workload import Order
@@ -29,8 +30,10 @@ class Promise(str, Enum):
 class Fault:
     inject: Callable[[Scene], None]
     promise: Promise = Promise.GOES_ON
-    within: float | None = None
-    """Seconds to the next committed step, with the default heartbeat_timeout on an idle machine."""
+    bound: bounds.Bound = bounds.death
+    """Holds if the job must go on."""
+    lasts: bool = False
+    """It strikes more than once, so the bound counts from its end."""
     needs_lab: bool = False
     needs_etcd: bool = False
     needs_workers: int = 0
@@ -107,6 +110,17 @@ def pause_briefly(scene: Scene) -> None:
     worker.pause()
     time.sleep(scene.job.heartbeat_timeout * 2 / 3)
     worker.resume()
+
+
+def pause_with_store(scene: Scene) -> None:
+    """They share a machine. The worker is the first in the ring, which wins ties, and wakes first."""
+    (name,) = scene.pick(among=["w0"])
+    frozen = [scene.fleet.workers[name], *scene.fleet.store.members.values()]
+    for process in frozen:
+        process.pause()
+    time.sleep(scene.job.heartbeat_timeout * 7 / 3)
+    frozen[0].resume()
+    scene.linger(0.5)
 
 
 def hang(scene: Scene) -> None:
@@ -285,35 +299,42 @@ def storm(scene: Scene) -> None:
             scene.linger(1.0)
 
 
+def _kill_at_fault(stage: str) -> Fault:
+    twice = bounds.in_turn(bounds.death, bounds.several_deaths)
+    bound = twice if stage in _STAGES_OF_A_CHANGE else bounds.death
+    return Fault(partial(kill_at, stage), bound=bound)
+
+
 FAULTS = {
-    "kill": Fault(kill, within=1.5),
-    "kill-several": Fault(kill_several),
-    "kill-at-once": Fault(kill_at_once, within=5, needs_workers=40),
+    "kill": Fault(kill),
+    "kill-several": Fault(kill_several, bound=bounds.several_deaths, lasts=True),
+    "kill-at-once": Fault(kill_at_once, bound=bounds.several_deaths, needs_workers=40),
     "kill-majority": Fault(kill_majority, Promise.MAY_STALL),
-    **{f"kill-at-{stage}": Fault(partial(kill_at, stage)) for stage in STAGES},
+    **{f"kill-at-{stage}": _kill_at_fault(stage) for stage in STAGES},
     "old-state": Fault(partial(kill_and_spoil, Path.write_bytes)),
     "torn-state": Fault(partial(kill_and_spoil, _tear)),
     "lost-state": Fault(partial(kill_and_spoil, lambda path, _: path.unlink())),
-    "pause": Fault(pause, within=5),
+    "pause": Fault(pause, bound=bounds.silence),
+    "pause-with-store": Fault(pause_with_store, Promise.MAY_STALL),
     "brief-pause": Fault(pause_briefly, Promise.REMOVES_NOBODY),
     "slow-compute": Fault(compute_slowly, Promise.REMOVES_NOBODY),
-    "hang": Fault(hang),
-    "leave": Fault(leave),
-    "kill-in-handoff": Fault(kill_in_hand_over),
-    "replace": Fault(replace),
-    "silent-host": Fault(silence_host, within=5, needs_lab=True),
-    "silent-rack": Fault(silence_rack, within=5, needs_lab=True),
-    "one-way-cut": Fault(cut_one_way, within=5, needs_lab=True),
-    "pair-cut": Fault(cut_pair, within=5, needs_lab=True),
-    "flap": Fault(flap, needs_lab=True),
-    "split": Fault(split, within=5, needs_lab=True),
+    "hang": Fault(hang, bound=bounds.hung_trainer),
+    "leave": Fault(leave, lasts=True),
+    "kill-in-handoff": Fault(kill_in_hand_over, lasts=True),
+    "replace": Fault(replace, bound=bounds.silence),
+    "silent-host": Fault(silence_host, bound=bounds.silence, needs_lab=True),
+    "silent-rack": Fault(silence_rack, bound=bounds.silence, needs_lab=True),
+    "one-way-cut": Fault(cut_one_way, bound=bounds.silence, needs_lab=True),
+    "pair-cut": Fault(cut_pair, bound=bounds.silence, needs_lab=True),
+    "flap": Fault(flap, bound=bounds.silence, lasts=True, needs_lab=True),
+    "split": Fault(split, bound=bounds.silence, needs_lab=True),
     "three-way-split": Fault(split_three_ways, Promise.MAY_STALL, needs_lab=True),
     "split-from-store": Fault(split_from_store, Promise.MAY_STALL, needs_lab=True),
     "store-outage": Fault(store_outage, Promise.REMOVES_NOBODY),
     "kill-in-outage": Fault(kill_in_outage, Promise.MAY_STALL),
-    "kill-with-leader": Fault(kill_with_leader, within=8, needs_etcd=True),
-    "old-store": Fault(restore_old_store, needs_etcd=True),
+    "kill-with-leader": Fault(kill_with_leader, bound=bounds.death_and_election, needs_etcd=True),
+    "old-store": Fault(restore_old_store, bound=bounds.death_and_election, needs_etcd=True),
     "misled-minority": Fault(mislead_minority, Promise.MAY_STALL, needs_lab=True, needs_etcd=True),
     "intruder": Fault(intrude, Promise.REMOVES_NOBODY),
-    "storm": Fault(storm),
+    "storm": Fault(storm, bound=bounds.in_turn(bounds.hung_trainer, bounds.silence), lasts=True),
 }

@@ -53,7 +53,8 @@ def _strike(scene: Scene, kind: str, log: record.Writer) -> None:
     fault = FAULTS[kind]
     _linger_within_a_step(scene)
     scene.victims, scene.struck = [], time.time()
-    log.write("begin", fault=kind, promise=fault.promise, within=fault.within)
+    within = fault.bound(scene.job) if fault.promise is Promise.GOES_ON else None
+    log.write("begin", fault=kind, promise=fault.promise, within=within, lasts=fault.lasts)
     fault.inject(scene)
     log.write("struck", since=scene.struck, victims=scene.victims)
     if fault.promise is Promise.GOES_ON:

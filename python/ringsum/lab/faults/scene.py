@@ -38,6 +38,8 @@ class RecordedJob:
     bad_input: float = 0.02
     light: bool = False
     """Spends next to no time on the record, which then cannot show conservation."""
+    loaders: int = 0
+    """Children that each worker forks once it has joined, as a data loader does."""
     min_workers: int | None = None
     heartbeat_timeout: float = 3.0
     step_timeout: float = 10.0
@@ -63,6 +65,7 @@ class Scene:
 
         command = [sys.executable, "-m", workload.__name__, str(folder), "--progress"]
         command += [f"--values={job.values}", f"--compute={job.compute}"]
+        command += [f"--loaders={job.loaders}"]
         command += [f"--bad-input={job.bad_input}", *(["--light"] if job.light else [])]
         env = {
             "RINGSUM_SCHEDULE": job.schedule,

@@ -23,6 +23,7 @@ import ringsum
 from ringsum.lab.bench.gradients import Gradients
 from ringsum.lab.bench.mixes import SPARSE_TENSOR, Shapes
 from ringsum.lab.faults import record
+from ringsum.lab.faults.loader import fork_loaders
 from ringsum.step import Array
 
 # Each submission carries random whole numbers, whose sums over 4,096 workers float32 holds exactly.
@@ -82,6 +83,7 @@ class Trainer:
             self.ring = ringsum.join(
                 self.shapes, exact=["tickets", "stop"], save_state=self.save, load_state=self.load
             )
+            fork_loaders(self.options.loaders)
             self.observe()
             self.catch_up()
             while not self.done:
@@ -251,6 +253,7 @@ def main() -> None:
     add("--seconds", type=float, default=math.inf, help="the job ends after this long")
     add("--compute", type=float, default=0.0, help="mean seconds of sleep before each step")
     add("--bad-input", type=float, default=0.02, help="the share of steps that someone spoils")
+    add("--loaders", type=int, default=0, help="children to fork, as a data loader does")
     add("--light", action="store_true", help="for timing: thin digests, and no residuals")
     add("--progress", action="store_true", help="print each step's number and size")
     logging.basicConfig(level=logging.INFO, format="%(message)s")

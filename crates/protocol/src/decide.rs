@@ -1,6 +1,6 @@
 //! From the reports of a stopped ring to the view of the next. Pure functions.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
@@ -216,20 +216,36 @@ impl Decision<'_> {
             evicted.entry(rank).or_insert(Reason::Diverged);
         }
 
-        // Of two live members that cannot reach each other, one must go: first, whoever is at the
-        // end of most partitions. Ties all break the same way, so that one side of a partition
-        // stays whole.
-        // The writer stays, or the new ring might have no member that can ever hear of it.
-        let mut partitions =
-            Vec::from_iter(self.reports.partitions(|rank| !evicted.contains_key(&rank)));
+        let partitions = Vec::from_iter(self.reports.partitions(|r| !evicted.contains_key(&r)));
+        let ends = self.one_end_of_each(&partitions, end);
+        evicted.extend(ends.into_iter().map(|rank| (rank, Reason::Partitioned)));
+        evicted
+    }
+
+    /// Of two live members that cannot reach each other, one must go: first one that was lately out
+    /// of touch or has just been admitted, then whoever is at the end of most partitions. Ties all
+    /// break the same way, so that one side of a partition stays whole. The writer stays, or the
+    /// new ring might have no member that can ever hear of it.
+    fn one_end_of_each(&self, partitions: &[[usize; 2]], end: Position) -> BTreeSet<usize> {
+        let is_new = |rank| self.view.version_at(rank, end).counted != end.last_sum;
+        let is_unproven = |rank| self.reports.lapsed.contains(rank) || is_new(rank);
+        let (mut chosen, mut open) = (BTreeSet::new(), partitions.to_vec());
         loop {
             let mut counts = vec![0; self.view.members.len()];
-            partitions.iter().flatten().for_each(|&end| counts[end] += 1);
-            let ends = partitions.iter().flatten().copied().filter(|&end| end != self.writer);
-            let Some(worst) = ends.max_by_key(|&end| (counts[end], end)) else { return evicted };
-            evicted.insert(worst, Reason::Partitioned);
-            partitions.retain(|ends| !ends.contains(&worst));
+            open.iter().flatten().for_each(|&rank| counts[rank] += 1);
+            let ends = open.iter().flatten().copied().filter(|&rank| rank != self.writer);
+            let Some(worst) = ends.max_by_key(|&r| (is_unproven(r), counts[r], r)) else { break };
+            chosen.insert(worst);
+            open.retain(|ends| !ends.contains(&worst));
         }
+        // Later choices can make an earlier one needless.
+        for rank in chosen.clone() {
+            let mut others = partitions.iter().filter(|ends| ends.contains(&rank)).flatten();
+            if others.all(|other| chosen.contains(other)) {
+                chosen.remove(&rank);
+            }
+        }
+        chosen
     }
 
     /// The same workers and residual versions as of `end`, with those evicted among the absent.

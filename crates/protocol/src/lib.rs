@@ -5,7 +5,8 @@
 //! the ring, and the next ring tries the round again.
 //!
 //! - `commit_tree`: a healthy round. Votes go up a tree, and the commit comes down.
-//! - `reports`: after a fault, members stop for good and gossip where they stood.
+//! - `detector`: who has failed, judged by how long each link has been silent.
+//! - `reports`, `suspicions`: after a fault, members stop for good and gossip where they stood.
 //! - `decide`: from a set of reports to the next [`View`], which one compare-and-swap proposes.
 //! - `succession`: when that view takes effect, so that a store that forgets can do no harm.
 //! - `gossip`, `view_change`: whom to tell, whom to probe, and whose turn it is to try the store.
@@ -19,6 +20,7 @@ mod backoff;
 mod blocked;
 mod commit_tree;
 mod decide;
+mod detector;
 mod gossip;
 mod lateness;
 mod message;
@@ -26,6 +28,7 @@ mod non_finite;
 mod reports;
 mod set;
 mod succession;
+mod suspicions;
 mod traffic;
 mod view;
 mod view_change;
@@ -34,6 +37,7 @@ mod worker;
 pub use blocked::Blocked;
 pub use commit_tree::{Summary, Vote};
 pub use decide::{Candidate, Proposal, bootstrap};
+pub use detector::LinkSample;
 pub use message::Message;
 pub use non_finite::NON_FINITE_LIMIT;
 pub use reports::Fault;

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::commit_tree::Vote;
 use crate::lateness::Notice;
 use crate::reports::Reports;
+use crate::set::MemberSet;
 use crate::succession::Successor;
 use crate::view::{RingId, View};
 
@@ -35,7 +36,13 @@ pub enum Body {
     },
     /// Along the tree, either way, once a round is slow.
     Waiting(Notice),
+    /// To the sender's watch group, with those of it whose heartbeats the sender misses.
+    Heartbeat {
+        overdue: MemberSet,
+    },
     Stopped(Arc<Reports>),
+    /// Answers reports in which their sender suspects us, and so shows a path both ways.
+    Refute,
     /// Only names the sender's ring. Views are large, so they are pulled and not flooded.
     Announce,
     /// Asks for a later view than the sender's.

@@ -4,11 +4,12 @@
 //! links still work. There is no leader to lose: anyone whose reports are full enough may write the
 //! next view.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
 use crate::set::MemberSet;
+use crate::suspicions::Suspicions;
 use crate::view::{Position, Reason, ResultDigest, RingId};
 
 /// How far a member has come in the attempt at its next round.
@@ -40,18 +41,15 @@ pub enum Fault {
     Gone,
 }
 
-/// Says that one member has heard nothing from another.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Suspicion {
-    pub suspect: usize,
-    pub observer: usize,
-}
-
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Reports {
     /// Members are never more than a round apart, so there are few distinct reports.
     pub reports: BTreeMap<Report, MemberSet>,
-    pub suspicions: BTreeSet<Suspicion>,
+    pub suspicions: Suspicions,
+    /// Members whose watch groups miss their heartbeats. That is void for one that reports.
+    pub overdue: MemberSet,
+    /// Members that know that they were lately paused, or cut off from most of their neighbours.
+    pub lapsed: MemberSet,
     /// Members whose processes are gone. Who found that out does not matter, and would be news.
     pub gone: MemberSet,
     /// Members that ask to be evicted.
@@ -70,9 +68,6 @@ impl Reports {
     /// Returns whether we learnt anything.
     pub fn merge(&mut self, other: &Self) -> bool {
         let entries = self.entries();
-        // Nearly all are known already, and one pass over both finds that out fastest.
-        let new = Vec::from_iter(other.suspicions.difference(&self.suspicions).copied());
-        self.suspicions.extend(new);
         for (&member, &reason) in &other.excused {
             self.excused.entry(member).or_insert(reason);
         }
@@ -82,6 +77,8 @@ impl Reports {
         self.wanted |= other.wanted;
 
         let mut grew = self.proposers.merge(&other.proposers) | self.gone.merge(&other.gone);
+        grew |= self.overdue.merge(&other.overdue) | self.lapsed.merge(&other.lapsed);
+        grew |= self.suspicions.merge(&other.suspicions);
         for (&report, members) in &other.reports {
             grew |= self.reports.entry(report).or_default().merge(members);
         }
@@ -92,16 +89,17 @@ impl Reports {
     }
 
     fn entries(&self) -> usize {
-        self.suspicions.len() + self.excused.len() + self.norms.len() + usize::from(self.wanted)
+        self.excused.len() + self.norms.len() + usize::from(self.wanted)
     }
 
     /// Whether it names only ranks in a ring of this size.
     pub fn fits(&self, members: usize) -> bool {
-        let sets =
-            self.reports.values().chain(self.acks.values()).chain([&self.proposers, &self.gone]);
-        let suspicions = self.suspicions.iter().flat_map(|a| [&a.suspect, &a.observer]);
-        let mut ranks = suspicions.chain(self.excused.keys()).chain(self.norms.keys());
-        sets.into_iter().all(|set| set.fits(members)) && ranks.all(|&rank| rank < members)
+        let marks = [&self.proposers, &self.gone, &self.overdue, &self.lapsed];
+        let mut sets = self.reports.values().chain(self.acks.values()).chain(marks);
+        let mut ranks = self.excused.keys().chain(self.norms.keys());
+        sets.all(|set| set.fits(members))
+            && ranks.all(|&rank| rank < members)
+            && self.suspicions.fits(members)
     }
 
     pub fn reporters(&self) -> MemberSet {
@@ -118,7 +116,13 @@ impl Reports {
 
     /// The members that have been found dead or silent.
     pub fn suspects(&self) -> MemberSet {
-        self.suspicions.iter().map(|a| a.suspect).chain(self.gone.iter()).collect()
+        self.suspicions.standing().map(|s| s.suspect).chain(self.gone.iter()).collect()
+    }
+
+    /// The members that have neither reported, nor been found dead or silent.
+    pub fn missing(&self, members: usize) -> MemberSet {
+        let (reporters, suspects) = (self.reporters(), self.suspects());
+        (0..members).filter(|&m| !reporters.contains(m) && !suspects.contains(m)).collect()
     }
 
     pub fn has_closed(&self, member: usize) -> bool {
@@ -135,16 +139,9 @@ impl Reports {
         self.acks.values().any(|acks| acks.contains(member))
     }
 
-    /// Whether every member has reported, or been found dead or silent.
-    pub fn covers(&self, members: usize) -> bool {
-        let mut covered = self.reporters();
-        covered.merge(&self.suspects());
-        covered.len() == members
-    }
-
     /// The pairs of `live` members that cannot reach each other.
     pub fn partitions(&self, live: impl Fn(usize) -> bool) -> impl Iterator<Item = [usize; 2]> {
-        let pairs = self.suspicions.iter().map(|a| [a.suspect, a.observer]);
+        let pairs = self.suspicions.standing().map(|s| [s.suspect, s.observer]);
         pairs.filter(move |ends| ends.iter().all(|&end| live(end)))
     }
 

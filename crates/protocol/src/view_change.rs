@@ -7,7 +7,7 @@ use crate::gossip::Gossip;
 use crate::reports::Reports;
 use crate::set::MemberSet;
 use crate::succession::Successor;
-use crate::view::Reason;
+use crate::view::{Reason, View};
 
 /// The head start that each group of writers gives the group before it. Groups double in size.
 const HEAD_START: Duration = Duration::from_millis(250);
@@ -17,6 +17,8 @@ const SETTLE: Duration = Duration::from_millis(20);
 const TIME_TO_ASK: Duration = Duration::from_secs(1);
 /// Even a member that is all alone looks at the store every few seconds.
 const MOST_FRAGMENTS: usize = 16;
+/// If more than this share of the ring is overdue, the fault is likelier the network's than theirs.
+const MOST_BYPASSED_PERCENT: usize = 3;
 
 /// One member's picture of its stopped ring.
 #[derive(Clone, Debug)]
@@ -30,6 +32,10 @@ pub struct ViewChange {
     /// When we stop waiting for the members that nobody has heard from, or suspected.
     deadline: Duration,
     complete_since: Option<Duration>,
+    /// The suspects that have reported after all.
+    returned: MemberSet,
+    /// A partition is healing, and those that it cut off have until then to be heard again.
+    heals_until: Duration,
     /// A successor that we have heard of is left to spread by itself until then.
     spreads_until: Option<Duration>,
     probed: Duration,
@@ -48,6 +54,8 @@ impl ViewChange {
             members,
             deadline: now + heartbeat_timeout,
             complete_since: None,
+            returned: MemberSet::default(),
+            heals_until: now,
             spreads_until: None,
             probed: now,
             probes: 0,
@@ -56,17 +64,42 @@ impl ViewChange {
     }
 
     /// Notes the time at which the reports became as full as they are likely to get.
-    pub fn observe(&mut self, now: Duration, heartbeat_timeout: Duration) {
+    pub fn observe(&mut self, view: &View, now: Duration, heartbeat_timeout: Duration) {
         // Whoever went silent with the suspects has already had its `heartbeat_timeout`.
-        if !self.reports.suspicions.is_empty() {
+        if self.reports.suspicions.standing().next().is_some() {
             self.deadline = self.deadline.min(now + heartbeat_timeout / 4);
         }
-        if now >= self.deadline || self.reports.covers(self.members) {
+        // Links come back one by one, and the first `min_workers` must not leave the rest behind.
+        let (reporters, suspicions) =
+            (self.reports.reporters(), self.reports.suspicions.standing());
+        let returned = suspicions.map(|s| s.suspect).filter(|&rank| reporters.contains(rank));
+        let is_late = self.complete_since.is_some_and(|at| now >= at + HEAD_START);
+        if self.returned.merge(&returned.collect()) && is_late && now >= self.heals_until {
+            self.heals_until = now + heartbeat_timeout;
+        }
+        if now >= self.deadline || self.may_bypass(&self.reports.missing(self.members), view) {
             self.complete_since.get_or_insert(now);
         }
         if !self.reports.acks.is_empty() {
             self.spreads_until.get_or_insert(now + 5 * self.probe_interval());
         }
+    }
+
+    /// Whether we need not wait for these: all are overdue, and they are few, or one machine's.
+    fn may_bypass(&self, missing: &MemberSet, view: &View) -> bool {
+        let machine = |rank: usize| view.members[rank].worker.address.ip();
+        let other_machine = missing.iter().map(machine).find(|&ip| ip != machine(self.me));
+        missing.iter().all(|rank| self.reports.overdue.contains(rank))
+            && (missing.len() <= (self.members * MOST_BYPASSED_PERCENT / 100).max(1)
+                || missing.iter().all(|rank| Some(machine(rank)) == other_machine))
+    }
+
+    fn is_healing(&self, now: Duration) -> bool {
+        let (reporters, gone) = (self.reports.reporters(), &self.reports.gone);
+        let is_unheard = |member| !reporters.contains(member) && !gone.contains(member);
+        now < self.heals_until
+            && ((0..self.members).any(is_unheard)
+                || self.reports.partitions(|member| !gone.contains(member)).next().is_some())
     }
 
     /// Whether a successor is on its way round the ring, which probes and reads would only slow.
@@ -117,8 +150,8 @@ impl ViewChange {
                 now >= at + pause * self.fragments()
             }
             (None, Some(since)) => {
-                let settle =
-                    if self.reports.suspects().len() == 0 { Duration::ZERO } else { SETTLE };
+                let suspected = self.reports.suspects().len() + self.reports.overdue.len();
+                let settle = if suspected == 0 { Duration::ZERO } else { SETTLE };
                 now >= since
                     + settle
                     + HEAD_START * (u32::BITS - self.writers_ahead().leading_zeros())
@@ -141,11 +174,12 @@ impl ViewChange {
     }
 
     /// Whether to write a successor. One that is on its way to us must not be given a rival.
-    pub fn may_write(&self) -> bool {
+    pub fn may_write(&self, now: Duration) -> bool {
         let suspect = self.reports.suspects();
         let mut acks = self.reports.acks.values().flat_map(MemberSet::iter);
         self.complete_since.is_some()
             && self.successor.is_none()
+            && !self.is_healing(now)
             && acks.all(|b| suspect.contains(b))
     }
 

@@ -1,5 +1,6 @@
 use super::*;
-use crate::reports::{Fault, Suspicion};
+use crate::reports::Fault;
+use crate::suspicions::Suspicion;
 use crate::view::ResultDigest;
 
 const SUM: ResultDigest = ResultDigest { digest: 7, refused: false };
@@ -52,7 +53,7 @@ impl Stopped {
     fn suspecting(mut self, observer: usize, suspect: usize, fault: Fault) -> Self {
         match fault {
             Fault::Gone => self.reports.gone.insert(suspect),
-            _ => self.reports.suspicions.insert(Suspicion { suspect, observer }),
+            _ => self.reports.suspicions.raise(Suspicion { suspect, observer }),
         };
         self
     }
@@ -143,6 +144,22 @@ fn the_member_at_the_end_of_most_cuts_goes() {
     let ring = Stopped::new(4, 2).reporting(&[READY; 4]);
     let ring = ring.suspecting(2, 1, Fault::Silent).suspecting(3, 1, Fault::Silent);
     assert_eq!(names(&ring.next()), "acd");
+}
+
+#[test]
+fn at_a_partition_the_member_that_knows_it_was_out_of_touch_goes() {
+    let mut ring = Stopped::new(4, 2).reporting(&[READY; 4]).suspecting(3, 1, Fault::Silent);
+    assert_eq!(names(&ring.next()), "abc");
+    ring.reports.lapsed.insert(1);
+    assert_eq!(names(&ring.next()), "acd");
+}
+
+#[test]
+fn at_a_partition_a_member_that_has_just_been_admitted_goes() {
+    let ring =
+        Stopped::new(4, 2).reporting(&[Progress::Sent; 4]).admitting(candidate("b2", 9, &[]));
+    let ring = Stopped::at_start_of(ring.next()).reporting(&[Progress::Partial; 5]);
+    assert_eq!(names(&ring.suspecting(2, 4, Fault::Silent).next()), "abcd");
 }
 
 #[test]

@@ -9,8 +9,9 @@ use crate::blocked::Blocked;
 use crate::commit_tree::{self, Votes};
 use crate::decide::{Proposal, version_of};
 use crate::message::Body;
-use crate::reports::{Fault, Progress, Report, Reports, Suspicion};
+use crate::reports::{Fault, Progress, Report, Reports};
 use crate::succession::{Standing, Successor, check_acks};
+use crate::suspicions::Suspicion;
 use crate::view::{Incarnation, Position, Reason, View};
 use crate::view_change::ViewChange;
 
@@ -36,8 +37,7 @@ impl Worker {
             // In a partition, each link across it and each probe would otherwise be news.
             Fault::Silent if reports.suspects().contains(suspect) && !may_be_a_partition => {}
             Fault::Silent => {
-                change.gossip.has_news |=
-                    reports.suspicions.insert(Suspicion { suspect, observer });
+                change.gossip.has_news |= reports.suspicions.raise(Suspicion { suspect, observer });
             }
         }
     }
@@ -51,14 +51,6 @@ impl Worker {
         // At once, since a member that is closing will not tick again.
         let reports = Body::Stopped(change.reports.clone().into());
         self.gossip(&reports);
-    }
-
-    /// Whether we have lost touch with a member that lives, so that one of the two must go.
-    pub fn is_at_a_partition(&self) -> bool {
-        let Phase::Stopped(change) = &self.phase else { return false };
-        let (reports, reporters) = (&change.reports, change.reports.reporters());
-        let would_stay = |m| reporters.contains(m) && !reports.excused.contains_key(&m);
-        reports.partitions(would_stay).any(|ends| ends.contains(&self.rank))
     }
 
     /// Takes on a proposal, to be put in the next view if we are the one to write it.
@@ -112,6 +104,7 @@ impl Worker {
             }
             self.phase = Phase::Stopped(Box::new(change));
             self.lateness = None;
+            self.report_lapse(now);
         }
         match &mut self.phase {
             Phase::Stopped(change) => Some(change),
@@ -129,6 +122,9 @@ impl Worker {
             self.excuse(Reason::Idle, now);
         }
         let stranger = !self.neighbours.contains(&sender);
+        if reports.suspicions.stands(Suspicion { suspect: self.rank, observer: sender }) {
+            self.send(sender, Body::Refute);
+        }
         let Some(change) = self.stop(now) else { return };
         change.gossip.has_news |= change.reports.merge(reports);
 
@@ -146,6 +142,13 @@ impl Worker {
         self.enter_if_acknowledged(now);
     }
 
+    pub(super) fn hear_refutation(&mut self, suspect: usize) {
+        if let Phase::Stopped(change) = &mut self.phase {
+            let ours = Suspicion { suspect, observer: self.rank };
+            change.gossip.has_news |= change.reports.suspicions.withdraw(ours);
+        }
+    }
+
     /// If someone is one round past the attempt that we are ready with, that attempt has committed.
     fn commit_if_passed(&mut self, position: Position) {
         if let Progress::Ready(result) = self.progress
@@ -156,6 +159,7 @@ impl Worker {
     }
 
     pub(super) fn tick_stopped(&mut self, now: Duration) {
+        self.report_lapse(now);
         let Phase::Stopped(change) = &mut self.phase else { return };
         let reports = &mut change.reports;
         if !self.proposals.is_empty() {
@@ -164,7 +168,7 @@ impl Worker {
         if !reports.wanted && (self.handed_in.is_some() || !self.proposals.is_empty()) {
             (reports.wanted, change.gossip.has_news) = (true, true);
         }
-        for suspect in reports.suspects().iter() {
+        for suspect in reports.suspects().iter().chain(reports.overdue.clone().iter()) {
             if let Some(&norm) = self.norms.get(&self.view.members[suspect].worker.incarnation) {
                 reports.norms.entry(suspect).or_insert_with(|| {
                     change.gossip.has_news = true;
@@ -172,7 +176,11 @@ impl Worker {
                 });
             }
         }
-        change.observe(now, self.timing.heartbeat_timeout);
+        // A suspicion can be withdrawn only if we try its suspect again.
+        let reporters = reports.reporters();
+        let ours = reports.suspicions.standing().filter(|s| s.observer == self.rank);
+        self.neighbours.extend(ours.map(|s| s.suspect).filter(|&rank| reporters.contains(rank)));
+        change.observe(&self.view, now, self.timing.heartbeat_timeout);
 
         let active = !change.is_winding_down() && !change.is_spreading(now);
         let mut told = change.gossip.recipients(&self.neighbours, now);
@@ -261,7 +269,7 @@ impl Worker {
         self.unsettled = self.in_doubt() && self.position.round < view.start.round;
         let told = Vec::from_iter(self.neighbours().map(|peer| peer.incarnation));
         self.neighbours.clear();
-        self.view = view.clone();
+        let last = std::mem::replace(&mut self.view, view.clone());
         self.progress = Progress::Partial;
         self.backoff.enter_ring(rank.is_some(), now);
         (self.lateness, self.store_forgot, self.asked_for_view) = (None, None, None);
@@ -271,11 +279,13 @@ impl Worker {
         }
         self.norms
             .retain(|&worker, _| worker == self.me.incarnation || view.rank_of(worker).is_some());
+        self.drop_lagging_links(self.rank().map(|_| &*last));
         self.outputs.push_back(Output::Ring(view.clone()));
 
         let proposals = std::mem::take(&mut self.proposals);
         let Some(rank) = rank else {
             self.phase = Phase::Outside;
+            self.detector.enter_view(None, now);
             // We may be the only one to know, if we wrote this view ourselves.
             for rank in 0..view.members.len().min(2) {
                 self.send(rank, Body::Announce);
@@ -284,6 +294,7 @@ impl Worker {
         };
         (self.rank, self.phase) = (rank, Phase::Stepping(Votes::default()));
         self.meet(commit_tree::children(rank, view.members.len()).chain(commit_tree::parent(rank)));
+        self.join_watch_group(now);
         for proposal in proposals {
             self.propose(proposal, now);
         }

@@ -1,11 +1,14 @@
 //! One worker's side of the protocol.
 //!
 //! Whoever drives a [`Worker`] feeds it events, calls [`Worker::tick`] after each batch of them and
-//! at least every [`Worker::tick_interval`], and carries out its [`Output`]s in order. Messages may
-//! be delayed, reordered or duplicated. If one is lost, or a piece of a gradient is, its sender
+//! at least every [`Worker::tick_interval`], and carries out its [`Output`]s in order. It also
+//! calls [`Worker::look`] at each [`Worker::next_look`].
+//!
+//! Messages may be delayed, reordered or duplicated. If one is lost, or a piece of a gradient is, its sender
 //! must come to `suspect` the recipient, who may still be in an earlier ring and so not care.
 
 mod changing;
+mod detecting;
 mod stepping;
 mod storing;
 
@@ -17,6 +20,7 @@ use crate::backoff::Backoff;
 use crate::blocked::Blocked;
 use crate::commit_tree::{self, Summary, Votes};
 use crate::decide::Proposal;
+use crate::detector::Detector;
 use crate::lateness::Lateness;
 use crate::message::{Body, Message};
 use crate::non_finite::NonFinite;
@@ -59,6 +63,12 @@ pub enum Output {
     Commit(Commit),
     /// There is a new view. Any attempt of an earlier ring that has not committed is void.
     Ring(Arc<View>),
+    /// Send something on every open connection, so that its other end has a sample.
+    Ping,
+    /// Close the connections to this peer, and report [`Fault::Silent`](crate::Fault::Silent).
+    Silent(Incarnation),
+    /// Close the connections to this peer, and report nothing.
+    Disconnect(Incarnation),
     /// Answer with [`Worker::store_read`]. One call to the store is outstanding at a time.
     ReadStore,
     /// Answer with [`Worker::store_swapped`].
@@ -112,6 +122,7 @@ pub struct Worker {
     /// Since when our caller has been waiting for this round.
     handed_in: Option<Duration>,
     lateness: Option<Lateness>,
+    detector: Detector,
     backoff: Backoff,
     non_finite: NonFinite,
     proposals: Vec<Proposal>,
@@ -143,6 +154,7 @@ impl Worker {
             unsettled: false,
             handed_in: None,
             lateness: None,
+            detector: Detector::new(timing.heartbeat_timeout, now),
             backoff: Backoff::default(),
             non_finite: NonFinite::default(),
             proposals: Vec::new(),
@@ -226,14 +238,6 @@ impl Worker {
         ranks.iter().map(|rank| self.view.name(rank)).collect()
     }
 
-    /// Just these peers have been quiet for a while. This only names them, in case a slow round
-    /// wonders why.
-    pub fn miss(&mut self, peers: impl Iterator<Item = Incarnation>) {
-        if let Some(lateness) = &mut self.lateness {
-            lateness.own.silent = peers.filter_map(|peer| self.view.rank_of(peer)).collect();
-        }
-    }
-
     /// Adds the members that we exchange gradients with to those that we watch and gossip with.
     /// Call it after each [`Output::Ring`].
     pub fn meet(&mut self, ranks: impl IntoIterator<Item = usize>) {
@@ -307,6 +311,10 @@ impl Worker {
             }
             (Body::Successor(successor), Some(_)) => self.acknowledge(successor, now),
             (Body::Waiting(notice), Some(sender)) => self.hear_notice(sender, notice, now),
+            (Body::Heartbeat { overdue }, Some(sender)) => {
+                self.detector.hear_heartbeat(sender, overdue);
+            }
+            (Body::Refute, Some(sender)) => self.hear_refutation(sender),
             (Body::Stopped(reports), Some(sender)) => self.hear_reports(sender, &reports, now),
         }
     }

@@ -12,7 +12,7 @@ use crate::view::{Reason, ResultDigest};
 /// How many members look at the store while all is well, and how often, in case it has forgotten.
 const STORE_WATCHERS: usize = 2;
 const WATCH_STORE_EVERY: Duration = Duration::from_secs(2);
-/// How often a member that holds proposals checks that the store is there to take them.
+/// How often a member that wants a view change checks that the store is there for it.
 const TRY_STORE_EVERY: Duration = Duration::from_millis(100);
 
 impl Worker {
@@ -102,6 +102,7 @@ impl Worker {
         let attempt = self.position.attempt(self.view.ring);
         self.outputs.push_back(Output::Commit(Commit { attempt, summary, keep_history }));
 
+        self.detector.note_commit();
         self.position = self.position.after(self.view.ring, result);
         self.progress = Progress::Partial;
         self.handed_in = None;
@@ -140,13 +141,21 @@ impl Worker {
         self.non_finite.has_reached_limit()
     }
 
+    pub(super) fn check_store_is_up(&mut self, now: Duration) {
+        if now >= self.store_watched + TRY_STORE_EVERY {
+            self.read_store(now);
+        }
+    }
+
     pub(super) fn tick_stepping(&mut self, now: Duration) {
         if self.non_finite.take_eviction() {
             return self.excuse(Reason::NonFinite, now);
         }
         let watches = self.rank < STORE_WATCHERS && now >= self.store_watched + WATCH_STORE_EVERY;
-        if watches || (!self.proposals.is_empty() && now >= self.store_watched + TRY_STORE_EVERY) {
+        if watches {
             self.read_store(now);
+        } else if !self.proposals.is_empty() {
+            self.check_store_is_up(now);
         }
         self.stop_for_proposals(now);
         self.watch_lateness(now);

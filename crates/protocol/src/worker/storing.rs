@@ -25,7 +25,7 @@ impl Worker {
         self.outputs.push_back(Output::SwapStore { version, view });
     }
 
-    fn dead(&self) -> MemberSet {
+    pub(super) fn dead(&self) -> MemberSet {
         match &self.phase {
             Phase::Stopped(change) => change.reports.dead(),
             _ => MemberSet::default(),
@@ -42,6 +42,7 @@ impl Worker {
             Ok(stored) => stored,
             Err(error) => return self.block(Blocked::StoreUnreachable(error)),
         };
+        self.bypass_the_overdue(now);
         let ours = self.view.ring;
         match view {
             Some(view) if view.run != self.view.run => {
@@ -105,7 +106,7 @@ impl Worker {
 
     fn write_next_view(&mut self, version: u64, memory: StoreState, now: Duration) {
         let Phase::Stopped(change) = &self.phase else { return };
-        if !change.may_write() {
+        if !change.may_write(now) {
             return;
         }
         let decision = Decision {

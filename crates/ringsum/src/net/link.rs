@@ -5,6 +5,7 @@ use std::io::{self, IoSlice};
 use std::os::fd::{AsRawFd, BorrowedFd};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use ringsum_protocol::{Fault, Incarnation, Message};
@@ -58,12 +59,11 @@ pub struct Link {
     queue: Mutex<Queue>,
     wake: Notify,
     pub(super) meter: Meter,
-    pub(super) open: AtomicBool,
+    open: AtomicBool,
     pub(super) carries_chunks: AtomicBool,
-    /// Set by traffic, and cleared by whoever watches the link. `spoke` counts only chunks, and
-    /// `used` all but heartbeats.
-    pub(super) heard: AtomicBool,
-    pub(super) spoke: AtomicBool,
+    /// When a frame last arrived or, before that, when the link was dialled or opened.
+    heard: Mutex<Instant>,
+    /// Set by all traffic but pings, and cleared by whoever watches the link.
     pub(super) used: AtomicBool,
 }
 
@@ -76,10 +76,17 @@ impl Link {
             meter: Meter::default(),
             open: AtomicBool::new(false),
             carries_chunks: AtomicBool::new(carries_chunks),
-            heard: AtomicBool::new(true),
-            spoke: AtomicBool::new(true),
+            heard: Mutex::new(Instant::now()),
             used: AtomicBool::new(true),
         }
+    }
+
+    pub(super) fn is_open(&self) -> bool {
+        self.open.load(Relaxed)
+    }
+
+    pub(super) fn silent_for(&self) -> Duration {
+        self.heard.lock().elapsed()
     }
 
     pub(super) fn send_control(&self, bytes: Vec<u8>) {
@@ -109,6 +116,7 @@ impl Link {
 
     /// Carries frames both ways until the connection ends.
     pub(super) async fn carry(&self, stream: Stream, listener: &impl Listen) {
+        *self.heard.lock() = Instant::now();
         self.open.store(true, Relaxed);
         // SAFETY: the halves of the stream keep the socket open until this function ends.
         let socket =
@@ -131,7 +139,7 @@ impl Link {
     ) -> io::Result<()> {
         loop {
             let incoming = frame::read(&mut reader, listener.pool()).await?;
-            self.heard.store(true, Relaxed);
+            *self.heard.lock() = Instant::now();
             match incoming {
                 Incoming::Ping => continue,
                 Incoming::Message(message) => listener.on_message(self.peer, message),
@@ -174,9 +182,6 @@ impl Link {
                 IoSlice::advance_slices(&mut rest, written);
             }
             writer.flush().await?;
-            if batch.iter().any(|outgoing| matches!(outgoing, Outgoing::Chunk(_))) {
-                self.spoke.store(true, Relaxed);
-            }
             batch.clear();
         }
     }

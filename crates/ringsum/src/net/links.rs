@@ -1,11 +1,12 @@
-//! All of a worker's links: opening them when first needed, watching them, and letting them go.
+//! All of a worker's links: opening them when first needed, measuring them, and letting them go.
 
+use std::cell::LazyCell;
 use std::collections::{HashMap, HashSet};
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
-use ringsum_protocol::{Fault, Incarnation, Message, Peer};
+use ringsum_protocol::{Fault, Incarnation, LinkSample, Message, Peer};
 use ringsum_secure::Stream;
 use tokio::runtime::Handle;
 use tokio::task::AbortHandle;
@@ -14,20 +15,18 @@ use super::acceptor::{DialError, Identity, Purpose};
 use super::frame::{self, Frame};
 use super::link::{Link, Listen};
 use super::meter::Reading;
-use super::silence::Silence;
 
 /// A link to a worker that is no longer a neighbour is closed once unused for this long.
 const LINGER: Duration = Duration::from_secs(5);
-/// How many times in each `heartbeat_timeout` a link is looked at, and pinged if it is idle.
-const LOOKS_PER_TIMEOUT: u32 = 10;
-/// However long the `heartbeat_timeout`, a peer that is silent for twice this can then be named.
-const LONGEST_LOOK_INTERVAL: Duration = Duration::from_secs(1);
+/// A dial that has waited this long speaks of the last ring's troubles, and not of the next one's.
+const DIAL_IS_STALE_AFTER: Duration = Duration::from_millis(300);
+/// Reading round trips costs system calls, and they cannot matter to a shorter silence.
+const READ_ROUND_TRIPS_AFTER: Duration = Duration::from_millis(400);
 
 struct Watched {
     link: Arc<Link>,
     task: AbortHandle,
-    silence: Silence,
-    unused_for: Duration,
+    used: Instant,
 }
 
 impl Drop for Watched {
@@ -41,34 +40,14 @@ pub struct Links<L> {
     peers: HashMap<Incarnation, Vec<Watched>>,
     /// Those that we send chunks to in this ring.
     sinks: HashSet<Incarnation>,
-    /// Peers that have lately been silent for a third of `heartbeat_timeout`, and when they last
-    /// were.
-    lapses: HashMap<Incarnation, Instant>,
     identity: Identity,
-    heartbeat_timeout: Duration,
-    looked: Instant,
     listener: Weak<L>,
     runtime: Handle,
 }
 
 impl<L: Listen> Links<L> {
-    pub fn new(
-        identity: Identity,
-        heartbeat_timeout: Duration,
-        listener: Weak<L>,
-        runtime: Handle,
-    ) -> Self {
-        let (peers, sinks, lapses) = Default::default();
-        Self {
-            peers,
-            sinks,
-            lapses,
-            identity,
-            heartbeat_timeout,
-            looked: Instant::now(),
-            listener,
-            runtime,
-        }
+    pub fn new(identity: Identity, listener: Weak<L>, runtime: Handle) -> Self {
+        Self { peers: HashMap::new(), sinks: HashSet::new(), identity, listener, runtime }
     }
 
     pub fn accept(&mut self, peer: Incarnation, stream: Stream) {
@@ -103,8 +82,7 @@ impl<L: Listen> Links<L> {
             };
             listener.on_end(&carried, fault);
         });
-        let (silence, unused_for) = Default::default();
-        let watched = Watched { link, task: task.abort_handle(), silence, unused_for };
+        let watched = Watched { link, task: task.abort_handle(), used: Instant::now() };
         self.peers.entry(peer).or_default().push(watched);
     }
 
@@ -134,8 +112,9 @@ impl<L: Listen> Links<L> {
     /// Starts a ring in which we send chunks to `sinks`.
     pub fn enter_ring(&mut self, sinks: HashSet<Incarnation>) {
         self.drop_chunks();
-        // A dial that is still waiting speaks of the last ring's troubles, and not of this one's.
-        self.retain(|watched| watched.link.open.load(Relaxed) || watched.silence.lasted.is_zero());
+        self.retain(|Watched { link, .. }| {
+            link.is_open() || link.silent_for() < DIAL_IS_STALE_AFTER
+        });
         for watched in self.peers.values().flatten() {
             // What it carried for the last ring says nothing about this one.
             watched.link.meter.take();
@@ -144,12 +123,8 @@ impl<L: Listen> Links<L> {
         self.sinks = sinks;
     }
 
-    /// Lets go of the links to these peers that have missed a heartbeat. After a partition has
-    /// healed, TCP may take seconds to try again, and that silence would be held against a healthy
-    /// member.
-    pub fn drop_lagging(&mut self, peers: impl Fn(Incarnation) -> bool) {
-        let limit = 2 * self.look_interval();
-        self.retain(|watched| watched.silence.counted() < limit || !peers(watched.link.peer));
+    pub fn disconnect(&mut self, peer: Incarnation) {
+        self.peers.remove(&peer);
     }
 
     /// Forgets a link that has ended. Returns whether it was still one of ours.
@@ -162,81 +137,44 @@ impl<L: Listen> Links<L> {
         found
     }
 
-    pub fn look_interval(&self) -> Duration {
-        (self.heartbeat_timeout / LOOKS_PER_TIMEOUT).min(LONGEST_LOOK_INTERVAL)
-    }
-
-    /// The peers that have been quiet for longer than any pause between heartbeats.
-    pub fn quiet(&self) -> impl Iterator<Item = Incarnation> {
-        let is_quiet = |watched: &Watched| watched.silence.counted() >= 2 * LONGEST_LOOK_INTERVAL;
-        self.peers
-            .iter()
-            .filter(move |(_, links)| links.iter().all(is_quiet))
-            .map(|(&peer, _)| peer)
-    }
-
-    /// Whether we have lately lost touch with most of these peers at once, even if they are back.
-    pub fn lost_most_of(&self, peers: impl Iterator<Item = Incarnation>) -> bool {
-        let (lost, kept): (Vec<_>, Vec<_>) = peers.partition(|peer| self.lapses.contains_key(peer));
-        lost.len() > kept.len().max(1)
-    }
-
     /// What has been sent to each of our sinks since the last call.
     pub fn readings(&self) -> impl Iterator<Item = (Incarnation, Reading)> {
         self.sinks.iter().filter_map(|&peer| Some((peer, self.link(peer)?.meter.take()?)))
     }
 
-    /// Pings idle links, closes those that are not needed, and returns the peers that went silent.
-    pub fn look(&mut self, is_needed: impl Fn(Incarnation) -> bool) -> Vec<Incarnation> {
-        let (interval, heartbeat_timeout) = (self.look_interval(), self.heartbeat_timeout);
-        if self.looked.elapsed() < interval {
-            return Vec::new();
-        }
-        // Time for which we ourselves were paused or starved is no evidence against anyone.
-        let elapsed =
-            std::mem::replace(&mut self.looked, Instant::now()).elapsed().min(2 * interval);
-        let (mut silent, busy_round_trip) = (Vec::new(), self.busy_round_trip());
-        let mut lapses = std::mem::take(&mut self.lapses);
-        lapses.retain(|_, at| at.elapsed() < heartbeat_timeout);
-        self.retain(|watched| {
-            let Watched { link, silence, unused_for, .. } = watched;
-            silence.lasted += elapsed;
-            if !link.open.load(Relaxed) {
-                // A dial has a time limit of its own.
-                return true;
+    /// Pings every open link, and closes those that are no longer needed.
+    pub fn ping(&mut self, is_needed: impl Fn(Incarnation) -> bool) {
+        self.retain(|Watched { link, used, .. }| {
+            if link.used.swap(false, Relaxed) || !link.is_open() || is_needed(link.peer) {
+                *used = Instant::now();
             }
-            if link.heard.swap(false, Relaxed) {
-                *silence = Silence::default();
-            } else if let Some(busy) = busy_round_trip {
-                silence.round_trip = link.meter.longest_round_trip().max(busy);
-            }
-            let used = link.used.swap(false, Relaxed) || is_needed(link.peer);
-            *unused_for = if used { Duration::ZERO } else { *unused_for + elapsed };
-            if !link.spoke.swap(false, Relaxed) {
+            if link.is_open() {
                 link.ping();
             }
-            if silence.counted() >= heartbeat_timeout / 3 {
-                lapses.insert(link.peer, Instant::now());
-            }
-            let is_silent = silence.counted() >= heartbeat_timeout;
-            if is_silent {
-                silent.push(link.peer);
-            }
-            !is_silent && *unused_for < LINGER
+            used.elapsed() < LINGER
         });
-        self.lapses = lapses;
-        silent
     }
 
-    /// The longest round trip of the links that carry chunks, if some link has missed a heartbeat.
-    /// They see a queue grow, while a link with one heartbeat at the back of it has yet to learn
-    /// anything.
-    fn busy_round_trip(&self) -> Option<Duration> {
-        let links = || self.peers.values().flatten();
-        let busy = links().filter(|watched| watched.link.carries_chunks.load(Relaxed));
-        let round_trips = busy.map(|watched| watched.link.meter.longest_round_trip());
-        let is_wanted = links().any(|watched| !watched.silence.lasted.is_zero());
-        is_wanted.then(|| round_trips.max().unwrap_or_default())
+    /// For each peer, of the open link that has been silent longest, since either may be in use.
+    pub fn samples(&self) -> Vec<LinkSample> {
+        // Links that carry chunks see a queue grow, while one with a ping at the back of that
+        // queue has yet to learn anything.
+        let busy_round_trip = LazyCell::new(|| {
+            let links = self.peers.values().flatten().map(|watched| &watched.link);
+            let busy = links.filter(|link| link.carries_chunks.load(Relaxed));
+            busy.map(|link| link.meter.longest_round_trip()).max().unwrap_or_default()
+        });
+        let sample = |links: &Vec<Watched>| {
+            let open = links.iter().map(|watched| &watched.link).filter(|link| link.is_open());
+            let silences = open.map(|link| (link.silent_for(), link));
+            let (silent_for, link) = silences.max_by_key(|&(silent_for, _)| silent_for)?;
+            let round_trip = match silent_for < READ_ROUND_TRIPS_AFTER {
+                true => Duration::ZERO,
+                false => link.meter.longest_round_trip().max(*busy_round_trip),
+            };
+            Some(LinkSample { peer: link.peer, silent_for, round_trip })
+        };
+        self.peers.values().filter_map(sample).collect()
     }
 
     fn retain(&mut self, mut keep: impl FnMut(&mut Watched) -> bool) {

@@ -8,7 +8,6 @@ mod frame;
 mod link;
 mod links;
 mod meter;
-mod silence;
 
 pub use acceptor::{Acceptor, DialError, Identity, Inbound, Purpose};
 pub use frame::{Frame, Label, Pass, Pool};

@@ -26,7 +26,6 @@ impl Node {
             return;
         }
         let now = self.now();
-        step_down_at_a_partition(state, now);
         state.worker.tick(now);
         while let Some(output) = state.worker.poll() {
             self.carry_out(state, output);
@@ -60,6 +59,15 @@ impl Node {
             }
             Output::Commit(commit) => self.commit(state, commit),
             Output::Ring(view) => self.enter_ring(state, view),
+            Output::Ping => {
+                let State { links, worker, .. } = state;
+                links.ping(|peer| worker.neighbours().any(|w| w.incarnation == peer));
+            }
+            Output::Silent(peer) => {
+                state.links.disconnect(peer);
+                self.suspect(state, peer, Fault::Silent, self.now());
+            }
+            Output::Disconnect(peer) => state.links.disconnect(peer),
             Output::ReadStore => self.spawn(|node| async move {
                 let stored = node.registry.view().await.map_err(|error| error.to_string());
                 node.update(|state, now| state.worker.store_read(stored, now));
@@ -111,9 +119,6 @@ impl Node {
         (state.run, state.ready) = (None, None);
         state.early.retain(|(_, frame)| frame.label.ring.number >= view.ring.number);
         state.early_bytes = state.early.iter().map(|(_, frame)| frame.footprint()).sum();
-
-        let last = state.routing.as_ref().map(|routing| &routing.view);
-        state.links.drop_lagging(|peer| last.is_none_or(|last| last.rank_of(peer).is_none()));
 
         let (schedule, bits) = (self.config.schedule, self.config.codec.bits);
         let rank = view.rank_of(me.incarnation);
@@ -291,27 +296,11 @@ impl Node {
         self.news.notify_all();
     }
 
-    pub(super) fn suspect(
-        &self,
-        state: &mut State,
-        peer: Incarnation,
-        fault: Fault,
-        now: Duration,
-    ) {
+    fn suspect(&self, state: &mut State, peer: Incarnation, fault: Fault, now: Duration) {
         if state.worker.is_stopped() || state.worker.neighbours().any(|w| w.incarnation == peer) {
             state.catch_up.lost_touch(peer, fault);
             state.worker.suspect(peer, fault, now);
         }
-    }
-}
-
-/// When a partition heals, TCP resumes each link in its own time, and the last may run out of
-/// `heartbeat_timeout`.
-/// The ring sees only two members that have lost touch. One of them knows that it lost more.
-fn step_down_at_a_partition(State { worker, links, .. }: &mut State, now: Duration) {
-    if worker.is_at_a_partition() && links.lost_most_of(worker.neighbours().map(|w| w.incarnation))
-    {
-        worker.excuse(Reason::Partitioned, now);
     }
 }
 

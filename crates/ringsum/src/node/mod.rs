@@ -186,10 +186,8 @@ impl Node {
         let result_bytes = layout.message_len(0..layout.block_count(), config.codec.bits);
 
         let node = Arc::new_cyclic(|this: &Weak<Self>| {
-            let (identity, heartbeat_timeout) =
-                (rpc.identity.clone(), config.timing.heartbeat_timeout);
             let state = State {
-                links: Links::new(identity, heartbeat_timeout, this.clone(), Handle::current()),
+                links: Links::new(rpc.identity.clone(), this.clone(), Handle::current()),
                 failure: None,
                 routing: None,
                 settling: Settling::Unknown,

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use ringsum_protocol::{Fault, Incarnation, Proposal, Reason, View};
+use ringsum_protocol::{Incarnation, Proposal, Reason, View};
 
 use super::{Node, State};
 use crate::log::{Level, some_of};
@@ -47,18 +47,14 @@ impl Node {
     pub(super) async fn keep_time(&self) {
         loop {
             let (interval, stopped) = self.update(|state, now| {
-                let worker = &state.worker;
-                let silent =
-                    state.links.look(|peer| worker.neighbours().any(|w| w.incarnation == peer));
-                for peer in silent {
-                    self.suspect(state, peer, Fault::Silent, now);
+                if now >= state.worker.next_look() {
+                    state.worker.look(&state.links.samples(), now);
                 }
-                state.worker.miss(state.links.quiet());
                 self.complain(state);
                 self.write_off_the_long_absent(state, now);
                 state.donation.expire();
                 (
-                    state.worker.tick_interval().min(state.links.look_interval()),
+                    state.worker.tick_interval().min(state.worker.next_look().saturating_sub(now)),
                     state.worker.is_stopped(),
                 )
             });

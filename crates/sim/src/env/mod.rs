@@ -7,7 +7,7 @@ use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
-use ringsum_protocol::{Fault, Incarnation, RingId, View};
+use ringsum_protocol::{Fault, Incarnation, LinkSample, RingId, View};
 
 use crate::agenda::{Agenda, Event, Input};
 use crate::checker::Checker;
@@ -63,6 +63,7 @@ pub struct Env {
     pub ambush: Option<(Moment, Event)>,
     /// Who has yet to learn that its connection to whom has lost a message.
     pub breaking: BTreeSet<(Incarnation, Incarnation)>,
+    pub store_calls_hang_until: Duration,
     gradients: u64,
     routes: BTreeMap<RingId, Rc<Routes>>,
 }
@@ -83,6 +84,7 @@ impl Env {
             trace,
             ambush: None,
             breaking: BTreeSet::new(),
+            store_calls_hang_until: Duration::ZERO,
             gradients: 0,
             routes: BTreeMap::new(),
         }
@@ -131,16 +133,19 @@ impl Env {
         members.filter(|&peer| host_of(peer) != host && self.answers(peer, host)).collect()
     }
 
-    /// What heartbeats and redialling would tell `us` about `peer`.
-    pub fn diagnose(&self, peer: Incarnation, us: Incarnation) -> Option<Fault> {
-        let (now, theirs, ours) = (self.now(), host_of(peer), host_of(us));
-        if !self.is_alive(peer) && self.network.connects(ours, theirs, now) {
-            return Some(Fault::Gone);
-        }
-        let pause = Some(self.hosts[theirs].paused.clone()).filter(|pause| pause.contains(&now));
-        let mut silences = self.network.outage(theirs, ours, now).into_iter().chain(pause);
-        let heartbeat_timeout = self.scenario.timing.heartbeat_timeout;
-        silences.any(|silence| now >= silence.start + heartbeat_timeout).then_some(Fault::Silent)
+    /// Whether a dial from `us` to `peer` would be refused.
+    pub fn is_gone(&self, peer: Incarnation, us: Incarnation) -> bool {
+        !self.is_alive(peer) && self.network.connects(host_of(us), host_of(peer), self.now())
+    }
+
+    /// Pings are not sent one by one. They arrive whenever their sender runs and has a path to us.
+    pub fn sample_link(&self, peer: Incarnation, us: Incarnation) -> LinkSample {
+        let (now, theirs) = (self.now(), host_of(peer));
+        let is_heard = self.is_alive(peer)
+            && !self.hosts[theirs].paused.contains(&now)
+            && self.network.outage(theirs, host_of(us), now).is_none();
+        let silent_for = if is_heard { Duration::ZERO } else { Duration::MAX };
+        LinkSample { peer, silent_for, round_trip: Duration::ZERO }
     }
 
     pub fn send(&mut self, from: Incarnation, to: Incarnation, packet: Packet) {

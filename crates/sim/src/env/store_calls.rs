@@ -74,6 +74,7 @@ impl Env {
     fn fail_call(&mut self, caller: Incarnation, failure: Option<Input>) {
         if let Some(failure) = failure {
             let delay = self.rng.up_to(self.scenario.store_timeout);
+            self.store_calls_hang_until = self.store_calls_hang_until.max(self.now() + delay);
             self.agenda.after(delay, Event::Process(caller, failure));
         }
     }

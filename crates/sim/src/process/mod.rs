@@ -115,7 +115,10 @@ impl Process {
             Input::LookedUp(view) => self.ask_member_of(&view, env),
             Input::Computed(id) => self.computed(id, env),
             Input::Order(order) => self.obey(order, env),
-            Input::Tick(due) if due == self.next_tick => self.next_tick = Duration::MAX,
+            Input::Tick(due) if due == self.next_tick => {
+                self.next_tick = Duration::MAX;
+                self.look(env);
+            }
             Input::Tick(_) => return,
             Input::Chores => self.do_chores(env),
         }
@@ -126,7 +129,7 @@ impl Process {
         self.worker.tick(now);
         self.carry_out(env);
 
-        let due = now + self.worker.tick_interval();
+        let due = self.worker.next_look().clamp(now, now + self.worker.tick_interval());
         if due < self.next_tick {
             self.next_tick = due;
             env.agenda.at(due, Event::Process(self.id(), Input::Tick(due)));
@@ -159,11 +162,18 @@ impl Process {
         }
     }
 
+    fn look(&mut self, env: &Env) {
+        if env.now() >= self.worker.next_look() {
+            let sample = |peer: &Peer| env.sample_link(peer.incarnation, self.id());
+            self.worker.look(&Vec::from_iter(self.worker.neighbours().map(sample)), env.now());
+        }
+    }
+
     fn do_chores(&mut self, env: &mut Env) {
         let neighbours = Vec::from_iter(self.worker.neighbours().map(|peer| peer.incarnation));
         for peer in neighbours {
-            if let Some(fault) = env.diagnose(peer, self.id()) {
-                self.worker.suspect(peer, fault, env.now());
+            if env.is_gone(peer, self.id()) {
+                self.worker.suspect(peer, Fault::Gone, env.now());
             }
         }
         self.ask_for_news(env);
@@ -178,6 +188,8 @@ impl Process {
                 Output::Send { to, message } => self.send(to, Packet::Protocol(message), env),
                 Output::Commit(commit) => self.commit(&commit, env),
                 Output::Ring(view) => self.enter(&view, env),
+                Output::Silent(peer) => self.suspect(peer, Fault::Silent, env),
+                Output::Ping | Output::Disconnect(_) => {}
                 Output::ReadStore => self.call_store(Operation::Read, env),
                 Output::SwapStore { version, view } => {
                     let parent = self.worker.view().ring;

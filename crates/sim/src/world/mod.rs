@@ -1,5 +1,6 @@
 //! One run: processes start and die, events are handled in order, and the job is bootstrapped.
 
+mod bound;
 mod nemesis;
 mod recovery;
 

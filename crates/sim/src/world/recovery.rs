@@ -4,9 +4,10 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use ringsum_protocol::{Member, View, Worker};
+use ringsum_protocol::{Member, RingId, View, Worker};
 
 use super::World;
+use super::bound::{Lasting, recovery_bound};
 use crate::agenda::{Event, Input, Order};
 use crate::checker::promise;
 use crate::env::host_of;
@@ -17,25 +18,12 @@ use crate::trace::{Brief, note};
 const INSPECT_EVERY: Duration = Duration::from_millis(100);
 /// Each worker that was away may need a ring of its own, and a step in it.
 const HEALING_BOUND: Duration = Duration::from_secs(20);
-/// On top of twice `heartbeat_timeout`, and `step_timeout` for a hung trainer. It covers the view
-/// change and two slow steps.
-const RECOVERY_BOUND: Duration = Duration::from_secs(5);
 
 pub enum Act {
     Faults,
     Healing(Watch),
-    LastingFault(Watch, Duration),
+    LastingFault(Lasting, Watch, Duration),
     Over,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq)]
-enum Lasting {
-    Death,
-    Hang,
-    PairPartitions,
-    Pause,
-    Split,
-    StoreOutage,
 }
 
 /// Waits for a step that no attempt begun so far can have become.
@@ -43,6 +31,8 @@ enum Lasting {
 pub struct Watch {
     since: Duration,
     step: u64,
+    /// Of the last step before.
+    ring: Option<RingId>,
 }
 
 impl World {
@@ -52,14 +42,15 @@ impl World {
         match self.act {
             Act::Faults if self.faults_are_over() => self.begin_healing(),
             Act::Healing(watch) => self.inspect_healing(watch),
-            Act::LastingFault(watch, bound) => self.inspect_recovery(watch, bound),
+            Act::LastingFault(fault, watch, bound) => self.inspect_recovery(fault, watch, bound),
             Act::Faults | Act::Over => {}
         }
     }
 
     fn watch(&self) -> Watch {
         let step = self.env.checker.last_sum().map_or(0, |(sum, _)| sum.step + 1);
-        Watch { since: self.env.now(), step: step + 1 }
+        let ring = self.env.checker.last_sum().map(|(sum, _)| sum.ring);
+        Watch { since: self.env.now(), step: step + 1, ring }
     }
 
     fn has_stepped(&self, watch: Watch) -> bool {
@@ -113,6 +104,7 @@ impl World {
             self.running(member.worker.incarnation).is_some_and(|process| process.is_untroubled())
         };
         self.env.store.vouches_for(view.ring)
+            && self.env.now() > self.env.store_calls_hang_until
             && view.absent.is_empty()
             && view.members.len() == staff.len()
             && view.members.iter().all(settled)
@@ -189,7 +181,7 @@ impl World {
     fn inflict_lasting_fault(&mut self, staff: &[usize]) {
         use Lasting::{Death, Hang, PairPartitions, Pause, Split, StoreOutage};
         let spare = staff.len() - self.env.scenario.quorum.min_workers;
-        let (rng, timing) = (&mut self.env.rng, self.env.scenario.timing);
+        let rng = &mut self.env.rng;
         let fault = match spare {
             0 => StoreOutage,
             _ => rng.one_of([Death, Hang, PairPartitions, Pause, Split, StoreOutage]),
@@ -198,9 +190,14 @@ impl World {
         let victims = BTreeSet::from_iter(picks.flatten());
         let (one_way, forever) = (rng.percent(40), self.env.now()..Duration::MAX / 2);
         note!(self.env, "A LASTING FAULT: {fault:?} at hosts {victims:?}");
-        let notice = if fault == Hang { timing.step_timeout } else { Duration::ZERO };
-        self.act =
-            Act::LastingFault(self.watch(), notice + timing.heartbeat_timeout * 2 + RECOVERY_BOUND);
+        let neighbours = |host: usize| {
+            let peers = self.processes[&host].worker.neighbours();
+            (host, peers.map(|peer| host_of(peer.incarnation)).collect())
+        };
+        let neighbours = staff.iter().copied().map(neighbours).collect();
+        let bound = recovery_bound(fault, &victims, &neighbours, &self.env.scenario);
+        self.act = Act::LastingFault(fault, self.watch(), bound);
+        self.env.agenda.after(bound, Event::Inspect);
 
         match fault {
             Death => victims.into_iter().for_each(|victim| {
@@ -225,13 +222,19 @@ impl World {
         }
     }
 
-    fn inspect_recovery(&mut self, watch: Watch, bound: Duration) {
+    fn inspect_recovery(&mut self, fault: Lasting, watch: Watch, bound: Duration) {
         let waited = self.env.now() - watch.since;
-        if self.has_stepped(watch) {
+        let ring = self.env.checker.last_sum().map(|(sum, _)| sum.ring);
+        if self.has_stepped(watch) || ring != watch.ring {
             self.env.stats.slowest_recovery = self.env.stats.slowest_recovery.max(waited);
             self.act = Act::Over;
         } else {
-            promise!("recovery", waited <= bound, "no step after a fault\n{}", self.describe());
+            promise!(
+                "recovery",
+                waited < bound,
+                "no step {bound:?} after {fault:?}\n{}",
+                self.describe()
+            );
         }
     }
 

@@ -1,0 +1,69 @@
+//! A watch group: about four members that send one another frequent heartbeats.
+//!
+//! Each heartbeat says whom its sender misses. One member's word is not enough to bypass another,
+//! since the fault may be its own, or the path's. A member's heartbeats cost the same in any ring.
+
+use std::collections::BTreeMap;
+
+use crate::set::MemberSet;
+use crate::view::Incarnation;
+
+const SIZE: usize = 4;
+/// Members that are a quarter of the ring apart often exchange chunks, behind which a heartbeat
+/// would wait. So each quarter's members are shifted by this many ranks against the last's.
+const SHIFT: usize = 5;
+
+#[derive(Clone, Debug)]
+pub struct Group {
+    /// By rank, and without ourselves.
+    others: BTreeMap<usize, Other>,
+}
+
+#[derive(Clone, Debug)]
+struct Other {
+    incarnation: Incarnation,
+    /// Whom its last heartbeat named. `None` until the first, since it may still be dialling.
+    misses: Option<MemberSet>,
+}
+
+impl Group {
+    /// Takes one member from each quarter of the ring, so that few share a machine or a rack.
+    pub fn new(me: usize, members: &[Incarnation]) -> Self {
+        let groups = (members.len() / SIZE).max(1);
+        let group_of = |rank: usize| (rank + rank / groups * SHIFT) % groups;
+        let ranks = (0..members.len()).filter(|&r| r != me && group_of(r) == group_of(me));
+        let other = |rank: usize| (rank, Other { incarnation: members[rank], misses: None });
+        Self { others: ranks.map(other).collect() }
+    }
+
+    pub fn ranks(&self) -> impl Iterator<Item = usize> {
+        self.others.keys().copied()
+    }
+
+    pub fn hear(&mut self, sender: usize, misses: MemberSet) {
+        if let Some(other) = self.others.get_mut(&sender) {
+            other.misses = Some(misses);
+        }
+    }
+
+    /// Whether we expect heartbeats from `peer`.
+    pub fn watches(&self, peer: Incarnation) -> bool {
+        self.others.values().any(|other| other.incarnation == peer && other.misses.is_some())
+    }
+
+    /// Of those that we expect heartbeats from.
+    pub fn ranks_where(&self, matches: impl Fn(Incarnation) -> bool) -> MemberSet {
+        let watched = self.others.iter().filter(|(_, other)| other.misses.is_some());
+        watched.filter(|(_, other)| matches(other.incarnation)).map(|(&rank, _)| rank).collect()
+    }
+
+    /// Those of the `overdue` that all the others miss too, if with us they are half of the group.
+    pub fn confirm(&self, overdue: &MemberSet) -> MemberSet {
+        let witnesses = || self.others.iter().filter(|&(&rank, _)| !overdue.contains(rank));
+        let is_enough = witnesses().count() >= (self.others.len() / 2).max(1);
+        let names =
+            |witness: &Other, rank| witness.misses.as_ref().is_some_and(|m| m.contains(rank));
+        let is_confirmed = |&rank: &usize| witnesses().all(|(_, witness)| names(witness, rank));
+        overdue.iter().filter(|_| is_enough).filter(is_confirmed).collect()
+    }
+}

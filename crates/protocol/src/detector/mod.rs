@@ -1,0 +1,200 @@
+//! The failure detector: decides, from how long each link has been silent, who has failed.
+//!
+//! It gives two kinds of answer. A peer is *silent* after `heartbeat_timeout`, in any ring. In a
+//! ring that may skip workers, it is *overdue* much sooner: when its heartbeats are later than the
+//! recent `jitter` can explain, and the rest of its watch `group` say the same.
+//!
+//! Only time for which this process was running counts, so a pause of ours accuses nobody.
+
+mod group;
+mod jitter;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+pub use self::group::Group;
+use self::jitter::Jitter;
+use crate::set::MemberSet;
+use crate::view::Incarnation;
+
+/// How often the members of a watch group send one another heartbeats.
+const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(50);
+/// All other links are only pinged, this often in each `heartbeat_timeout`.
+const PINGS_PER_TIMEOUT: u32 = 10;
+/// However long the timeout, a peer that is silent for twice this can be named in the log.
+const LONGEST_PING_INTERVAL: Duration = Duration::from_secs(1);
+/// Silence counts in full up to this round trip. Beyond it, the default timeout lasts for four:
+/// two attempts to resend, and the journey.
+const LONG_ROUND_TRIP: Duration = Duration::from_millis(750);
+/// Keeps a bound on recovery, whatever the network does.
+const MOST_STRETCH: f64 = 10.0;
+
+/// What the driver has measured of its open connections to one peer.
+#[derive(Clone, Copy, Debug)]
+pub struct LinkSample {
+    pub peer: Incarnation,
+    /// Since anything last arrived: a ping, a message or a chunk.
+    pub silent_for: Duration,
+    /// The longest that TCP expects. Acknowledgements come late behind a slow link, at once from a
+    /// paused process, and never across a partition. So only a slow link raises this.
+    pub round_trip: Duration,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+struct Silence {
+    lasted: Duration,
+    /// Less than it `lasted`, if round trips are long.
+    counted: Duration,
+}
+
+/// What one look at the links has found.
+#[derive(Debug, Default)]
+pub struct Findings {
+    pub silent: Vec<Incarnation>,
+    pub should_ping: bool,
+    /// This process stood still for so long that it could have been bypassed.
+    pub was_paused: bool,
+}
+
+#[derive(Clone, Debug)]
+pub struct Detector {
+    heartbeat_timeout: Duration,
+    links: BTreeMap<Incarnation, Silence>,
+    /// When each peer was last found to have been silent for a third of the timeout.
+    lapses: BTreeMap<Incarnation, Duration>,
+    /// The same for this process, which stood still.
+    own_lapse: Option<Duration>,
+    group: Option<Group>,
+    jitter: Jitter,
+    looked: Duration,
+    pinged: Duration,
+}
+
+impl Detector {
+    pub fn new(heartbeat_timeout: Duration, now: Duration) -> Self {
+        Self {
+            heartbeat_timeout,
+            links: BTreeMap::new(),
+            lapses: BTreeMap::new(),
+            own_lapse: None,
+            group: None,
+            jitter: Jitter::default(),
+            looked: now,
+            pinged: now,
+        }
+    }
+
+    /// Starts a view. It has a watch group only if it may go on without an overdue member.
+    pub fn enter_view(&mut self, group: Option<Group>, now: Duration) {
+        // Looks will now come more often, and the wait for this one must not pass for a delay.
+        if self.group.is_none() && group.is_some() {
+            self.looked = self.looked.max(now.saturating_sub(HEARTBEAT_INTERVAL));
+        }
+        self.group = group;
+    }
+
+    pub fn group(&self) -> Option<&Group> {
+        self.group.as_ref()
+    }
+
+    pub fn hear_heartbeat(&mut self, sender: usize, overdue: MemberSet) {
+        if let Some(group) = &mut self.group {
+            group.hear(sender, overdue);
+        }
+    }
+
+    pub fn ping_interval(&self) -> Duration {
+        (self.heartbeat_timeout / PINGS_PER_TIMEOUT).min(LONGEST_PING_INTERVAL)
+    }
+
+    fn look_interval(&self) -> Duration {
+        let pings = self.ping_interval();
+        if self.group.is_some() { pings.min(HEARTBEAT_INTERVAL) } else { pings }
+    }
+
+    pub fn next_look(&self) -> Duration {
+        self.looked + self.look_interval()
+    }
+
+    /// `samples` has every peer with an open connection. A dial has a time limit of its own.
+    pub fn look(&mut self, samples: &[LinkSample], now: Duration) -> Findings {
+        let own_delay = now.saturating_sub(self.next_look());
+        let ran_for = now.saturating_sub(self.looked).min(2 * self.look_interval());
+        (self.own_lapse, self.looked) = (self.own_lapse_at(now), now);
+        self.lapses.retain(|_, &mut at| now < at + self.heartbeat_timeout);
+
+        // A peer may have been due to ping when it stopped, and that wait is not part of its pause.
+        let limit = self.heartbeat_timeout + self.ping_interval();
+        let (before, mut silent, mut delay) = (std::mem::take(&mut self.links), vec![], own_delay);
+        for &LinkSample { peer, silent_for, round_trip } in samples {
+            let had_lasted = before.get(&peer).map_or(Duration::ZERO, |silence| silence.lasted);
+            let lasted = silent_for.min(had_lasted + ran_for);
+            if lasted < had_lasted && self.group().is_some_and(|group| group.watches(peer)) {
+                delay = delay.max(had_lasted.saturating_sub(HEARTBEAT_INTERVAL));
+            }
+            let stretch = round_trip.div_duration_f64(LONG_ROUND_TRIP).clamp(1.0, MOST_STRETCH);
+            let counted = lasted.div_f64(stretch);
+            if counted >= self.heartbeat_timeout / 3 {
+                self.lapses.insert(peer, now);
+            }
+            if counted >= limit {
+                silent.push(peer);
+            } else {
+                self.links.insert(peer, Silence { lasted, counted });
+            }
+        }
+        self.jitter.record(delay, now);
+
+        let should_ping = self.next_look() > self.pinged + self.ping_interval();
+        if should_ping {
+            self.pinged = now;
+        }
+        Findings { silent, should_ping, was_paused: own_delay >= jitter::LEAST_TIMEOUT }
+    }
+
+    /// Start-up is no guide to what jitter steps will bring, so nobody is overdue until after it.
+    pub fn note_commit(&mut self) {
+        self.jitter.start_warming_up(self.looked);
+    }
+
+    /// The members of our watch group whose heartbeats we miss. A view change makes every member
+    /// dial and gossip at once, which past jitter does not show, so they then get twice as long.
+    pub fn overdue(&self, is_changing_view: bool) -> MemberSet {
+        let (Some(group), Some(timeout)) = (&self.group, self.jitter.timeout(self.looked)) else {
+            return MemberSet::default();
+        };
+        let timeout = if is_changing_view { 2 * timeout } else { timeout };
+        group.ranks_where(|peer| self.links.get(&peer).is_some_and(|link| link.counted >= timeout))
+    }
+
+    /// The peers that have been quiet for longer than any pause between pings.
+    pub fn quiet(&self) -> impl Iterator<Item = Incarnation> {
+        self.silent_for(2 * LONGEST_PING_INTERVAL)
+    }
+
+    /// The peers that have missed a ping.
+    pub fn lagging(&self) -> impl Iterator<Item = Incarnation> {
+        self.silent_for(2 * self.ping_interval())
+    }
+
+    fn silent_for(&self, least: Duration) -> impl Iterator<Item = Incarnation> {
+        self.links.iter().filter(move |(_, link)| link.counted >= least).map(|(&peer, _)| peer)
+    }
+
+    /// Whether it is we who were lately out of touch: paused, or cut off from most `neighbours`.
+    pub fn has_lapsed(&self, neighbours: impl Iterator<Item = Incarnation>, now: Duration) -> bool {
+        let (lost, kept): (Vec<_>, Vec<_>) = neighbours.partition(|p| self.lapses.contains_key(p));
+        self.own_lapse_at(now).is_some() || lost.len() > kept.len().max(1)
+    }
+
+    /// A process that has just woken may handle messages before it next looks at its links.
+    fn own_lapse_at(&self, now: Duration) -> Option<Duration> {
+        if now >= self.next_look() + self.heartbeat_timeout / 3 {
+            return Some(now);
+        }
+        self.own_lapse.filter(|&at| now < at + self.heartbeat_timeout)
+    }
+}
+
+#[cfg(test)]
+mod tests;

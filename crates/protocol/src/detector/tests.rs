@@ -1,0 +1,171 @@
+use super::*;
+
+const TIMEOUT: Duration = Duration::from_secs(3);
+const MEMBERS: [Incarnation; 4] = [Incarnation(0), Incarnation(1), Incarnation(2), Incarnation(3)];
+
+fn ms(milliseconds: u64) -> Duration {
+    Duration::from_millis(milliseconds)
+}
+
+/// The detector of member 0, which has heard its peers for a while.
+struct Watcher {
+    detector: Detector,
+    now: Duration,
+    heard: [Duration; 4],
+    round_trip: Duration,
+}
+
+impl Watcher {
+    fn new(group: Option<Group>) -> Self {
+        let (now, heard, round_trip) = Default::default();
+        let mut watcher = Self { detector: Detector::new(TIMEOUT, now), now, heard, round_trip };
+        watcher.detector.enter_view(group, now);
+        (1..4).for_each(|rank| watcher.detector.hear_heartbeat(rank, MemberSet::default()));
+        watcher.detector.note_commit();
+        watcher.run(ms(5_000), &[]);
+        watcher
+    }
+
+    fn in_group() -> Self {
+        Self::new(Some(Group::new(0, &MEMBERS)))
+    }
+
+    fn look(&mut self, missing: &[usize]) -> Findings {
+        self.now = self.now.max(self.detector.next_look());
+        (1..4).filter(|rank| !missing.contains(rank)).for_each(|rank| self.heard[rank] = self.now);
+        let samples = [1, 2, 3].map(|rank| LinkSample {
+            peer: MEMBERS[rank],
+            silent_for: self.now - self.heard[rank],
+            round_trip: self.round_trip,
+        });
+        self.detector.look(&samples, self.now)
+    }
+
+    fn run(&mut self, duration: Duration, missing: &[usize]) {
+        let end = self.now + duration;
+        while self.now < end {
+            self.look(missing);
+        }
+    }
+
+    fn time_until_silent(&mut self) -> Duration {
+        let began = self.now;
+        while self.look(&[1]).silent.is_empty() {}
+        self.now - began
+    }
+
+    fn time_until_overdue(&mut self) -> Duration {
+        let began = self.now;
+        while !self.detector.overdue(false).contains(1) {
+            assert!(self.look(&[1]).silent.is_empty(), "it was never overdue");
+        }
+        self.now - began
+    }
+
+    fn confirmed(&self) -> Vec<usize> {
+        self.detector.group().unwrap().confirm(&self.detector.overdue(false)).iter().collect()
+    }
+}
+
+#[test]
+fn a_peer_is_silent_after_the_timeout_and_one_ping_in_any_ring() {
+    assert_eq!(Watcher::new(None).time_until_silent(), ms(3_300));
+    assert_eq!(Watcher::in_group().time_until_silent(), ms(3_300));
+}
+
+#[test]
+fn only_long_round_trips_excuse_silence_and_never_all_of_it() {
+    let detection = |round_trip_ms| {
+        Watcher { round_trip: ms(round_trip_ms), ..Watcher::new(None) }.time_until_silent()
+    };
+    assert_eq!([750, 1_500, 600_000].map(detection), [3_300, 6_600, 33_000].map(ms));
+}
+
+#[test]
+fn a_pause_of_our_own_accuses_nobody_and_is_owned_up_to() {
+    let mut watcher = Watcher::in_group();
+    let has_lapsed = |w: &Watcher| w.detector.has_lapsed(MEMBERS[1..].iter().copied(), w.now);
+    assert!(!has_lapsed(&watcher));
+
+    watcher.now += ms(7_000);
+    assert!(has_lapsed(&watcher), "even before its next look");
+    let findings = watcher.look(&[1, 2, 3]);
+    assert!(findings.was_paused && findings.silent.is_empty() && has_lapsed(&watcher));
+    assert_eq!(watcher.detector.overdue(false).len(), 0);
+
+    watcher.run(TIMEOUT, &[]);
+    assert!(!has_lapsed(&watcher));
+}
+
+#[test]
+fn losing_most_neighbours_is_a_lapse_of_ours_and_losing_one_is_not() {
+    for (missing, expected) in [(&[1][..], false), (&[1, 2], true)] {
+        let mut watcher = Watcher::new(None);
+        watcher.run(ms(1_500), missing);
+        watcher.look(&[]);
+        let neighbours = MEMBERS[1..].iter().copied();
+        assert_eq!(watcher.detector.has_lapsed(neighbours, watcher.now), expected);
+    }
+}
+
+#[test]
+fn the_timeout_grows_with_repeated_delays_and_shrinks_once_they_end() {
+    let timeout_after = |delays: usize, calm: Duration| {
+        let mut watcher = Watcher::in_group();
+        for _ in 0..delays {
+            watcher.run(ms(200), &[2]);
+            watcher.run(ms(1_000), &[]);
+        }
+        watcher.run(calm, &[]);
+        watcher.time_until_overdue()
+    };
+    assert_eq!([0, 1, 2].map(|delays| timeout_after(delays, ms(0))), [250, 250, 900].map(ms));
+    assert_eq!(timeout_after(2, ms(61_000)), ms(250));
+}
+
+#[test]
+fn a_member_whose_own_timers_run_late_gives_the_others_longer() {
+    let mut watcher = Watcher::in_group();
+    for _ in 0..2 {
+        watcher.now = watcher.detector.next_look() + ms(200);
+        watcher.look(&[]);
+    }
+    assert_eq!(watcher.time_until_overdue(), ms(1_200));
+}
+
+#[test]
+fn a_member_is_bypassed_only_once_the_rest_of_its_group_miss_it() {
+    let mut watcher = Watcher::in_group();
+    watcher.time_until_overdue();
+    watcher.detector.hear_heartbeat(2, MemberSet::from_iter([1]));
+    assert_eq!(watcher.confirmed(), []);
+    watcher.detector.hear_heartbeat(3, MemberSet::from_iter([1]));
+    assert_eq!(watcher.confirmed(), [1]);
+}
+
+#[test]
+fn a_member_that_hears_nobody_bypasses_nobody() {
+    let mut watcher = Watcher::in_group();
+    watcher.run(ms(1_000), &[1, 2, 3]);
+    assert_eq!((watcher.detector.overdue(false).len(), watcher.confirmed()), (3, vec![]));
+}
+
+#[test]
+fn a_member_that_has_yet_to_enter_the_view_is_not_overdue() {
+    let mut watcher = Watcher::in_group();
+    watcher.detector.enter_view(Some(Group::new(0, &MEMBERS)), watcher.now);
+    watcher.run(ms(1_000), &[1]);
+    assert_eq!(watcher.detector.overdue(false).len(), 0);
+}
+
+#[test]
+fn groups_are_small_and_mutual_in_a_ring_of_any_size() {
+    for size in (4..80).chain([256, 1_000]) {
+        let members = Vec::from_iter((0..size as u64).map(Incarnation));
+        let groups = Vec::from_iter((0..size).map(|rank| Group::new(rank, &members)));
+        for (rank, group) in groups.iter().enumerate() {
+            assert!((3..=6).contains(&group.ranks().count()), "rank {rank} of {size}");
+            assert!(group.ranks().all(|other| groups[other].ranks().any(|r| r == rank)));
+        }
+    }
+}

@@ -1,0 +1,93 @@
+//! A worker's use of its failure detector: looking at links, sending heartbeats, and bypassing a
+//! member that is overdue.
+
+use std::time::Duration;
+
+use super::{Output, Phase, Worker};
+use crate::detector::{Group, LinkSample};
+use crate::message::Body;
+use crate::set::MemberSet;
+use crate::view::View;
+
+impl Worker {
+    /// When the driver must next call [`look`](Self::look).
+    pub fn next_look(&self) -> Duration {
+        self.detector.next_look()
+    }
+
+    /// Takes a sample for each peer that the driver has an open connection to.
+    pub fn look(&mut self, samples: &[LinkSample], now: Duration) {
+        let findings = self.detector.look(samples, now);
+        if findings.was_paused {
+            self.backoff.note_pause(now);
+        }
+        if findings.should_ping {
+            self.outputs.push_back(Output::Ping);
+        }
+        self.outputs.extend(findings.silent.into_iter().map(Output::Silent));
+        // This only names them, in case a slow round wonders why.
+        if let Some(lateness) = &mut self.lateness {
+            let quiet = self.detector.quiet();
+            lateness.own.silent = quiet.filter_map(|peer| self.view.rank_of(peer)).collect();
+        }
+        self.send_heartbeats();
+
+        if self.is_stopped() {
+            self.bypass_the_overdue(now);
+        } else if self.confirmed_overdue().len() > 0 {
+            // Stopping for a mere pause while the store is down would stall us until it is back.
+            self.check_store_is_up(now);
+        }
+    }
+
+    fn send_heartbeats(&mut self) {
+        let Some(group) = self.detector.group() else { return };
+        let dead = self.dead();
+        let overdue = self.detector.overdue(self.is_stopped());
+        for rank in Vec::from_iter(group.ranks().filter(|&rank| !dead.contains(rank))) {
+            self.send(rank, Body::Heartbeat { overdue: overdue.clone() });
+        }
+    }
+
+    fn confirmed_overdue(&self) -> MemberSet {
+        let overdue = self.detector.overdue(self.is_stopped());
+        self.detector.group().map(|group| group.confirm(&overdue)).unwrap_or_default()
+    }
+
+    /// Stops the ring. A member that reports after all stays, and has cost it only a retry.
+    pub(super) fn bypass_the_overdue(&mut self, now: Duration) {
+        let overdue = self.confirmed_overdue();
+        if overdue.len() > 0
+            && let Some(change) = self.stop(now)
+        {
+            change.gossip.has_news |= change.reports.overdue.merge(&overdue);
+        }
+    }
+
+    /// Tells the ring if we know that we were out of touch, so that no neighbour goes in our place.
+    pub(super) fn report_lapse(&mut self, now: Duration) {
+        let has_lapsed = self.detector.has_lapsed(self.neighbours().map(|p| p.incarnation), now);
+        if let (true, Phase::Stopped(change)) = (has_lapsed, &mut self.phase) {
+            change.gossip.has_news |= change.reports.lapsed.insert(self.rank);
+        }
+    }
+
+    /// After a partition has healed, TCP may take seconds to try a link again, and that silence
+    /// would be held against a healthy member. So a link that outlived an eviction is dialled anew.
+    pub(super) fn drop_lagging_links(&mut self, last: Option<&View>) {
+        let was_away = |&peer: &_| last.is_none_or(|last| last.rank_of(peer).is_none());
+        self.outputs.extend(self.detector.lagging().filter(was_away).map(Output::Disconnect));
+    }
+
+    /// No ring skips workers yet.
+    fn may_skip(&self) -> bool {
+        false
+    }
+
+    pub(super) fn join_watch_group(&mut self, now: Duration) {
+        let members = Vec::from_iter(self.view.members.iter().map(|m| m.worker.incarnation));
+        let group = self.may_skip().then(|| Group::new(self.rank, &members));
+        self.meet(Vec::from_iter(group.iter().flat_map(Group::ranks)));
+        self.detector.enter_view(group, now);
+    }
+}

@@ -190,7 +190,8 @@ def test_after_a_cut_the_majority_goes_on_and_the_rest_return_with_their_residua
 @needs_root
 @pytest.mark.parametrize("fault", ["three-way-split", "split-from-store"])
 def test_where_no_side_may_go_on_the_job_resumes_after_the_heal(fault: str, tmp_path: Path) -> None:
-    survive(replace(LAB, store=StoreKind.ETCD), [fault], tmp_path)
+    (heal,) = survive(replace(LAB, store=StoreKind.ETCD), [fault], tmp_path).recoveries
+    assert heal.removed <= heal.victims
 
 
 @needs_root

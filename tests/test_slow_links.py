@@ -27,11 +27,10 @@ JOB = RecordedJob(
     values=1_500_000,
     compute=0,
     bad_input=0,
-    heartbeat_timeout=60,
     step_timeout=600,
 )
 # At a tenth of the rate, its steps hold pings up for longer than the default heartbeat_timeout.
-CROWDED_JOB = replace(JOB, workers=16, values=8_000_000, heartbeat_timeout=3)
+CROWDED_JOB = replace(JOB, workers=16, values=8_000_000)
 
 
 class Stage(Scene):
@@ -55,6 +54,12 @@ class Stage(Scene):
         return (sent() - before) / (self.step - step)
 
 
+@pytest.fixture(params=[JOB.heartbeat_timeout, 60], ids=["default timeout", "long timeout"])
+def job(request: pytest.FixtureRequest) -> RecordedJob:
+    """With a long timeout, only the probe can be what evicts a worker."""
+    return replace(JOB, heartbeat_timeout=request.param)
+
+
 @pytest.fixture
 def running(tmp_path: Path, monkeypatch: pytest.MonkeyPatch):
     @contextmanager
@@ -74,8 +79,10 @@ def running(tmp_path: Path, monkeypatch: pytest.MonkeyPatch):
 
 
 @pytest.mark.parametrize("schedule", ["flat", "nested", "direct"])
-def test_a_slow_worker_is_evicted_once_and_returns_with_its_residual(running, schedule) -> None:
-    with running(replace(JOB, schedule=schedule)) as stage:
+def test_a_slow_worker_is_evicted_once_and_returns_with_its_residual(
+    running, job, schedule
+) -> None:
+    with running(replace(job, schedule=schedule)) as stage:
         stage.fleet.network.set_rate("w2", RATE / 10)
         assert blames(stage.status(lambda s: s.ring.absent)) == {Cause.LINK: ["w2"]}
         stage.until_steps(20)
@@ -88,8 +95,10 @@ def test_a_slow_worker_is_evicted_once_and_returns_with_its_residual(running, sc
         assert stage.status().ring.number == 3
 
 
-def test_a_link_that_is_slow_one_way_is_found_and_kept_out_though_replay_keeps_up(running) -> None:
-    with running(JOB) as stage:
+def test_a_link_that_is_slow_one_way_is_found_and_kept_out_though_replay_keeps_up(
+    running, job
+) -> None:
+    with running(job) as stage:
         with stage.fleet.workers["w4"].on_its_host():
             subprocess.run(["tc", *shaping.host_shaper("eth0", RATE / 10).split()], check=True)
         assert blames(stage.status(lambda s: s.ring.absent)) == {Cause.LINK: ["w4"]}
@@ -100,8 +109,8 @@ def test_a_link_that_is_slow_one_way_is_found_and_kept_out_though_replay_keeps_u
         stage.until_whole()
 
 
-def test_a_slow_worker_that_must_stay_sends_half_as_much_until_it_is_healthy(running) -> None:
-    with running(replace(JOB, min_workers=JOB.workers)) as stage:
+def test_a_slow_worker_that_must_stay_sends_half_as_much_until_it_is_healthy(running, job) -> None:
+    with running(replace(job, min_workers=job.workers)) as stage:
         healthy = stage.bytes_a_step("w2")
         stage.fleet.network.set_rate("w2", RATE / 10)
         kept = stage.status(lambda s: s.finding(Cause.LINK))
@@ -113,9 +122,9 @@ def test_a_slow_worker_that_must_stay_sends_half_as_much_until_it_is_healthy(run
         assert stage.status(lambda s: not s.finding(Cause.LINK)).ring.number == 3
 
 
-def test_a_slow_uplink_is_blamed_on_no_worker(running) -> None:
+def test_a_slow_uplink_is_blamed_on_no_worker(running, job) -> None:
     racks = Topology(RATE, rack_size=4, oversubscription=32)
-    with running(replace(JOB, workers=8, topology=racks)) as stage:
+    with running(replace(job, workers=8, topology=racks)) as stage:
         stage.until(lambda: "held a step up, but" in stage.logged(), "a probe to acquit someone")
         stage.until_steps()
         status = stage.status(lambda s: s.findings)
@@ -153,8 +162,8 @@ def test_a_worker_that_is_paused_behind_a_slow_link_is_still_evicted(running) ->
         stage.until_whole()
 
 
-def test_a_worker_that_is_starved_of_its_processor_is_not_blamed_for_its_link(running) -> None:
-    with running(JOB) as stage:
+def test_a_worker_that_is_starved_of_its_processor_is_not_blamed_for_its_link(running, job) -> None:
+    with running(job) as stage:
         starved, last_step = stage.fleet.workers["w2"], stage.step + 10
         while stage.step < last_step:
             starved.pause()

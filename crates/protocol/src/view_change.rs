@@ -32,6 +32,7 @@ pub struct ViewChange {
     /// When we stop waiting for the members that nobody has heard from, or suspected.
     deadline: Duration,
     complete_since: Option<Duration>,
+    suspected_since: Option<Duration>,
     /// The suspects that have reported after all.
     returned: MemberSet,
     /// A partition is healing, and those that it cut off have until then to be heard again.
@@ -54,6 +55,7 @@ impl ViewChange {
             members,
             deadline: now + heartbeat_timeout,
             complete_since: None,
+            suspected_since: None,
             returned: MemberSet::default(),
             heals_until: now,
             spreads_until: None,
@@ -65,23 +67,30 @@ impl ViewChange {
 
     /// Notes the time at which the reports became as full as they are likely to get.
     pub fn observe(&mut self, view: &View, now: Duration, heartbeat_timeout: Duration) {
-        // Whoever went silent with the suspects has already had its `heartbeat_timeout`.
         if self.reports.suspicions.standing().next().is_some() {
+            // Whoever went silent with the suspects has already had its `heartbeat_timeout`.
             self.deadline = self.deadline.min(now + heartbeat_timeout / 4);
-        }
-        // Links come back one by one, and the first `min_workers` must not leave the rest behind.
-        let (reporters, suspicions) =
-            (self.reports.reporters(), self.reports.suspicions.standing());
-        let returned = suspicions.map(|s| s.suspect).filter(|&rank| reporters.contains(rank));
-        let is_late = self.complete_since.is_some_and(|at| now >= at + HEAD_START);
-        if self.returned.merge(&returned.collect()) && is_late && now >= self.heals_until {
-            self.heals_until = now + heartbeat_timeout;
+            self.notice_healing(now, heartbeat_timeout);
         }
         if now >= self.deadline || self.may_bypass(&self.reports.missing(self.members), view) {
             self.complete_since.get_or_insert(now);
         }
         if !self.reports.acks.is_empty() {
             self.spreads_until.get_or_insert(now + 5 * self.probe_interval());
+        }
+    }
+
+    /// A suspect that reports later than gossip can explain has been cut off, and is back. Links
+    /// come back one by one, and the first `min_workers` to meet must not leave the rest behind.
+    fn notice_healing(&mut self, now: Duration, heartbeat_timeout: Duration) {
+        let gossip = HEAD_START + self.probe_interval();
+        let is_late = now >= *self.suspected_since.get_or_insert(now) + gossip;
+        let (reporters, suspicions) =
+            (self.reports.reporters(), self.reports.suspicions.standing());
+        let returned = suspicions.map(|s| s.suspect).filter(|&rank| reporters.contains(rank));
+        let has_returned = self.returned.merge(&returned.collect());
+        if has_returned && is_late && now >= self.heals_until {
+            self.heals_until = now + heartbeat_timeout;
         }
     }
 

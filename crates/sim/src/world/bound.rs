@@ -23,6 +23,7 @@ pub enum Lasting {
     PairPartitions,
     Pause,
     Split,
+    OneWaySplit,
     StoreOutage,
 }
 
@@ -54,6 +55,10 @@ pub fn recovery_bound(
         Lasting::Hang => step + scenario.compute + timing.step_timeout + view_change + step,
         Lasting::Pause => silence + if_stranded(timeout / 4) + view_change + step,
         Lasting::Split => silence + if_stranded(timeout / 4) + writers_in_vain + view_change + step,
+        // Members that cannot hear may report late, which looks like a partition that is healing.
+        Lasting::OneWaySplit => {
+            recovery_bound(Lasting::Split, victims, neighbours, scenario) + timeout
+        }
         // Each pair is a fault of its own, and so is the first return of a worker to its partition.
         Lasting::PairPartitions => (silence + view_change + step) * (victims.len() as u32 + 1),
     }

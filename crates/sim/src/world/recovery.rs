@@ -179,12 +179,12 @@ impl World {
     }
 
     fn inflict_lasting_fault(&mut self, staff: &[usize]) {
-        use Lasting::{Death, Hang, PairPartitions, Pause, Split, StoreOutage};
+        use Lasting::{Death, Hang, OneWaySplit, PairPartitions, Pause, Split, StoreOutage};
         let spare = staff.len() - self.env.scenario.quorum.min_workers;
         let rng = &mut self.env.rng;
         let fault = match spare {
             0 => StoreOutage,
-            _ => rng.one_of([Death, Hang, PairPartitions, Pause, Split, StoreOutage]),
+            _ => rng.one_of([Death, Hang, OneWaySplit, PairPartitions, Pause, Split, StoreOutage]),
         };
         let picks = (0..rng.within(1..=spare.max(1))).map(|_| rng.pick(staff));
         let victims = BTreeSet::from_iter(picks.flatten());
@@ -212,7 +212,7 @@ impl World {
                 self.partition_pair(victim, other, forever.clone(), one_way);
             }),
             Pause => victims.into_iter().for_each(|v| self.env.hosts[v].paused = forever.clone()),
-            Split => self.isolate(victims, forever, one_way),
+            Split | OneWaySplit => self.isolate(victims, forever, fault == OneWaySplit),
             StoreOutage => {
                 self.env.store.down_until = forever.end;
                 // Not even a worker that asks for admission may stop the ring now.

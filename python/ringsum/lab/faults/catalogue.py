@@ -113,7 +113,7 @@ def pause_briefly(scene: Scene) -> None:
 
 
 def pause_with_store(scene: Scene) -> None:
-    """They share a machine. The worker is the first in the ring, which wins ties, and wakes first."""
+    """They share a machine. The worker wakes first, and its rank would win it any tie."""
     (name,) = scene.pick(among=["w0"])
     frozen = [scene.fleet.workers[name], *scene.fleet.store.members.values()]
     for process in frozen:

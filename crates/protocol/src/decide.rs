@@ -223,18 +223,22 @@ impl Decision<'_> {
     }
 
     /// Of two live members that cannot reach each other, one must go: first one that was lately out
-    /// of touch or has just been admitted, then whoever is at the end of most partitions. Ties all
-    /// break the same way, so that one side of a partition stays whole. The writer stays, or the
-    /// new ring might have no member that can ever hear of it.
+    /// of touch or has just been admitted, then one that may be deaf, then whoever is at the end of
+    /// most partitions. Ties all break the same way, so that one side of a partition stays whole.
+    /// The writer stays, or the new ring might have no member that can ever hear of it.
     fn one_end_of_each(&self, partitions: &[[usize; 2]], end: Position) -> BTreeSet<usize> {
         let is_new = |rank| self.view.version_at(rank, end).counted != end.last_sum;
         let is_unproven = |rank| self.reports.lapsed.contains(rank) || is_new(rank);
+        let may_be_deaf = |rank| !self.reports.hearing.contains(rank);
         let (mut chosen, mut open) = (BTreeSet::new(), partitions.to_vec());
         loop {
             let mut counts = vec![0; self.view.members.len()];
             open.iter().flatten().for_each(|&rank| counts[rank] += 1);
             let ends = open.iter().flatten().copied().filter(|&rank| rank != self.writer);
-            let Some(worst) = ends.max_by_key(|&r| (is_unproven(r), counts[r], r)) else { break };
+            let Some(worst) = ends.max_by_key(|&r| (is_unproven(r), may_be_deaf(r), counts[r], r))
+            else {
+                break;
+            };
             chosen.insert(worst);
             open.retain(|ends| !ends.contains(&worst));
         }

@@ -50,6 +50,8 @@ pub struct Reports {
     pub overdue: MemberSet,
     /// Members that know that they were lately paused, or cut off from most of their neighbours.
     pub lapsed: MemberSet,
+    /// Members at a partition that have seen its other end's report. One that is deaf never does.
+    pub hearing: MemberSet,
     /// Members whose processes are gone. Who found that out does not matter, and would be news.
     pub gone: MemberSet,
     /// Members that ask to be evicted.
@@ -78,7 +80,7 @@ impl Reports {
 
         let mut grew = self.proposers.merge(&other.proposers) | self.gone.merge(&other.gone);
         grew |= self.overdue.merge(&other.overdue) | self.lapsed.merge(&other.lapsed);
-        grew |= self.suspicions.merge(&other.suspicions);
+        grew |= self.hearing.merge(&other.hearing) | self.suspicions.merge(&other.suspicions);
         for (&report, members) in &other.reports {
             grew |= self.reports.entry(report).or_default().merge(members);
         }
@@ -94,7 +96,7 @@ impl Reports {
 
     /// Whether it names only ranks in a ring of this size.
     pub fn fits(&self, members: usize) -> bool {
-        let marks = [&self.proposers, &self.gone, &self.overdue, &self.lapsed];
+        let marks = [&self.proposers, &self.gone, &self.overdue, &self.lapsed, &self.hearing];
         let mut sets = self.reports.values().chain(self.acks.values()).chain(marks);
         let mut ranks = self.excused.keys().chain(self.norms.keys());
         sets.all(|set| set.fits(members))

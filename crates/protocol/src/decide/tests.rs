@@ -155,6 +155,14 @@ fn at_a_partition_the_member_that_knows_it_was_out_of_touch_goes() {
 }
 
 #[test]
+fn deaf_members_go_though_they_outnumber_the_one_that_they_suspect() {
+    let ring = Stopped::new(4, 2).reporting(&[READY; 4]);
+    let mut ring = ring.suspecting(2, 1, Fault::Silent).suspecting(3, 1, Fault::Silent);
+    ring.reports.hearing.insert(1);
+    assert_eq!(names(&ring.next()), "ab");
+}
+
+#[test]
 fn at_a_partition_a_member_that_has_just_been_admitted_goes() {
     let ring =
         Stopped::new(4, 2).reporting(&[Progress::Sent; 4]).admitting(candidate("b2", 9, &[]));

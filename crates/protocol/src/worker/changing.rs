@@ -180,6 +180,9 @@ impl Worker {
         let reporters = reports.reporters();
         let ours = reports.suspicions.standing().filter(|s| s.observer == self.rank);
         self.neighbours.extend(ours.map(|s| s.suspect).filter(|&rank| reporters.contains(rank)));
+        if reports.partitions(|rank| reporters.contains(rank)).flatten().any(|r| r == self.rank) {
+            change.gossip.has_news |= reports.hearing.insert(self.rank);
+        }
         change.observe(&self.view, now, self.timing.heartbeat_timeout);
 
         let active = !change.is_winding_down() && !change.is_spreading(now);

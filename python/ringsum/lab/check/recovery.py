@@ -99,4 +99,4 @@ def _bound(begin: Entry, struck: Entry, commits: list[float]) -> float | None:
     healthy = [time for time in commits if time <= begin["time"]][-_HEALTHY_STEPS - 1 :]
     step_s = max((b - a for a, b in itertools.pairwise(healthy)), default=0.0)
     lasted_s = struck["time"] - struck["since"] if begin.get("lasts") else 0.0
-    return lasted_s + begin["within"] + step_s
+    return float(lasted_s + begin["within"] + step_s)

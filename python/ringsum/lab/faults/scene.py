@@ -35,6 +35,8 @@ class RecordedJob:
     schedule: str = "auto"
     values: int = 100_000
     compute: float = 0.02
+    backward: float = 0.0
+    """If set, `compute` is an exact forward pass, and tensors are handed in over these seconds."""
     bad_input: float = 0.02
     light: bool = False
     """Spends next to no time on the record, which then cannot show conservation."""
@@ -65,7 +67,7 @@ class Scene:
 
         command = [sys.executable, "-m", workload.__name__, str(folder), "--progress"]
         command += [f"--values={job.values}", f"--compute={job.compute}"]
-        command += [f"--loaders={job.loaders}"]
+        command += [f"--backward={job.backward}", f"--loaders={job.loaders}"]
         command += [f"--bad-input={job.bad_input}", *(["--light"] if job.light else [])]
         env = {
             "RINGSUM_SCHEDULE": job.schedule,

@@ -31,6 +31,7 @@ from ringsum.step import Array
 _TICKETS, _TICKET_LIMIT = 4, 4096
 _SAMPLES_PER_TENSOR = 4
 _WIDTH = 250
+_LAYERS = 8
 # Every block of 256 values is still looked at.
 _LIGHT_STRIDE = 251
 
@@ -61,7 +62,7 @@ class Trainer:
         self.options, self.name = options, name
         self.random = np.random.default_rng()
         self.model = Model()
-        shapes = _shapes(int(options.values))
+        shapes = _shapes(int(options.values), _LAYERS if options.backward else 1)
         self.gradients = Gradients(shapes, int(self.random.integers(1 << 32)))
         self.gradients.refresh()
         self.samples = {
@@ -100,6 +101,11 @@ class Trainer:
             time.sleep(0.02)
         if self.is_ordered(Order.LEAVE):
             self.leave()
+        elif self.options.backward:
+            self.catch_up()
+            if not self.done:
+                time.sleep(self.options.compute)
+                self.submit()
         # The other half of the time, a worker that is behind submits a gradient that is stale.
         elif self.random.random() < 0.5 or not self.ring.behind:
             time.sleep(self.options.compute * self.random.uniform(0.5, 1.5))
@@ -142,11 +148,21 @@ class Trainer:
             return self.observe()
 
     def call(self, tensors: Mapping[str, Array]) -> ringsum.Step:
+        if self.options.backward:
+            return self.backward_pass(tensors)
         if self.random.random() < 0.5:
             return self.ring.allreduce(tensors)
         pending = self.ring.begin()
         for key in self.random.permutation(list(tensors)).tolist():
             pending.add(key, tensors[key])
+        return pending.finish()
+
+    def backward_pass(self, tensors: Mapping[str, Array]) -> ringsum.Step:
+        pending = self.ring.begin()
+        seconds_a_value = self.options.backward / sum(t.size for t in tensors.values())
+        for key, tensor in reversed(list(tensors.items())):
+            time.sleep(seconds_a_value * tensor.size)
+            pending.add(key, tensor)
         return pending.finish()
 
     def catch_up(self) -> None:
@@ -225,14 +241,15 @@ def _tell_lab(line: str) -> None:
     os.write(sys.stdout.fileno(), f"{line}\n".encode())
 
 
-def _shapes(values: int) -> Shapes:
-    rows = max(1, values // (4 * _WIDTH))
-    return {
+def _shapes(values: int, layers: int) -> Shapes:
+    rows = max(1, values // (4 * _WIDTH * layers))
+    layer = {
         "first": (2 * rows, _WIDTH),
         "second": (_WIDTH, rows),
         SPARSE_TENSOR: (rows, _WIDTH),
         "bias": (_WIDTH,),
     }
+    return layer | {f"{key}.{n}": shape for n in range(1, layers) for key, shape in layer.items()}
 
 
 def _digest(tensors: Mapping[str, Array], prefix: str = "", stride: int = 1) -> str:
@@ -252,6 +269,7 @@ def main() -> None:
     add("--steps", type=int, default=math.inf, help="the job ends after this many")
     add("--seconds", type=float, default=math.inf, help="the job ends after this long")
     add("--compute", type=float, default=0.0, help="mean seconds of sleep before each step")
+    add("--backward", type=float, default=0.0, help="seconds over which to hand tensors in")
     add("--bad-input", type=float, default=0.02, help="the share of steps that someone spoils")
     add("--loaders", type=int, default=0, help="children to fork, as a data loader does")
     add("--light", action="store_true", help="for timing: thin digests, and no residuals")

@@ -1,8 +1,10 @@
 """What tests of every kind need."""
 
 import os
+import sys
 import time
 from collections.abc import Callable
+from types import FrameType
 from typing import TypeVar
 
 import pytest
@@ -10,6 +12,38 @@ import pytest
 T = TypeVar("T")
 
 needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="network namespaces need root")
+
+
+class Interrupt(BaseException):
+    """As a signal handler might raise."""
+
+
+class Interruption:
+    """Raises at one of the points in a block where Python runs signal handlers: the start of a
+    function, and the return of a native one. Points are numbered from 0."""
+
+    def __init__(self, point: int) -> None:
+        self.points_left = point
+        self.has_struck = self.came_out = False
+
+    def __enter__(self) -> "Interruption":
+        self._is_armed = False
+        sys.setprofile(self._on_event)
+        self._is_armed = True
+        return self
+
+    def __exit__(self, kind: object, *_: object) -> bool:
+        sys.setprofile(None)
+        # One that strikes inside a finalizer is lost.
+        self.came_out = kind is Interrupt
+        return self.came_out
+
+    def _on_event(self, frame: FrameType, event: str, _: object) -> None:
+        if event in ("call", "c_return") and self._is_armed and frame.f_globals is not globals():
+            self.points_left -= 1
+            if self.points_left < 0:
+                self.has_struck = True
+                raise Interrupt
 
 
 def until(condition: Callable[[], T]) -> T:

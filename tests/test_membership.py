@@ -8,7 +8,7 @@ import numpy as np
 import pytest
 import ringsum
 from support import until
-from threaded_job import SHAPES, Job, bits_of, crash, gradient, total
+from threaded_job import SHAPES, Job, bits_of, crash, gradient, norm_of, total
 
 
 def rejoin(job: Job, name: str, **settings: object) -> ringsum.Ring:
@@ -88,29 +88,72 @@ def test_the_residual_of_a_worker_that_never_returns_is_written_off(job: Job) ->
     assert not total([restarted.residuals()]).any()
 
 
-def test_a_job_whose_workers_all_restart_goes_on_with_its_residuals(job: Job) -> None:
+@pytest.mark.parametrize("store", ["kept", "empty"])
+def test_a_job_that_is_run_again_starts_afresh_and_writes_off_the_last_runs_residuals(
+    job: Job, store: str, caplog: pytest.LogCaptureFixture
+) -> None:
     rings = job.found(3, min_workers=3)
     for _ in range(2):
         job.step(rings)
-    residuals = [bits_of(ring.residuals()) for ring in rings]
+    lost = [(ring.name, pytest.approx(norm_of(ring), rel=1e-3), 0) for ring in rings]
     job.each(rings, crash)
+    if store == "empty":
+        job.coordinator.close()
+        job.coordinator = ringsum.Coordinator(job.coordinator.url.removeprefix("ringsum://"))
     rings = job.found(3, min_workers=3)
-    assert [bits_of(ring.residuals()) for ring in rings] == residuals
-    assert rings[0].next_step == 2
+    assert [(ring.next_step, norm_of(ring), ring.write_offs) for ring in rings] == [
+        (0, 0, lost)
+    ] * 3
+    until(lambda: caplog.text.count("is written off since an earlier run left it") == 9)
     job.step(rings)
 
 
-def test_a_job_that_restarts_on_an_empty_store_says_that_its_residuals_are_lost(
-    job: Job, caplog: pytest.LogCaptureFixture
+def test_a_worker_that_brings_an_earlier_runs_residual_to_a_running_job_writes_it_off(
+    job: Job,
 ) -> None:
-    rings = job.found(2, min_workers=2)
+    *others, victim = job.found(3)
+    job.step([*others, victim])
+    norm = norm_of(victim)
+    crash(victim)
+    job.each(others, ringsum.Ring.close)
+    others = job.found(2)
+    job.step(others)
+    late = job.join("w2", workers=2)
+    assert norm_of(late) == 0 and late.write_offs == [("w2", pytest.approx(norm, rel=1e-3), 1)]
+    job.step([*others, late])
+
+
+@pytest.mark.parametrize("victim", [0, 2], ids=["root", "leaf"])
+def test_a_restarted_worker_that_closes_at_once_is_written_off_with_its_norm(
+    job: Job, victim: int
+) -> None:
+    rings = job.found(3)
     job.step(rings)
-    job.each(rings, crash)
-    job.coordinator.close()
-    job.coordinator = ringsum.Coordinator(job.coordinator.url.removeprefix("ringsum://"))
-    rings = job.found(2, min_workers=2)
-    assert not total([ring.residuals() for ring in rings]).any()
-    until(lambda: caplog.text.count("left a residual here after step 0") == 2)
+    norm = norm_of(rings[victim])
+    crash(rings.pop(victim))
+    job.step(rings)
+    rejoin(job, f"w{victim}", workers=3).close()
+    job.step(rings)
+    assert rings[0].write_offs == [(f"w{victim}", pytest.approx(norm, rel=1e-3), 2)]
+
+
+def test_a_write_off_never_gives_the_norm_of_an_attempt_that_was_aborted(job: Job) -> None:
+    *others, victim = job.found(3)
+    job.step([*others, victim])
+    norm = norm_of(victim)
+    # It alone decodes with other rotations, so it is ready with an attempt that cannot commit.
+    state = victim.state_dict()
+    victim.load_state_dict({**state, "codec": bytes(8) + state["codec"][8:]})
+    spike = {name: 1000 * values for name, values in gradient(SHAPES, 0).items()}
+    stepping = job.start(job.each, others, lambda ring: ring.allreduce(gradient(SHAPES, 1)))
+    with pytest.raises(ringsum.Error, match="other bits"):
+        victim.allreduce(spike)
+    stepping.result()
+    for path in job.state_dir.glob("*.w2.*"):
+        path.unlink()
+    rejoin(job, "w2", workers=3)
+    until(lambda: others[0].write_offs)
+    assert others[0].write_offs == [("w2", pytest.approx(norm, rel=1e-3), 2)]
 
 
 def test_a_job_that_was_closed_starts_afresh_and_leaves_no_files(job: Job) -> None:

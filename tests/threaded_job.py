@@ -37,6 +37,10 @@ def total(many: Iterable[Mapping[str, np.ndarray]]) -> np.ndarray:
     return np.sum(vectors, axis=0, dtype=np.float64)
 
 
+def norm_of(ring: ringsum.Ring) -> float:
+    return float(np.linalg.norm(total([ring.residuals()])))
+
+
 def assert_conserved(
     sums: Tensors, gradients: list[Tensors], before: list[Tensors], after: list[Tensors]
 ) -> None:

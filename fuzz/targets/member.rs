@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use libfuzzer_sys::fuzz_target;
 use ringsum_protocol::{
-    Candidate, Fault, Incarnation, Message, Output, Peer, Proposal, Quorum, Stored, Timing, View,
+    Candidate, Founder, Fault, Incarnation, Message, Output, Peer, Proposal, Quorum, Stored, Timing, View,
     Vote, Worker, bootstrap,
 };
 
@@ -23,16 +23,15 @@ enum Event {
     Ready(Vote),
 }
 
-fn first_member(number: u64) -> Candidate {
+fn first_member(number: u64) -> Founder {
     let (name, address) = (format!("w{number}"), ([127, 0, 0, 1], 0).into());
-    let worker = Peer { name, rack: String::new(), address, incarnation: Incarnation(number) };
-    Candidate { worker, holds: Vec::new() }
+    Peer { name, rack: String::new(), address, incarnation: Incarnation(number) }.into()
 }
 
 fuzz_target!(|bytes: &[u8]| {
     let Some((rank, mut bytes)) = bytes.split_first() else { return };
     let first_members = [0, 1, 2].map(first_member);
-    let view = bootstrap(&first_members, None, Quorum { workers: 3, min_workers: 2 }, 0);
+    let view = bootstrap(&first_members, Quorum { workers: 3, min_workers: 2 }, 0);
     let timing =
         Timing { heartbeat_timeout: Duration::from_secs(1), step_timeout: Duration::from_secs(9) };
     let (mut now, mut held) = (Duration::ZERO, None);

@@ -18,7 +18,7 @@ fuzz_target!(|files: [(u16, &[u8]); 3]| {
         fs::write(path, [&values, seal].concat()).unwrap();
     }
     let ring = join_alone(&job, dir.path());
-    let residual = ring.checkpoint(&mut NoModel).unwrap().residual;
+    let residual = ring.residual(&mut NoModel).unwrap();
     assert!(residual.iter().all(|&value| value == 0.0));
     ring.close();
 });

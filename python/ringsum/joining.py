@@ -116,7 +116,13 @@ def join(
     except ValueError as error:
         raise SettingError(str(error)) from None
     threading.Thread(target=_relay, args=(log, settings.name), daemon=True).start()
-    return Ring(_core.Ring(config, (save_state, load_state)), checked, settings)
+    core = _core.Ring(config, (save_state, load_state))
+    try:
+        return Ring(core, checked, settings)
+    except BaseException:
+        # After Ctrl-C, the traceback would keep this worker alive, and its name from the retry.
+        core.detach()
+        raise
 
 
 def _shape(name: str, shape: Sequence[int]) -> tuple[int, ...]:

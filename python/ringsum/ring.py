@@ -1,20 +1,26 @@
-"""A worker's handle on its job."""
+"""A worker's handle on its job.
+
+A signal handler may raise at the start of any function, and after any call. So an outcome stays in
+`core.unclaimed` until the caller is sure to get it, and a call that is made again finds it there.
+"""
 
 import atexit
 import logging
+import math
 import os
 import sys
 import threading
 import time
 import weakref
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import AbstractContextManager, contextmanager
 from typing import Any, Literal, NamedTuple, NoReturn, cast, overload
 
 import numpy as np
 
 from ringsum import _core
-from ringsum.errors import BadInput, Error
+from ringsum.checkpoint import check_same_step, share
+from ringsum.errors import BadInput, Error, OutcomeUnknown, StaleGradient
 from ringsum.growth import GrowthWatch
 from ringsum.settings import Settings
 from ringsum.step import Array, Report, Step
@@ -45,7 +51,13 @@ class Ring:
         self.name = settings.name
         self.bits = settings.bits
         self.shapes = shapes
+        self.last_outcome: Step | BadInput | None = None
+        """The last step that a call returned, or refusal that it raised."""
+        self.joined_late = core.rounds_seen() > 0
+        """The job was under way when this worker came, and has yet to count a gradient of it."""
         self._core = core
+        self._founders = core.founders()
+        self._last_members: Sequence[str] = self._founders
         self._tensors = sorted(shapes)
         self._index = {name: index for index, name in enumerate(self._tensors)}
         self._places = core.places()
@@ -78,8 +90,10 @@ class Ring:
             return pending.finish()
         arrays = [self._sums.readable(gradients[name]) for name in self._tensors]
         with self._call():
-            self._sums.begin()
-            return self._answer(self._core.allreduce(arrays), began)
+            if self._core.unclaimed is None:
+                self._sums.begin()
+                self._core.allreduce(arrays)
+        return self._hand_over(self._answer(began))
 
     def begin(self) -> "Pending":
         """Starts a step whose tensors are handed in as the backward pass yields them.
@@ -87,15 +101,14 @@ class Ring:
         A step that was begun and not finished is taken back.
         """
         with self._call():
-            self._core.begin()
+            self._begin()
             self._pending = token = object()
-            self._sums.begin()
         return Pending(self, token)
 
     @property
     def behind(self) -> int:
         """Committed steps that this worker has yet to see, as far as it knows."""
-        return self._core.behind()
+        return self._core.behind() + (self._unclaimed_step() is not None)
 
     @overload
     def catch_up(self, *, refusals: Literal[False] = False) -> Iterator[Step]: ...
@@ -109,22 +122,27 @@ class Ring:
         """
         while True:
             began = time.perf_counter()
+            with self._call():
+                unclaimed = self._core.unclaimed
+                if isinstance(unclaimed, _core.RawError) and unclaimed.culprit is None:
+                    self._core.unclaimed = None  # No gradient is waiting to be called stale.
+                if self._core.unclaimed is None:
+                    self._core.next_missed()
+            if self._core.unclaimed is None:
+                return
             try:
-                with self._call():
-                    raw = self._core.next_missed()
+                outcome: Step | BadInput = self._hand_over(self._outcome(began))
             except BadInput as refusal:
                 if not refusals:
                     raise
-                yield refusal
-                continue
-            if raw is None:
-                return
-            yield self._step(raw, began)
+                outcome = refusal
+            yield outcome
 
     @property
     def next_step(self) -> int:
         """The number of the next step that this worker will be given."""
-        return self._core.next_step()
+        unclaimed = self._unclaimed_step()
+        return self._core.next_step() if unclaimed is None else unclaimed.number
 
     @property
     def members(self) -> tuple[str, ...]:
@@ -165,26 +183,48 @@ class Ring:
 
     def residuals(self) -> dict[str, Array]:
         """A copy of what this worker has submitted and the job has yet to deliver."""
-        return self._split(self._core.checkpoint()[0])
+        return self._split(self._core.residual())
 
     def state_dict(self) -> dict[str, Any]:
-        """This worker's `residuals`, and the `codec` state that all members share, as of `step`."""
-        residual, codec = self._core.checkpoint()
-        return {"residuals": self._split(residual), "codec": codec, "step": self.next_step}
+        """This worker's `residuals`, and the `codec` state that all members share, as of `step`.
 
-    def load_state_dict(self, state: Mapping[str, Any]) -> None:
+        Raises:
+            OutcomeUnknown: An interrupted call's step has committed. Fetch and apply it first.
+        """
+        self._check_nothing_unclaimed()
+        residual, codec, workers = self._core.checkpoint()
+        if residual is None:
+            logger.warning(
+                "%s: its residual is already that of a later step, so this checkpoint lacks it, "
+                "and resuming will write it off. Take state_dict() straight after a step",
+                self.name,
+            )
+        size = max((end for _, end in self._places), default=0)
+        return {
+            "residuals": self._split(np.zeros(size, np.float32) if residual is None else residual),
+            "lost": residual is None,
+            "codec": codec,
+            "step": self.next_step,
+            "worker": self.name,
+            "workers": workers,
+        }
+
+    def load_state_dict(self, state: Mapping[str, Any] | Sequence[Mapping[str, Any]]) -> None:
         """Goes on from a `state_dict`, bit for bit. All members call it between the same two steps.
 
-        Step numbers are not restored. To restore with another number of workers, see `reshard`.
+        Given the list of all workers' states, each takes its share, so that the residuals' sum is
+        conserved for any number of workers. Any part of its share that a worker is not given is
+        written off aloud. A worker that has `joined_late` loads nothing. Step numbers go on.
         """
-        residuals = state["residuals"]
-        if fault := self._first_fault(residuals):
-            raise ValueError("the residual of tensor '{}' {}".format(*fault))
-        if not all(np.isfinite(residual).all() for residual in residuals.values()):
-            raise ValueError("a residual holds a NaN or an infinity")
-        arrays = [self._sums.readable(residuals[name]) for name in self._tensors]
-        with self._call():
-            self._core.restore(arrays, state.get("codec"))
+        states = [state] if isinstance(state, Mapping) else state
+        check_same_step(states)
+        if "worker" in states[0]:
+            saved = {each["worker"]: each["residuals"] for each in states if not each["lost"]}
+            ours = self._share(worker for each in states for worker in each["workers"])
+        else:
+            saved = {str(index): each["residuals"] for index, each in enumerate(states)}
+            ours = list(saved)
+        self._restore(states[0].get("codec"), ours, saved.get)
 
     def leave(self) -> None:
         """Goes while the job goes on, and hands the residual to a member that stays.
@@ -221,18 +261,102 @@ class Ring:
         if os.getpid() == self._pid:
             self._core.detach()
 
-    def _call(self) -> AbstractContextManager[bool]:
+    def _share(self, saved: Iterable[str]) -> list[str]:
+        # Unlike the current members, these are the same on every worker whenever it looks.
+        return share(saved, self.name, self._last_members)
+
+    def _restore(
+        self,
+        codec: bytes | None,
+        workers: Sequence[str],
+        read: Callable[[str], Mapping[str, Array] | None],
+    ) -> None:
+        """Makes the residual the sum of those that these workers saved."""
+        if self.joined_late:
+            return logger.warning(
+                "%s: the job is running, so it overrides the checkpoint", self.name
+            )
+        self._check_nothing_unclaimed()
+        total: list[Array] = []
+        missing = []
+        for worker in workers:
+            if (residuals := read(worker)) is None:
+                missing.append(worker)
+                continue
+            if fault := self._first_fault(residuals):
+                raise ValueError("the residual of tensor '{}' {}".format(*fault))
+            for index, name in enumerate(self._tensors):
+                if index < len(total):
+                    total[index] = self._sums.readable(total[index] + residuals[name])
+                else:
+                    total.append(self._sums.readable(residuals[name]))
+        if not all(np.isfinite(residual).all() for residual in total):
+            raise ValueError("a residual holds a NaN or an infinity")
+        with self._call():
+            self._core.restore(total, codec)
+        for worker in missing:
+            why = "it is not among the states that were loaded; give every worker all of them"
+            self._core.write_off(worker, math.nan, why)
+
+    def _abandon_residual(self) -> None:
+        self._check_nothing_unclaimed()
+        with self._call():
+            self._core.abandon_residual()
+
+    def _check_nothing_unclaimed(self) -> None:
+        if self._core.unclaimed is not None:
+            raise OutcomeUnknown(
+                "a step has ended that this worker's model has not seen; apply the steps of "
+                "catch_up() first, or make the interrupted call again"
+            )
+
+    def _unclaimed_step(self) -> "_core.RawStep | None":
+        unclaimed = self._core.unclaimed
+        return None if isinstance(unclaimed, _core.RawError) else unclaimed
+
+    def _begin(self) -> None:
+        if self._core.unclaimed is None:
+            self._sums.begin()
+            self._core.begin()
+
+    def _call(self, pending: object = None) -> AbstractContextManager[bool]:
         """The lock itself, since Ctrl-C could come between any Python code and its release."""
         if os.getpid() != self._pid:
             raise Error("a ring does not survive a fork; call join() in the child")
         if self._calling.locked():
             raise Error(f"worker {self.name} is already in a call; step it from one thread at once")
-        self._pending = None
+        self._pending = pending
         return self._calling
 
-    def _answer(self, raw: "_core.RawStep", began: float) -> Step:
-        """The step that a call with a gradient returns."""
-        step = self._step(raw, began)
+    def _outcome(self, began: float) -> Step | Error:
+        """What is unclaimed, as the caller will see it."""
+        raw = self._core.unclaimed
+        assert raw is not None
+        if not isinstance(raw, _core.RawError):
+            return self._step(raw, began)
+        return BadInput(raw.message, *raw.culprit) if raw.culprit else StaleGradient(raw.message)
+
+    def _hand_over(self, outcome: Step | Error) -> Step:
+        """Between claiming the outcome and the caller's own code, nothing may make a call."""
+        if isinstance(outcome, Step):
+            self._last_members = outcome.members
+            self._core.unclaimed, self._pending, self.last_outcome = None, None, outcome
+            return outcome
+        last = self.last_outcome
+        if isinstance(outcome, BadInput):
+            last = BadInput(*outcome.args)  # Its traceback would keep the caller's gradients alive.
+        self._core.unclaimed, self._pending, self.last_outcome = None, None, last
+        try:
+            raise outcome
+        finally:
+            del outcome
+
+    def _answer(self, began: float) -> Step | Error:
+        """The outcome of a call with a gradient."""
+        step = self._outcome(began)
+        if not isinstance(step, Step):
+            return step
+        self.joined_late &= self.name not in step.members
         self._wasted_gradients = 0 if self.name in step.members else self._wasted_gradients + 1
         if self._wasted_gradients == _WASTED_BEFORE_WARNING:
             logger.warning(
@@ -288,7 +412,10 @@ class Pending:
     def __init__(self, ring: Ring, token: object) -> None:
         self._ring = ring
         self._token = token
-        self._added: set[str] = set()
+        self._added: dict[str, Array] = {}
+        self._refusal: tuple[str, str] | None = None
+        self._is_withdrawn = False
+        """A `finish` that raises takes the tensors back, and the next hands them in again."""
 
     def add(self, name: str, gradient: Array) -> None:
         """Hands in one tensor, which must not change until `finish` returns. Does not block.
@@ -301,19 +428,38 @@ class Pending:
         elif reason := ring._fault(name, gradient, streamed=True):
             self.refuse(str(name), reason)
         else:
-            self._added.add(name)
-            ring._core.add(ring._index[name], ring._sums.readable(gradient))
+            readable = ring._sums.readable(gradient)
+            ring._core.add(ring._index[name], readable)
+            self._added[name] = readable
 
     def refuse(self, tensor: str, reason: str) -> None:
         """Makes this step a `BadInput` on every member: "tensor T of worker W <reason>"."""
-        self._open()._core.refuse(tensor[:1000], reason[:1000])
+        ring = self._open()
+        self._refusal = self._refusal or (tensor[:1000], reason[:1000])
+        ring._core.refuse(*self._refusal)
 
     def finish(self) -> Step:
-        """Waits for the commit, as `allreduce` does. Tensors never added count as zero."""
+        """Waits for the commit, as `allreduce` does. Tensors never added count as zero.
+
+        Where `allreduce` may be called again after an exception, so may this.
+        """
         began = time.perf_counter()
         ring = self._open()
-        with ring._call():
-            return ring._answer(ring._core.finish(), began)
+        with ring._call(self._token):
+            if ring._core.unclaimed is None:
+                if self._is_withdrawn:
+                    self._hand_in_again(ring)
+                self._is_withdrawn = True
+                ring._core.finish()
+        self._added = {}
+        return ring._hand_over(ring._answer(began))
+
+    def _hand_in_again(self, ring: Ring) -> None:
+        ring._begin()
+        if self._refusal:
+            ring._core.refuse(*self._refusal)
+        for name, gradient in self._added.items():
+            ring._core.add(ring._index[name], gradient)
 
     def _open(self) -> Ring:
         if self._ring._pending is not self._token:

@@ -65,8 +65,10 @@ def main(directory, device, fault, loop, ballast, return_step):
     checkpoint = Path(directory, f"start-{rank}.pt")
     if checkpoint.exists():
         model.load_state_dict(torch.load(checkpoint))
+        model.ringsum_state.load(directory)
     else:
         torch.save(model.state_dict(), checkpoint)
+        model.ringsum_state.save(directory)
     passes = {"forward": set(), "backward": set()}
     trainer.module.register_forward_hook(lambda *_: passes["forward"].add(model.step))
     trainer.module[0].weight.register_hook(lambda _: passes["backward"].add(model.step))

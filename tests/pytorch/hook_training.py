@@ -33,7 +33,9 @@ def gradients(model, step, factor=1.0):
 def regrouping_buckets_loses_no_residual(module):
     model, state, bucket_counts = hooked(module, "regrouped")
     owed = sum(gradients(module, step) - gradients(model, step) for step in range(4))
-    residual = nn.utils.parameters_to_vector(state.state_dict()["residuals"].values())
+    residual = nn.utils.parameters_to_vector(
+        state.state_dict()["residuals"][state.ring.name].values()
+    )
     assert bucket_counts[0] != bucket_counts[-1]
     lost = owed - residual
     dist.all_reduce(lost)

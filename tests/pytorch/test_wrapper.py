@@ -69,6 +69,7 @@ def test_a_resumed_run_continues_bit_for_bit(job, wrap, device):
             optimizer = torch.optim.AdamW(module.parameters(), lr=0.01)
             model, _ = wrap(module, optimizer, rank, 2, job=name)
             parts = {"model": model, "optimizer": optimizer, "schedule": StepLR(optimizer, 2, 0.9)}
+            parts["ringsum"] = model.ringsum_state
             for key, state in saved[rank].items() if saved else ():
                 parts[key].load_state_dict(state)
             states = {}
@@ -86,9 +87,8 @@ def test_a_resumed_run_continues_bit_for_bit(job, wrap, device):
         return job.each(range(2), worker)
 
     def tensors(state):
-        weights = dict(state["model"])
-        extra = weights.pop("_extra_state")
-        return weights, extra["residuals"], extra["codec"]
+        (residual,) = state["ringsum"]["residuals"].values()
+        return state["model"], residual
 
     straight = train("first", 6)
     resumed = train("second", 6, [states[3] for states in straight])
@@ -96,16 +96,7 @@ def test_a_resumed_run_continues_bit_for_bit(job, wrap, device):
         assert list(ours) == [4, 5, 6]
         assert_identical([tensors(ours[6]), tensors(theirs[6])])
         assert tensors(ours[6])[1]["0.weight"].any()
-
-
-def test_another_workers_checkpoint_does_not_multiply_its_residual(job, wrap, caplog):
-    models = job.each(range(2), lambda rank: wrap(network(), rank=rank, workers=2)[0])
-    job.each(models, lambda model: loss(model).backward())
-    saved = models[0].state_dict()
-    job.each(models, lambda model: model.load_state_dict(saved))
-    residuals = [model.get_extra_state()["residuals"]["0.weight"] for model in models]
-    assert [bool(residual.any()) for residual in residuals] == [True, False]
-    assert "the checkpoint is w0's" in caplog.text
+        assert ours[6]["ringsum"]["codec"] == theirs[6]["ringsum"]["codec"]
 
 
 def test_a_changing_loss_scale_changes_no_bit_of_the_residuals_or_weights(wrap):
@@ -113,13 +104,14 @@ def test_a_changing_loss_scale_changes_no_bit_of_the_residuals_or_weights(wrap):
 
     def train(scaler, job):
         model, optimizer = wrap(copy.deepcopy(start), scaler=scaler, job=job)
-        model.load_state_dict(first.setdefault("state", copy.deepcopy(model.state_dict())))
+        state = model.ringsum_state
+        state.load_state_dict(first.setdefault("state", state.state_dict()))
         for step in model.steps(6):
             scaler.scale(loss(model, step=step)).backward()
             scaler.step(optimizer)
             scaler.update()
             optimizer.zero_grad()
-        return model.module.state_dict(), model.get_extra_state()["residuals"]
+        return model.module.state_dict(), state.state_dict()["residuals"]
 
     first = {}  # Both jobs take one codec state, and so the same rotations.
     growing = torch.amp.GradScaler("cpu", growth_interval=1)

@@ -9,8 +9,8 @@ use crate::reports::{Progress, Reports};
 use crate::set::MemberSet;
 use crate::succession::{Standing, check_acks};
 use crate::view::{
-    Absentee, Attempt, Incarnation, Member, Peer, Position, Quorum, Reason, ResidualVersion,
-    RingId, View, WriteOff, fingerprint,
+    Absentee, Incarnation, Member, Peer, Position, Quorum, Reason, ResidualVersion, RingId, View,
+    WriteOff, fingerprint,
 };
 
 const WRITE_OFFS_KEPT: usize = 1024;
@@ -19,8 +19,22 @@ const WRITE_OFFS_KEPT: usize = 1024;
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Candidate {
     pub worker: Peer,
-    /// The versions of its residual that it can produce, the one that it last knew to count first.
+    /// The versions of its residual that it can produce.
     pub holds: Vec<ResidualVersion>,
+}
+
+/// A worker that waits for the job's first ring.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Founder {
+    pub worker: Peer,
+    /// The norm of the residual that an earlier run has left in its files, or zero.
+    pub leftover: f64,
+}
+
+impl From<Peer> for Founder {
+    fn from(worker: Peer) -> Self {
+        Self { worker, leftover: 0.0 }
+    }
 }
 
 /// Something that takes effect only through a view.
@@ -66,8 +80,9 @@ pub struct Decision<'a> {
     pub memory: StoreState,
     /// Absent workers have had time to ask for admission.
     pub absent_had_time: bool,
-    /// Stands in for a residual norm that no survivor heard.
-    pub typical_norm: f64,
+    /// The writer's residual comes from a checkpoint, so those of members that have yet to count
+    /// may too.
+    pub loaded_residuals: bool,
 }
 
 impl Decision<'_> {
@@ -210,9 +225,10 @@ impl Decision<'_> {
         let ready = self.reports.reports.iter().filter(|(report, _)| {
             report.position.round == end.round && matches!(report.progress, Progress::Ready(_))
         });
-        let mut camps: Vec<&MemberSet> = ready.map(|(_, members)| members).collect();
-        camps.sort_by_key(|camp| camp.len());
-        for rank in camps.iter().rev().skip(1).flat_map(|camp| camp.iter()) {
+        // Workers that found no checkpoint must not outvote one that did, and train from scratch.
+        let mut camps = Vec::from_iter(ready);
+        camps.sort_by_key(|(report, members)| (report.has_just_resumed(), members.len()));
+        for rank in camps.iter().rev().skip(1).flat_map(|(_, members)| members.iter()) {
             evicted.entry(rank).or_insert(Reason::Diverged);
         }
 
@@ -252,6 +268,15 @@ impl Decision<'_> {
         chosen
     }
 
+    /// Of a member's residual once the ring has ended. That of an aborted attempt is passed over.
+    fn norm(&self, rank: usize, version: ResidualVersion, end: Position) -> f64 {
+        match self.reports.norms.range((rank, 0)..=(rank, end.round)).next_back() {
+            Some((_, &norm)) => norm,
+            None if version.is_unused() && !self.loaded_residuals => 0.0,
+            None => f64::NAN,
+        }
+    }
+
     /// The same workers and residual versions as of `end`, with those evicted among the absent.
     fn successor(&self, end: Position, evicted: &BTreeMap<usize, Reason>) -> View {
         let mut next = self.view.emptied(self.nonce, end);
@@ -260,7 +285,7 @@ impl Decision<'_> {
             match evicted.get(&rank) {
                 None => next.members.push(Member { worker, version, slow: self.is_slow(rank) }),
                 Some(&reason) => {
-                    let norm = self.reports.norms.get(&rank).copied().unwrap_or(self.typical_norm);
+                    let norm = self.norm(rank, version, end);
                     next.absent.push(Absentee { worker, version, ended: end, reason, norm });
                 }
             }
@@ -277,63 +302,33 @@ pub fn version_of(view: &View, worker: Incarnation, position: Position) -> Optio
     }
 }
 
-/// The first ring of a job, or of a job all of whose workers have restarted.
+/// The first ring of a new run, called `run`, which must be drawn at random.
 ///
-/// If any candidate holds a residual of the `previous` view's run, that run goes on from the last
-/// sum that any of them committed. Otherwise, or if `previous` is in doubt, this is a new one,
-/// called `run`, which must be drawn at random either way.
-pub fn bootstrap(
-    candidates: &[Candidate],
-    previous: Option<&View>,
-    quorum: Quorum,
-    run: u64,
-) -> View {
-    let nonce = fingerprint([run]);
-    let last_sum = candidates.iter().filter_map(|c| c.holds.first()?.counted).max();
-    let mut next = match (previous, last_sum) {
-        (Some(previous), Some(sum)) if previous.is_borne_out_by(sum) => {
-            // An earlier restart, which its holder missed, may have undone a sum of an earlier
-            // ring.
-            let (round, step) = (sum.round + 1, sum.step + 1);
-            let after = Position { round, step, digest: 0, last_sum: Some(sum) };
-            let end =
-                if sum.ring == previous.ring { after.max(previous.start) } else { previous.start };
-            let mut next = View { quorum, ..previous.emptied(nonce, end) };
-            next.absent.extend(previous.members.iter().enumerate().map(|(rank, member)| {
-                Absentee {
-                    worker: member.worker.clone(),
-                    version: previous.version_at(rank, end),
-                    ended: end,
-                    reason: Reason::Died,
-                    // Nobody is left who heard it.
-                    norm: f64::NAN,
-                }
-            }));
-            next
-        }
-        _ => View {
-            run,
-            ring: RingId { number: 1, nonce },
-            quorum,
-            start: Position::default(),
-            members: Vec::new(),
-            absent: Vec::new(),
-            write_offs: Vec::new(),
-            restored: false,
-        },
+/// Even if the same workers have just run a job of this name, it starts at step 0, and their
+/// residuals are written off. They belong to a model that died with the last process to hold it.
+pub fn bootstrap(founders: &[Founder], quorum: Quorum, run: u64) -> View {
+    let mut view = View {
+        run,
+        ring: RingId { number: 1, nonce: fingerprint([run]) },
+        quorum,
+        start: Position::default(),
+        members: Vec::new(),
+        absent: Vec::new(),
+        write_offs: Vec::new(),
+        restored: false,
     };
-    candidates.iter().for_each(|candidate| next.admit(candidate));
-    next.write_off_where(|_| true);
-    next.put_in_order()
+    for Founder { worker, leftover } in founders {
+        view.admit(&Candidate { worker: worker.clone(), holds: Vec::new() });
+        if *leftover != 0.0 {
+            let worker = worker.name.clone();
+            view.write_offs.push(WriteOff { worker, norm: *leftover, step: 0, ring: 1 });
+        }
+    }
+    view.put_in_order()
 }
 
 /// The edits that build the next view.
 impl View {
-    /// Whether the last sum that anyone committed leaves no room for a later view, or a rival.
-    fn is_borne_out_by(&self, sum: Attempt) -> bool {
-        sum.ring == self.ring || (sum.ring.number < self.ring.number && !self.restored)
-    }
-
     fn emptied(&self, nonce: u32, start: Position) -> Self {
         let ring = RingId { number: self.ring.number + 1, nonce };
         Self { ring, start, members: Vec::new(), restored: false, ..self.clone() }
@@ -350,7 +345,8 @@ impl View {
     fn admit(&mut self, candidate: &Candidate) {
         let name = &candidate.worker.name;
         self.write_off_where(|a| a.worker.name == *name && !candidate.holds.contains(&a.version));
-        let version = self.absentee(name).map(|absentee| absentee.version).unwrap_or_default();
+        let zero = ResidualVersion { opened: self.ring.number, ..ResidualVersion::default() };
+        let version = self.absentee(name).map_or(zero, |absentee| absentee.version);
         self.absent.retain(|absentee| absentee.worker.name != *name);
         self.members.push(Member { worker: candidate.worker.clone(), version, slow: false });
     }
@@ -360,7 +356,7 @@ impl View {
         let owed = self
             .absent
             .extract_if(.., |a| lost(a))
-            .filter(|a| a.version != ResidualVersion::default());
+            .filter(|a| !a.version.is_unused() || a.norm != 0.0);
         let write_offs = owed.map(|a| WriteOff { worker: a.worker.name, norm: a.norm, step, ring });
         self.write_offs.extend(write_offs);
     }

@@ -10,6 +10,7 @@
 //! - `decide`: from a set of reports to the next [`View`], which one compare-and-swap proposes.
 //! - `succession`: when that view takes effect, so that a store that forgets can do no harm.
 //! - `gossip`, `view_change`: whom to tell, whom to probe, and whose turn it is to try the store.
+//! - `residual`, `norms`: which of a worker's residuals counts, and how large a lost one was.
 //! - `backoff`: how long a worker that keeps being evicted stays away.
 //! - `lateness`: who has yet to hand in a gradient.
 //! - `non_finite`: whose gradients are NaN round after round.
@@ -25,7 +26,9 @@ mod gossip;
 mod lateness;
 mod message;
 mod non_finite;
+mod norms;
 mod reports;
+mod residual;
 mod set;
 mod succession;
 mod suspicions;
@@ -36,11 +39,12 @@ mod worker;
 
 pub use blocked::Blocked;
 pub use commit_tree::{Summary, Vote};
-pub use decide::{Candidate, Proposal, bootstrap};
+pub use decide::{Candidate, Founder, Proposal, bootstrap};
 pub use detector::LinkSample;
 pub use message::Message;
 pub use non_finite::NON_FINITE_LIMIT;
 pub use reports::Fault;
+pub use residual::{Holdings, Settlement, Stamp};
 pub use traffic::{Flow, Traffic};
 pub use view::{
     Absentee, Attempt, Incarnation, Member, Peer, Position, Quorum, Reason, ResidualVersion,

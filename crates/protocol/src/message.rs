@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::commit_tree::Vote;
 use crate::lateness::Notice;
+use crate::norms::Norm;
 use crate::reports::Reports;
 use crate::set::MemberSet;
 use crate::succession::Successor;
@@ -22,7 +23,7 @@ pub struct Message {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Body {
-    /// Up the tree. `norm` is the sender's residual's, so that someone knows it if the sender dies.
+    /// Up the tree. `norm` is that of the sender's staged residual, in case the sender dies.
     Vote {
         round: u64,
         vote: Vote,
@@ -40,6 +41,8 @@ pub enum Body {
     Heartbeat {
         overdue: MemberSet,
     },
+    /// The sender's residual has changed between two rounds, or it has new neighbours.
+    Norm(Norm),
     Stopped(Arc<Reports>),
     /// Answers reports in which their sender suspects us, and so shows a path both ways.
     Refute,

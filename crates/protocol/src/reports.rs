@@ -30,6 +30,13 @@ pub struct Report {
     pub progress: Progress,
 }
 
+impl Report {
+    /// Whether the member is ready with the job's first round, and loaded a checkpoint before it.
+    pub fn has_just_resumed(&self) -> bool {
+        self.position.round == 0 && matches!(self.progress, Progress::Ready(r) if r.resumed)
+    }
+}
+
 /// What a link can tell about the member at its other end.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Fault {
@@ -58,8 +65,9 @@ pub struct Reports {
     pub excused: BTreeMap<usize, Reason>,
     /// Members that hold proposals, and so should be the first to write.
     pub proposers: MemberSet,
-    /// The residual norms of the suspects and the excused, from whoever last heard them.
-    pub norms: BTreeMap<usize, f64>,
+    /// The norms of the residuals that the suspects and the excused take into a round, by rank and
+    /// round, from whoever heard them.
+    pub norms: BTreeMap<(usize, u64), f64>,
     /// The members that acknowledge each successor to this ring. A member acknowledges one at most.
     pub acks: BTreeMap<RingId, MemberSet>,
     /// Someone is waiting for the next ring.
@@ -73,8 +81,8 @@ impl Reports {
         for (&member, &reason) in &other.excused {
             self.excused.entry(member).or_insert(reason);
         }
-        for (&member, &norm) in &other.norms {
-            self.norms.entry(member).or_insert(norm);
+        for (&key, &norm) in &other.norms {
+            self.norms.entry(key).or_insert(norm);
         }
         self.wanted |= other.wanted;
 
@@ -98,7 +106,7 @@ impl Reports {
     pub fn fits(&self, members: usize) -> bool {
         let marks = [&self.proposers, &self.gone, &self.overdue, &self.lapsed, &self.hearing];
         let mut sets = self.reports.values().chain(self.acks.values()).chain(marks);
-        let mut ranks = self.excused.keys().chain(self.norms.keys());
+        let mut ranks = self.excused.keys().chain(self.norms.keys().map(|(rank, _)| rank));
         sets.all(|set| set.fits(members))
             && ranks.all(|&rank| rank < members)
             && self.suspicions.fits(members)

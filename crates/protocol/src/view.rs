@@ -44,6 +44,8 @@ pub struct Attempt {
 pub struct ResultDigest {
     pub digest: u64,
     pub refused: bool,
+    /// The worker has loaded a checkpoint in this run.
+    pub resumed: bool,
 }
 
 /// How far a worker has come through the job's rounds.
@@ -73,10 +75,13 @@ impl Position {
     }
 }
 
-/// Names one version of a worker's residual. The default names that of a worker that has not yet
-/// counted. A residual counts only while its residual version is the one that the view gives.
+/// Names one version of a worker's residual. A residual counts only while the view gives its
+/// version.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ResidualVersion {
+    /// The number of the ring in which the worker started from zero. A residual that has been
+    /// written off or handed over is of an earlier ring, and so can never count again.
+    pub opened: u32,
     /// The last committed sum that the worker was part of.
     pub counted: Option<Attempt>,
     /// The sum of the tags of the leaving workers' residuals that it has taken over. With a mere
@@ -85,6 +90,11 @@ pub struct ResidualVersion {
 }
 
 impl ResidualVersion {
+    /// Whether the residual is still zero, unless it was loaded from a checkpoint.
+    pub fn is_unused(self) -> bool {
+        self.counted.is_none() && self.handoffs == 0
+    }
+
     /// Names this version of the residual of `leaver`, as a handoff.
     pub fn tag(self, leaver: Incarnation) -> u32 {
         let round = self.counted.map_or(u64::MAX, |attempt| attempt.round);
@@ -148,7 +158,7 @@ pub struct Absentee {
     /// Where its last ring ended, and so the fate of the attempt that it was part of.
     pub ended: Position,
     pub reason: Reason,
-    /// The Euclidean norm of its residual, as last heard.
+    /// The Euclidean norm of its residual, as last heard. NaN if no survivor heard it.
     pub norm: f64,
 }
 
@@ -202,6 +212,13 @@ impl View {
             Some(member) => Some((&member.worker, member.version)),
             None => self.absentee(name).map(|absentee| (&absentee.worker, absentee.version)),
         }
+    }
+
+    /// The workers that have been with the job, and kept their residuals, since its first ring.
+    pub fn founders(&self) -> impl Iterator<Item = &Peer> {
+        let members = self.members.iter().map(|member| (&member.worker, member.version));
+        let absent = self.absent.iter().map(|absentee| (&absentee.worker, absentee.version));
+        members.chain(absent).filter(|(_, version)| version.opened == 1).map(|(worker, _)| worker)
     }
 
     pub fn name(&self, rank: usize) -> &str {

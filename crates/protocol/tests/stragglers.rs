@@ -4,9 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ringsum_protocol::{
-    Candidate, Incarnation, Message, Output, Peer, Quorum, Timing, Worker, bootstrap,
-};
+use ringsum_protocol::{Incarnation, Message, Output, Peer, Quorum, Timing, Worker, bootstrap};
 
 const TICK: Duration = Duration::from_millis(50);
 
@@ -20,20 +18,19 @@ struct Ring {
 
 impl Ring {
     fn new(members: usize) -> Self {
-        let candidates = Vec::from_iter((0..members).map(|rank| {
+        let founders = Vec::from_iter((0..members).map(|rank| {
             let (name, incarnation) = (format!("w{rank:04}"), Incarnation(rank as u64));
             let address = ([127, 0, 0, 1], 0).into();
-            let worker = Peer { name, rack: String::new(), address, incarnation };
-            Candidate { worker, holds: Vec::new() }
+            Peer { name, rack: String::new(), address, incarnation }.into()
         }));
         let quorum = Quorum { workers: members, min_workers: members / 2 + 1 };
-        let view = Arc::new(bootstrap(&candidates, None, quorum, 0));
+        let view = Arc::new(bootstrap(&founders, quorum, 0));
         let timing = Timing {
             heartbeat_timeout: Duration::from_secs(3),
             step_timeout: Duration::from_secs(600),
         };
-        let workers = candidates.into_iter().enumerate().map(|(rank, candidate)| {
-            let mut worker = Worker::new(candidate.worker, timing, view.clone(), Duration::ZERO);
+        let workers = founders.into_iter().enumerate().map(|(rank, founder)| {
+            let mut worker = Worker::new(founder.worker, timing, view.clone(), Duration::ZERO);
             worker.meet([1, 4, 16, 64].map(|stride| (rank + stride) % members));
             worker
         });

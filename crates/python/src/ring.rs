@@ -9,9 +9,9 @@ use parking_lot::Mutex;
 use pyo3::prelude::*;
 use pyo3::types::{PyBytes, PyTuple};
 use pyo3::{PyTraverseError, PyVisit};
-use ringsum::{Floats, Gradient, Report, Step};
+use ringsum::{Caller, Checkpoint, Error, Floats, Gradient, Report, Step};
 
-use crate::caller::Callbacks;
+use crate::caller::{Callbacks, to_python};
 use crate::config::{Config, invalid};
 use crate::fork::Threaded;
 use crate::timeline::{RawEvent, raw_events};
@@ -62,6 +62,15 @@ struct RawStep {
     tensors: Vec<(usize, [f32; 2])>,
 }
 
+/// An outcome that is raised and not returned. Unlike an exception, it takes no Python code to make.
+#[pyclass(frozen, get_all)]
+pub struct RawError {
+    message: String,
+    /// The worker and tensor of `BadInput`, or none for `StaleGradient`.
+    culprit: Option<(String, String)>,
+}
+
+type RawCheckpoint<'py> = (Option<Bound<'py, PyArray1<f32>>>, Bound<'py, PyBytes>, Vec<String>);
 type Names = (Arc<Vec<String>>, Py<PyTuple>);
 
 #[pyclass(frozen)]
@@ -70,6 +79,9 @@ pub struct Ring {
     callbacks: Callbacks,
     /// The last step's members, so that a thousand strings are not made afresh for each step.
     names: Mutex<Option<Names>>,
+    /// The last outcome, until Python has handed it to the caller: a [`RawStep`], or a [`RawError`].
+    /// A signal handler may raise as soon as a call returns, and its result is then lost.
+    unclaimed: Mutex<Option<Py<PyAny>>>,
 }
 
 #[pymethods]
@@ -77,7 +89,12 @@ impl Ring {
     #[new]
     fn new(py: Python<'_>, config: &Config, callbacks: Callbacks) -> PyResult<Self> {
         let ring = callbacks.block(py, |caller| ringsum::Ring::join(&config.0, caller))?;
-        Ok(Self { ring: Threaded::new(ring), callbacks, names: Mutex::new(None) })
+        Ok(Self {
+            ring: Threaded::new(ring),
+            callbacks,
+            names: Mutex::new(None),
+            unclaimed: Mutex::new(None),
+        })
     }
 
     /// The callbacks are often methods of a trainer that holds this ring. Unless the collector sees
@@ -119,8 +136,19 @@ impl Ring {
         py.detach(|| self.ring.refuse(tensor, reason));
     }
 
-    fn finish(&self, py: Python<'_>) -> PyResult<RawStep> {
-        self.raw(py, self.callbacks.block(py, |caller| self.ring.finish(caller))?)
+    #[getter]
+    fn unclaimed(&self, py: Python<'_>) -> Option<Py<PyAny>> {
+        self.unclaimed.lock().as_ref().map(|outcome| outcome.clone_ref(py))
+    }
+
+    /// An assignment and not a method, since Python runs signal handlers after every call.
+    #[setter]
+    fn set_unclaimed(&self, outcome: Option<Py<PyAny>>) {
+        _ = std::mem::replace(&mut *self.unclaimed.lock(), outcome);
+    }
+
+    fn finish(&self, py: Python<'_>) -> PyResult<()> {
+        self.submit(py, |caller| self.ring.finish(caller))
     }
 
     /// A whole step, for one release of the GIL.
@@ -128,27 +156,38 @@ impl Ring {
         &self,
         py: Python<'_>,
         gradients: Vec<Bound<'_, PyArrayDyn<f32>>>,
-    ) -> PyResult<RawStep> {
+    ) -> PyResult<()> {
         let gradients =
             gradients.into_iter().enumerate().map(|(tensor, array)| self.borrow(tensor, array));
         let gradients = gradients.collect::<PyResult<Vec<_>>>()?;
-        let step = self.callbacks.block(py, |caller| self.ring.allreduce(gradients, caller))?;
-        self.raw(py, step)
+        self.submit(py, |caller| self.ring.allreduce(gradients, caller))
     }
 
-    fn next_missed(&self, py: Python<'_>) -> PyResult<Option<RawStep>> {
-        let step = self.callbacks.block(py, |caller| self.ring.next_missed(caller))?;
-        step.map(|step| self.raw(py, step)).transpose()
+    fn next_missed(&self, py: Python<'_>) -> PyResult<()> {
+        let missed = self.callbacks.block(py, |caller| Ok(self.ring.next_missed(caller)))?;
+        missed.transpose().map_or(Ok(()), |outcome| self.keep(py, outcome))
     }
 
-    fn checkpoint<'py>(
-        &self,
-        py: Python<'py>,
-    ) -> PyResult<(Bound<'py, PyArray1<f32>>, Bound<'py, PyBytes>)> {
-        let checkpoint = self.callbacks.block(py, |caller| self.ring.checkpoint(caller))?;
-        Ok((PyArray1::from_vec(py, checkpoint.residual), PyBytes::new(py, &checkpoint.codec)))
+    fn residual<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyArray1<f32>>> {
+        Ok(PyArray1::from_vec(py, self.callbacks.block(py, |caller| self.ring.residual(caller))?))
     }
 
+    fn checkpoint<'py>(&self, py: Python<'py>) -> PyResult<RawCheckpoint<'py>> {
+        let Checkpoint { residual, codec, workers } =
+            self.callbacks.block(py, |caller| self.ring.checkpoint(caller))?;
+        let residual = residual.map(|residual| PyArray1::from_vec(py, residual));
+        Ok((residual, PyBytes::new(py, &codec), workers))
+    }
+
+    fn abandon_residual(&self, py: Python<'_>) -> PyResult<()> {
+        self.callbacks.block(py, |caller| self.ring.abandon_residual(caller))
+    }
+
+    fn write_off(&self, py: Python<'_>, worker: String, norm: f64, why: &str) {
+        py.detach(|| self.ring.write_off(worker, norm, why));
+    }
+
+    /// No `residuals` stand for zeros.
     fn restore(
         &self,
         py: Python<'_>,
@@ -158,17 +197,23 @@ impl Ring {
         let residuals =
             residuals.into_iter().enumerate().map(|(tensor, array)| self.borrow(tensor, array));
         let residuals = residuals.collect::<PyResult<Vec<_>>>()?;
+        let is_zero = residuals.is_empty();
         let fill = |buffer: &mut [f32]| {
             for (tensor, values) in residuals {
                 buffer[self.ring.layout().tensor_values(tensor)]
                     .copy_from_slice((*values).as_ref());
             }
         };
-        self.callbacks.block(py, |caller| self.ring.restore(codec, fill, caller))
+        self.callbacks
+            .block(py, |caller| self.ring.restore(codec, (!is_zero).then_some(fill), caller))
     }
 
     fn next_step(&self, py: Python<'_>) -> u64 {
         py.detach(|| self.ring.next_step())
+    }
+
+    fn rounds_seen(&self, py: Python<'_>) -> u64 {
+        py.detach(|| self.ring.rounds_seen())
     }
 
     fn behind(&self, py: Python<'_>) -> u64 {
@@ -177,6 +222,10 @@ impl Ring {
 
     fn members(&self, py: Python<'_>) -> Vec<String> {
         py.detach(|| self.ring.members())
+    }
+
+    fn founders(&self, py: Python<'_>) -> Vec<String> {
+        py.detach(|| self.ring.founders())
     }
 
     fn schedule(&self, py: Python<'_>) -> Option<String> {
@@ -214,6 +263,40 @@ impl Ring {
 }
 
 impl Ring {
+    /// Makes a call that has the caller's gradient, and keeps its outcome.
+    fn submit(
+        &self,
+        py: Python<'_>,
+        call: impl FnOnce(&mut dyn Caller) -> Result<Step, Error> + Send,
+    ) -> PyResult<()> {
+        let (outcome, has_moved) = self.callbacks.block(py, |caller| {
+            let round = self.ring.rounds_seen();
+            Ok((call(caller), self.ring.rounds_seen() != round))
+        })?;
+        // The interrupt came after a model was loaded, so the retry must not submit again.
+        if has_moved && matches!(outcome, Err(Error::Caller(_))) {
+            self.keep(py, Err(Error::StaleGradient))?;
+        }
+        self.keep(py, outcome)
+    }
+
+    /// Raises only those errors after which the same call may be made again.
+    fn keep(&self, py: Python<'_>, outcome: Result<Step, Error>) -> PyResult<()> {
+        let outcome = match outcome {
+            Ok(step) => Py::new(py, self.raw(py, step)?)?.into_any(),
+            Err(Error::BadInput(refusal)) => {
+                let (message, culprit) = (refusal.to_string(), (refusal.worker, refusal.tensor));
+                Py::new(py, RawError { message, culprit: Some(culprit) })?.into_any()
+            }
+            Err(error @ Error::StaleGradient) => {
+                Py::new(py, RawError { message: error.to_string(), culprit: None })?.into_any()
+            }
+            Err(error) => return Err(to_python(py, error)),
+        };
+        self.set_unclaimed(Some(outcome));
+        Ok(())
+    }
+
     fn borrow(
         &self,
         tensor: usize,

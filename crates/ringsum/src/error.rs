@@ -49,6 +49,12 @@ impl Error {
         ))
     }
 
+    pub fn unclaimed_outcome() -> Self {
+        let why = "a step has ended that this worker's model has not seen; apply the steps of \
+                   catch_up() first, or make the interrupted call again";
+        Self::OutcomeUnknown(why.to_owned())
+    }
+
     /// The members have told us what cannot be. `what` completes "the members ...".
     pub(crate) fn contradiction(what: String) -> Self {
         Self::Failed(format!(

@@ -191,21 +191,21 @@ impl History {
 mod tests {
     use std::collections::HashMap;
 
-    use ringsum_protocol::{Candidate, Incarnation, Peer, Quorum, bootstrap};
+    use ringsum_protocol::{Founder, Incarnation, Peer, Quorum, bootstrap};
 
     use super::*;
 
     fn ring(workers: usize) -> View {
-        let candidates = Vec::from_iter((0..workers).map(|index| Candidate {
+        let founders = Vec::from_iter((0..workers).map(|index| Founder {
             worker: Peer {
                 name: format!("w{index}"),
                 rack: String::new(),
                 address: ([127, 0, 0, 1], 1).into(),
                 incarnation: Incarnation(index as u64),
             },
-            holds: Vec::new(),
+            leftover: 0.0,
         }));
-        bootstrap(&candidates, None, Quorum { workers, min_workers: 1 }, 0)
+        bootstrap(&founders, Quorum { workers, min_workers: 1 }, 0)
     }
 
     #[test]

@@ -1,84 +1,65 @@
-//! A worker's residual file: two slots, each sealed under the residual version that it belongs to.
+//! A worker's residual files, with tokens for values. The protocol decides which slot counts.
 
 use std::rc::Rc;
 
-use ringsum_protocol::ResidualVersion;
+use ringsum_protocol::{Attempt, Holdings, ResidualVersion, Settlement, Stamp};
 
 use crate::tokens::Token;
 
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug)]
 pub struct Residual {
-    pub version: ResidualVersion,
+    pub stamp: Stamp,
     pub tokens: Rc<[Token]>,
 }
 
 #[derive(Clone, Debug, Default)]
 pub struct ResidualFile {
-    run: u64,
-    pub current: Residual,
-    /// The staged residual, or the one before the current. `None` while it is being written.
-    pub other: Option<Residual>,
-    /// A leaving worker's residual, and its tag.
-    pub handoff: Option<(u32, Rc<[Token]>)>,
+    slots: [Option<Residual>; 2],
+    current: usize,
+    pub handoff: Option<Residual>,
 }
 
 impl ResidualFile {
-    /// The file as a worker of `run` finds it: that of another run is ignored.
-    pub fn open(&self, run: u64) -> Self {
-        if self.run == run { self.clone() } else { Self { run, ..Self::default() } }
-    }
-
-    fn sealed(&self) -> impl Iterator<Item = ResidualVersion> {
-        [&self.current].into_iter().chain(&self.other).map(|slot| slot.version)
-    }
-
-    /// The versions that we could produce.
-    pub fn holds(&self) -> Vec<ResidualVersion> {
-        self.sealed()
-            .chain(self.sealed().filter_map(|version| self.with_handoff(version)))
-            .collect()
-    }
-
-    fn with_handoff(&self, version: ResidualVersion) -> Option<ResidualVersion> {
-        self.handoff.as_ref().map(|&(tag, _)| version.with_handoff(tag))
-    }
-
-    /// Makes the version that the view names the current one. Returns whether that took the
-    /// handoff.
-    pub fn settle(&mut self, version: ResidualVersion, admitted: bool) -> bool {
-        if self.select(version) {
-            return false;
+    pub fn holdings(&self) -> Holdings {
+        let stamp = |slot: &Option<Residual>| slot.as_ref().map(|residual| residual.stamp);
+        Holdings {
+            slots: self.slots.each_ref().map(stamp),
+            handoff: stamp(&self.handoff),
+            checkpoint: 0,
         }
-        let before_handoff =
-            self.sealed().find(|&sealed| self.with_handoff(sealed) == Some(version));
-        if let Some(before_handoff) = before_handoff
-            && let Some((_, handoff)) = self.handoff.take()
-        {
-            self.select(before_handoff);
-            let tokens = [&*self.current.tokens, &*handoff].concat().into();
-            self.replace(Residual { version, tokens });
-        } else if admitted {
-            // An absentee must not do this: it would claim the residual version, and escape its
-            // write-off.
-            (self.current, self.other) = (Residual { version, ..Residual::default() }, None);
+    }
+
+    pub fn current(&self) -> Option<&Residual> {
+        self.slots[self.current].as_ref()
+    }
+
+    pub fn settle(&mut self, settlement: Settlement) {
+        match settlement {
+            Settlement::Use(slot) => self.current = slot,
+            Settlement::AddHandoff(slot, stamp) => {
+                let parts = self.slots[slot].clone().into_iter().chain(self.handoff.take());
+                let tokens = parts.flat_map(|part| part.tokens.to_vec()).collect();
+                self.current = 1 - slot;
+                self.slots[self.current] = Some(Residual { stamp, tokens });
+            }
+            Settlement::StartFromZero(stamp) => {
+                self.slots = [Some(Residual { stamp, tokens: Rc::default() }), None];
+                self.current = 0;
+            }
+            Settlement::Wait => {}
         }
-        before_handoff.is_some()
     }
 
-    fn replace(&mut self, residual: Residual) {
-        self.other = Some(std::mem::replace(&mut self.current, residual));
+    /// Without `tokens`, the staged slot is only half written.
+    pub fn stage(&mut self, attempt: Attempt, tokens: Option<Rc<[Token]>>) {
+        let stamp = self.current().expect("a member's residual is settled").stamp;
+        let version = ResidualVersion { counted: Some(attempt), ..stamp.version };
+        self.slots[1 - self.current] =
+            tokens.map(|tokens| Residual { stamp: Stamp { version, ..stamp }, tokens });
     }
 
-    pub fn flip(&mut self) {
-        let staged = self.other.take().expect("a sum committed without our staged residual");
-        self.replace(staged);
-    }
-
-    /// Makes the slot of `version` the current one, if there is such a slot.
-    fn select(&mut self, version: ResidualVersion) -> bool {
-        if self.current.version != version && self.sealed().any(|sealed| sealed == version) {
-            self.flip();
-        }
-        self.current.version == version
+    pub fn commit(&mut self) {
+        self.current = 1 - self.current;
+        assert!(self.current().is_some(), "a sum committed without our staged residual");
     }
 }

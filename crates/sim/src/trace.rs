@@ -32,7 +32,7 @@ impl fmt::Display for Brief<'_> {
         write!(f, "ring {}.{:x} from round {}:", ring.number, ring.nonce, start.round)?;
         let admitted = members.iter().map(|member| (&member.worker, member.version, None));
         let absent = absent.iter().map(|a| (&a.worker, a.version, Some(a.reason)));
-        for (worker, ResidualVersion { counted, handoffs }, reason) in admitted.chain(absent) {
+        for (worker, ResidualVersion { counted, handoffs, .. }, reason) in admitted.chain(absent) {
             write!(f, " {}/{}", worker.name, worker.incarnation.0)?;
             counted.map_or(Ok(()), |attempt| write!(f, "@{}", attempt.round))?;
             if handoffs > 0 {

@@ -21,7 +21,6 @@ regressions! {
     newcomers_do_not_commit_while_a_silent_majority_restores_its_ring: 375,
     a_left_out_worker_stays_in_doubt_until_it_has_replayed_its_round: 275,
     a_hand_over_takes_effect_once: 172_225,
-    a_restart_does_not_go_on_from_a_rival_that_lost: 137_255,
     all_members_of_a_small_ring_can_restore_it: 1_125,
     a_leaver_tells_its_neighbours_that_the_view_has_taken_effect: 14_651,
     a_one_way_cut_does_not_member_only_the_deaf: 676,

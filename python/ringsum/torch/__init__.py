@@ -4,9 +4,10 @@
 compresses, inside a DistributedDataParallel that is already there.
 """
 
+from ringsum.torch.checkpoint import RingsumState
 from ringsum.torch.hook import HookState, ddp_hook
 from ringsum.torch.parallel import DataParallel
 from ringsum.torch.replica import Diverged
 from ringsum.torch.support import Unsupported
 
-__all__ = ["DataParallel", "Diverged", "HookState", "Unsupported", "ddp_hook"]
+__all__ = ["DataParallel", "Diverged", "HookState", "RingsumState", "Unsupported", "ddp_hook"]

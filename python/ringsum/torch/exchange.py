@@ -167,34 +167,6 @@ class Exchange:
         gradient = torch.full_like(parameter, torch.inf)
         return _only_rows(gradient, torch.arange(1)) if parameter in self._row_notes else gradient
 
-    def state_dict(self) -> dict[str, Any]:
-        """Holds only what `torch.load` accepts by default."""
-        state = self.ring.state_dict()
-        residuals = state["residuals"]
-        return {
-            "worker": self.ring.name,
-            "codec": torch.from_numpy(np.frombuffer(state["codec"], np.uint8).copy()),
-            "residuals": {
-                name: torch.from_numpy(residuals[self._names[parameter]])
-                for name, parameter in self._parameters.items()
-            },
-        }
-
-    def load_state_dict(self, state: Mapping[str, Any]) -> None:
-        residuals = {name: np.zeros(shape, np.float32) for name, shape in self.ring.shapes.items()}
-        if state["worker"] == self.ring.name:
-            for name, parameter in self._parameters.items():
-                residuals[self._names[parameter]] = state["residuals"][name].cpu().numpy()
-        else:
-            # Were every worker to load the one residual, it would be delivered many times over.
-            logger.warning(
-                "%s: the checkpoint is %s's, so this worker starts with no residual",
-                self.ring.name,
-                state["worker"],
-            )
-        codec = state["codec"].cpu().numpy().tobytes()
-        self.ring.load_state_dict({"residuals": residuals, "codec": codec})
-
     def _hand_in(self, name: str, values: Array) -> None:
         assert self._pending is not None
         self._handed_in[name] = values

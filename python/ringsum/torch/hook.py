@@ -14,6 +14,7 @@ from torch.futures import Future
 from torch.nn.parallel import DistributedDataParallel
 
 from ringsum.step import Step
+from ringsum.torch.checkpoint import RingsumState
 from ringsum.torch.discovery import find_scaler
 from ringsum.torch.exchange import Exchange
 from ringsum.torch.overflows import note_overflow
@@ -24,7 +25,7 @@ class HookState:
     """Joins the job: `model.register_comm_hook(HookState(model), ddp_hook)`.
 
     DDP cannot go on without a rank, so neither does this ring. `scaler`, `quorum_timeout` and the
-    settings for `ringsum.join` are as for `DataParallel`, and so are `ring` and `last_step`.
+    settings for `ringsum.join` are as for `DataParallel`, and so are the attributes.
     """
 
     def __init__(
@@ -59,15 +60,16 @@ class HookState:
         self._buckets: list[tuple[Tensor, Tensor, Future[Tensor]]] = []
         """Each one's first parameter, its buffer, and DDP's wait for it."""
         self.ring = self._exchange.ring
+        self.ringsum_state = RingsumState(self.ring, model.module)
         self.last_step: Step | None = None
 
     def state_dict(self) -> dict[str, Any]:
-        """This rank's residuals, by parameter, and the codec's state."""
-        return self._exchange.state_dict()
+        """That of `ringsum_state`."""
+        return self.ringsum_state.state_dict()
 
     def load_state_dict(self, state: Mapping[str, Any]) -> None:
         """Every rank calls it, between the same two steps."""
-        self._exchange.load_state_dict(state)
+        self.ringsum_state.load_state_dict(state)
 
     @cached_property
     def _scaler(self) -> GradScaler | None:
@@ -78,6 +80,7 @@ class HookState:
         if bucket.index() == 0:
             self._gradients, self._buckets = {}, []
             self._loss_scale = 1.0 if self._scaler is None else self._scaler.get_scale()
+            self.ringsum_state.check_weights()
             self._exchange.begin(1.0, self._loss_scale)
         buffer, parameters = bucket.buffer(), bucket.parameters()
         # A sparse gradient has a bucket to itself.

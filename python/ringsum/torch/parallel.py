@@ -5,10 +5,11 @@ The rule that everything rests on: a synchronized `backward()` ends with the job
 which, so its own clipping, schedule and scaler do to this replica what they did to the others.
 """
 
-import logging
 import math
+import sys
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import contextmanager
+from types import FrameType
 from typing import Any, NoReturn
 
 import torch
@@ -20,13 +21,15 @@ from ringsum.errors import BadInput
 from ringsum.step import Array, Step
 from ringsum.torch import backward
 from ringsum.torch.buffers import Buffers
+from ringsum.torch.checkpoint import RingsumState
+from ringsum.torch.delivery import Delivery, call_of_backward
 from ringsum.torch.discovery import unwrap
 from ringsum.torch.exchange import Exchange, Notes, Outcome
 from ringsum.torch.overflows import note_overflow
 from ringsum.torch.replica import FINGERPRINT_BITS, Replica, Stateful
 from ringsum.torch.support import Unsupported, check_layers, check_optimizers, check_parameters
 
-logger = logging.getLogger("ringsum")
+_NOT_SUMMED = "the last backward pass raised, and so was not summed"
 
 
 class DataParallel(nn.Module):
@@ -49,6 +52,7 @@ class DataParallel(nn.Module):
     Attributes:
         module: The model that was wrapped.
         ring: For its `name`, `members` and `leave()`.
+        ringsum_state: What a checkpoint needs beside `state_dict()`, which is the same as DDP's.
         last_step: The latest step, for its `members` and `report`. None if that was refused.
     """
 
@@ -97,7 +101,10 @@ class DataParallel(nn.Module):
         settings |= {"save_state": self._replica.save, "load_state": self._load, "same_start": True}
         self._exchange = Exchange(module, parameters, notes, quorum_timeout, settings)
         self.ring = self._exchange.ring
+        self._delivery = Delivery(self.ring, self._replica)
+        self.ringsum_state = RingsumState(self.ring, module, self._replica_at_rest)
         self._hooks = [
+            self.ringsum_state.hook,
             *(p.register_post_accumulate_grad_hook(self._on_gradient) for p in self._summed),
             *(each.register_step_pre_hook(self._before_update) for each in optimizers),
         ]
@@ -142,9 +149,10 @@ class DataParallel(nn.Module):
         Optional: a loop that then skips its forward and backward pass catches up faster.
         """
         self._start()
+        self.ringsum_state.check_weights()
         outcome = self._missed or self._exchange.next_missed()
         if outcome is not None:
-            self._deliver(outcome, self._replica.fingerprint())
+            self._deliver(outcome, self._replica.fingerprint(), sys._getframe())
         return outcome is not None
 
     def close(self) -> None:
@@ -153,18 +161,25 @@ class DataParallel(nn.Module):
             hook.remove()
         self.ring.close()
 
-    def get_extra_state(self) -> dict[str, Any]:
-        """What `state_dict()` holds besides the weights. Each worker's is its own."""
-        if self._missed is not None:
-            raise Unsupported("this worker is replaying a step; save after optimizer.step()")
-        return {"step": self._replica.step, **self._exchange.state_dict()}
+    def _save_to_state_dict(self, destination: Any, prefix: str, keep_vars: bool) -> None:
+        """The step goes with the layers' versions, which `torch.save` keeps and no key shows."""
+        self._recover()
+        if hasattr(destination, "_metadata"):
+            weights = self.ringsum_state.digest()
+            destination._metadata[prefix[:-1]] |= {"step": self._replica.step, "weights": weights}
 
-    def set_extra_state(self, state: dict[str, Any]) -> None:
-        if self._replica.joined_late:
-            logger.warning("%s: the job is running, so it overrides the checkpoint", self.ring.name)
-            return
-        self._exchange.load_state_dict(state)
-        self._replica.step = state["step"]
+    def _load_from_state_dict(self, state: Any, prefix: str, metadata: Any, *rest: Any) -> None:
+        self._recover()
+        if (old_format := state.pop(prefix + "_extra_state", None)) is not None:
+            self.ringsum_state.load_state_dict(old_format)
+        # `torch.distributed.checkpoint` loads in place, beside metadata that is of other weights.
+        elif (
+            "step" in metadata
+            and not self.ring.joined_late
+            and metadata["weights"] == self.ringsum_state.digest_in(state, prefix + "module.")
+        ):
+            self._replica.step = metadata["step"]
+        super()._load_from_state_dict(state, prefix, metadata, *rest)
 
     def __getstate__(self) -> NoReturn:
         raise Unsupported("a worker cannot be copied or pickled; use its .module or state_dict()")
@@ -175,12 +190,30 @@ class DataParallel(nn.Module):
             # A script that never calls the wrapper gets here only inside its first backward pass.
             with backward.unnoticed([*self.module.parameters(), *self.module.buffers()]):
                 self._replica.start()
+        self._recover()
+
+    def _replica_at_rest(self) -> Replica:
+        self._recover()
+        if self._missed is not None:
+            raise Unsupported(
+                "a step has committed that this model has not seen, as after Ctrl-C or in a "
+                "replay; call replay() and optimizer.step() first"
+            )
+        return self._replica
+
+    def _recover(self) -> None:
+        """If an exception kept the ring's last outcome from the script, it is the next again."""
+        if self._delivery.undo_if_raised():
+            self._objection = Unsupported(_NOT_SUMMED)
+        if (owed := self._delivery.owed) is not None:
+            self._missed = owed
 
     def _load(self, data: bytes) -> None:
         # The script may yet run backward through an earlier forward pass. It will not count.
         with backward.unnoticed([*self.module.parameters(), *self.module.buffers()]):
             self._replica.load(data)
         if self._replica.started:
+            self.ringsum_state.note_copy()
             self._is_stale = True
             self._exchange.discard()
 
@@ -190,6 +223,7 @@ class DataParallel(nn.Module):
         if torch.is_grad_enabled() and not backward.is_running():
             self._in_step = False  # The last backward pass may have raised half way.
             self._forward_syncs = self.require_backward_grad_sync
+            self.ringsum_state.check_weights()
             self._missed = self._missed or self._exchange.next_missed()
         return self._shared_buffers.marks()
 
@@ -215,8 +249,9 @@ class DataParallel(nn.Module):
 
     def _begin(self) -> None:
         self._start()
+        self.ringsum_state.check_weights()
         self._in_step = True
-        self._objection = Unsupported("the last backward pass raised, and so was not summed")
+        self._objection = Unsupported(_NOT_SUMMED)
         backward.call_at_end(self._finish)
         self._missed = self._missed or self._exchange.next_missed()
         if self._missed is None:
@@ -226,7 +261,7 @@ class DataParallel(nn.Module):
     def _finish(self) -> None:
         self._in_step = False
         if self._missed is not None:
-            self._deliver(self._missed, self._replica.fingerprint())
+            self._deliver(self._missed, self._replica.fingerprint(), call_of_backward())
             return
         for parameter in self._summed:
             if parameter.grad is not None and not self._exchange.has(parameter):
@@ -239,7 +274,7 @@ class DataParallel(nn.Module):
             return self._replica.fingerprint() if self._is_stale else taken
 
         outcome = self._exchange.finish(lambda: self._notes(fingerprint()))
-        self._deliver(outcome, fingerprint())
+        self._deliver(outcome, fingerprint(), call_of_backward())
 
     def _notes(self, fingerprint: Array) -> Notes:
         notes = {"(fingerprint)": fingerprint}
@@ -247,8 +282,8 @@ class DataParallel(nn.Module):
             notes["(buffers)"] = self._shared_buffers.encode()
         return notes
 
-    @torch.no_grad()
-    def _deliver(self, outcome: Outcome, fingerprint: Array) -> None:
+    def _deliver(self, outcome: Outcome, fingerprint: Array, call: FrameType | None) -> None:
+        self._objection = Unsupported(_NOT_SUMMED)
         gradients: dict[Tensor, Tensor] = {}
         if isinstance(outcome, Step):
             if self._checks_replicas:
@@ -267,17 +302,19 @@ class DataParallel(nn.Module):
         for parameter in self._summed:
             parameter.grad = gradients.get(parameter)
 
-        self._replica.step += 1
         self._weight, self._missed, self._is_stale = 1.0, None, False
         self.last_step = outcome if isinstance(outcome, Step) else None
-        self._objection = None
-        if isinstance(outcome, BadInput):
-            if self._replica.scaler is None:
-                raise outcome
-            self._objection = outcome
+        if isinstance(outcome, BadInput) and self._replica.scaler is None:
+            self._objection = None
+            self._delivery.note(None)
+            raise outcome
+        self._delivery.note(call)
+        self._objection = outcome if isinstance(outcome, BadInput) else None
 
     @torch.compiler.disable
     def _before_update(self, optimizer: Optimizer, args: Any, kwargs: Any) -> Any:
+        self._recover()
+        self.ringsum_state.check_weights()
         check_optimizers([optimizer], set(self._summed))
         position = next((at for at, each in enumerate(args) if callable(each)), None)
         closure: Callable[[], Any] | None = args[position] if position else kwargs.get("closure")

@@ -1,9 +1,9 @@
 use super::*;
 use crate::reports::Fault;
 use crate::suspicions::Suspicion;
-use crate::view::ResultDigest;
+use crate::view::{Attempt, ResultDigest};
 
-const SUM: ResultDigest = ResultDigest { digest: 7, refused: false };
+const SUM: ResultDigest = ResultDigest { digest: 7, refused: false, resumed: false };
 const READY: Progress = Progress::Ready(SUM);
 
 pub(crate) fn candidate(name: &str, incarnation: u64, holds: &[ResidualVersion]) -> Candidate {
@@ -29,10 +29,9 @@ struct Stopped {
 impl Stopped {
     /// It has committed one step.
     fn new(workers: usize, min_workers: usize) -> Self {
-        let first_members =
-            ('a'..).zip(0..workers as u64).map(|(n, i)| candidate(&n.to_string(), i, &[]));
-        let view =
-            bootstrap(&Vec::from_iter(first_members), None, Quorum { workers, min_workers }, 1);
+        let founder = |(name, i): (char, u64)| candidate(&name.to_string(), i, &[]).worker.into();
+        let founders = Vec::from_iter(('a'..).zip(0..workers as u64).map(founder));
+        let view = bootstrap(&founders, Quorum { workers, min_workers }, 1);
         Self { position: view.start.after(view.ring, SUM), ..Self::at_start_of(view) }
     }
 
@@ -76,7 +75,7 @@ impl Stopped {
             nonce: 9,
             memory,
             absent_had_time: self.absent_had_time,
-            typical_norm: 1.0,
+            loaded_residuals: false,
         };
         decision.next_view()
     }
@@ -208,7 +207,7 @@ fn a_restarted_worker_keeps_its_residual_only_if_it_holds_the_version_that_count
     assert_eq!((kept.members[2].version, kept.write_offs.len()), (version, 0));
 
     let lost = ring().admitting(candidate("c", 10, &[ResidualVersion::default()])).next();
-    assert_eq!(lost.members[2].version, ResidualVersion::default());
+    assert!(lost.members[2].version.is_unused());
     assert_eq!(lost.write_offs[0].worker, "c");
 }
 
@@ -267,14 +266,6 @@ fn only_a_store_that_has_lost_the_view_is_given_a_ring_that_is_short() {
 }
 
 #[test]
-fn a_restarted_job_does_not_go_on_from_a_view_that_may_have_had_a_rival() {
-    let ring = Stopped::new(3, 2).reporting(&[Progress::Partial; 3]);
-    let first_members = [candidate("a", 10, &[ring.version()])];
-    let run_after = |previous| bootstrap(&first_members, Some(&previous), ring.view.quorum, 2).run;
-    assert_eq!((run_after(ring.next()), run_after(ring.restore().unwrap())), (ring.view.run, 2));
-}
-
-#[test]
 fn all_members_together_can_always_restore_an_empty_store() {
     let alone = Stopped::new(3, 1).reporting(&[READY]).next();
     let restored = Stopped::at_start_of(alone).reporting(&[Progress::Sent]).restore();
@@ -282,28 +273,42 @@ fn all_members_together_can_always_restore_an_empty_store() {
 }
 
 #[test]
-fn a_restarted_job_goes_on_from_the_last_sum_that_any_worker_committed() {
-    let ring = Stopped::new(3, 2);
-    let (counted, never) = (ring.version(), ResidualVersion::default());
-    let first_members = [
-        candidate("a", 10, &[counted, never]),
-        candidate("b", 11, &[never, counted]),
-        candidate("c", 12, &[]),
-    ];
-    let next = bootstrap(&first_members, Some(&ring.view), ring.view.quorum, 2);
-    assert_eq!((next.run, next.start.step), (ring.view.run, 1));
-    assert_eq!(Vec::from_iter(next.members.iter().map(|s| s.version)), [counted, counted, never]);
-    assert_eq!(Vec::from_iter(next.write_offs.iter().map(|lost| &lost.worker)), ["c"]);
+fn a_job_that_is_run_again_starts_at_step_0_and_writes_off_what_the_last_run_left() {
+    let founder = |name, leftover| Founder { worker: candidate(name, 0, &[]).worker, leftover };
+    let quorum = Quorum { workers: 2, min_workers: 2 };
+    let view = bootstrap(&[founder("a", 0.0), founder("b", 3.0)], quorum, 2);
+    assert_eq!(view.start, Position::default());
+    assert_eq!(view.write_offs, [WriteOff { worker: "b".into(), norm: 3.0, step: 0, ring: 1 }]);
 }
 
 #[test]
-fn a_second_restart_does_not_revive_a_sum_that_the_first_undid() {
-    let ring = Stopped::new(2, 1);
-    let (quorum, first) = (ring.view.quorum, ring.version());
-    let second = ring.view.version_at(1, ring.position.after(ring.view.ring, SUM));
-    let without_b = bootstrap(&[candidate("a", 10, &[first])], Some(&ring.view), quorum, 2);
-    let first_members = [candidate("a", 20, &[first]), candidate("b", 21, &[second])];
-    assert_eq!(bootstrap(&first_members, Some(&without_b), quorum, 3).start.step, 1);
+fn a_lost_residual_has_the_staged_norm_only_if_its_attempt_commits() {
+    let norm_if = |progress| {
+        let mut ring = Stopped::new(3, 2).reporting(&[READY, progress]);
+        ring.reports.norms.extend([((2, 1), 1.0), ((2, 2), 10.0)]);
+        ring.next().absentee("c").unwrap().norm
+    };
+    assert_eq!((norm_if(Progress::Sent), norm_if(READY)), (1.0, 10.0));
+}
+
+#[test]
+fn a_residual_from_a_checkpoint_is_written_off_although_it_never_counted() {
+    let mut ring = Stopped::at_start_of(Stopped::new(3, 1).view).reporting(&[Progress::Partial; 3]);
+    ring.reports.excused.extend([(1, Reason::Closed), (2, Reason::Closed)]);
+    ring.reports.norms.insert((2, 0), 5.0);
+    let next = ring.next();
+    assert_eq!(next.write_offs, [WriteOff { worker: "c".into(), norm: 5.0, step: 0, ring: 2 }]);
+
+    let old = ring.view.members[2].version;
+    let back = Stopped::at_start_of(next).reporting(&[Progress::Partial]);
+    assert_ne!(back.admitting(candidate("c", 10, &[old])).next().members[1].version, old);
+}
+
+#[test]
+fn workers_that_found_no_checkpoint_do_not_outvote_one_that_did() {
+    let resumed = Progress::Ready(ResultDigest { digest: 8, resumed: true, ..SUM });
+    let ring = Stopped::at_start_of(Stopped::new(3, 1).view).reporting(&[resumed, READY, READY]);
+    assert_eq!(names(&ring.next()), "a");
 }
 
 /// The ring of a, b and c that has kept b, although b asked to be evicted for its slow link.
@@ -348,7 +353,7 @@ fn two_handoffs_from_one_worker_never_cancel() {
     let (unused, ring) = (ResidualVersion::default(), RingId { number: 1, nonce: 0 });
     for (leaver, round) in (0..64).flat_map(|leaver| (0..64).map(move |round| (leaver, round))) {
         let used =
-            ResidualVersion { counted: Some(Attempt { ring, round, step: round }), handoffs: 0 };
+            ResidualVersion { counted: Some(Attempt { ring, round, step: round }), ..unused };
         let [first, second] = [used, unused].map(|handoff| handoff.tag(Incarnation(leaver)));
         assert_ne!(unused.with_handoff(first).with_handoff(second), unused);
     }

@@ -44,10 +44,11 @@ impl Worker {
 
     /// Asks to be evicted from the next ring.
     pub fn excuse(&mut self, reason: Reason, now: Duration) {
-        let (me, norm) = (self.rank, self.own_norm());
+        let me = self.rank;
+        self.stop(now);
+        self.report_norms([me]);
         let Some(change) = self.stop(now) else { return };
         change.reports.excused.insert(me, reason);
-        change.reports.norms.insert(me, norm);
         // At once, since a member that is closing will not tick again.
         let reports = Body::Stopped(change.reports.clone().into());
         self.gossip(&reports);
@@ -121,6 +122,11 @@ impl Worker {
         if reports.excused.values().any(|&reason| reason == Reason::Idle) && self.is_awaited() {
             self.excuse(Reason::Idle, now);
         }
+        if matches!(self.progress, Progress::Ready(ours) if !ours.resumed)
+            && reports.reports.keys().any(Report::has_just_resumed)
+        {
+            return self.outputs.push_back(Output::MissedCheckpoint);
+        }
         let stranger = !self.neighbours.contains(&sender);
         if reports.suspicions.stands(Suspicion { suspect: self.rank, observer: sender }) {
             self.send(sender, Body::Refute);
@@ -158,8 +164,26 @@ impl Worker {
         }
     }
 
+    /// Adds what we know of these members' residuals to the reports, in case they are evicted.
+    pub(super) fn report_norms(&mut self, ranks: impl IntoIterator<Item = usize>) {
+        let Phase::Stopped(change) = &mut self.phase else { return };
+        for rank in ranks {
+            for norm in self.norms.known(self.view.members[rank].worker.incarnation) {
+                let known = change.reports.norms.insert((rank, norm.round), norm.value);
+                change.gossip.has_news |= known.is_none();
+            }
+        }
+    }
+
     pub(super) fn tick_stopped(&mut self, now: Duration) {
         self.report_lapse(now);
+        let Phase::Stopped(change) = &self.phase else { return };
+        // Either end of a partition may be the one to go.
+        let is_observer = change.reports.suspicions.standing().any(|s| s.observer == self.rank);
+        let mut suspects = change.reports.suspects();
+        suspects.merge(&change.reports.overdue);
+        self.report_norms(suspects.iter().chain(is_observer.then_some(self.rank)));
+
         let Phase::Stopped(change) = &mut self.phase else { return };
         let reports = &mut change.reports;
         if !self.proposals.is_empty() {
@@ -167,14 +191,6 @@ impl Worker {
         }
         if !reports.wanted && (self.handed_in.is_some() || !self.proposals.is_empty()) {
             (reports.wanted, change.gossip.has_news) = (true, true);
-        }
-        for suspect in reports.suspects().iter().chain(reports.overdue.clone().iter()) {
-            if let Some(&norm) = self.norms.get(&self.view.members[suspect].worker.incarnation) {
-                reports.norms.entry(suspect).or_insert_with(|| {
-                    change.gossip.has_news = true;
-                    norm
-                });
-            }
         }
         // A suspicion can be withdrawn only if we try its suspect again.
         let reporters = reports.reporters();
@@ -280,8 +296,8 @@ impl Worker {
         for peer in told {
             self.reply(peer, Body::Announce);
         }
-        self.norms
-            .retain(|&worker, _| worker == self.me.incarnation || view.rank_of(worker).is_some());
+        let me = self.me.incarnation;
+        self.norms.enter_view(|worker| worker == me || view.rank_of(worker).is_some());
         self.drop_lagging_links(self.rank().map(|_| &*last));
         self.outputs.push_back(Output::Ring(view.clone()));
 
@@ -298,6 +314,9 @@ impl Worker {
         (self.rank, self.phase) = (rank, Phase::Stepping(Votes::default()));
         self.meet(commit_tree::children(rank, view.members.len()).chain(commit_tree::parent(rank)));
         self.join_watch_group(now);
+        if self.residual_norm() != 0.0 {
+            self.tell_norm();
+        }
         for proposal in proposals {
             self.propose(proposal, now);
         }

@@ -12,7 +12,7 @@ mod detecting;
 mod stepping;
 mod storing;
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -24,6 +24,7 @@ use crate::detector::Detector;
 use crate::lateness::Lateness;
 use crate::message::{Body, Message};
 use crate::non_finite::NonFinite;
+use crate::norms::{Norm, Norms};
 use crate::reports::{Progress, Report};
 use crate::set::MemberSet;
 use crate::view::{Attempt, Incarnation, Peer, Position, RingId, View};
@@ -83,6 +84,8 @@ pub enum Output {
     StoreForgot,
     /// The store holds another run of this job. This one can never change its ring again.
     Replaced,
+    /// Other members began the job from a checkpoint, and we did not. This worker must end.
+    MissedCheckpoint,
 }
 
 #[derive(Clone, Debug)]
@@ -126,8 +129,7 @@ pub struct Worker {
     backoff: Backoff,
     non_finite: NonFinite,
     proposals: Vec<Proposal>,
-    /// The residual norms that we have heard, ours among them.
-    norms: BTreeMap<Incarnation, f64>,
+    norms: Norms,
     store_call: Option<StoreCall>,
     store_watched: Duration,
     /// The store has answered since we took on our first proposal, so a change would not stall.
@@ -158,7 +160,7 @@ impl Worker {
             backoff: Backoff::default(),
             non_finite: NonFinite::default(),
             proposals: Vec::new(),
-            norms: BTreeMap::new(),
+            norms: Norms::default(),
             store_call: None,
             store_watched: now,
             store_is_up: false,
@@ -283,6 +285,7 @@ impl Worker {
         let sender = self.view.rank_of(from).filter(|_| ring == self.view.ring);
         match (body, sender) {
             (Body::View(view), _) => self.offer(view, now),
+            (Body::Norm(norm), _) => self.norms.set(from, norm),
             (Body::WantView, _) if theirs < ours => {
                 self.reply(from, Body::View(self.view.clone()));
             }
@@ -291,13 +294,13 @@ impl Worker {
             (_, None) | (Body::Announce, _) => {}
             _ if self.rank().is_none() => {}
             (Body::Vote { round, vote, norm }, Some(sender)) => {
-                self.norms.insert(from, norm);
                 if round == self.position.round && commit_tree::parent(sender) == Some(self.rank) {
+                    self.norms.stage(from, Norm::after(round, norm));
                     self.count(sender, vote, now);
                 }
             }
             (Body::Commit { round, vote, norm }, Some(_)) => {
-                self.norms.insert(from, norm);
+                self.norms.set(from, Norm::after(round, norm));
                 if round == self.position.round {
                     self.announce(vote, now);
                 }

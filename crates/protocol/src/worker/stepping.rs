@@ -6,6 +6,7 @@ use super::{Commit, Output, Phase, Worker};
 use crate::commit_tree::{self, Count, Summary, Vote, Votes};
 use crate::lateness::{Lateness, Notice};
 use crate::message::Body;
+use crate::norms::Norm;
 use crate::reports::Progress;
 use crate::view::{Reason, ResultDigest};
 
@@ -41,7 +42,8 @@ impl Worker {
         self.progress = Progress::Ready(vote.result);
         self.non_finite.is_ours = vote.summary.non_finite > 0;
         if !vote.result.refused {
-            self.norms.insert(self.me.incarnation, vote.summary.residual_energy.sqrt());
+            let norm = Norm::after(self.position.round, vote.summary.residual_energy.sqrt());
+            self.norms.stage(self.me.incarnation, norm);
         }
         let summary = Summary { last_in: self.rank, ..vote.summary };
         self.count(self.rank, Vote { summary, ..vote }, now);
@@ -52,10 +54,15 @@ impl Worker {
         let expected = 1 + commit_tree::children(self.rank, self.view.members.len()).len();
         match (votes.cast(voter, vote, expected), commit_tree::parent(self.rank)) {
             (Count::Waiting, _) => {}
-            (Count::Split, _) => _ = self.stop(now),
+            (Count::Split, _) => {
+                self.stop(now);
+                // Some of us are about to be evicted, although nobody suspects them.
+                let children = commit_tree::children(self.rank, self.view.members.len());
+                self.report_norms(children.chain([self.rank]));
+            }
             (Count::Unanimous(vote), None) => self.announce(vote, now),
             (Count::Unanimous(vote), Some(parent)) => {
-                let (round, norm) = (self.position.round, self.own_norm());
+                let (round, norm) = (self.position.round, self.norms.latest(self.me.incarnation));
                 self.send(parent, Body::Vote { round, vote, norm });
             }
         }
@@ -67,7 +74,7 @@ impl Worker {
         if self.progress != Progress::Ready(vote.result) {
             return;
         }
-        let (round, norm) = (self.position.round, self.own_norm());
+        let (round, norm) = (self.position.round, self.norms.latest(self.me.incarnation));
         for child in commit_tree::children(self.rank, self.view.members.len()) {
             self.send(child, Body::Commit { round, vote, norm });
         }
@@ -104,6 +111,7 @@ impl Worker {
 
         self.detector.note_commit();
         self.position = self.position.after(self.view.ring, result);
+        self.norms.commit();
         self.progress = Progress::Partial;
         self.handed_in = None;
         self.lateness.take_if(|lateness| lateness.round < self.position.round);
@@ -112,8 +120,28 @@ impl Worker {
         }
     }
 
-    pub(super) fn own_norm(&self) -> f64 {
-        self.norms.get(&self.me.incarnation).copied().unwrap_or(0.0)
+    pub fn residual_norm(&self) -> f64 {
+        self.norms.counting(self.me.incarnation).value
+    }
+
+    /// Our residual has been loaded, from a file or a checkpoint, or has taken in a handoff.
+    pub fn set_residual_norm(&mut self, value: f64) {
+        let known = self.norms.counting(self.me.incarnation);
+        if value != known.value {
+            let round = self.position.round.max(known.round);
+            self.norms.set(self.me.incarnation, Norm { round, value });
+            self.tell_norm();
+        }
+    }
+
+    /// To those that would hear it with our next vote.
+    pub(super) fn tell_norm(&mut self) {
+        let Some(rank) = self.rank() else { return };
+        let norm = self.norms.counting(self.me.incarnation);
+        let children = commit_tree::children(rank, self.view.members.len());
+        for neighbour in children.chain(commit_tree::parent(rank)) {
+            self.send(neighbour, Body::Norm(norm));
+        }
     }
 
     pub(super) fn hear_notice(&mut self, sender: usize, notice: Notice, now: Duration) {

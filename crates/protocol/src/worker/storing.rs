@@ -117,7 +117,7 @@ impl Worker {
             nonce: fingerprint([self.me.incarnation.0, now.as_nanos() as u64]),
             memory,
             absent_had_time: change.absent_had_time(now),
-            typical_norm: self.own_norm(),
+            loaded_residuals: self.position.step == 0 && self.residual_norm() != 0.0,
         };
         match decision.next_view() {
             Ok(view) => self.swap_store(version, Arc::new(view)),
@@ -152,9 +152,9 @@ mod tests {
     /// A swap that is delayed until the store is restored can meet the version that a rival met.
     #[test]
     fn rivals_for_one_version_of_the_store_have_different_names() {
-        let first_members = [candidate("a", 0, &[]), candidate("b", 1, &[])];
-        let view =
-            Arc::new(bootstrap(&first_members, None, Quorum { workers: 2, min_workers: 1 }, 0));
+        let first_members =
+            [candidate("a", 0, &[]), candidate("b", 1, &[])].map(|c| c.worker.into());
+        let view = Arc::new(bootstrap(&first_members, Quorum { workers: 2, min_workers: 1 }, 0));
         let timing = Timing { heartbeat_timeout: Duration::ZERO, step_timeout: Duration::MAX };
 
         let [first, second] = [0, 1].map(|rank| {

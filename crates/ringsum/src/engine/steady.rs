@@ -5,27 +5,23 @@ use std::time::{Duration, Instant};
 
 use ringsum_codec::{Settings, TensorSpec};
 use ringsum_plan::Schedule;
-use ringsum_protocol::{Candidate, Incarnation, Peer, Quorum, Timing, View, bootstrap};
+use ringsum_protocol::{Incarnation, Peer, Quorum, Timing, View, bootstrap};
 use ringsum_secure::Secret;
 
 use super::{Routing, Run, Submission, Workspace};
 use crate::net::Pool;
-use crate::residual::Stamp;
 use crate::{Config, Log};
 
 const MEMBERS: usize = 6;
 const VALUES: usize = 1 << 19;
 
 fn first_view() -> View {
-    let candidates = Vec::from_iter((0..MEMBERS).map(|rank| {
+    let founders = Vec::from_iter((0..MEMBERS).map(|rank| {
         let (name, incarnation) = (format!("w{rank}"), Incarnation(rank as _));
         let address = ([127, 0, 0, 1], 0).into();
-        Candidate {
-            worker: Peer { name, rack: String::new(), address, incarnation },
-            holds: vec![],
-        }
+        Peer { name, rack: String::new(), address, incarnation }.into()
     }));
-    bootstrap(&candidates, None, Quorum { workers: MEMBERS, min_workers: MEMBERS }, 0)
+    bootstrap(&founders, Quorum { workers: MEMBERS, min_workers: MEMBERS }, 0)
 }
 
 fn member(view: &Arc<View>, rank: usize, dir: &std::path::Path) -> (Arc<Routing>, Workspace) {
@@ -54,7 +50,7 @@ fn member(view: &Arc<View>, rank: usize, dir: &std::path::Path) -> (Arc<Routing>
     };
     let mut workspace = Workspace::open(&config).unwrap();
     let Workspace { residual, codec, .. } = &mut workspace;
-    residual.settle(Stamp { run: view.run, version: Default::default() }, true, codec).unwrap();
+    residual.settle(residual.holdings().settle(view.run, Some(Default::default()), true), codec);
     let routing = Routing::new(view.clone(), rank, config.schedule, 32, codec.layout());
     (Arc::new(routing), workspace)
 }

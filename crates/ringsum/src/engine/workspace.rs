@@ -34,16 +34,29 @@ impl Workspace {
 
     /// Covers all the state that decoding depends on.
     pub fn state_digest(&self) -> u64 {
-        digest(&(self.codec.state_digest(), self.step_offset))
+        digest(&(self.codec.state_digest(), self.step_offset, self.residual.checkpoint()))
     }
 
-    /// That state, as of `step`.
+    /// That state, as of `step`, for another worker of this run.
     pub fn save_state(&self, step: u64) -> Vec<u8> {
+        [&self.residual.checkpoint().to_le_bytes()[..], &self.save_codec(step)].concat()
+    }
+
+    pub fn load_state(&mut self, step: u64, state: &[u8]) -> Result<(), String> {
+        let (checkpoint, codec) =
+            state.split_first_chunk().ok_or("the codec's state is cut short")?;
+        self.load_codec(step, codec)?;
+        self.residual.follow_checkpoint(u64::from_le_bytes(*checkpoint));
+        Ok(())
+    }
+
+    /// The part of it that a later run can go on from.
+    pub fn save_codec(&self, step: u64) -> Vec<u8> {
         [&self.codec_step(step).to_le_bytes()[..], &self.codec.save_state()].concat()
     }
 
     /// Makes `step` go on from a saved state.
-    pub fn load_state(&mut self, step: u64, state: &[u8]) -> Result<(), String> {
+    pub fn load_codec(&mut self, step: u64, state: &[u8]) -> Result<(), String> {
         let (saved_step, codec) =
             state.split_first_chunk().ok_or("the codec's state is cut short")?;
         self.codec.load_state(codec).map_err(|error| error.to_string())?;

@@ -5,14 +5,11 @@ use std::time::{Duration, Instant};
 
 use parking_lot::MutexGuard;
 use ringsum_codec::Layout;
-use ringsum_protocol::ResidualVersion;
 
 use super::{Alarm, Node, Settling, State};
 use crate::config::Config;
-use crate::engine::{Run, Workspace};
+use crate::engine::Run;
 use crate::error::Error;
-use crate::log::Level;
-use crate::residual::Stamp;
 
 /// Up to this many values take less time to encode than a thread takes to wake.
 const INLINE_VALUES: usize = 1 << 16;
@@ -52,8 +49,7 @@ impl Node {
     }
 
     fn wake_if_behind(&self, state: &mut State) {
-        let jobs = usize::from(matches!(state.settling, Settling::Due { .. }))
-            + state.run.as_ref().map_or(0, Run::jobs_due);
+        let jobs = usize::from(state.must_settle()) + state.run.as_ref().map_or(0, Run::jobs_due);
         let behind =
             jobs > 0 && jobs * self.chunk_values(state) >= state.computing * BACKLOG_VALUES;
         if behind && self.work.notify_one() {
@@ -109,8 +105,8 @@ impl Node {
         if state.failure.is_some() {
             return false;
         }
-        if let Settling::Due { forget } = state.settling {
-            self.settle(state, forget);
+        if state.must_settle() {
+            self.settle(state);
         } else {
             let State { run: Some(run), submission: Some(submission), .. } = &mut **state else {
                 return false;
@@ -130,49 +126,5 @@ impl Node {
         }
         self.advance(state);
         true
-    }
-
-    /// Picks the version of the residual that the view names.
-    fn settle(&self, state: &mut MutexGuard<'_, State>, forget: bool) {
-        let (view, me) = (state.worker.view().clone(), self.me());
-        let admitted = state.worker.rank().is_some();
-        if !admitted && view.members.iter().any(|member| member.worker.name == me.name) {
-            state.settling = Settling::Unknown;
-            return self.lagging.notify_one();
-        }
-        let version = view.find(&me.name).map(|(_, version)| version).unwrap_or_default();
-
-        state.settling = Settling::Underway;
-        // Taken before the state is let go, so that two views are settled in their order.
-        let mut workspace = self.workspace.write();
-        let settled = MutexGuard::unlocked(state, move || {
-            let Workspace { residual, codec, .. } = &mut *workspace;
-            if forget {
-                residual.forget();
-            }
-            if admitted && let Some((step, norm)) = residual.orphan(view.run) {
-                let line = format!(
-                    "the store has no record of the run that left a residual here after step \
-                     {step}, so this is a new job, and that residual (norm {norm:.3e}) is written off"
-                );
-                self.say(Level::Warning, line);
-            }
-            let found = residual.settle(Stamp { run: view.run, version }, admitted, codec)?;
-            if admitted && !found && version != ResidualVersion::default() {
-                let line = "the residual that the view names is not here, so it is lost, and \
-                            this worker goes on from zero";
-                self.say(Level::Error, line.to_owned());
-            }
-            std::io::Result::Ok(view.ring)
-        });
-        match settled {
-            Err(error) => {
-                self.fail(state, Error::Failed(format!("cannot keep the residual: {error}")))
-            }
-            Ok(ring) if ring == state.worker.view().ring => state.settling = Settling::Done,
-            Ok(_) => {}
-        }
-        self.lagging.notify_one();
-        self.news.notify_all();
     }
 }

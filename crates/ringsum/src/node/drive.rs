@@ -87,6 +87,11 @@ impl Node {
                 })
             }
             Output::StoreForgot => {}
+            Output::MissedCheckpoint => {
+                let error = "other workers have loaded a checkpoint, and this one has not; load it \
+                             on every worker, or restart this one to give it a copy of theirs";
+                self.fail(state, Error::Failed(error.to_owned()));
+            }
             Output::Replaced => {
                 let error = format!(
                     "another run of job '{}' has taken this one's place in the store",
@@ -113,9 +118,7 @@ impl Node {
         }
 
         state.skip_earlier_life(self, &view);
-        let forget =
-            (was_listed && listed.is_none()) || state.settling == Settling::Due { forget: true };
-        state.settling = Settling::Due { forget };
+        state.settling = Settling::Due;
         (state.run, state.ready) = (None, None);
         state.early.retain(|(_, frame)| frame.label.ring.number >= view.ring.number);
         state.early_bytes = state.early.iter().map(|(_, frame)| frame.footprint()).sum();
@@ -138,6 +141,7 @@ impl Node {
 
     /// Starts the current attempt, once the caller has begun its round.
     fn start_run(&self, state: &mut State, now: Duration) {
+        let is_settled = state.is_settled();
         let (Some(attempt), Some(submission), Some(routing)) =
             (state.worker.attempt(), &mut state.submission, &state.routing)
         else {
@@ -145,13 +149,17 @@ impl Node {
         };
         if state.run.is_some()
             || state.ready.is_some()
-            || state.settling != Settling::Done
+            || !is_settled
             || submission.round != attempt.round
         {
             return;
         }
         // This also waits for the last attempt's jobs to end.
         let mut workspace = self.workspace.write();
+        // A snapshot has shown it to be from before the job's last checkpoint.
+        if workspace.residual.stamp().is_none() {
+            return state.settling = Settling::Due;
+        }
         workspace.codec.begin();
         workspace.residual.begin_staging();
         drop(workspace);
@@ -237,12 +245,14 @@ impl Node {
     fn vote(&self, state: &mut State, finished: Finished) {
         let workspace = self.workspace.read();
         let (state_digest, measures) = (workspace.state_digest(), workspace.codec.measures());
+        let resumed = workspace.residual.checkpoint() != 0;
         drop(workspace);
 
         let refusal = finished.refusal.clone();
         let result = ResultDigest {
             digest: digest(&(finished.digest, state_digest)),
             refused: refusal.is_some(),
+            resumed,
         };
         let waited = state.submission.as_ref().and_then(|submission| submission.finished);
         let wait_s = waited.map_or(0.0, |since| since.elapsed().as_secs_f32());

@@ -1,9 +1,9 @@
 //! Takes in the residual of a worker that is leaving. `ring/leave.rs` is the other end.
 
-use ringsum_protocol::{Incarnation, Proposal, ResidualVersion};
+use ringsum_protocol::{Incarnation, Proposal, ResidualVersion, Stamp};
 
 use super::{Node, Settling, State};
-use crate::residual::{HANDOFF, Slot, Stamp};
+use crate::residual::{HANDOFF, Slot};
 
 /// A leaving worker's residual, while it arrives. We take no other until this is dropped.
 pub struct Arriving<'a> {
@@ -57,7 +57,7 @@ impl Node {
         self.update(|state, now| {
             let run = state.worker.rank().map(|_| state.worker.view().run)?;
             let tagged = ResidualVersion::default().with_handoff(version.tag(from));
-            slot.seal(Stamp { run, version: tagged }, checksum);
+            slot.seal(Stamp { run, checkpoint: 0, version: tagged }, checksum);
             self.workspace.write().residual.hold_handoff(Some(slot));
             state.worker.propose(Proposal::Handoff { from, version }, now);
             // The leaver may have heard of a commit before we have. It must then ask again.

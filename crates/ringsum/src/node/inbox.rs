@@ -36,7 +36,9 @@ impl State {
     /// Gives a tensor to the submission, and to its attempt if that has started.
     pub fn supply(&mut self, tensor: usize, gradient: Gradient) {
         let Some(submission) = &mut self.submission else { return };
-        assert!(submission.gradients[tensor].replace(gradient).is_none(), "added twice");
+        // A caller that was interrupted cannot know whether it has added the tensor already.
+        let slot @ None = &mut submission.gradients[tensor] else { return };
+        *slot = Some(gradient);
         self.run.iter_mut().for_each(|run| run.supply(tensor));
     }
 }

@@ -13,6 +13,7 @@ mod inbox;
 mod metrics;
 mod probe;
 mod serve;
+mod settling;
 mod slow_link;
 mod watch;
 
@@ -33,6 +34,7 @@ use self::catch_up::{CatchUp, keep_up};
 use self::donation::Donation;
 use self::inbox::Inbox;
 use self::metrics::RecentSteps;
+pub use self::settling::Settling;
 use self::slow_link::SlowLink;
 use self::watch::Watch;
 use crate::config::Config;
@@ -92,6 +94,9 @@ pub struct State {
     /// `None` while we are not a member.
     pub routing: Option<Arc<Routing>>,
     pub settling: Settling,
+    /// A thread is in [`Node::rewrite_residual`], so whoever holds `state` must not wait for the
+    /// workspace.
+    pub residual_is_busy: bool,
     pub submission: Option<Submission>,
     pub run: Option<Run>,
     /// How many compute threads are at work, or have been woken to it.
@@ -137,19 +142,6 @@ impl State {
     }
 }
 
-/// How far the residual has been brought into line with the current view.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub enum Settling {
-    /// `forget`: the view no longer lists us, so what we hold is void.
-    Due {
-        forget: bool,
-    },
-    Underway,
-    /// An earlier life of ours is still a member, so the view cannot say yet.
-    Unknown,
-    Done,
-}
-
 struct Ready {
     round: Round,
     finished: Finished,
@@ -191,6 +183,7 @@ impl Node {
                 failure: None,
                 routing: None,
                 settling: Settling::Unknown,
+                residual_is_busy: false,
                 submission: None,
                 run: None,
                 computing: 0,

@@ -133,9 +133,12 @@ impl Node {
         for lost in view.write_offs.iter().filter(|lost| lost.ring > known_up_to) {
             if last.is_some() || lost.ring == number {
                 let (worker, norm, step) = (&lost.worker, lost.norm, lost.step);
-                let line = format!(
-                    "the residual of {worker}, of norm {norm:.3e}, is written off at step {step}"
-                );
+                let when = match lost.ring {
+                    1 => "since an earlier run left it, and this is a new one".to_owned(),
+                    _ => format!("at step {step}"),
+                };
+                let line =
+                    format!("the residual of {worker}, of norm {norm:.3e}, is written off {when}");
                 self.say(Level::Warning, line);
             }
             state.write_offs.push_back(lost.clone());

@@ -26,7 +26,6 @@ use crate::log::{Level, some_of};
 use crate::net::{DialError, Identity, Inbound};
 use crate::node::Parts;
 use crate::registry::Registry;
-use crate::residual::Stamp;
 use crate::rpc::{Request, Response, RpcClient, first_response, shuffled};
 
 const HOST_LOOKS_EVERY: Duration = Duration::from_secs(1);
@@ -63,7 +62,7 @@ pub async fn find_job(
         host_rpc: RpcClient::new(Identity { dial_timeout, ..rpc.identity.clone() }),
         enrol_every,
         registry,
-        holds: workspace.residual.holdings(),
+        leftover: workspace.residual.leftover(|_| true),
         fingerprint: job_config.fingerprint(),
         server: RendezvousServer::new(Roster::new(job_config), config.quorum.workers),
         waiting_for: Mutex::new(format!(
@@ -90,7 +89,7 @@ struct Rendezvous<'a> {
     host_rpc: RpcClient,
     enrol_every: Duration,
     registry: &'a Registry,
-    holds: Vec<Stamp>,
+    leftover: f64,
     fingerprint: u64,
     server: Arc<RendezvousServer>,
     waiting_for: Mutex<String>,
@@ -174,11 +173,8 @@ impl Rendezvous<'_> {
     async fn wait_with(&self, host: &Peer) -> Result<Option<Arc<View>>, Setback> {
         let (mut replaces, mut unanswered) = (None, 0);
         while unanswered < ENROLMENTS_UNANSWERED {
-            let request = Request::Enrol {
-                holds: self.holds.clone(),
-                fingerprint: self.fingerprint,
-                replaces,
-            };
+            let request =
+                Request::Enrol { leftover: self.leftover, fingerprint: self.fingerprint, replaces };
             match self.host_rpc.call(host, &request).await {
                 Ok(Response::Enrolled { present, conflict, given_up }) => {
                     self.note_progress(
@@ -221,23 +217,23 @@ impl Rendezvous<'_> {
     /// `previous` ring has answered.
     async fn host(&self, previous: Option<Arc<View>>) -> Result<Option<Arc<View>>, Setback> {
         let (me, quorum) = (&self.rpc.identity.me, self.config.quorum);
-        let (enrolled, candidates) = {
+        let (enrolled, founders) = {
             let mut roster = self.server.roster.lock();
             roster.drop_the_gone(me, self.enrol_every);
-            let enrolled = roster.enrol(me, self.holds.clone(), self.fingerprint, None);
-            (enrolled, roster.candidates(previous.as_deref()))
+            let enrolled = roster.enrol(me, self.leftover, self.fingerprint, None);
+            (enrolled, roster.founders())
         };
-        if candidates.len() >= quorum.workers {
+        if founders.len() >= quorum.workers {
             let stored = self.registry.view().await?;
             if !is_same_ring(&stored.view, &previous) {
                 return Ok(None);
             }
-            let view = bootstrap(&candidates, previous.as_deref(), quorum, random());
+            let view = bootstrap(&founders, quorum, random());
             let won = self.registry.swap_view(stored.version, &view).await?;
             return Ok(won.then(|| Arc::new(view)));
         }
         if let Response::Enrolled { present, conflict, given_up } = enrolled {
-            let names = Vec::from_iter(candidates.iter().map(|c| c.worker.name.as_str()));
+            let names = Vec::from_iter(founders.iter().map(|c| c.worker.name.as_str()));
             if given_up {
                 // Long enough for every participant to hear why.
                 sleep(self.enrol_every + RETRY_AFTER).await;

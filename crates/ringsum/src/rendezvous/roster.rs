@@ -3,10 +3,9 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use ringsum_protocol::{Candidate, Incarnation, Peer, View};
+use ringsum_protocol::{Founder, Incarnation, Peer};
 
 use crate::job_config::JobConfig;
-use crate::residual::Stamp;
 use crate::rpc::Response;
 use crate::status::RendezvousStatus;
 
@@ -18,7 +17,7 @@ const AFTER_CONFLICT: Duration = Duration::from_secs(10);
 
 struct Participant {
     worker: Peer,
-    holds: Vec<Stamp>,
+    leftover: f64,
     enrolled: Instant,
 }
 
@@ -48,7 +47,7 @@ impl Roster {
     pub fn enrol(
         &mut self,
         worker: &Peer,
-        holds: Vec<Stamp>,
+        leftover: f64,
         fingerprint: u64,
         replaces: Option<Incarnation>,
     ) -> Response {
@@ -70,7 +69,7 @@ impl Roster {
         }
         self.participants.insert(
             worker.name.clone(),
-            Participant { worker: worker.clone(), holds, enrolled: Instant::now() },
+            Participant { worker: worker.clone(), leftover, enrolled: Instant::now() },
         );
         let given_up = self.conflict.is_some() && self.arrival.elapsed() >= AFTER_CONFLICT;
         Response::Enrolled {
@@ -88,14 +87,9 @@ impl Roster {
         });
     }
 
-    /// Everyone here, with the residuals that they hold of the run that `previous` belongs to.
-    pub fn candidates(&self, previous: Option<&View>) -> Vec<Candidate> {
-        let is_of_run = |stamp: &&Stamp| previous.is_some_and(|view| view.run == stamp.run);
-        let candidate = |Participant { worker, holds, .. }: &Participant| Candidate {
-            worker: worker.clone(),
-            holds: holds.iter().filter(is_of_run).map(|stamp| stamp.version).collect(),
-        };
-        self.participants.values().map(candidate).collect()
+    pub fn founders(&self) -> Vec<Founder> {
+        let founder = |p: &Participant| Founder { worker: p.worker.clone(), leftover: p.leftover };
+        self.participants.values().map(founder).collect()
     }
 
     pub fn status(&self, workers: usize) -> Response {

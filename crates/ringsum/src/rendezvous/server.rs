@@ -46,8 +46,10 @@ impl RendezvousServer {
     async fn serve(self: Arc<Self>, mut caller: Inbound) -> Option<()> {
         loop {
             let reply = match next_request(&mut caller.stream).await? {
-                Request::Enrol { holds, fingerprint, replaces } if self.roster.lock().hosting => {
-                    self.roster.lock().enrol(&caller.worker, holds, fingerprint, replaces)
+                Request::Enrol { leftover, fingerprint, replaces }
+                    if self.roster.lock().hosting =>
+                {
+                    self.roster.lock().enrol(&caller.worker, leftover, fingerprint, replaces)
                 }
                 Request::Status => self.roster.lock().status(self.workers),
                 _ => Response::Later,

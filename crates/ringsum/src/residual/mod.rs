@@ -1,8 +1,6 @@
-//! A worker's residual: the version that counts, and the one that is being staged beside it.
+//! A worker's residual files: the version that counts, and the one that is staged beside it.
 //!
-//! A step can commit with the contribution of a worker that has just died, so a worker cannot know
-//! by itself which of the two counts. Both are kept, sealed with their residual versions, and the
-//! view says.
+//! The protocol's [`Holdings`] decides which counts. This only reads and writes them.
 
 mod slot;
 
@@ -12,9 +10,9 @@ use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::PathBuf;
 
 use ringsum_codec::Codec;
-use ringsum_protocol::{Attempt, ResidualVersion};
+use ringsum_protocol::{Attempt, Holdings, ResidualVersion, Settlement, Stamp};
 
-pub use self::slot::{Home, Slot, Stamp};
+pub use self::slot::{Home, Slot};
 use crate::config::Config;
 use crate::encoding::digest;
 use crate::floats::Floats;
@@ -29,6 +27,8 @@ pub struct Residual {
     current: Option<usize>,
     /// A leaving worker's residual, stamped with its tag.
     handoff: Option<Slot>,
+    /// As in [`Holdings::checkpoint`].
+    checkpoint: u64,
 }
 
 impl Residual {
@@ -67,84 +67,74 @@ impl Residual {
         })?;
         let handoff =
             home.path(HANDOFF).filter(|path| path.exists()).map(|_| open(HANDOFF)).transpose()?;
-        Ok(Self { slots: [first, second], current: None, handoff, home })
+        Ok(Self { slots: [first, second], current: None, handoff, checkpoint: 0, home })
     }
 
-    /// The versions that we could produce, the latest known to have committed first. If none is
-    /// known to have, zero comes first.
-    pub fn holdings(&mut self) -> Vec<Stamp> {
-        let mut held = Vec::from_iter(
-            self.slots.iter_mut().filter_map(|slot| Some((slot.is_committed(), slot.stamp()?))),
-        );
-        held.sort_by_key(|(committed, stamp)| {
-            std::cmp::Reverse((*committed, stamp.version.counted))
+    pub fn holdings(&self) -> Holdings {
+        Holdings {
+            slots: self.slots.each_ref().map(Slot::stamp),
+            handoff: self.handoff.as_ref().and_then(Slot::stamp),
+            checkpoint: self.checkpoint,
+        }
+    }
+
+    /// The norm of the last residual known to have counted, among those that an earlier life left
+    /// here and whose stamp `matches`. Zero if there is none.
+    pub fn leftover(&mut self, matches: impl Fn(Stamp) -> bool) -> f64 {
+        let counted = self.slots.iter_mut().filter_map(|slot| {
+            let stamp = slot.stamp().filter(|&stamp| matches(stamp) && slot.is_committed())?;
+            Some((stamp.version.counted, slot.norm().unwrap_or(f64::NAN)))
         });
-        let mut stamps = Vec::from_iter(held.iter().map(|(_, stamp)| *stamp));
-        if let Some((false, stamp)) = held.first() {
-            stamps.insert(0, Stamp { version: ResidualVersion::default(), ..*stamp });
-        }
-        let with_handoff =
-            Vec::from_iter(stamps.iter().filter_map(|&stamp| self.with_handoff(stamp)));
-        stamps.extend(with_handoff);
-        stamps
+        counted.max_by_key(|&(sum, _)| sum).map_or(0.0, |(_, norm)| norm)
     }
 
-    fn with_handoff(&self, Stamp { run, version }: Stamp) -> Option<Stamp> {
-        let handoff = self.handoff.as_ref()?.stamp().filter(|handoff| handoff.run == run)?;
-        Some(Stamp { run, version: version.with_handoff(handoff.version.handoffs) })
+    /// Takes the files' names over, if an earlier life still held them when we started.
+    pub fn publish(&mut self) -> io::Result<()> {
+        self.slots.iter_mut().chain(&mut self.handoff).try_for_each(Slot::publish)
     }
 
-    /// The last step and the norm of a residual that a run other than `run` has left here.
-    pub fn orphan(&mut self, run: u64) -> Option<(u64, f64)> {
-        let latest = self.holdings().first().copied().filter(|stamp| stamp.run != run)?;
-        let slot = self.slots.iter_mut().find(|slot| slot.stamp() == Some(latest))?;
-        let energy: f64 = slot.values_mut().iter().map(|&value| f64::from(value).powi(2)).sum();
-        Some((latest.version.counted?.step, energy.sqrt()))
-    }
-
-    /// Makes the version that the view names the current one. Returns whether we had it.
-    ///
-    /// Nothing is erased until we are `admitted`, since an outsider's view may be out of date.
-    pub fn settle(&mut self, wanted: Stamp, admitted: bool, codec: &Codec) -> io::Result<bool> {
-        let find = |matches: &dyn Fn(Stamp) -> bool| {
-            (0..2).find(|&slot| self.slots[slot].stamp().is_some_and(matches))
-        };
-        let (exact, before_handoff) =
-            (find(&|s| s == wanted), find(&|s| self.with_handoff(s) == Some(wanted)));
-        self.current = exact.or(before_handoff);
-        if admitted {
-            self.slots.iter_mut().chain(&mut self.handoff).try_for_each(Slot::publish)?;
-        }
-        match (exact, before_handoff) {
-            (Some(slot), _) => self.slots[slot].mark_committed(),
-            (None, Some(_)) => {
-                let mut handoff = self.handoff.take().expect("with_handoff found it");
-                self.rewrite(wanted, codec, |new, old| {
+    pub fn settle(&mut self, settlement: Settlement, codec: &Codec) {
+        match settlement {
+            Settlement::Use(slot) => {
+                self.current = Some(slot);
+                self.slots[slot].mark_committed();
+            }
+            Settlement::AddHandoff(slot, stamp) => {
+                self.current = Some(slot);
+                let mut handoff = self.handoff.take().expect("the holdings had it");
+                self.rewrite(stamp, codec, |new, old| {
                     let sums =
                         old.iter().zip(handoff.values_mut()).map(|(ours, theirs)| ours + *theirs);
                     new.iter_mut().zip(sums).for_each(|(new, sum)| *new = sum);
                 });
                 handoff.remove();
             }
-            (None, None) if admitted => {
-                self.forget();
-                self.rewrite(wanted, codec, |new, _| new.fill(0.0));
+            Settlement::StartFromZero(stamp) => {
+                self.slots.iter_mut().for_each(Slot::unseal);
+                self.current = None;
+                self.rewrite(stamp, codec, |new, _| new.fill(0.0));
             }
-            (None, None) => {}
+            Settlement::Wait => self.current = None,
         }
-        Ok(exact.or(before_handoff).is_some())
     }
 
-    /// Our residual has been handed over or written off, and must never count again.
-    pub fn forget(&mut self) {
-        self.slots.iter_mut().for_each(Slot::unseal);
-        self.current = None;
+    pub fn checkpoint(&self) -> u64 {
+        self.checkpoint
     }
 
-    /// Replaces the values, from a checkpoint, and keeps the residual version.
-    pub fn replace(&mut self, run: u64, codec: &Codec, fill: impl FnOnce(&mut [f32])) {
-        let stamp = self.stamp().unwrap_or(Stamp { run, version: ResidualVersion::default() });
-        self.rewrite(stamp, codec, |new, _| fill(new));
+    /// Takes a member's word for the job's last checkpoint. A residual from before it is void.
+    pub fn follow_checkpoint(&mut self, checkpoint: u64) {
+        self.checkpoint = checkpoint;
+        if self.stamp().is_some_and(|stamp| self.holdings().is_outdated(stamp)) {
+            self.current = None;
+        }
+    }
+
+    /// Replaces the values, and keeps the version. The job has loaded `checkpoint`.
+    pub fn replace(&mut self, checkpoint: u64, codec: &Codec, fill: impl FnOnce(&mut [f32])) {
+        self.checkpoint = checkpoint;
+        let Some(stamp) = self.stamp() else { return };
+        self.rewrite(Stamp { checkpoint, ..stamp }, codec, |new, _| fill(new));
         let replaced = self.spare();
         self.slots[replaced].unseal();
     }
@@ -156,6 +146,7 @@ impl Residual {
         new.unseal();
         write(new.values_mut(), old.values_mut());
         let checksum = codec.checksum(new.values_mut());
+        new.measure();
         new.seal(stamp, checksum);
         self.commit();
     }
@@ -169,6 +160,11 @@ impl Residual {
 
     pub fn stamp(&self) -> Option<Stamp> {
         self.slots[self.current?].stamp()
+    }
+
+    /// `None` if a step staged the residual.
+    pub fn norm(&self) -> Option<f64> {
+        self.current.map_or(Some(0.0), |slot| self.slots[slot].norm())
     }
 
     /// `None` stands for zero.
@@ -189,8 +185,9 @@ impl Residual {
 
     /// Every piece is staged. From now on `attempt` may commit without our knowledge.
     pub fn seal_staged(&self, attempt: Attempt, checksum: u64) {
-        let Stamp { run, version } = self.stamp().expect("a member's residual is settled");
-        let stamp = Stamp { run, version: ResidualVersion { counted: Some(attempt), ..version } };
+        let stamp = self.stamp().expect("a member's residual is settled");
+        let version = ResidualVersion { counted: Some(attempt), ..stamp.version };
+        let stamp = Stamp { version, ..stamp };
         self.slots[self.spare()].seal(stamp, checksum);
     }
 

@@ -10,8 +10,7 @@ use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 use parking_lot::Mutex;
-use ringsum_protocol::ResidualVersion;
-use serde::{Deserialize, Serialize};
+use ringsum_protocol::Stamp;
 
 use crate::encoding::{digest, encode};
 use crate::floats::Floats;
@@ -21,12 +20,6 @@ const SEAL_FLOATS: usize = 1024;
 /// Where in that page one word marks the version as committed. It is apart from the seal, so that
 /// setting it is a single write.
 const COMMITTED_AT: usize = SEAL_FLOATS - 1;
-
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Stamp {
-    pub run: u64,
-    pub version: ResidualVersion,
-}
 
 /// Whose files these are, and where.
 #[derive(Clone)]
@@ -52,6 +45,8 @@ pub struct Slot {
     backing: Option<Backing>,
     /// What the seal says, if it holds. The lock also guards the seal's page.
     stamp: Mutex<Option<Stamp>>,
+    /// Of the values, unless a step staged them. The protocol hears of those with our vote.
+    norm: Option<f64>,
 }
 
 impl Slot {
@@ -63,12 +58,14 @@ impl Slot {
             Some(backing) => backing.map(len)?,
             None => Floats::zeroed(len)?,
         };
-        let mut slot = Self { floats, home: home.clone(), backing, stamp: Mutex::new(None) };
+        let mut slot =
+            Self { floats, home: home.clone(), backing, stamp: Mutex::new(None), norm: None };
         let page = bytemuck::cast_slice(&slot.floats.all_mut()[home.values..]);
         if let Ok((Some(stamp), seal)) = postcard::from_bytes::<(Option<Stamp>, u64)>(page)
             && seal == digest(&(stamp, home.owner, checksum(slot.values_mut())))
         {
             *slot.stamp.get_mut() = Some(stamp);
+            slot.measure();
         }
         Ok(slot)
     }
@@ -79,6 +76,22 @@ impl Slot {
 
     pub fn values_mut(&mut self) -> &mut [f32] {
         &mut self.floats.all_mut()[..self.home.values]
+    }
+
+    pub fn norm(&self) -> Option<f64> {
+        self.norm
+    }
+
+    /// Takes the norm of the values.
+    pub fn measure(&mut self) {
+        // Independent sums, so that the compiler can add several at once.
+        let mut energies = [0.0_f64; 16];
+        for values in self.values_mut().chunks(energies.len()) {
+            for (energy, &value) in energies.iter_mut().zip(values) {
+                *energy += f64::from(value).powi(2);
+            }
+        }
+        self.norm = Some(energies.iter().sum::<f64>().sqrt());
     }
 
     pub fn stamp(&self) -> Option<Stamp> {
@@ -92,6 +105,7 @@ impl Slot {
 
     pub fn unseal(&mut self) {
         self.write_seal(None, 0);
+        self.norm = None;
         self.floats.all_mut()[self.home.values + COMMITTED_AT] = 0.0;
     }
 

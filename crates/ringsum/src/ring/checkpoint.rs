@@ -1,64 +1,141 @@
 //! Reading and restoring the state that a checkpoint needs.
 
-use parking_lot::RwLockWriteGuard;
+use ringsum_protocol::Stamp;
 
+use super::wait_limit::WaitLimit;
 use super::{Caller, Model, Ring};
 use crate::engine::Workspace;
 use crate::error::Error;
-use crate::node::Settling;
+use crate::node::State;
+
+/// The residual is copied this many values at a time, so that a commit or a view change waits for
+/// the workspace for a millisecond or two at most.
+const SLICE_VALUES: usize = 1 << 19;
 
 pub struct Checkpoint {
-    /// This worker's own, laid out as [`Ring::layout`] says.
-    pub residual: Vec<f32>,
+    /// This worker's own, laid out as [`Ring::layout`] says. `None` if it has been changed by a step
+    /// that the caller has yet to be given, and so does not belong to the caller's model.
+    pub residual: Option<Vec<f32>>,
     /// The same on every member.
     pub codec: Vec<u8>,
+    /// Every worker that has a residual.
+    pub workers: Vec<String>,
 }
 
 impl Ring {
-    /// The residual that counts, as far as this worker knows, and the codec's state.
-    pub fn checkpoint(&self, caller: &mut dyn Caller) -> Result<Checkpoint, Error> {
-        let (workspace, step) = self.settled_workspace(caller, false)?;
-        let workspace = RwLockWriteGuard::downgrade(workspace);
-        let zeros = || vec![0.0; self.layout().buffer_len()];
-        let residual = workspace.residual.values().map_or_else(zeros, <[f32]>::to_vec);
-        Ok(Checkpoint { residual, codec: workspace.save_state(step) })
+    /// A copy of the residual that counts, as far as this worker knows.
+    pub fn residual(&self, caller: &mut dyn Caller) -> Result<Vec<f32>, Error> {
+        Ok(self.copy_residual(caller)?.0)
     }
 
-    /// Replaces the residual with what `fill` writes. If `codec` is given, every member must load
-    /// the same, between the same two steps.
-    pub fn restore(
-        &self,
-        codec: Option<&[u8]>,
-        fill: impl FnOnce(&mut [f32]),
-        caller: &mut dyn Caller,
-    ) -> Result<(), Error> {
-        self.withdraw(&mut self.node.state.lock());
-        let run = self.node.state.lock().worker.view().run;
-        let (mut workspace, step) = self.settled_workspace(caller, true)?;
-        if let Some(codec) = codec {
-            workspace.load_state(step, codec).map_err(Error::Failed)?;
+    /// The state that belongs to the caller's model.
+    pub fn checkpoint(&self, caller: &mut dyn Caller) -> Result<Checkpoint, Error> {
+        let mut limit = WaitLimit::new(&self.node.config);
+        let (seen, view, codec) = self.wait(caller, Model::Unknown, |state| {
+            if state.outcome.is_some() {
+                return Some(Err(Error::unclaimed_outcome()));
+            }
+            // After an interrupt, a view change is about to decide whether our gradient counted.
+            let is_decided = !state.worker.in_doubt() || !state.is_caught_up();
+            if !(state.is_settled() && (is_decided || state.failure.is_some())) {
+                return limit.reached(state).map(Err);
+            }
+            let codec = self.node.workspace.try_read()?.save_codec(state.seen.step);
+            Some(Ok((state.seen, state.worker.view().clone(), codec)))
+        })?;
+        let (residual, stamp) = self.copy_residual(caller)?;
+        let is_ahead = stamp.and_then(|s| s.version.counted).is_some_and(|c| c.round >= seen.round);
+        let members = view.members.iter().map(|member| &member.worker);
+        let workers = members.chain(view.absent.iter().map(|absentee| &absentee.worker));
+        let workers = workers.map(|worker| worker.name.clone()).collect();
+        Ok(Checkpoint { residual: (!is_ahead).then_some(residual), codec, workers })
+    }
+
+    /// Every member has replaced its weights, and has no residual to go with the new ones.
+    pub fn abandon_residual(&self, caller: &mut dyn Caller) -> Result<(), Error> {
+        let (step, norm) = {
+            let state = self.node.state.lock();
+            (state.seen.step, state.worker.residual_norm())
+        };
+        let codec = self.node.workspace.read().save_codec(step);
+        self.restore(Some(&codec), None::<fn(&mut [f32])>, caller)?;
+        if norm != 0.0 {
+            let why = "it belongs to other weights than those that the model has now";
+            self.write_off(self.node.config.name.clone(), norm, why);
         }
-        let Workspace { residual, codec, .. } = &mut *workspace;
-        residual.replace(run, codec, fill);
         Ok(())
     }
 
-    fn settled_workspace(
+    /// Replaces the residual with what `fill` writes, or with zeros. If `codec` is given, every
+    /// member must load the same, between the same two steps, and the residuals of absent workers
+    /// are void from then on.
+    pub fn restore(
         &self,
+        codec: Option<&[u8]>,
+        fill: Option<impl FnOnce(&mut [f32])>,
         caller: &mut dyn Caller,
-        to_write: bool,
-    ) -> Result<(RwLockWriteGuard<'_, Workspace>, u64), Error> {
+    ) -> Result<(), Error> {
+        self.withdraw(&mut self.node.state.lock());
+        let mut fill = Some(fill);
         self.wait(caller, Model::Unknown, |state| {
-            // The files may be another worker's by now.
-            if to_write && let Some(failure) = &state.failure {
-                return Some(Err(failure.clone()));
+            if let Some(error) = state.objection_to_restoring() {
+                return Some(Err(error));
             }
-            if to_write && (state.worker.in_doubt() || state.outcome.is_some()) {
-                let why = "the last step's outcome must be fetched first, with catch_up()";
-                return Some(Err(Error::OutcomeUnknown(why.to_owned())));
-            }
-            let step = state.worker.position().step;
-            (state.settling == Settling::Done).then(|| Ok((self.node.workspace.write(), step)))
+            let (fill, position) = (fill.take_if(|_| state.is_settled())?, state.seen);
+            let restored = self.node.rewrite_residual(state, |workspace| {
+                if fill.is_some() && workspace.residual.stamp().is_none() {
+                    let why = "this worker is not a member, so it can hold no residual; call \
+                               catch_up() first";
+                    return Err(Error::StepAborted(why.to_owned()));
+                }
+                let mut checkpoint = workspace.residual.checkpoint();
+                if let Some(codec) = codec {
+                    workspace.load_codec(position.step, codec).map_err(Error::Failed)?;
+                    checkpoint = position.round + 1;
+                }
+                let Workspace { residual, codec, .. } = workspace;
+                residual.replace(checkpoint, codec, |values| match fill {
+                    Some(fill) => fill(values),
+                    None => values.fill(0.0),
+                });
+                Ok(())
+            });
+            self.node.follow_up(state);
+            Some(restored)
         })
+    }
+
+    /// Logs and lists a residual that a checkpoint should have brought to this worker, and did not.
+    pub fn write_off(&self, worker: String, norm: f64, why: &str) {
+        self.node.write_off(&mut self.node.state.lock(), worker, norm, why);
+    }
+
+    /// Starts again if the residual changes meanwhile.
+    fn copy_residual(&self, caller: &mut dyn Caller) -> Result<(Vec<f32>, Option<Stamp>), Error> {
+        let mut copy = vec![0.0; self.layout().buffer_len()];
+        loop {
+            self.wait(caller, Model::Unknown, |state| state.is_settled().then_some(Ok(())))?;
+            let stamp = self.node.workspace.read().residual.stamp();
+            let is_whole = copy.chunks_mut(SLICE_VALUES).enumerate().all(|(index, slice)| {
+                let residual = &self.node.workspace.read().residual;
+                match residual.values() {
+                    Some(all) => slice.copy_from_slice(&all[index * SLICE_VALUES..][..slice.len()]),
+                    None => slice.fill(0.0),
+                }
+                residual.stamp() == stamp
+            });
+            if is_whole {
+                return Ok((copy, stamp));
+            }
+            caller.check_interrupt().map_err(Error::Caller)?;
+        }
+    }
+}
+
+impl State {
+    fn objection_to_restoring(&self) -> Option<Error> {
+        let is_behind = self.worker.in_doubt() || self.seen != self.worker.position();
+        // After a failure, the files may be another worker's.
+        self.failure.clone().or_else(|| is_behind.then(Error::unclaimed_outcome))
     }
 }

@@ -69,6 +69,11 @@ impl Ring {
         self.node.state.lock().seen.step
     }
 
+    /// The rounds that the caller's model has seen: its steps, and the refusals among them.
+    pub fn rounds_seen(&self) -> u64 {
+        self.node.state.lock().seen.round
+    }
+
     /// Committed steps that the caller has yet to be given, as far as we know.
     pub fn behind(&self) -> u64 {
         let state = self.node.state.lock();
@@ -78,6 +83,12 @@ impl Ring {
     pub fn members(&self) -> Vec<String> {
         let view = self.node.state.lock().worker.view().clone();
         view.members.iter().map(|member| member.worker.name.clone()).collect()
+    }
+
+    /// Those of the job's first workers that still have their residuals.
+    pub fn founders(&self) -> Vec<String> {
+        let view = self.node.state.lock().worker.view().clone();
+        view.founders().map(|worker| worker.name.clone()).collect()
     }
 
     /// The schedule in use. `None` while we are not a member.

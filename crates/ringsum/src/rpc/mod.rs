@@ -15,14 +15,14 @@ pub use self::client::{RpcClient, answer, next_request};
 pub use self::hedge::{first_response, shuffled};
 use crate::history::Piece;
 use crate::job_config::JobConfig;
-use crate::residual::Stamp;
 use crate::status::{Metrics, RendezvousStatus};
 
 #[derive(Serialize, Deserialize)]
 pub enum Request {
     /// To the host of a rendezvous. `replaces` is an earlier bearer of our name that we found dead.
     Enrol {
-        holds: Vec<Stamp>,
+        /// As in [`ringsum_protocol::Founder`].
+        leftover: f64,
         fingerprint: u64,
         replaces: Option<Incarnation>,
     },

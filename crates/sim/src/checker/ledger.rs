@@ -35,12 +35,12 @@ impl Ledger {
         }
     }
 
-    /// Books a committed step. `sum` is `None` if no caller lived to see it.
+    /// Books a committed step.
     pub fn settle(
         &mut self,
         view: &View,
         contributions: &BTreeMap<Name, Contribution>,
-        sum: Option<&[Token]>,
+        sum: &[Token],
     ) {
         self.write_off(view);
         let mut put_in: Vec<Token> = Vec::new();
@@ -73,12 +73,10 @@ impl Ledger {
                 taken_out.push(token);
             }
         }
-        if let Some(sum) = sum {
-            taken_out.extend(sum);
-            put_in.sort_unstable();
-            taken_out.sort_unstable();
-            promise!("conservation", put_in == taken_out, "{put_in:?} became {taken_out:?}");
-        }
+        taken_out.extend(sum);
+        put_in.sort_unstable();
+        taken_out.sort_unstable();
+        promise!("conservation", put_in == taken_out, "{put_in:?} became {taken_out:?}");
     }
 
     fn write_off(&mut self, view: &View) {

@@ -35,19 +35,6 @@ impl Lineage {
         self.brought_back.insert(ring);
     }
 
-    pub fn was_brought_back(&self, ring: RingId) -> bool {
-        self.brought_back.contains(&ring)
-    }
-
-    /// Whether the store has brought back the parent of `ring`, or any successor to that parent.
-    pub fn is_clouded(&self, ring: RingId) -> bool {
-        self.parents.get(&ring).is_some_and(|parent| {
-            self.brought_back
-                .iter()
-                .any(|old| old == parent || self.parents.get(old) == Some(parent))
-        })
-    }
-
     /// Whether two successors to `ring` have each been held by a store that could not vouch for it.
     pub fn was_distrusted_twice(&self, ring: RingId) -> bool {
         let doubted = self.restored.union(&self.brought_back);

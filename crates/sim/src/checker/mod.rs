@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::sync::Arc;
 
-use ringsum_protocol::{Attempt, Incarnation, Position, RingId, View};
+use ringsum_protocol::{Attempt, Founder, Incarnation, Position, RingId, View};
 
 use crate::tokens::{Contribution, Gradient, Name, Outcome, Token};
 use ledger::{Holder, Ledger};
@@ -39,8 +39,6 @@ pub struct Checker {
     forfeited: BTreeMap<Name, BTreeSet<Attempt>>,
     /// Names that two hosts have borne at once. Either may turn up without the other's residual.
     doubled: BTreeSet<Name>,
-    /// The last sum that each worker's file shows as committed.
-    recorded: BTreeMap<Name, Attempt>,
     pub lineage: Lineage,
 }
 
@@ -78,7 +76,6 @@ impl Checker {
     /// The worker's residual was destroyed or given up, so a write-off would be honest.
     pub fn forfeits(&mut self, worker: Name) {
         self.forfeited.insert(worker, self.contributions.keys().copied().collect());
-        self.recorded.remove(&worker);
     }
 
     pub fn doubles(&mut self, worker: Name) {
@@ -89,10 +86,6 @@ impl Checker {
         for (_, ledger) in &mut self.ledgers {
             ledger.may_inherit(Holder { name: recipient, since_ring: ring.number }, tokens);
         }
-    }
-
-    pub fn recorded_commit(&mut self, worker: Name, attempt: Attempt) {
-        self.recorded.insert(worker, attempt);
     }
 
     pub fn loaded(&mut self, caller: Incarnation, position: Position) {
@@ -112,8 +105,8 @@ impl Checker {
         self.rounds.insert(round, outcome.clone());
         self.check_not_disowned(outcome.attempt);
         self.check_contributions(outcome);
-        if outcome.sum.is_some() {
-            self.settle(outcome.attempt, outcome.sum.as_deref());
+        if let Some(sum) = &outcome.sum {
+            self.settle(outcome.attempt, sum);
         }
     }
 
@@ -140,7 +133,7 @@ impl Checker {
         promise!("refusal", bad == sum.is_none(), "{attempt:?} had bad input: {bad}");
     }
 
-    fn settle(&mut self, attempt: Attempt, sum: Option<&[Token]>) {
+    fn settle(&mut self, attempt: Attempt, sum: &[Token]) {
         let (last, mut ledger) = match self.ledgers.last() {
             Some((last, ledger)) => (Some(last.step), ledger.clone()),
             None => (None, Ledger::default()),
@@ -170,40 +163,16 @@ impl Checker {
         }
     }
 
-    /// All workers have restarted, and go on from `view`. The store held `previous`.
-    pub fn bootstrapped(&mut self, view: &Arc<View>, previous: Option<&View>) {
-        if self.newest.as_ref().is_none_or(|newest| newest.run != view.run) {
-            *self = Self::default();
-        }
-        let start = view.start;
-        let undoes_views = previous.zip(self.newest.as_ref()).is_some_and(|(previous, newest)| {
-            let is_old = self.lineage.was_brought_back(previous.ring)
-                || self.lineage.is_clouded(previous.ring);
-            // It may have a higher number, if an earlier restart went on from a lower one.
-            is_old && previous.ring != newest.ring
-        });
-        for (worker, sum) in self.recorded.iter().filter(|(w, _)| !self.doubled.contains(w)) {
-            let remembered = sum.round < start.round || undoes_views;
-            promise!("agreement", remembered, "the restart undid {sum:?}, which {worker:?} holds");
-        }
-        self.rounds.split_off(&start.round);
-        let undoes_sums =
-            self.ledgers.extract_if(.., |(sum, _)| sum.round >= start.round).count() > 0;
-        if undoes_sums || undoes_views {
-            self.forfeit_all();
-        }
-        // The workers may all have died between committing a sum and handing it to their callers.
-        if let Some(sum) = start.last_sum.filter(|&sum| self.last_sum().unzip().0 != Some(sum)) {
-            self.settle(sum, None);
+    /// A new run begins, and is owed nothing by the last.
+    pub fn bootstrapped(&mut self, view: &Arc<View>, founders: &[Founder]) {
+        *self = Self::default();
+        for Founder { worker, .. } in founders.iter().filter(|founder| founder.leftover != 0.0) {
+            let told = view.write_offs.iter().any(|lost| lost.worker == worker.name);
+            promise!("conservation", told, "{} lost the last run's residual silently", worker.name);
+            self.forfeits(Name::parse(&worker.name));
         }
         self.announced(view);
-    }
-
-    fn forfeit_all(&mut self) {
-        let workers = self.contributions.values().flat_map(BTreeMap::keys).copied();
-        let size = self.views.values().flat_map(|view| &view.members);
-        let admitted = size.map(|member| Name::parse(&member.worker.name));
-        BTreeSet::from_iter(workers.chain(admitted)).into_iter().for_each(|w| self.forfeits(w));
+        self.forfeited.clear();
     }
 
     fn announced(&mut self, view: &Arc<View>) {

@@ -4,12 +4,11 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use ringsum_plan::Route;
-use ringsum_protocol::{Attempt, ResidualVersion, ResultDigest, Summary, Vote};
+use ringsum_protocol::{Attempt, ResultDigest, Summary, Vote};
 
 use super::Process;
 use crate::env::{Env, Moment};
 use crate::packet::{Label, Packet, Piece};
-use crate::residual::Residual;
 use crate::rng::mix;
 use crate::routes::LANES;
 use crate::tokens::{Contribution, Gradient, Outcome, Token};
@@ -66,7 +65,7 @@ impl Process {
         let children: Option<Vec<_>> = route.children.iter().map(|hop| from(hop.member)).collect();
         let Some(children) = children else { return };
 
-        let residual = self.file.current.clone();
+        let residual = self.file.current().expect("a member's residual is settled").clone();
         let gradient = *exchange.gradient.get_or_insert(gradient);
         let own = gradient.tokens().into_iter().chain(residual.tokens.iter().copied());
         let own = own.filter(|token| token.gradient() as usize % LANES == lane);
@@ -79,10 +78,7 @@ impl Process {
 
         exchange.reduced[lane] = true;
         let last = !exchange.reduced.contains(&false);
-        self.file.other = last.then(|| Residual {
-            version: ResidualVersion { counted: Some(attempt), ..residual.version },
-            tokens: exchange.staged.as_slice().into(),
-        });
+        self.file.stage(attempt, last.then(|| exchange.staged.as_slice().into()));
         self.save_file(env);
         if last {
             let (residual_before, residual_after) =
@@ -126,7 +122,7 @@ impl Process {
         let position = self.worker.position();
         let state = position.digest ^ u64::from(std::mem::take(&mut self.diverges));
         let digest = sum.iter().flatten().fold(mix(state), |hash, t| mix(hash ^ t.gradient()));
-        let result = ResultDigest { digest, refused: sum.is_none() };
+        let result = ResultDigest { digest, refused: sum.is_none(), resumed: false };
         let after = position.after(attempt.ring, result);
         exchange.outcome = Some(Rc::new(Outcome { attempt, sum, after }));
 

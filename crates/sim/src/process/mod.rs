@@ -53,7 +53,7 @@ impl Process {
         host.running = Some(me.incarnation);
         let mut process = Self {
             name: host.name,
-            file: host.file.open(view.run),
+            file: host.file.clone(),
             worker: Worker::new(me.clone(), env.scenario.timing, view, env.now()),
             me,
             fuse: u64::MAX,
@@ -199,7 +199,7 @@ impl Process {
                 Output::StoreForgot => {
                     self.call_store(Operation::Signpost(self.worker.view().clone()), env);
                 }
-                Output::Replaced => self.exit(),
+                Output::Replaced | Output::MissedCheckpoint => self.exit(),
             }
         }
     }
@@ -209,11 +209,8 @@ impl Process {
         let outcome = exchange.and_then(|exchange| exchange.outcome);
         let outcome = outcome.expect("told to commit an attempt whose result we do not hold");
         if outcome.sum.is_some() {
-            self.file.flip();
+            self.file.commit();
             self.save_file(env);
-            if !self.is_dead() {
-                env.checker.recorded_commit(self.name, commit.attempt);
-            }
         }
         self.inbox.retain(|(attempt, _), _| attempt.round > commit.attempt.round);
         env.stats.commits_after_stopping += u64::from(commit.summary.is_none());

@@ -1,6 +1,8 @@
 //! Coming and going: replaying missed rounds, asking for admission, and handing a residual over.
 
-use ringsum_protocol::{Candidate, Incarnation, Position, Proposal, View};
+use ringsum_protocol::{
+    Candidate, Incarnation, Position, Proposal, ResidualVersion, Settlement, Stamp, View,
+};
 
 use super::Process;
 use crate::env::Env;
@@ -72,7 +74,10 @@ impl Process {
             && self.trainer.wants_admission(env.now())
             && let Some(&proposer) = self.answering_members(env).first()
         {
-            let candidate = Candidate { worker: self.me.clone(), holds: self.file.holds() };
+            let candidate = Candidate {
+                worker: self.me.clone(),
+                holds: self.file.holdings().versions(self.worker.view().run),
+            };
             self.send(proposer, Packet::Admit(candidate, self.worker.view().ring), env);
         }
     }
@@ -93,7 +98,8 @@ impl Process {
             let members = self.answering_members(env);
             match env.rng.pick(&members).filter(|_| self.listed && env.rng.percent(90)) {
                 Some(recipient) => {
-                    self.send(recipient, Packet::Handoff(self.file.current.clone()), env)
+                    let residual = self.file.current().expect("a listed worker has one").clone();
+                    self.send(recipient, Packet::Handoff(residual), env)
                 }
                 None => {
                     self.wants_to_leave = false;
@@ -109,9 +115,12 @@ impl Process {
         }
         self.note(env, format_args!("is offered the residual of {}", from.0));
         env.checker.may_inherit(self.name, self.worker.view().ring, &handoff.tokens);
-        self.file.handoff = Some((handoff.version.tag(from), handoff.tokens));
+        let version = handoff.stamp.version;
+        let tagged = ResidualVersion::default().with_handoff(version.tag(from));
+        let stamp = Stamp { run: self.worker.view().run, checkpoint: 0, version: tagged };
+        self.file.handoff = Some(Residual { stamp, ..handoff });
         self.save_file(env);
-        self.worker.propose(Proposal::Handoff { from, version: handoff.version }, env.now());
+        self.worker.propose(Proposal::Handoff { from, version }, env.now());
     }
 
     /// Brings our residual into line with a new view.
@@ -120,7 +129,9 @@ impl Process {
             Some((worker, version)) if *worker == self.me => {
                 self.listed = true;
                 let admitted = view.rank_of(self.id()).is_some();
-                env.stats.hand_overs += u64::from(self.file.settle(version, admitted));
+                let settlement = self.file.holdings().settle(view.run, Some(version), admitted);
+                env.stats.hand_overs += u64::from(matches!(settlement, Settlement::AddHandoff(..)));
+                self.file.settle(settlement);
                 self.save_file(env);
             }
             Some(_) if self.listed => self.exit(),

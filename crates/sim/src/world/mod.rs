@@ -9,7 +9,7 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
 
-use ringsum_protocol::{Candidate, Fault, Incarnation, Peer, View, bootstrap};
+use ringsum_protocol::{Fault, Founder, Incarnation, Peer, View, bootstrap};
 
 use crate::agenda::{Event, Input};
 use crate::env::{Env, host_of};
@@ -138,22 +138,20 @@ impl World {
     fn bootstrap(&mut self) {
         (0..self.env.hosts.len()).for_each(|host| self.kill(host));
         let hosts = self.staff();
-        let previous = self.env.store.read(&mut self.env.rng).view;
-        let run = previous.as_ref().map_or(0, |previous| previous.run);
-        let candidates = Vec::from_iter(hosts.into_iter().map(|host| Candidate {
-            holds: self.env.hosts[host].file.open(run).holds(),
+        // As the host of a rendezvous does, for the version to swap.
+        self.env.store.read(&mut self.env.rng);
+        let founders = Vec::from_iter(hosts.into_iter().map(|host| Founder {
+            leftover: self.env.hosts[host].file.current().map_or(0, |left| left.tokens.len())
+                as f64,
             worker: self.new_worker(host),
         }));
 
         let env = &mut self.env;
-        let quorum = env.scenario.quorum;
-        let view = Arc::new(bootstrap(&candidates, previous.as_deref(), quorum, env.rng.bits()));
-        if view.run != run {
-            env.store.backups.clear();
-        }
+        let view = Arc::new(bootstrap(&founders, env.scenario.quorum, env.rng.bits()));
+        env.store.backups.clear();
         env.write_view(view.clone());
-        env.checker.bootstrapped(&view, previous.as_deref());
-        for Candidate { worker, .. } in candidates {
+        env.checker.bootstrapped(&view, &founders);
+        for Founder { worker, .. } in founders {
             let mut process = Process::start(worker, view.clone(), env);
             process.load_model(view.start, env);
             self.processes.insert(host_of(process.id()), Box::new(process));

@@ -307,14 +307,10 @@ impl CatchUpTask<'_> {
             return;
         }
 
-        let Some(holdings) =
-            node.workspace.try_write().map(|mut workspace| workspace.residual.holdings())
-        else {
+        let Some(holdings) = node.workspace.try_read().map(|w| w.residual.holdings()) else {
             return;
         };
-        let holds =
-            holdings.into_iter().filter(|stamp| stamp.run == view.run).map(|stamp| stamp.version);
-        let candidate = Candidate { worker: node.me().clone(), holds: holds.collect() };
+        let candidate = Candidate { worker: node.me().clone(), holds: holdings.versions(view.run) };
         let request = &Request::Admit { candidate, ring: view.ring };
         // All candidates ask the same member, so that one view change admits them all.
         let asked = first_response(Vec::from_iter(members()), |member| async move {

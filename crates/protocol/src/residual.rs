@@ -1,0 +1,114 @@
+//! Which of the residuals in a worker's files counts.
+//!
+//! A step can commit with the contribution of a worker that has just died, so a worker cannot know
+//! by itself whether its staged residual counts. It keeps two slots, each sealed with a [`Stamp`],
+//! and the view names the version that counts. The driver only does what [`Holdings::settle`] says.
+
+use serde::{Deserialize, Serialize};
+
+use crate::view::ResidualVersion;
+
+/// Says which model state a residual belongs to.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Stamp {
+    pub run: u64,
+    /// The last checkpoint that the job had loaded, as in [`Holdings::checkpoint`].
+    pub checkpoint: u64,
+    pub version: ResidualVersion,
+}
+
+/// What a worker's files hold.
+#[derive(Clone, Copy, Debug)]
+pub struct Holdings {
+    /// `None` for a slot that is empty, torn or being written.
+    pub slots: [Option<Stamp>; 2],
+    /// A leaving worker's residual. Its version holds only its tag.
+    pub handoff: Option<Stamp>,
+    /// Zero until the job loads a checkpoint, and then one more than the round before which it last
+    /// did. A residual from before that belongs to a model that the job has abandoned.
+    pub checkpoint: u64,
+}
+
+/// How to bring the files into line with a view.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Settlement {
+    /// This slot counts.
+    Use(usize),
+    /// Write this slot plus the handoff to the other slot, which then counts.
+    AddHandoff(usize, Stamp),
+    /// Nothing here counts. Erase both slots, and write zeros to one.
+    StartFromZero(Stamp),
+    /// Nothing here counts, but erase nothing: an outsider's view may be out of date, and zeros
+    /// under the right stamp would save a lost residual from being written off.
+    Wait,
+}
+
+impl Holdings {
+    /// The versions that this worker could produce, for its request for admission.
+    pub fn versions(&self, run: u64) -> Vec<ResidualVersion> {
+        let sealed = || (0..2).filter_map(|slot| self.version_in(slot, run));
+        sealed().chain(sealed().filter_map(|version| self.with_handoff(version, run))).collect()
+    }
+
+    /// `version` is what the view of `run` gives for this worker, if it lists it.
+    pub fn settle(&self, run: u64, version: Option<ResidualVersion>, admitted: bool) -> Settlement {
+        let Some(version) = version else { return Settlement::Wait };
+        let stamp = Stamp { run, checkpoint: self.checkpoint, version };
+        let merged = |slot| self.with_handoff(self.version_in(slot, run)?, run);
+        if let Some(slot) = (0..2).find(|&slot| self.version_in(slot, run) == Some(version)) {
+            Settlement::Use(slot)
+        } else if let Some(slot) = (0..2).find(|&slot| merged(slot) == Some(version)) {
+            Settlement::AddHandoff(slot, stamp)
+        } else if admitted {
+            Settlement::StartFromZero(stamp)
+        } else {
+            Settlement::Wait
+        }
+    }
+
+    /// Whether a residual with this stamp belongs to a model that the job has abandoned.
+    pub fn is_outdated(&self, stamp: Stamp) -> bool {
+        stamp.checkpoint < self.checkpoint
+    }
+
+    fn version_in(&self, slot: usize, run: u64) -> Option<ResidualVersion> {
+        let stamp = self.slots[slot]?;
+        (stamp.run == run && !self.is_outdated(stamp)).then_some(stamp.version)
+    }
+
+    fn with_handoff(&self, version: ResidualVersion, run: u64) -> Option<ResidualVersion> {
+        let handoff = self.handoff.filter(|handoff| handoff.run == run)?;
+        Some(version.with_handoff(handoff.version.handoffs))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const VERSION: ResidualVersion = ResidualVersion { opened: 1, counted: None, handoffs: 0 };
+    const STAMP: Stamp = Stamp { run: 7, checkpoint: 3, version: VERSION };
+    const HELD: Holdings = Holdings { slots: [None, Some(STAMP)], handoff: None, checkpoint: 3 };
+
+    #[test]
+    fn a_residual_of_another_run_never_counts() {
+        assert_eq!(HELD.settle(7, Some(VERSION), true), Settlement::Use(1));
+        assert_eq!(HELD.versions(8), []);
+        let fresh = Stamp { run: 8, ..STAMP };
+        assert_eq!(HELD.settle(8, Some(VERSION), true), Settlement::StartFromZero(fresh));
+    }
+
+    #[test]
+    fn a_residual_from_before_the_job_loaded_a_checkpoint_never_counts() {
+        let held = Holdings { checkpoint: 9, ..HELD };
+        assert_eq!(held.versions(7), []);
+        let fresh = Stamp { checkpoint: 9, ..STAMP };
+        assert_eq!(held.settle(7, Some(VERSION), true), Settlement::StartFromZero(fresh));
+    }
+
+    #[test]
+    fn a_restarted_worker_keeps_its_residual_until_it_learns_of_the_jobs_checkpoints() {
+        let held = Holdings { checkpoint: 0, ..HELD };
+        assert_eq!(held.settle(7, Some(VERSION), false), Settlement::Use(1));
+    }
+}

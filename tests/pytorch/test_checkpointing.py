@@ -1,0 +1,208 @@
+"""The wrapper's weights are DDP's, its own state lies beside them, and Ctrl-C disturbs neither."""
+
+import copy
+import gc
+import itertools
+
+import pytest
+import ringsum
+import safetensors.torch
+import torch
+import torch.distributed.checkpoint as dcp
+from launching import assert_identical
+from ringsum.torch import DataParallel, Unsupported
+from support import Interruption
+from threaded_job import crash, norm_of, total
+from torch import nn
+
+pytestmark = pytest.mark.filterwarnings("ignore:torch.distributed is")
+
+START = nn.Sequential(nn.Linear(48, 48), nn.Linear(48, 48))
+
+
+@pytest.fixture
+def launch(job):
+    models = []
+
+    def worker(rank, workers, settings):
+        module = copy.deepcopy(START)
+        optimizer = torch.optim.SGD(module.parameters(), lr=0.1)
+        place = {"coordinator": job.coordinator.url, "state_dir": job.state_dir}
+        model = DataParallel(
+            module, optimizer, name=f"w{rank}", workers=workers, **place, **settings
+        )
+        model.optimizer = optimizer
+        models.append(model)
+        return model
+
+    yield lambda workers, **settings: job.each(
+        range(workers), lambda rank: worker(rank, workers, settings)
+    )
+    job.each(models, DataParallel.close)
+
+
+def loss(model):
+    seed = 100 * model.step + int(model.ring.name[1:])
+    x = torch.randn(8, 48, generator=torch.Generator().manual_seed(seed))
+    return (model(x) - x).square().mean()
+
+
+def train(job, models, steps):
+    def work(model):
+        for _ in range(steps):
+            loss(model).backward()
+            model.optimizer.step()
+            model.optimizer.zero_grad()
+
+    job.each(models, work)
+    return models
+
+
+def owed(models):
+    return torch.from_numpy(total(model.ring.residuals() for model in models))
+
+
+def test_the_state_dict_has_ddps_keys_and_goes_through_safetensors(job, launch, tmp_path, caplog):
+    (first,) = train(job, launch(1, job="first"), 3)
+    assert list(first.state_dict()) == [f"module.{key}" for key in START.state_dict()]
+    safetensors.torch.save_file(first.state_dict(), tmp_path / "weights")
+    (second,) = launch(1, job="second")
+    second.load_state_dict(safetensors.torch.load_file(tmp_path / "weights"))
+    assert_identical([first.state_dict(), second.state_dict()])
+    train(job, [second], 1)
+    assert "no ringsum_state that goes with them" in caplog.text
+
+
+def test_weights_from_torch_save_bring_their_step(job, launch, tmp_path):
+    torch.save(train(job, launch(1, job="first"), 3)[0].state_dict(), tmp_path / "weights")
+    (second,) = launch(1, job="second")
+    second.load_state_dict(torch.load(tmp_path / "weights"))
+    assert second.step == 3
+
+
+def save_with_dcp(models, folder):
+    """As the ranks of one process group would: a key that several have is written once."""
+    states = [model.ringsum_state.state_dict() for model in models]
+    own = {key: {k: v for s in states for k, v in s[key].items()} for key in ("residuals", "lost")}
+    dcp.save({"ringsum": states[-1] | own}, checkpoint_id=folder, no_dist=True)
+
+
+@pytest.mark.parametrize("way", ["files", "dcp", "list", "reshard"])
+@pytest.mark.parametrize(("before", "after"), [(3, 2), (1, 3)])
+def test_another_number_of_workers_resumes_with_the_residuals_sum(
+    job, launch, tmp_path, way, before, after
+):
+    first = train(job, launch(before, job="first"), 3)
+    states, folder = [model.ringsum_state.state_dict() for model in first], tmp_path / "saved"
+    if way == "dcp":
+        save_with_dcp(first, folder)
+    else:
+        job.each(first, lambda model: model.ringsum_state.save(folder))
+
+    second = launch(after, job="second")
+    for rank, model in enumerate(second):
+        model.module.load_state_dict(first[0].module.state_dict())
+        if way in ("files", "dcp"):
+            model.ringsum_state.load(folder)
+        else:
+            resharded = ringsum.reshard(states, rank, after)
+            model.ringsum_state.load_state_dict(states if way == "list" else resharded)
+    torch.testing.assert_close(owed(second), owed(first), rtol=1e-5, atol=1e-7)
+    train(job, second, 1)
+    assert {(model.step, len(model.ring.write_offs)) for model in second} == {(4, 0)}
+
+
+def test_dcp_load_gives_each_worker_its_own_residual(job, launch, tmp_path):
+    first = train(job, launch(2, job="first"), 3)
+    save_with_dcp(first, tmp_path / "saved")
+    for model, saved in zip(launch(2, job="second"), first, strict=True):
+        dcp.load({"ringsum": model.ringsum_state}, checkpoint_id=tmp_path / "saved", no_dist=True)
+        assert model.step == 3 and torch.equal(owed([model]), owed([saved]))
+
+
+def test_files_of_an_earlier_save_with_more_workers_are_not_loaded(job, launch, tmp_path):
+    for workers, steps in [(3, 4), (2, 2)]:
+        saved = train(job, launch(workers, job=f"of {workers}"), steps)
+        job.each(saved, lambda model: model.ringsum_state.save(tmp_path))
+    (model,) = launch(1)
+    model.load_state_dict(saved[0].state_dict())
+    model.ringsum_state.load(tmp_path)
+    torch.testing.assert_close(owed([model]), owed(saved), rtol=1e-5, atol=1e-7)
+
+
+def test_a_crashed_run_does_not_poison_the_next(job, launch):
+    crashed = train(job, launch(2), 3)
+    job.each([model.ring for model in crashed], crash)
+    again = train(job, launch(2), 3)
+    assert_identical([crashed[0].state_dict(), again[0].state_dict()])
+    assert [lost.worker for lost in again[0].ring.write_offs] == ["w0", "w1"]
+
+
+@pytest.mark.parametrize("way", ["rollback", "state of other weights"])
+def test_a_residual_is_written_off_when_the_weights_are_not_those_that_made_it(job, launch, way):
+    models = train(job, launch(2), 3)
+    if way == "rollback":
+        job.each(models, lambda model: model.module.load_state_dict(START.state_dict()))
+    else:
+        states = [model.ringsum_state.state_dict() for model in models]
+        models = launch(2, job="second")
+        job.each(models, lambda model: model.ringsum_state.load_state_dict(states))
+    norms = [norm_of(model.ring) for model in models]
+
+    job.each(models, lambda model: (0 * loss(model)).backward())
+    for model, norm in zip(models, norms, strict=True):
+        assert not any(parameter.grad.any() for parameter in model.parameters())
+        assert [w[:2] for w in model.ring.write_offs] == [(model.ring.name, pytest.approx(norm))]
+
+
+def test_one_worker_may_evaluate_other_weights_and_put_the_jobs_back(job, launch):
+    models = train(job, launch(2), 2)
+    trained = copy.deepcopy(models[0].module)
+    models[0].module.load_state_dict(START.state_dict())
+    models[0].module.load_state_dict(trained.state_dict())
+    assert [model.ring.write_offs for model in train(job, models, 2)] == [[], []]
+
+
+def test_an_exception_at_any_point_of_backward_loses_no_step(job, launch):
+    model, peer = launch(2)
+    gc.collect()
+    for point in itertools.count(step=3):
+        theirs = job.start(train, job, [peer], 1)
+        step, value = model.step, loss(model)
+        with (interruption := Interruption(point)):
+            value.backward()
+        if interruption.came_out:
+            assert model.step == step
+            model.optimizer.zero_grad()
+            loss(model).backward()
+        model.optimizer.step()
+        model.optimizer.zero_grad()
+        theirs.result()
+        assert model.step == peer.step == step + 1
+        assert_identical([model.state_dict(), peer.state_dict()])
+        if not interruption.has_struck:
+            break
+    assert point > 100
+
+
+def test_a_step_that_backward_did_not_return_is_neither_applied_nor_saved(job, launch):
+    (model,) = launch(1)
+    engine = torch.autograd.Variable._execution_engine
+
+    def interrupt():
+        raise KeyboardInterrupt
+
+    # After the wrapper's own callback, as Ctrl-C always is on a GPU.
+    hook = model.module[0].weight.register_post_accumulate_grad_hook(
+        lambda _: engine.queue_callback(interrupt)
+    )
+    with pytest.raises(KeyboardInterrupt):
+        loss(model).backward()
+    hook.remove()
+    averages = [parameter.grad.clone() for parameter in model.parameters()]
+    for call in (model.optimizer.step, model.ringsum_state.state_dict):
+        with pytest.raises(Unsupported):
+            call()
+    model.optimizer.zero_grad(set_to_none=False)
+    assert model.step == 0 and model.replay() and model.step == 1
+    assert_identical([averages, [parameter.grad for parameter in model.parameters()]])

@@ -1,0 +1,106 @@
+"""A checkpoint's residuals are each delivered once or written off aloud, and never mixed."""
+
+import math
+from typing import Any
+
+import numpy as np
+import pytest
+import ringsum
+from support import until
+from threaded_job import SHAPES, Job, bits_of, crash, gradient, norm_of, total
+
+CALLBACKS = {"save_state": lambda: b"model", "load_state": lambda state: None}
+
+
+def saved_by(job: Job, workers: int) -> list[dict[str, Any]]:
+    rings = job.found(workers, job="saved")
+    job.step(rings)
+    states = [ring.state_dict() for ring in rings]
+    job.each(rings, ringsum.Ring.close)
+    return states
+
+
+def resume(job: Job, states: list[dict[str, Any]], workers: int, **settings: Any) -> list[Any]:
+    rings = job.found(workers, **settings)
+    job.each(rings, lambda ring: ring.load_state_dict(states))
+    return rings
+
+
+@pytest.mark.parametrize("names", ["w0", "w0 w1 w2", "w2 w7", "a b c", "w0 w1 w2 w3 w4"])
+def test_any_workers_conserve_the_sum_of_the_saved_residuals(job: Job, names: str) -> None:
+    states, workers = saved_by(job, 3), len(names.split())
+    rings = job.each(names.split(), lambda name: job.join(name, workers=workers))
+    for ring in rings:
+        ring.load_state_dict(states)
+    saved = total(state["residuals"] for state in states)
+    np.testing.assert_allclose(total(r.residuals() for r in rings), saved, rtol=1e-5, atol=1e-4)
+    job.step(rings)
+    assert not any(ring.write_offs for ring in rings)
+
+
+def test_one_workers_state_loaded_by_all_counts_once_and_the_rest_are_written_off(job: Job) -> None:
+    first = saved_by(job, 3)[0]
+    rings = resume(job, [first], 2)
+    assert (total(ring.residuals() for ring in rings) == total([first["residuals"]])).all()
+    lost = [lost for ring in rings for lost in ring.write_offs]
+    assert sorted(worker for worker, *_ in lost) == ["w1", "w2"] and math.isnan(lost[0].norm)
+
+
+@pytest.mark.parametrize("end", [ringsum.Ring.close, crash])
+def test_a_loaded_residual_that_is_lost_before_the_first_step_is_written_off(
+    job: Job, end: Any
+) -> None:
+    *others, victim = resume(job, saved_by(job, 3), 3, write_off_after=0.2)
+    norm = norm_of(victim)
+    end(victim)
+    job.step(others)
+    until(lambda: all(ring.write_offs for ring in others))
+    assert [lost[:2] for lost in others[0].write_offs] == [("w2", pytest.approx(norm, rel=1e-3))]
+    assert norm_of(job.join("w2", workers=3)) == 0
+
+
+def test_a_restarted_worker_keeps_its_residual_over_the_checkpoint_that_its_script_loads(
+    job: Job,
+) -> None:
+    states = saved_by(job, 3)
+    *others, victim = resume(job, states, 3)
+    job.step([*others, victim])
+    residual = bits_of(victim.residuals())
+    crash(victim)
+    job.step(others)
+    restarted = job.join("w2", workers=3)
+    restarted.load_state_dict(states)
+    assert bits_of(restarted.residuals()) == residual
+    job.step([*others, restarted])
+
+
+@pytest.mark.parametrize("callbacks", [{}, CALLBACKS], ids=["no model", "model"])
+def test_a_worker_that_misses_a_rollback_never_delivers_its_residual(
+    job: Job, callbacks: Any
+) -> None:
+    *others, victim = rings = job.found(3, **callbacks)
+    job.step(rings)
+    states = [ring.state_dict() for ring in rings]
+    job.step(rings)
+    norm = norm_of(victim)
+    crash(victim)
+    job.step(others)
+    job.each(others, lambda ring: ring.load_state_dict(states))
+
+    joining = job.start(job.join, "w2", workers=3, **callbacks)
+    until(lambda: [*others[0].catch_up()] or joining.done())
+    restarted = joining.result()
+    assert list(restarted.catch_up()) == [] and norm_of(restarted) == 0
+    job.step([*others, restarted])
+    assert [lost[:2] for lost in restarted.write_offs] == [("w2", pytest.approx(norm, rel=1e-3))]
+
+
+def test_workers_that_found_no_checkpoint_fail_aloud_and_do_not_outvote_one_that_did(
+    job: Job,
+) -> None:
+    states = saved_by(job, 1)
+    resumed, *others = job.found(3)
+    resumed.load_state_dict(states)
+    job.start(resumed.allreduce, gradient(SHAPES, 0))
+    for error in job.errors(others, lambda ring: ring.allreduce(gradient(SHAPES, 0))):
+        assert "other workers have loaded a checkpoint" in str(error)

@@ -1,0 +1,177 @@
+"""Whatever a signal handler raises, and wherever in a call, the call can be made again."""
+
+import gc
+import itertools
+import os
+import signal
+import threading
+from collections.abc import Callable, Iterator
+from typing import Any
+
+import numpy as np
+import pytest
+import ringsum
+from support import Interrupt, Interruption, until
+from threaded_job import Job, Tensors
+
+SHAPES = {"a": (4,), "b": (4,)}
+
+
+def filled(value: float) -> Tensors:
+    return {name: np.full(shape, value, np.float32) for name, shape in SHAPES.items()}
+
+
+def seen(outcome: ringsum.Step | ringsum.BadInput) -> object:
+    if isinstance(outcome, ringsum.BadInput):
+        return outcome.worker
+    return outcome.number, [values.tolist() for values in outcome.sums.values()]
+
+
+@pytest.fixture(autouse=True)
+def no_garbage() -> Iterator[None]:
+    """An exception inside the finalizer of another test's garbage would be lost."""
+    gc.collect()
+    gc.disable()
+    yield
+    gc.enable()
+
+
+@pytest.fixture
+def alarm() -> Iterator[list[bool]]:
+    """SIGUSR1 raises while the list is not empty."""
+    armed: list[bool] = []
+
+    def handler(*_: object) -> None:
+        if armed:
+            armed.clear()
+            raise Interrupt
+
+    inherited = signal.signal(signal.SIGUSR1, handler)
+    yield armed
+    signal.signal(signal.SIGUSR1, inherited)
+
+
+def allreduce(ring: ringsum.Ring, tensors: Tensors, interruption: Interruption) -> ringsum.Step:
+    with interruption:
+        return ring.allreduce(tensors)
+    return ring.allreduce(tensors)
+
+
+def stream(ring: ringsum.Ring, tensors: Tensors, interruption: Interruption) -> ringsum.Step:
+    """Only the call that raised is made again."""
+    pending, left = None, list(tensors)
+    with interruption:
+        pending = ring.begin()
+        while left:
+            pending.add(left[0], tensors[left[0]])
+            del left[0]
+        return pending.finish()
+    pending = pending or ring.begin()
+    for name in left:
+        pending.add(name, tensors[name])
+    return pending.finish()
+
+
+def outcome_of(call: Callable[..., ringsum.Step], *args: Any) -> object:
+    try:
+        return seen(call(*args))
+    except ringsum.BadInput as refusal:
+        return seen(refusal)
+
+
+@pytest.mark.parametrize("refused", [False, True], ids=["step", "refusal"])
+@pytest.mark.parametrize("call", [allreduce, stream])
+def test_an_exception_at_any_point_loses_no_outcome_and_counts_no_gradient_twice(
+    job: Job, call: Callable[..., ringsum.Step], refused: bool
+) -> None:
+    ring, peer = job.found(2, SHAPES, bits=32)
+    for point in itertools.count():
+        theirs = job.start(outcome_of, peer.allreduce, filled(np.nan if refused else 0))
+        interruption = Interruption(point)
+        ours = outcome_of(call, ring, filled(point), interruption)
+        assert ours == theirs.result() == ("w1" if refused else (point, [[point] * 4] * 2))
+        if not interruption.has_struck:
+            break
+    assert point > 20
+
+
+@pytest.mark.filterwarnings("ignore:Exception ignored in")
+def test_an_exception_at_any_point_of_catching_up_loses_no_step(job: Job) -> None:
+    *others, late = job.found(3, SHAPES, bits=32, step_timeout=1)
+    for number in range(100):
+        job.each(others, lambda ring, number=number: ring.allreduce(filled(number)))
+    until(lambda: late.behind == 100)
+    replayed = []
+    for point in range(100):
+        step = None
+        with (interruption := Interruption(point)):
+            for step in late.catch_up():  # noqa: B007
+                break
+        if step is None:
+            assert late.next_step == point
+            step = next(late.catch_up())
+        replayed.append(seen(step))
+    assert not interruption.has_struck
+    assert replayed == [(number, [[2 * number] * 4] * 2) for number in range(100)]
+
+
+def test_a_signal_just_before_the_commit_loses_no_step(job: Job, alarm: list[bool]) -> None:
+    ring, peer = job.found(2, SHAPES, bits=32)
+
+    def signal_and_step(sent_before: int) -> object:
+        until(lambda: ring.bytes_sent > sent_before)
+        os.kill(os.getpid(), signal.SIGUSR1)
+        return seen(peer.allreduce(filled(0)))
+
+    for number in range(10):
+        theirs = job.start(signal_and_step, ring.bytes_sent)
+        try:
+            alarm.append(True)
+            step = ring.allreduce(filled(7))
+            del alarm[:]
+        except Interrupt:
+            assert ring.next_step == number
+            step = ring.allreduce(filled(7))
+        assert seen(step) == theirs.result() == (number, [[7] * 4] * 2)
+
+
+def test_a_checkpoint_is_refused_until_an_interrupted_calls_step_is_applied(job: Job) -> None:
+    (ring,) = job.found(1, SHAPES)
+    for point in itertools.count():
+        with (interruption := Interruption(point)):
+            ring.allreduce(filled(1))
+        assert interruption.has_struck
+        if ring.behind:
+            break
+    with pytest.raises(ringsum.OutcomeUnknown, match="catch_up"):
+        ring.state_dict()
+    assert [step.number for step in ring.catch_up()] == [0] and ring.state_dict()["step"] == 1
+
+
+def test_a_gradient_is_stale_if_the_interrupted_call_replaced_the_model(
+    job: Job, alarm: list[bool]
+) -> None:
+    loaded = threading.Event()
+
+    def load(_: bytes) -> None:
+        if not loaded.is_set():
+            # The ring cannot let it in, so it is still in the call when this comes.
+            job.coordinator.close()
+            threading.Timer(0.3, os.kill, (os.getpid(), signal.SIGUSR1)).start()
+            loaded.set()
+
+    callbacks = {"save_state": lambda: b"model", "load_state": load}
+    *others, late = job.found(3, SHAPES, step_timeout=1, history=0, **callbacks)
+    job.each(others, lambda ring: ring.allreduce(filled(0)))
+
+    def donate() -> None:
+        while not loaded.wait(0.02):
+            list(others[0].catch_up())
+
+    job.start(donate)
+    with pytest.raises(Interrupt):
+        alarm.append(True)
+        late.allreduce(filled(1))
+    job.coordinator = ringsum.Coordinator(job.coordinator.url.removeprefix("ringsum://"))
+    retry = job.start(late.allreduce, filled(1))
+    assert isinstance(retry.exception(timeout=60), ringsum.StaleGradient)

@@ -83,7 +83,7 @@ recovery: build
 	scripts/install-debian $(LAB_PACKAGES)
 	$(PYTHON) -m benchmarks.recovery $(ROWS)
 
-# Needs root, 32 idle cores and 128 GiB. `make stragglers ROWS="pause --workers 16"` needs far less.
+# Needs root, 32 idle cores and 128 GiB. `make stragglers ROWS="freeze --trials 3"` needs far less.
 stragglers: build
 	scripts/install-debian $(LAB_PACKAGES)
 	$(PYTHON) -m benchmarks.stragglers $(ROWS)

@@ -1,4 +1,4 @@
-"""`make stragglers`: what one slow link, or one paused worker, costs a ring of 256."""
+"""`make stragglers`: what one slow link, or one frozen or silent worker, costs the others."""
 
 import argparse
 import itertools
@@ -27,9 +27,14 @@ SCALED = RecordedJob(
     light=True,
     step_timeout=600,
 )
+# The reference job over 1,000, with its forward and backward passes, at the default settings.
+TRAINING = replace(
+    SCALED, workers=64, topology=Topology(RATE / 10), values=1_200_000, compute=0.5, backward=1.0
+)
 SLOW_SECONDS = 30
 PAUSE_SECONDS = 2
-HEALTHY_STEPS = 10
+FLAPS = 20
+HEALTHY_STEPS = 3
 
 
 @dataclass(frozen=True)
@@ -48,7 +53,9 @@ class Timeline:
         self.commits = [statistics.median(step.received.values()) for step in steps]
         self.members = [step.members for step in steps]
         self.first = self.count_until(trial.struck)
-        self.healthy = statistics.median(self.periods(self.first - HEALTHY_STEPS, self.first - 1))
+        self.healthy = statistics.median(
+            self.periods(self.first - 1 - HEALTHY_STEPS, self.first - 1)
+        )
         everyone, mended = len(history.runs), self.count_until(trial.mended)
         # The step under way when the fault is mended may still have the victim in it.
         later = range(mended + 1, len(self.commits))
@@ -86,6 +93,18 @@ def pause(scene: Scene, victim: str) -> None:
     time.sleep(PAUSE_SECONDS)
 
 
+def flap(scene: Scene, victim: str) -> None:
+    for _ in range(FLAPS):
+        pause(scene, victim)
+        scene.fleet.workers[victim].resume()
+        scene.linger(up_to=4)
+
+
+def silence(scene: Scene, victim: str) -> None:
+    scene.fleet.network.isolate([victim])
+    scene.until_steps()
+
+
 def evicted_figures(line: Timeline) -> Figures:
     struck, mended, back = line.trial.struck, line.trial.mended, line.commits[line.whole]
     without = next(
@@ -120,18 +139,27 @@ def pause_figures(line: Timeline) -> Figures:
     }
 
 
+def silence_figures(line: Timeline) -> Figures:
+    periods = line.periods(line.first - 1, line.count_until(line.trial.mended) - 1)
+    lost = sum(periods) - len(periods) * line.healthy
+    return {"s lost while it is silent (<= 1.2)": lost} | pause_figures(line)
+
+
 @dataclass(frozen=True)
 class Row:
     strike: Callable[[Scene, str], None]
     figures: Callable[[Timeline], Figures]
-    job: Callable[[RecordedJob], RecordedJob] = lambda job: job
+    job: RecordedJob = SCALED
+    trials: int = 3
+    all_must_stay: bool = False
 
 
 ROWS = {
     "slow-link": Row(slow_link, evicted_figures),
-    "slow-link-kept": Row(slow_link, kept_figures, lambda j: replace(j, min_workers=j.workers)),
-    "pause": Row(pause, pause_figures),
-    "pause-impatient": Row(pause, pause_figures, lambda job: replace(job, heartbeat_timeout=0.3)),
+    "slow-link-kept": Row(slow_link, kept_figures, all_must_stay=True),
+    "freeze": Row(pause, pause_figures, TRAINING, trials=20),
+    "silent-host": Row(silence, silence_figures, TRAINING, trials=20),
+    "flapping": Row(flap, pause_figures, TRAINING),
 }
 
 
@@ -143,8 +171,8 @@ def run(row: Row, job: RecordedJob, trials: int, folder: Path) -> list[Trial]:
         scene.until_whole()
         for victim in scene.pick(trials):
             # The first few let a victim that was kept take up its share again.
-            scene.until_steps(2 * HEALTHY_STEPS)
-            scene.linger(up_to=0.5)
+            scene.until_steps(HEALTHY_STEPS + (10 if row.all_must_stay else 1))
+            scene.linger(up_to=max(0.5, 1.1 * (job.compute + job.backward)))
             struck = time.time()
             row.strike(scene, victim)
             scene.mend()
@@ -157,15 +185,17 @@ def run(row: Row, job: RecordedJob, trials: int, folder: Path) -> list[Trial]:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("rows", nargs="*", default=list(ROWS), help=", ".join(ROWS))
-    parser.add_argument("--workers", type=int, default=SCALED.workers)
-    parser.add_argument("--trials", type=int, default=3)
+    parser.add_argument("--workers", type=int, help="in place of each row's own")
+    parser.add_argument("--trials", type=int, help="in place of each row's own")
     parser.add_argument("--records", type=Path, default=Path("target/stragglers"))
     options = parser.parse_args()
 
     any_broken = False
     for name in options.rows:
         row, folder = ROWS[name], options.records / name
-        trials = run(row, row.job(replace(SCALED, workers=options.workers)), options.trials, folder)
+        workers = options.workers or row.job.workers
+        job = replace(row.job, workers=workers, min_workers=workers if row.all_must_stay else None)
+        trials = run(row, job, options.trials or row.trials, folder)
         verdict, log = check(folder), (folder / record.LOG).read_text().splitlines()
         lines = [Timeline(verdict.history, trial, log) for trial in trials]
         figures = [
@@ -176,7 +206,9 @@ def main() -> None:
         ]
         print(f"{name}: {len(verdict.violations)} promises broken", *verdict.violations, sep="\n  ")
         for label in figures[0]:
-            print(f"  {label:42}", *(f"{trial[label]:6.3g}" for trial in figures), flush=True)
+            values = sorted(trial[label] for trial in figures)
+            spread = f"from {values[0]:.3g} to {values[-1]:.3g}"
+            print(f"  {label:42} mean {statistics.mean(values):6.3g}, {spread}", flush=True)
         any_broken |= bool(verdict.violations)
     sys.exit(any_broken)
 

@@ -55,7 +55,7 @@ pub fn config(job: &str, state_dir: &Path) -> Config {
         rack: String::new(),
         listen: None,
         advertise: None,
-        timing: Timing { heartbeat_timeout: Duration::from_secs(3), step_timeout: forever },
+        timing: Timing { heartbeat_timeout: Duration::from_secs(3), step_timeout: forever, straggler_wait: ringsum_protocol::StragglerWait::Auto },
         join_timeout: forever,
         write_off_after: forever,
         shares_model: false,

@@ -33,11 +33,13 @@ fuzz_target!(|bytes: &[u8]| {
     let first_members = [0, 1, 2].map(first_member);
     let view = bootstrap(&first_members, Quorum { workers: 3, min_workers: 2 }, 0);
     let timing =
-        Timing { heartbeat_timeout: Duration::from_secs(1), step_timeout: Duration::from_secs(9) };
+        Timing { heartbeat_timeout: Duration::from_secs(1), step_timeout: Duration::from_secs(9), straggler_wait: ringsum_protocol::StragglerWait::After(Duration::from_secs(1)) };
     let (mut now, mut held) = (Duration::ZERO, None);
     let me = first_members[usize::from(rank % 3)].worker.clone();
     let mut member = Worker::new(me, timing, Arc::new(view), now);
     while member.poll().is_some() {}
+
+    worker.set_can_abstain(true);
 
     while let Ok((event, rest)) = postcard::take_from_bytes(bytes) {
         bytes = rest;

@@ -21,6 +21,11 @@ pub fn children(member: usize, members: usize) -> Range<usize> {
     first.min(members)..(first + FAN_OUT).min(members)
 }
 
+/// The member and all those below it.
+pub fn subtree_size(member: usize, members: usize) -> usize {
+    1 + children(member, members).map(|child| subtree_size(child, members)).sum::<usize>()
+}
+
 /// What members add up about a round as they vote. The commit does not depend on any of it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Summary {

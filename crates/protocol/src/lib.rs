@@ -14,6 +14,7 @@
 //! - `backoff`: how long a worker that keeps being evicted stays away.
 //! - `lateness`: who has yet to hand in a gradient.
 //! - `non_finite`: whose gradients are NaN round after round.
+//! - `skipping`: closing a round without the latest of them.
 //! - `traffic`: which flow, if any, held a turn up.
 //! - [`Worker`] joins these. Events go in, and [`Output`]s come out.
 
@@ -30,6 +31,7 @@ mod norms;
 mod reports;
 mod residual;
 mod set;
+mod skipping;
 mod succession;
 mod suspicions;
 mod traffic;
@@ -45,6 +47,7 @@ pub use message::Message;
 pub use non_finite::NON_FINITE_LIMIT;
 pub use reports::Fault;
 pub use residual::{Holdings, Settlement, Stamp};
+pub use skipping::{Role, StragglerWait};
 pub use traffic::{Flow, Traffic};
 pub use view::{
     Absentee, Attempt, Incarnation, Member, Peer, Position, Quorum, Reason, ResidualVersion,

@@ -9,6 +9,7 @@ use crate::lateness::Notice;
 use crate::norms::Norm;
 use crate::reports::Reports;
 use crate::set::MemberSet;
+use crate::skipping::{Count, Cutoff, Epoch};
 use crate::succession::Successor;
 use crate::view::{RingId, View};
 
@@ -54,4 +55,14 @@ pub enum Body {
     View(Arc<View>),
     /// One that the sender acknowledges, and that may never take effect.
     Successor(Successor),
+    /// Up the tree: how far the gradients of the sender and those below it have come.
+    Count {
+        epoch: Epoch,
+        count: Count,
+    },
+    /// Down the tree: who need not be waited for.
+    Cutoff {
+        epoch: Epoch,
+        cutoff: Cutoff,
+    },
 }

@@ -37,6 +37,8 @@ pub struct Attempt {
     pub round: u64,
     /// The step that this attempt becomes, if it commits and is not a refusal.
     pub step: u64,
+    /// How often the ring has started this round over, without a member that stalled part way.
+    pub restarts: u8,
 }
 
 /// What an attempt came to, as computed from the result's bytes alone.
@@ -46,6 +48,8 @@ pub struct ResultDigest {
     pub refused: bool,
     /// The worker has loaded a checkpoint in this run.
     pub resumed: bool,
+    /// Of the attempt. Each restart stages another residual, which must have a version of its own.
+    pub restarts: u8,
 }
 
 /// How far a worker has come through the job's rounds.
@@ -67,11 +71,12 @@ impl Position {
         if result.refused {
             return next;
         }
-        Self { step: self.step + 1, last_sum: Some(self.attempt(ring)), ..next }
+        let sum = Attempt { restarts: result.restarts, ..self.attempt(ring) };
+        Self { step: self.step + 1, last_sum: Some(sum), ..next }
     }
 
     pub fn attempt(self, ring: RingId) -> Attempt {
-        Attempt { ring, round: self.round, step: self.step }
+        Attempt { ring, round: self.round, step: self.step, restarts: 0 }
     }
 }
 

@@ -4,7 +4,10 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ringsum_protocol::{Incarnation, Message, Output, Peer, Quorum, Timing, Worker, bootstrap};
+use ringsum_protocol::{
+    Incarnation, Message, Output, Peer, Quorum, ResultDigest, Role, StragglerWait, Summary, Timing,
+    Vote, Worker, bootstrap,
+};
 
 const TICK: Duration = Duration::from_millis(50);
 
@@ -13,11 +16,13 @@ struct Ring {
     in_flight: VecDeque<(usize, usize, Message)>,
     /// Messages, by sender.
     sent: Vec<usize>,
+    /// The ranks that each round has skipped.
+    skipped: Vec<Vec<usize>>,
     now: Duration,
 }
 
 impl Ring {
-    fn new(members: usize) -> Self {
+    fn new(members: usize, straggler_wait: StragglerWait) -> Self {
         let founders = Vec::from_iter((0..members).map(|rank| {
             let (name, incarnation) = (format!("w{rank:04}"), Incarnation(rank as u64));
             let address = ([127, 0, 0, 1], 0).into();
@@ -28,15 +33,25 @@ impl Ring {
         let timing = Timing {
             heartbeat_timeout: Duration::from_secs(3),
             step_timeout: Duration::from_secs(600),
+            straggler_wait,
         };
         let workers = founders.into_iter().enumerate().map(|(rank, founder)| {
             let mut worker = Worker::new(founder.worker, timing, view.clone(), Duration::ZERO);
+            worker.set_can_abstain(true);
             worker.meet([1, 4, 16, 64].map(|stride| (rank + stride) % members));
             worker
         });
         let (workers, sent) = (workers.collect(), vec![0; members]);
-        let mut ring = Self { workers, in_flight: VecDeque::new(), sent, now: Duration::ZERO };
-        ring.tick();
+        let mut ring = Self {
+            workers,
+            in_flight: VecDeque::new(),
+            sent,
+            skipped: Vec::new(),
+            now: Duration::ZERO,
+        };
+        // The first round skips nobody.
+        ring.hand_in_over(TICK, &[]);
+        assert_eq!(ring.commit(), Some(vec![]));
         ring.sent.fill(0);
         ring
     }
@@ -53,11 +68,34 @@ impl Ring {
     fn drive(&mut self, rank: usize) {
         self.workers[rank].tick(self.now);
         while let Some(output) = self.workers[rank].poll() {
-            if let Output::Send { to, message } = output {
-                self.sent[rank] += 1;
-                self.in_flight.push_back((rank, to.0 as usize, message));
+            match output {
+                Output::Send { to, message } => {
+                    self.sent[rank] += 1;
+                    self.in_flight.push_back((rank, to.0 as usize, message));
+                }
+                Output::Commit(commit) if rank == 0 => self.skipped.push(commit.skipped),
+                _ => {}
             }
         }
+    }
+
+    fn wait(&mut self, span: Duration) {
+        (0..span.div_duration_f64(TICK) as u32).for_each(|_| self.tick());
+    }
+
+    /// Commits the round unless it still waits for someone, and returns whom it skipped.
+    fn commit(&mut self) -> Option<Vec<usize>> {
+        if self.workers.iter().any(|worker| worker.role() == Role::Undecided) {
+            return None;
+        }
+        for worker in &mut self.workers {
+            let restarts = worker.attempt().unwrap().restarts;
+            let result = ResultDigest { digest: 0, refused: false, resumed: false, restarts };
+            worker.contributed();
+            worker.ready(Vote { result, summary: Summary::default() }, self.now);
+        }
+        self.tick();
+        self.skipped.pop()
     }
 
     /// Lets `span` pass, in which all but the `hung` hand in, at even intervals and in no order.
@@ -77,7 +115,7 @@ impl Ring {
 #[test]
 fn control_traffic_is_bounded_whatever_the_size_of_the_ring_and_the_spread_of_its_trainers() {
     for (members, spread_s) in [(100, 12), (600, 12), (2_000, 12), (600, 120)] {
-        let mut ring = Ring::new(members);
+        let mut ring = Ring::new(members, StragglerWait::Auto);
         ring.hand_in_over(Duration::from_secs(spread_s), &[]);
         // An inner member of the tree has 17 neighbours in it, and a leaf has one.
         let (most, by_a_leaf) = (ring.sent.iter().max().unwrap(), ring.sent[members - 1]);
@@ -87,8 +125,64 @@ fn control_traffic_is_bounded_whatever_the_size_of_the_ring_and_the_spread_of_it
 
 #[test]
 fn every_member_comes_to_name_just_those_that_the_round_still_waits_for() {
-    let mut ring = Ring::new(600);
+    let mut ring = Ring::new(600, StragglerWait::Forever);
     ring.hand_in_over(Duration::from_secs(12), &[0, 7, 599]);
-    (0..1_000).for_each(|_| ring.tick());
+    ring.wait(Duration::from_secs(50));
     assert!(ring.workers.iter().all(|worker| worker.awaited() == ["w0000", "w0007", "w0599"]));
+}
+
+#[test]
+fn by_default_at_most_three_members_in_a_hundred_are_skipped() {
+    for (members, most) in [(33, 0), (34, 1), (256, 7), (1_000, 30)] {
+        for late in [most, most + 1] {
+            let hung = Vec::from_iter((0..late).map(|index| index * 29));
+            let mut ring = Ring::new(members, StragglerWait::Auto);
+            ring.hand_in_over(TICK, &hung);
+            ring.wait(Duration::from_secs(1));
+            assert_eq!(ring.commit(), (late == most).then_some(hung), "{late} of {members}");
+        }
+    }
+}
+
+#[test]
+fn the_wait_runs_from_when_the_last_of_the_others_began() {
+    let mut ring = Ring::new(300, StragglerWait::After(Duration::from_secs(1)));
+    ring.hand_in_over(Duration::from_secs(5), &[0, 299]);
+    ring.wait(Duration::from_millis(800));
+    assert_eq!(ring.commit(), None);
+    ring.wait(Duration::from_millis(400));
+    assert_eq!(ring.commit(), Some(vec![0, 299]));
+}
+
+#[test]
+fn a_member_that_is_still_away_keeps_nobody_waiting_again() {
+    let mut ring = Ring::new(8, StragglerWait::After(Duration::from_secs(1)));
+    ring.hand_in_over(TICK, &[5]);
+    ring.wait(Duration::from_secs(2));
+    for _ in 0..20 {
+        assert_eq!(ring.commit(), Some(vec![5]));
+        ring.hand_in_over(TICK, &[5]);
+    }
+}
+
+#[test]
+fn a_member_that_stalls_part_way_restarts_the_attempt_in_the_same_view() {
+    let mut ring = Ring::new(300, StragglerWait::Auto);
+    let view = ring.workers[0].view().ring;
+    ring.workers[299].supply(1, 1, 10, ring.now);
+    ring.hand_in_over(TICK, &[299]);
+    ring.wait(Duration::from_secs(1));
+    let mut attempts = ring.workers.iter().map(|worker| worker.attempt().unwrap());
+    assert!(attempts.all(|attempt| (attempt.ring, attempt.restarts) == (view, 1)));
+    assert_eq!(ring.commit(), Some(vec![299]));
+}
+
+#[test]
+fn a_member_that_is_slow_but_moving_is_not_given_up_part_way() {
+    let mut ring = Ring::new(64, StragglerWait::Auto);
+    for done in 1..40 {
+        ring.workers[9].supply(1, done, 40, ring.now);
+        ring.hand_in_over(TICK, &[9]);
+    }
+    assert_eq!(ring.workers[0].attempt().unwrap().restarts, 0);
 }

@@ -78,6 +78,7 @@ impl Config {
             timing: Timing {
                 heartbeat_timeout: seconds(settings.heartbeat_timeout)?,
                 step_timeout: seconds(settings.step_timeout)?,
+                straggler_wait: ringsum_protocol::StragglerWait::Forever,
             },
             join_timeout: seconds(settings.join_timeout)?,
             write_off_after: seconds(settings.write_off_after)?,

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use ringsum_plan::Schedule;
-use ringsum_protocol::{Quorum, Timing};
+use ringsum_protocol::{Quorum, StragglerWait, Timing};
 
 use crate::harm::Harm;
 use crate::rng::Rng;
@@ -40,6 +40,12 @@ impl Scenario {
         // The protocol's most delicate arguments are about a store that forgets.
         harms.extend(rng.percent(20).then_some(Harm::StoreForgets));
         let milliseconds = |rng: &mut Rng, range| Duration::from_millis(rng.within(range) as u64);
+        let straggler_wait = match rng.within(0..=9) {
+            0..4 => StragglerWait::Forever,
+            // This skips only in rings of 34 or more.
+            4..6 => StragglerWait::Auto,
+            _ => StragglerWait::After(rng.any_scale_up_to(Duration::from_millis(500))),
+        };
         Self {
             quorum: Quorum { workers, min_workers },
             racks: rng.within(1..=4),
@@ -48,6 +54,7 @@ impl Scenario {
             timing: Timing {
                 heartbeat_timeout: milliseconds(rng, 300..=1_500),
                 step_timeout: milliseconds(rng, 2_000..=4_000),
+                straggler_wait,
             },
             latency: milliseconds(rng, 20..=200) / workers.max(4) as u32,
             compute: milliseconds(rng, 50..=400),

@@ -16,6 +16,9 @@ pub struct Stats {
     /// Counted once for each worker that sees the round in this way.
     pub commits_after_stopping: u64,
     pub replays: u64,
+    /// Rounds that a member abstained from, and those of them that it had first sent a part for.
+    pub abstentions: u64,
+    pub abstentions_part_way: u64,
     pub hand_overs: u64,
     pub write_offs: u64,
     /// Writes to a store that had lost the view, or could not vouch for it.
@@ -42,6 +45,8 @@ impl Stats {
         self.views += other.views;
         self.commits_after_stopping += other.commits_after_stopping;
         self.replays += other.replays;
+        self.abstentions += other.abstentions;
+        self.abstentions_part_way += other.abstentions_part_way;
         self.hand_overs += other.hand_overs;
         self.write_offs += other.write_offs;
         self.restorations += other.restorations;

@@ -52,7 +52,8 @@ impl Gradient {
 /// What one worker puts into one attempt.
 #[derive(Clone, Debug)]
 pub struct Contribution {
-    pub gradient: Gradient,
+    /// `None` if it abstains.
+    pub gradient: Option<Gradient>,
     pub residual_before: Vec<Token>,
     pub residual_after: Vec<Token>,
 }
@@ -61,6 +62,8 @@ pub struct Contribution {
 #[derive(Debug, PartialEq)]
 pub struct Outcome {
     pub attempt: Attempt,
+    /// The ranks that the caller is told have abstained.
+    pub skipped: Vec<usize>,
     /// Sorted. `None` for a refusal.
     pub sum: Option<Vec<Token>>,
     pub after: Position,

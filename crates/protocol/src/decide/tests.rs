@@ -3,7 +3,7 @@ use crate::reports::Fault;
 use crate::suspicions::Suspicion;
 use crate::view::{Attempt, ResultDigest};
 
-const SUM: ResultDigest = ResultDigest { digest: 7, refused: false, resumed: false };
+const SUM: ResultDigest = ResultDigest { digest: 7, refused: false, resumed: false, restarts: 0 };
 const READY: Progress = Progress::Ready(SUM);
 
 pub(crate) fn candidate(name: &str, incarnation: u64, holds: &[ResidualVersion]) -> Candidate {
@@ -352,8 +352,10 @@ fn handoffs_from_different_workers_give_the_recipient_different_versions() {
 fn two_handoffs_from_one_worker_never_cancel() {
     let (unused, ring) = (ResidualVersion::default(), RingId { number: 1, nonce: 0 });
     for (leaver, round) in (0..64).flat_map(|leaver| (0..64).map(move |round| (leaver, round))) {
-        let used =
-            ResidualVersion { counted: Some(Attempt { ring, round, step: round }), ..unused };
+        let used = ResidualVersion {
+            counted: Some(Attempt { ring, round, step: round, restarts: 0 }),
+            ..unused
+        };
         let [first, second] = [used, unused].map(|handoff| handoff.tag(Incarnation(leaver)));
         assert_ne!(unused.with_handoff(first).with_handoff(second), unused);
     }

@@ -140,7 +140,7 @@ impl Worker {
             self.neighbours.insert(sender);
         }
         if let Some(latest) = reports.latest() {
-            self.commit_if_passed(latest);
+            self.commit_if_passed(latest, now);
         }
         if self.successor().is_none() && reports.acknowledged_a_successor(sender) {
             self.ask_for_view(self.view.members[sender].worker.incarnation, now);
@@ -156,11 +156,11 @@ impl Worker {
     }
 
     /// If someone is one round past the attempt that we are ready with, that attempt has committed.
-    fn commit_if_passed(&mut self, position: Position) {
+    fn commit_if_passed(&mut self, position: Position, now: Duration) {
         if let Progress::Ready(result) = self.progress
             && position == self.position.after(self.view.ring, result)
         {
-            self.commit(result, None);
+            self.commit(result, None, now);
         }
     }
 
@@ -276,7 +276,7 @@ impl Worker {
         let rank = view.rank_of(self.me.incarnation);
         let absentee = view.absentee(&self.me.name).filter(|a| a.worker == self.me);
         if let Some(ended) = rank.map(|_| view.start).or(absentee.map(|a| a.ended)) {
-            self.commit_if_passed(ended);
+            self.commit_if_passed(ended, now);
         }
 
         // A handoff must not take effect twice, though the leaver be back under the same residual
@@ -311,7 +311,9 @@ impl Worker {
             }
             return;
         };
+        let was_outside = self.rank().is_none();
         (self.rank, self.phase) = (rank, Phase::Stepping(Votes::default()));
+        self.begin_attendance(was_outside, now);
         self.meet(commit_tree::children(rank, view.members.len()).chain(commit_tree::parent(rank)));
         self.join_watch_group(now);
         if self.residual_norm() != 0.0 {

@@ -79,11 +79,6 @@ impl Worker {
         self.outputs.extend(self.detector.lagging().filter(was_away).map(Output::Disconnect));
     }
 
-    /// No ring skips workers yet.
-    fn may_skip(&self) -> bool {
-        false
-    }
-
     pub(super) fn join_watch_group(&mut self, now: Duration) {
         let members = Vec::from_iter(self.view.members.iter().map(|m| m.worker.incarnation));
         let group = self.may_skip().then(|| Group::new(self.rank, &members));

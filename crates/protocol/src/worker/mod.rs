@@ -1,12 +1,13 @@
 //! One worker's side of the protocol.
 //!
 //! Whoever drives a [`Worker`] feeds it events, calls [`Worker::tick`] after each batch of them and
-//! at least every [`Worker::tick_interval`], and carries out its [`Output`]s in order. It also
-//! calls [`Worker::look`] at each [`Worker::next_look`].
+//! at least every [`Worker::tick_interval`] and at any [`Worker::deadline`], and carries out its
+//! [`Output`]s in order. It also calls [`Worker::look`] at each [`Worker::next_look`].
 //!
 //! Messages may be delayed, reordered or duplicated. If one is lost, or a piece of a gradient is, its sender
 //! must come to `suspect` the recipient, who may still be in an earlier ring and so not care.
 
+mod abstaining;
 mod changing;
 mod detecting;
 mod stepping;
@@ -16,6 +17,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
+use self::abstaining::Skipping;
 use crate::backoff::Backoff;
 use crate::blocked::Blocked;
 use crate::commit_tree::{self, Summary, Votes};
@@ -27,6 +29,7 @@ use crate::non_finite::NonFinite;
 use crate::norms::{Norm, Norms};
 use crate::reports::{Progress, Report};
 use crate::set::MemberSet;
+use crate::skipping::StragglerWait;
 use crate::view::{Attempt, Incarnation, Peer, Position, RingId, View};
 use crate::view_change::ViewChange;
 
@@ -34,12 +37,16 @@ use crate::view_change::ViewChange;
 pub struct Timing {
     pub heartbeat_timeout: Duration,
     pub step_timeout: Duration,
+    /// The same on every member.
+    pub straggler_wait: StragglerWait,
 }
 
 /// The attempt that we were ready with has committed.
 #[derive(Clone, Debug)]
 pub struct Commit {
     pub attempt: Attempt,
+    /// The ranks of the members that abstained, in order.
+    pub skipped: Vec<usize>,
     /// Over all members. `None` if we learnt of the commit other than from the vote.
     pub summary: Option<Summary>,
     /// Some worker may come to ask for this round, or for those kept before it.
@@ -126,6 +133,7 @@ pub struct Worker {
     handed_in: Option<Duration>,
     lateness: Option<Lateness>,
     detector: Detector,
+    skipping: Skipping,
     backoff: Backoff,
     non_finite: NonFinite,
     proposals: Vec<Proposal>,
@@ -157,6 +165,7 @@ impl Worker {
             handed_in: None,
             lateness: None,
             detector: Detector::new(timing.heartbeat_timeout, now),
+            skipping: Skipping::default(),
             backoff: Backoff::default(),
             non_finite: NonFinite::default(),
             proposals: Vec::new(),
@@ -169,6 +178,10 @@ impl Worker {
             outputs: VecDeque::new(),
         };
         worker.enter(view, now);
+        // A job's first members may still be loading its model, or a checkpoint.
+        if worker.rank().is_some() {
+            worker.forbid_skipping(now);
+        }
         worker
     }
 
@@ -205,8 +218,11 @@ impl Worker {
     /// The attempt that we may send gradients for. The driver must send none while this is `None`.
     pub fn attempt(&self) -> Option<Attempt> {
         let caught_up = self.position.round >= self.view.start.round;
-        (matches!(self.phase, Phase::Stepping(_)) && caught_up)
-            .then(|| self.position.attempt(self.view.ring))
+        (matches!(self.phase, Phase::Stepping(_)) && caught_up).then(|| self.current_attempt())
+    }
+
+    fn current_attempt(&self) -> Attempt {
+        Attempt { restarts: self.restarts(), ..self.position.attempt(self.view.ring) }
     }
 
     /// Whether our next round may commit, or have committed, with what we have already sent.
@@ -263,6 +279,7 @@ impl Worker {
             "a ring cannot have committed a round without one of its members"
         );
         (self.position, self.handed_in, self.unsettled) = (position, None, false);
+        self.skipping.participation.catch_up();
         // The next ring needs a member that is caught up, and we may since have become the only
         // one.
         if let Phase::Stopped(change) = &mut self.phase {
@@ -291,8 +308,13 @@ impl Worker {
             }
             _ if theirs < ours => self.reply(from, Body::Announce),
             _ if theirs > ours => self.ask_for_view(from, now),
-            (_, None) | (Body::Announce, _) => {}
+            (_, None) => {}
             _ if self.rank().is_none() => {}
+            (Body::Announce, Some(sender)) => self.repeat_attendance(sender),
+            (Body::Count { epoch, count }, Some(sender)) => {
+                self.hear_count(sender, epoch, &count, now);
+            }
+            (Body::Cutoff { epoch, cutoff }, Some(_)) => self.hear_cutoff(epoch, cutoff),
             (Body::Vote { round, vote, norm }, Some(sender)) => {
                 if round == self.position.round && commit_tree::parent(sender) == Some(self.rank) {
                     self.norms.stage(from, Norm::after(round, norm));

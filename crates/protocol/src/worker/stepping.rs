@@ -8,6 +8,7 @@ use crate::lateness::{Lateness, Notice};
 use crate::message::Body;
 use crate::norms::Norm;
 use crate::reports::Progress;
+use crate::skipping::Role;
 use crate::view::{Reason, ResultDigest};
 
 /// How many members look at the store while all is well, and how often, in case it has forgotten.
@@ -20,12 +21,14 @@ impl Worker {
     /// Our caller has handed in its whole gradient, and waits.
     pub fn hand_in(&mut self, now: Duration) {
         self.handed_in.get_or_insert(now);
+        self.skipping.participation.hand_in(now);
     }
 
     /// Our caller has taken its gradient back. What was `sent` of it cannot be, so the ring stops.
     pub fn withdraw(&mut self, sent: bool, now: Duration) {
         self.handed_in = None;
-        if sent {
+        self.skipping.participation.withdraw();
+        if sent && self.role() == Role::Contributes {
             self.stop(now);
         }
     }
@@ -39,6 +42,10 @@ impl Worker {
     /// We hold all the result's bytes. The summary is of this member alone.
     pub fn ready(&mut self, vote: Vote, now: Duration) {
         assert!(self.attempt().is_some() && self.progress == Progress::Sent);
+        self.hold_vote(vote, now);
+    }
+
+    pub(super) fn vote(&mut self, vote: Vote, now: Duration) {
         self.progress = Progress::Ready(vote.result);
         self.non_finite.is_ours = vote.summary.non_finite > 0;
         if !vote.result.refused {
@@ -78,7 +85,7 @@ impl Worker {
         for child in commit_tree::children(self.rank, self.view.members.len()) {
             self.send(child, Body::Commit { round, vote, norm });
         }
-        self.commit(vote.result, Some(vote.summary));
+        self.commit(vote.result, Some(vote.summary), now);
 
         // Every member voted after we saw the store empty, so none had stopped before: there is no
         // later view that it could have lost, and ours can simply be put back.
@@ -99,15 +106,16 @@ impl Worker {
         }
     }
 
-    pub(super) fn commit(&mut self, result: ResultDigest, summary: Option<Summary>) {
+    pub(super) fn commit(&mut self, result: ResultDigest, summary: Option<Summary>, now: Duration) {
         let keep_history = summary.is_none_or(|summary| summary.keep_history)
             || self.view.absent.iter().any(|absentee| absentee.reason.may_return());
         let members = self.view.members.len();
         let can_be_spared = members > self.view.quorum.min_workers;
         let non_finite = summary.map_or(members, |summary| summary.non_finite);
         self.non_finite.commit(result.refused && can_be_spared, non_finite, members);
-        let attempt = self.position.attempt(self.view.ring);
-        self.outputs.push_back(Output::Commit(Commit { attempt, summary, keep_history }));
+        let attempt = self.current_attempt();
+        let skipped = self.close_attendance(now).iter().collect();
+        self.outputs.push_back(Output::Commit(Commit { attempt, skipped, summary, keep_history }));
 
         self.detector.note_commit();
         self.position = self.position.after(self.view.ring, result);
@@ -159,7 +167,8 @@ impl Worker {
 
     /// Whether a slow round is waiting for our caller.
     pub(super) fn is_awaited(&self) -> bool {
-        let lacks_ours = |round| self.handed_in.is_none() || round != self.position.round;
+        let is_in = self.handed_in.is_some() || self.role() == Role::Abstains;
+        let lacks_ours = |round| !is_in || round != self.position.round;
         !self.is_stopped() && self.lateness.as_ref().is_some_and(|late| lacks_ours(late.round))
     }
 
@@ -178,6 +187,12 @@ impl Worker {
     pub(super) fn tick_stepping(&mut self, now: Duration) {
         if self.non_finite.take_eviction() {
             return self.excuse(Reason::NonFinite, now);
+        }
+        // A vote that was held may commit the round, and the next may need a decision at once.
+        let round = self.position.round;
+        self.tick_skipping(now);
+        if self.position.round != round && !self.is_stopped() {
+            self.tick_skipping(now);
         }
         let watches = self.rank < STORE_WATCHERS && now >= self.store_watched + WATCH_STORE_EVERY;
         if watches {

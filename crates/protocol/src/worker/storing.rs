@@ -155,7 +155,11 @@ mod tests {
         let first_members =
             [candidate("a", 0, &[]), candidate("b", 1, &[])].map(|c| c.worker.into());
         let view = Arc::new(bootstrap(&first_members, Quorum { workers: 2, min_workers: 1 }, 0));
-        let timing = Timing { heartbeat_timeout: Duration::ZERO, step_timeout: Duration::MAX };
+        let timing = Timing {
+            heartbeat_timeout: Duration::ZERO,
+            step_timeout: Duration::MAX,
+            straggler_wait: crate::StragglerWait::Forever,
+        };
 
         let [first, second] = [0, 1].map(|rank| {
             let me = first_members[rank].worker.clone();

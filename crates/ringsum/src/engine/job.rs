@@ -144,6 +144,7 @@ impl Job {
         Label {
             ring: self.attempt.ring,
             round: self.attempt.round,
+            restarts: self.attempt.restarts,
             chunk: self.chunk,
             pass,
             refused,

@@ -38,7 +38,11 @@ fn member(view: &Arc<View>, rank: usize, dir: &std::path::Path) -> (Arc<Routing>
         rack: String::new(),
         listen: None,
         advertise: None,
-        timing: Timing { heartbeat_timeout: never, step_timeout: never },
+        timing: Timing {
+            heartbeat_timeout: never,
+            step_timeout: never,
+            straggler_wait: ringsum_protocol::StragglerWait::Forever,
+        },
         join_timeout: never,
         write_off_after: never,
         shares_model: false,

@@ -24,6 +24,8 @@ const MESSAGE: u8 = 1;
 const CHUNK: u8 = 4;
 const GATHER: u8 = 1;
 const REFUSED: u8 = 2;
+/// Its top two bits count the restarts.
+const RESTARTS_SHIFT: u8 = 6;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Pass {
@@ -35,6 +37,7 @@ pub enum Pass {
 pub struct Label {
     pub ring: RingId,
     pub round: u64,
+    pub restarts: u8,
     pub chunk: usize,
     pub pass: Pass,
     /// The payload is a refusal, and not values.
@@ -120,6 +123,7 @@ impl Pool {
         let header = frame.wire_mut();
         let gather = if label.pass == Pass::Gather { GATHER } else { 0 };
         header[0] = CHUNK | gather | if label.refused { REFUSED } else { 0 };
+        header[0] |= label.restarts << RESTARTS_SHIFT;
         header[1..5].copy_from_slice(&(payload_bytes as u32).to_le_bytes());
         header[5..9].copy_from_slice(&label.ring.number.to_le_bytes());
         header[9..13].copy_from_slice(&label.ring.nonce.to_le_bytes());
@@ -162,13 +166,14 @@ pub async fn read(from: &mut (impl AsyncRead + Unpin), pool: &Arc<Pool>) -> io::
             from.read_exact(&mut bytes).await?;
             postcard::from_bytes(&bytes).map(Incoming::Message).map_err(io::Error::other)
         }
-        _ if kind & !(GATHER | REFUSED) == CHUNK => {
+        _ if kind & !(GATHER | REFUSED | u8::MAX << RESTARTS_SHIFT) == CHUNK => {
             let label = Label {
                 ring: RingId {
                     number: from.read_u32_le().await?,
                     nonce: from.read_u32_le().await?,
                 },
                 round: from.read_u64_le().await?,
+                restarts: kind >> RESTARTS_SHIFT,
                 chunk: from.read_u32_le().await? as usize,
                 pass: if kind & GATHER == 0 { Pass::Reduce } else { Pass::Gather },
                 refused: kind & REFUSED != 0,
@@ -188,6 +193,7 @@ mod tests {
     const LABEL: Label = Label {
         ring: RingId { number: 0, nonce: 0 },
         round: 0,
+        restarts: 0,
         chunk: 0,
         pass: Pass::Gather,
         refused: false,

@@ -253,6 +253,7 @@ impl Node {
             digest: digest(&(finished.digest, state_digest)),
             refused: refusal.is_some(),
             resumed,
+            restarts: finished.results.first().map_or(0, |frame| frame.label.restarts),
         };
         let waited = state.submission.as_ref().and_then(|submission| submission.finished);
         let wait_s = waited.map_or(0.0, |since| since.elapsed().as_secs_f32());
@@ -272,7 +273,7 @@ impl Node {
         state.worker.ready(Vote { result, summary }, self.now());
     }
 
-    fn commit(&self, state: &mut State, Commit { attempt, summary, keep_history }: Commit) {
+    fn commit(&self, state: &mut State, Commit { attempt, summary, keep_history, .. }: Commit) {
         let Ready { round, finished, measures } =
             state.ready.take().expect("only the ready commit");
         assert_eq!((round.ring, round.number), (attempt.ring, attempt.round));

@@ -53,8 +53,8 @@ impl Ledger {
                     "{worker:?} brought in {token:?}, which is not owed"
                 );
             }
-            put_in
-                .extend(contribution.gradient.tokens().iter().chain(&contribution.residual_before));
+            put_in.extend(contribution.gradient.iter().flat_map(|gradient| gradient.tokens()));
+            put_in.extend(&contribution.residual_before);
         }
 
         // Every member has shown its whole residual, so whatever is left must be with the absent.

@@ -115,21 +115,25 @@ impl Checker {
         promise!("abort", told.is_none(), "{told:?} was told that {attempt:?} did not count");
     }
 
-    fn check_contributions(&self, Outcome { attempt, sum, .. }: &Outcome) {
+    fn check_contributions(&self, Outcome { attempt, skipped, sum, .. }: &Outcome) {
         let (view, given) = (&self.views[&attempt.ring], &self.contributions[attempt]);
         let members = BTreeSet::from_iter(view.members.iter().map(|s| Name::parse(&s.worker.name)));
-        let enough = members.len() >= view.quorum.min_workers;
+        let enough = members.len() - skipped.len() >= view.quorum.min_workers;
         promise!("one side", enough, "only {members:?} committed {attempt:?}");
         let all = members.len() == view.members.len() && given.keys().eq(&members);
         promise!("exactly once", all, "{attempt:?} sums {:?} for {members:?}", given.keys());
 
+        let announced = BTreeSet::from_iter(skipped.iter().map(|&r| Name::parse(view.name(r))));
         for (worker, Contribution { gradient, .. }) in given {
+            let as_announced = gradient.is_none() == announced.contains(worker);
+            promise!("exactly once", as_announced, "{worker:?} gave {gradient:?} to {attempt:?}");
+            let Some(gradient) = gradient else { continue };
             let fresh = gradient.round == attempt.round;
             promise!("exactly once", fresh, "{worker:?}'s stale {gradient:?} is in {attempt:?}");
             let withdrawn = self.withdrawn.contains(&gradient.id);
             promise!("abort", !withdrawn, "{worker:?} took back {gradient:?}");
         }
-        let bad = given.values().any(|contribution| contribution.gradient.bad);
+        let bad = given.values().any(|contribution| contribution.gradient.is_some_and(|g| g.bad));
         promise!("refusal", bad == sum.is_none(), "{attempt:?} had bad input: {bad}");
     }
 

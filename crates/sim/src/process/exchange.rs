@@ -1,10 +1,9 @@
 //! One attempt's flow of tokens, along the routes of the production plan.
 
 use std::collections::BTreeMap;
-use std::rc::Rc;
 
 use ringsum_plan::Route;
-use ringsum_protocol::{Attempt, ResultDigest, Summary, Vote};
+use ringsum_protocol::{Attempt, ResultDigest, Role, Summary, Vote};
 
 use super::Process;
 use crate::env::{Env, Moment};
@@ -22,13 +21,18 @@ pub struct Exchange {
     reduced: [bool; LANES],
     results: [Option<Piece>; LANES],
     staged: Vec<Token>,
-    pub outcome: Option<Rc<Outcome>>,
+    pub outcome: Option<Outcome>,
 }
 
 impl Exchange {
     fn new(attempt: Attempt) -> Self {
         let (reduced, results) = Default::default();
         Self { attempt, gradient: None, reduced, results, staged: Vec::new(), outcome: None }
+    }
+
+    /// Once it has sent anything.
+    pub fn abstains(&self) -> bool {
+        self.gradient.is_none()
     }
 
     pub fn has_sent(&self) -> bool {
@@ -58,23 +62,29 @@ impl Process {
 
     fn reduce(&mut self, exchange: &mut Exchange, lane: usize, route: &Route, env: &mut Env) {
         let attempt = exchange.attempt;
-        let Some(gradient) = self.trainer.gradient().filter(|_| !exchange.reduced[lane]) else {
-            return;
+        let gradient = match (self.worker.role(), self.trainer.supplied(lane)) {
+            _ if exchange.reduced[lane] => return,
+            (Role::Contributes, Some(gradient)) => Some(gradient),
+            (Role::Abstains, _) => None,
+            _ => return,
         };
         let from = |from| self.inbox.get(&(attempt, Label::Partial { lane, from }));
         let children: Option<Vec<_>> = route.children.iter().map(|hop| from(hop.member)).collect();
         let Some(children) = children else { return };
 
         let residual = self.file.current().expect("a member's residual is settled").clone();
-        let gradient = *exchange.gradient.get_or_insert(gradient);
-        let own = gradient.tokens().into_iter().chain(residual.tokens.iter().copied());
+        let gradient = gradient.map(|gradient| *exchange.gradient.get_or_insert(gradient));
+        self.trainer.has_sent |= gradient.is_some();
+        let own =
+            gradient.into_iter().flat_map(Gradient::tokens).chain(residual.tokens.iter().copied());
         let own = own.filter(|token| token.gradient() as usize % LANES == lane);
         let theirs = children.iter().copied().flatten().flat_map(|piece| piece.iter().copied());
         let mut sum = Vec::from_iter(own.chain(theirs));
         let rounds_off =
             |token: &mut Token| matches!(token, Token::Crumb(_)) && env.rng.percent(30);
         exchange.staged.extend(sum.extract_if(.., rounds_off));
-        let good = !gradient.bad && children.iter().all(|piece| piece.is_some());
+        let good = gradient.is_none_or(|gradient| !gradient.bad)
+            && children.iter().all(|piece| piece.is_some());
 
         exchange.reduced[lane] = true;
         let last = !exchange.reduced.contains(&false);
@@ -122,9 +132,14 @@ impl Process {
         let position = self.worker.position();
         let state = position.digest ^ u64::from(std::mem::take(&mut self.diverges));
         let digest = sum.iter().flatten().fold(mix(state), |hash, t| mix(hash ^ t.gradient()));
-        let result = ResultDigest { digest, refused: sum.is_none(), resumed: false };
+        let result = ResultDigest {
+            digest,
+            refused: sum.is_none(),
+            resumed: false,
+            restarts: attempt.restarts,
+        };
         let after = position.after(attempt.ring, result);
-        exchange.outcome = Some(Rc::new(Outcome { attempt, sum, after }));
+        exchange.outcome = Some(Outcome { attempt, skipped: Vec::new(), sum, after });
 
         self.note(env, format_args!("is ready with round {}", attempt.round));
         let non_finite = exchange.gradient.is_some_and(|gradient| gradient.bad).into();

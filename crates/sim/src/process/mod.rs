@@ -98,6 +98,10 @@ impl Process {
         !(doomed || ordered || will_stop || self.worker.is_stopped())
     }
 
+    pub fn has_counted_since(&self, step: u64) -> bool {
+        self.trainer.last_counted.is_some_and(|last| last >= step)
+    }
+
     pub fn handle(&mut self, input: Input, env: &mut Env) {
         if env.trace == Trace::Everything {
             self.note(env, format_args!("gets {input:?}"));
@@ -122,18 +126,30 @@ impl Process {
             Input::Tick(_) => return,
             Input::Chores => self.do_chores(env),
         }
-        self.carry_out(env);
+        self.tick(env);
         self.exchange_pieces(env);
-        self.carry_out(env);
+        self.tick(env);
+        self.serve_skipped(env);
+        self.tick(env);
+        // A round may have committed, and we may be abstaining from the next.
+        self.exchange_pieces(env);
+        self.tick(env);
         self.settle_doubt(env);
-        self.worker.tick(now);
-        self.carry_out(env);
+        self.tick(env);
 
-        let due = self.worker.next_look().clamp(now, now + self.worker.tick_interval());
+        let next = self.worker.next_look().min(self.worker.deadline().unwrap_or(Duration::MAX));
+        let due = next.clamp(now, now + self.worker.tick_interval());
         if due < self.next_tick {
             self.next_tick = due;
             env.agenda.at(due, Event::Process(self.id(), Input::Tick(due)));
         }
+    }
+
+    fn tick(&mut self, env: &mut Env) {
+        self.carry_out(env);
+        self.worker.set_can_abstain(self.has_room_to_abstain());
+        self.worker.tick(env.now());
+        self.carry_out(env);
     }
 
     fn receive(&mut self, from: Incarnation, packet: Packet, env: &mut Env) {
@@ -206,15 +222,22 @@ impl Process {
 
     fn commit(&mut self, commit: &Commit, env: &mut Env) {
         let exchange = self.exchange.take().filter(|exchange| exchange.attempt == commit.attempt);
+        let exchange_abstained = exchange.as_ref().is_some_and(Exchange::abstains);
         let outcome = exchange.and_then(|exchange| exchange.outcome);
         let outcome = outcome.expect("told to commit an attempt whose result we do not hold");
+        let outcome = Rc::new(Outcome { skipped: commit.skipped.clone(), ..outcome });
         if outcome.sum.is_some() {
             self.file.commit();
             self.save_file(env);
         }
         self.inbox.retain(|(attempt, _), _| attempt.round > commit.attempt.round);
         env.stats.commits_after_stopping += u64::from(commit.summary.is_none());
-        self.deliver(outcome, env);
+        if exchange_abstained {
+            self.keep_skipped(outcome, env);
+        } else {
+            self.trainer.last_counted = Some(commit.attempt.step);
+            self.deliver(outcome, env);
+        }
         env.reached(Moment::Commit);
     }
 

@@ -51,6 +51,8 @@ impl Process {
         self.worker.offer(view, env.now());
         self.carry_out(env);
 
+        self.empty_backlog(env);
+
         let admitted = self.worker.rank().is_some();
         let goal = match admitted {
             true => self.worker.view().start.round,

@@ -1,5 +1,6 @@
 //! The caller: it computes gradients, sees rounds, and sometimes hangs, gives up or goes away.
 
+use std::collections::VecDeque;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -9,7 +10,11 @@ use super::Process;
 use crate::agenda::{Event, Input, Order};
 use crate::env::{Env, host_of};
 use crate::residual::ResidualFile;
+use crate::routes::LANES;
 use crate::tokens::{Gradient, Outcome};
+
+/// Few enough for a hung trainer to fill.
+const BACKLOG_ROUNDS: usize = 12;
 
 #[derive(Default)]
 pub struct Trainer {
@@ -19,12 +24,22 @@ pub struct Trainer {
     pub bad_gradients: u32,
     /// It takes its gradient back as soon as it is told that this is safe.
     gives_up: bool,
+    /// Part of its gradient has left.
+    pub has_sent: bool,
+    /// Rounds that committed while it was late.
+    backlog: VecDeque<Rc<Outcome>>,
+    /// The last step that counted its gradient.
+    pub last_counted: Option<u64>,
 }
 
 #[derive(Default)]
 enum State {
     Computing(u64),
+    /// It has handed in the first lane's part.
+    Streaming(Gradient),
     Waiting(Gradient),
+    /// It has no gradient, and waits for the round that goes on without it.
+    SittingOut,
     #[default]
     Leaving,
 }
@@ -34,6 +49,14 @@ impl Trainer {
         match self.state {
             State::Waiting(gradient) => Some(gradient),
             _ => None,
+        }
+    }
+
+    /// Its gradient, if it has handed in the part that this lane needs.
+    pub fn supplied(&self, lane: usize) -> Option<Gradient> {
+        match self.state {
+            State::Streaming(gradient) if lane == 0 => Some(gradient),
+            _ => self.gradient(),
         }
     }
 
@@ -48,34 +71,103 @@ impl Trainer {
 
 impl Process {
     pub(super) fn compute(&mut self, env: &mut Env) {
+        self.trainer.has_sent = false;
         if self.wants_to_leave {
             self.trainer.state = State::Leaving;
-            return;
+            return self.worker.forbid_skipping(env.now());
         }
         let id = env.new_gradient_id();
-        let done = env.now().max(self.trainer.hung_until) + env.rng.up_to(env.scenario.compute);
         self.trainer.state = State::Computing(id);
+        self.work_on(id, env);
+    }
+
+    fn work_on(&mut self, id: u64, env: &mut Env) {
+        let done = env.now().max(self.trainer.hung_until) + env.rng.up_to(env.scenario.compute / 2);
         env.agenda.at(done, Event::Process(self.id(), Input::Computed(id)));
     }
 
     pub(super) fn computed(&mut self, id: u64, env: &mut Env) {
-        if matches!(self.trainer.state, State::Computing(current) if current == id) {
-            let bad = self.trainer.bad_gradients > 0 || self.worker.is_faulty();
-            self.trainer.bad_gradients = self.trainer.bad_gradients.saturating_sub(1);
-            let round = self.worker.position().round;
-            self.trainer.state = State::Waiting(Gradient { id, round, bad });
-            self.worker.hand_in(env.now());
+        let (now, current) = (env.now(), self.worker.position().round);
+        match self.trainer.state {
+            State::Computing(computing) if computing == id => {
+                let bad = self.trainer.bad_gradients > 0 || self.worker.is_faulty();
+                self.trainer.bad_gradients = self.trainer.bad_gradients.saturating_sub(1);
+                let round = current - self.trainer.backlog.len() as u64;
+                self.trainer.state = State::Streaming(Gradient { id, round, bad });
+                self.worker.supply(round, 1, LANES, now);
+                self.work_on(id, env);
+            }
+            State::Streaming(gradient) if gradient.id == id => {
+                self.trainer.state = State::Waiting(gradient);
+                if gradient.round == current {
+                    self.worker.hand_in(now);
+                }
+            }
+            _ => {}
         }
     }
 
+    /// Gives the caller the rounds that skipped it, if it is in a call. It then usually catches up
+    /// before it computes again.
+    pub(super) fn serve_skipped(&mut self, env: &mut Env) {
+        let is_sitting_out = matches!(self.trainer.state, State::SittingOut);
+        let has_outcome = self.trainer.gradient().is_some() && !self.trainer.backlog.is_empty();
+        if !(is_sitting_out || has_outcome) {
+            return;
+        }
+        let catches_up = is_sitting_out || env.rng.percent(80);
+        self.take_skipped(if catches_up { usize::MAX } else { 1 }, env);
+        if catches_up && self.worker.is_sitting_out(env.now()) {
+            self.trainer.state = State::SittingOut;
+            self.worker.await_commit(env.now());
+        } else {
+            self.compute(env);
+        }
+    }
+
+    /// Comes before anything that is fetched from other members.
+    pub(super) fn empty_backlog(&mut self, env: &mut Env) {
+        if !self.trainer.backlog.is_empty() {
+            self.take_skipped(usize::MAX, env);
+            self.compute(env);
+        }
+    }
+
+    fn take_skipped(&mut self, most: usize, env: &mut Env) {
+        for _ in 0..most.min(self.trainer.backlog.len()) {
+            let outcome = self.trainer.backlog.pop_front().expect("it was counted");
+            self.see(&outcome, env);
+            self.worker.take_skipped(env.now());
+        }
+    }
+
+    /// The round has committed while we abstained.
+    pub(super) fn keep_skipped(&mut self, outcome: Rc<Outcome>, env: &mut Env) {
+        self.note(env, format_args!("is skipped in round {}", outcome.attempt.round));
+        env.stats.abstentions += 1;
+        env.stats.abstentions_part_way += u64::from(std::mem::take(&mut self.trainer.has_sent));
+        self.history.push(outcome.clone());
+        self.trainer.backlog.push_back(outcome);
+        self.unsettled = None;
+    }
+
+    pub(super) fn has_room_to_abstain(&self) -> bool {
+        !self.trainer.is_leaving() && self.trainer.backlog.len() < BACKLOG_ROUNDS
+    }
+
     pub(super) fn deliver(&mut self, outcome: Rc<Outcome>, env: &mut Env) {
+        self.see(&outcome, env);
+        self.history.push(outcome);
+        self.unsettled = None;
+        self.compute(env);
+    }
+
+    fn see(&mut self, outcome: &Rc<Outcome>, env: &mut Env) {
         self.note(env, format_args!("sees round {}", outcome.attempt.round));
         if self.survives() {
-            env.checker.delivered(self.id(), &outcome);
+            env.checker.delivered(self.id(), outcome);
         }
-        self.history.push(outcome);
-        (self.unsettled, self.trainer.gives_up) = (None, false);
-        self.compute(env);
+        self.trainer.gives_up = false;
     }
 
     pub(super) fn obey(&mut self, order: Order, env: &mut Env) {

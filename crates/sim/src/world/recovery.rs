@@ -71,7 +71,7 @@ impl World {
         self.write_off_the_retired(&staff);
 
         let waited = self.env.now() - watch.since;
-        if self.has_stepped(watch) && self.is_whole(&staff) {
+        if self.has_stepped(watch) && self.is_whole(&staff) && self.starves_nobody(watch) {
             self.env.stats.slowest_healing = self.env.stats.slowest_healing.max(waited);
             self.inflict_lasting_fault(&staff);
         } else if self.is_dead_end(self.env.checker.newest_view()) || self.awaits_dead_end() {
@@ -95,6 +95,13 @@ impl World {
                 self.tell(asked, Input::Order(Order::WriteOff(gone)));
             }
         }
+    }
+
+    /// Whether every worker has had a gradient counted, however often it was skipped.
+    fn starves_nobody(&self, watch: Watch) -> bool {
+        let (_, view) = self.env.checker.last_sum().expect("it has stepped");
+        let mut processes = view.members.iter().filter_map(|m| self.running(m.worker.incarnation));
+        processes.all(|process| process.has_counted_since(watch.step))
     }
 
     /// Whether the last sum was of all workers, so that the ledger has seen every residual.

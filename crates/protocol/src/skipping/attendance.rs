@@ -1,0 +1,200 @@
+//! Counts, up the commit tree, the members that have yet to reach each stage of their gradient.
+//!
+//! Counts only fall, so messages may be reordered or repeated. A member reports a count only once it
+//! is low enough to matter, and a high one only when it has fallen by a quarter. So a leaf sends one
+//! message for each stage, and an inner member a few dozen at most, however the arrivals are spread.
+
+use std::array::from_fn;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::commit_tree;
+use crate::set::MemberSet;
+
+/// The first tensor, a third of them, two thirds, and the whole gradient. The middle two let a stall
+/// be noticed while the others still compute, which hides most of the cost of starting over.
+pub const STAGES: usize = 4;
+/// Every fall of a count is reported from here down.
+const EXACT_UP_TO: u32 = 32;
+/// Arrivals within this time go into one report.
+const BATCH: Duration = Duration::from_millis(20);
+
+/// Each restart costs the ring all that it had sent. A chunk's header has two bits for the count.
+pub const MOST_RESTARTS: u8 = 3;
+
+/// One count: of a round, after so many restarts of its attempt.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Epoch {
+    pub round: u64,
+    pub restarts: u8,
+}
+
+/// Of one member, or of all those below it too.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Count {
+    /// The members that have neither reached each stage nor abstained.
+    pub pending: [u32; STAGES],
+    /// Those yet to begin, less those that already know that they will be late.
+    pub awaited: u32,
+    pub abstained: MemberSet,
+    /// Some member forbids skipping in this round.
+    pub needs_all: bool,
+}
+
+impl Count {
+    fn of_unheard(members: usize) -> Self {
+        Self { pending: [members as u32; STAGES], awaited: members as u32, ..Self::default() }
+    }
+
+    fn update(&mut self, later: &Self) {
+        self.pending = from_fn(|stage| self.pending[stage].min(later.pending[stage]));
+        self.awaited = self.awaited.min(later.awaited);
+        self.abstained.merge(&later.abstained);
+        self.needs_all |= later.needs_all;
+    }
+
+    fn add(&mut self, other: &Self) {
+        self.pending = from_fn(|stage| self.pending[stage] + other.pending[stage]);
+        self.awaited += other.awaited;
+        self.abstained.merge(&other.abstained);
+        self.needs_all |= other.needs_all;
+    }
+
+    /// For each stage, the members that the round would still wait for, and then `awaited`.
+    fn levels(&self) -> impl Iterator<Item = u32> {
+        self.pending.into_iter().chain([self.awaited])
+    }
+}
+
+/// What the root has decided so far.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Cutoff {
+    /// The round need not wait for a member that has reached fewer stages than this.
+    pub stages: usize,
+    /// How long the root waited before it said so.
+    pub wait: Duration,
+    /// Those that abstained, once all the others have begun.
+    pub skipped: Option<MemberSet>,
+}
+
+impl Cutoff {
+    pub fn merge(&mut self, other: Self) {
+        if other.stages > self.stages {
+            (self.stages, self.wait) = (other.stages, other.wait);
+        }
+        self.skipped = self.skipped.take().or(other.skipped);
+    }
+
+    pub fn fits(&self, members: usize) -> bool {
+        self.skipped.as_ref().is_none_or(|skipped| skipped.fits(members))
+    }
+}
+
+/// One member's part in the count of one attempt.
+#[derive(Clone, Debug, Default)]
+pub struct Attendance {
+    pub epoch: Epoch,
+    pub cutoff: Cutoff,
+    /// The count that our parent has been sent.
+    pub reported: Count,
+    rank: usize,
+    first_child: usize,
+    most_skipped: usize,
+    /// Each child's, and then our own.
+    parts: Vec<Count>,
+    total: Count,
+    /// When each of `total.pending` last fell.
+    fell_at: [Duration; STAGES],
+    report_at: Option<Duration>,
+    announced: Cutoff,
+}
+
+impl Attendance {
+    pub fn new(epoch: Epoch, rank: usize, members: usize, most_skipped: usize) -> Self {
+        if most_skipped == 0 {
+            let cutoff = Cutoff { skipped: Some(MemberSet::default()), ..Cutoff::default() };
+            return Self { epoch, announced: cutoff.clone(), cutoff, ..Self::default() };
+        }
+        let children = commit_tree::children(rank, members);
+        let sizes = children.clone().map(|child| commit_tree::subtree_size(child, members));
+        let total = Count::of_unheard(commit_tree::subtree_size(rank, members));
+        Self {
+            epoch,
+            rank,
+            first_child: children.start,
+            most_skipped,
+            parts: sizes.chain([1]).map(Count::of_unheard).collect(),
+            reported: total.clone(),
+            total,
+            ..Self::default()
+        }
+    }
+
+    /// Takes a child's count, or our own.
+    pub fn hear(&mut self, from: usize, count: &Count, now: Duration) {
+        let Some((own, children)) = self.parts.split_last_mut() else { return };
+        let child = children.get_mut(from.wrapping_sub(self.first_child));
+        let Some(part) = (if from == self.rank { Some(own) } else { child }) else { return };
+        if part == count {
+            return;
+        }
+        part.update(count);
+        let mut total = Count::default();
+        self.parts.iter().for_each(|part| total.add(part));
+        for stage in (0..STAGES).filter(|&s| total.pending[s] < self.total.pending[s]) {
+            self.fell_at[stage] = now;
+        }
+        self.total = total;
+    }
+
+    /// Returns whether `reported` has changed, and so must be sent.
+    pub fn report(&mut self, now: Duration) -> bool {
+        let fallen = self.total.levels().zip(self.reported.levels()).filter(|&(is, was)| {
+            let is_news = is < was && (is <= EXACT_UP_TO || is <= was - was / 4);
+            is_news && is as usize <= self.most_skipped
+        });
+        let is_due = match fallen.map(|(is, _)| is).min().filter(|_| self.rank > 0) {
+            None => false,
+            Some(0) => true,
+            Some(_) => now >= *self.report_at.get_or_insert(now + BATCH),
+        };
+        if is_due {
+            (self.reported, self.report_at) = (self.total.clone(), None);
+        }
+        is_due
+    }
+
+    /// Returns whether `cutoff` has changed, and so must be passed down. The root decides it here.
+    pub fn announce(&mut self, wait: Duration, now: Duration) -> bool {
+        if self.rank == 0 && self.most_skipped > 0 {
+            let is_due = |&stage: &usize| self.cutoff_at(stage, wait).is_some_and(|at| at <= now);
+            let stages = (0..STAGES).rfind(is_due).map_or(0, |stage| stage + 1);
+            let skipped = (self.total.pending[0] == 0).then(|| self.total.abstained.clone());
+            self.cutoff.merge(Cutoff { stages, wait, skipped });
+        }
+        let is_news = self.cutoff != self.announced;
+        if is_news {
+            self.announced = self.cutoff.clone();
+        }
+        is_news
+    }
+
+    /// When to stop waiting for those that have yet to reach `stage`, unless more of them do.
+    fn cutoff_at(&self, stage: usize, wait: Duration) -> Option<Duration> {
+        let Count { pending, awaited, abstained, needs_all } = &self.total;
+        let short_of_earlier = stage.checked_sub(1).map_or(0, |earlier| pending[earlier]);
+        let is_few = pending[stage] as usize + abstained.len() <= self.most_skipped;
+        let matters = stage >= self.cutoff.stages && pending[stage] > short_of_earlier;
+        let wait = if stage == 0 && *awaited == 0 { Duration::ZERO } else { wait };
+        (is_few && matters && !needs_all).then(|| self.fell_at[stage].saturating_add(wait))
+    }
+
+    /// When `report` or `announce` will next have something, if nothing is heard meanwhile.
+    pub fn deadline(&self, wait: Duration) -> Option<Duration> {
+        match self.rank {
+            0 => (0..STAGES).filter_map(|stage| self.cutoff_at(stage, wait)).min(),
+            _ => self.report_at,
+        }
+    }
+}

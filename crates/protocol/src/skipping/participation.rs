@@ -1,0 +1,222 @@
+//! Whether this member contributes to a round or abstains, and how it gets back in step.
+//!
+//! A trainer that is still busy when the round that skipped it commits would start its next gradient
+//! late, and so be skipped for ever. So the member *rests*: it abstains from the next round unasked,
+//! which keeps nobody waiting, until its caller has taken all the skipped rounds and is waiting for a
+//! commit. Only members that the last round skipped may rest, so they are never too many.
+//!
+//! A member that keeps being skipped *insists*: it ignores the cutoff, and the ring waits for it.
+
+use std::time::Duration;
+
+use super::attendance::{Count, Cutoff, STAGES};
+
+/// After this many of its gradients in a row have been skipped, a member's next one counts.
+const MOST_SKIPPED_IN_A_ROW: u32 = 2;
+/// A caller that has begun to take its skipped rounds gets twice their number of rounds to catch
+/// up in, and this many more.
+const SPARE_ROUNDS: u64 = 4;
+
+/// What a member does in one attempt. Only a restart can change it, once it is decided.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Role {
+    #[default]
+    Undecided,
+    Contributes,
+    Abstains,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Participation {
+    pub role: Role,
+    /// The driver could run an attempt without the caller, and keep its result.
+    pub can_abstain: bool,
+    round: ThisRound,
+    /// We may abstain from this attempt without a cutoff.
+    rests: bool,
+    /// When we heard of this attempt's cutoff.
+    cut_off_at: Option<Duration>,
+    /// Skipped rounds that the caller has yet to take.
+    backlog: u64,
+    rest: Option<Rest>,
+    skipped_in_a_row: u32,
+    /// The caller is not getting back in step by itself.
+    is_overdue: bool,
+    /// When the caller last handed in or took anything, or was given a round that it waited for.
+    active_at: Duration,
+}
+
+/// What outlives a view change, but not a commit.
+#[derive(Clone, Debug, Default)]
+struct ThisRound {
+    began_at: Duration,
+    /// How many stages the caller's gradient has reached.
+    stages: usize,
+    caller_waits: bool,
+    /// The caller stopped part way, and we gave the attempt up. That happens once a round at most.
+    gave_up: bool,
+    is_stalled: bool,
+    /// We were admitted just now, so our caller has had no time to compute.
+    is_first: bool,
+    needs_all: bool,
+    /// How long after the others our caller was given the last round, since it had to be decoded.
+    grace: Duration,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Rest {
+    first_round: u64,
+    last_round: Option<u64>,
+}
+
+impl Participation {
+    pub fn enter_view(&mut self, was_outside: bool, now: Duration) {
+        (self.role, self.rests, self.cut_off_at) = (Role::Undecided, false, None);
+        if was_outside {
+            (self.round.is_first, self.round.began_at, self.active_at) = (true, now, now);
+            (self.rest, self.is_overdue) = (None, false);
+        }
+    }
+
+    /// The round that we were in has ended without us.
+    pub fn catch_up(&mut self) {
+        let ThisRound { began_at, is_first, needs_all, .. } = self.round;
+        self.round = ThisRound { began_at, is_first, needs_all, ..ThisRound::default() };
+        self.backlog = 0;
+    }
+
+    /// An abstainer stays one, so that the attempt never has more than the last cutoff allowed.
+    pub fn restart(&mut self) {
+        self.cut_off_at = None;
+        if self.role == Role::Contributes {
+            self.role = Role::Undecided;
+        }
+    }
+
+    pub fn forbid_skipping(&mut self) {
+        self.round.needs_all = true;
+    }
+
+    /// The caller has handed in `done` of its `total` tensors for `round`, while we are at `current`.
+    pub fn supply(&mut self, round: u64, current: u64, done: usize, total: usize, now: Duration) {
+        self.active_at = now;
+        // It computed a gradient for a round that it could have known we would sit out.
+        self.is_overdue |= self.rest.is_some_and(|rest| round >= rest.first_round);
+        if round == current {
+            let stages = (1 + (STAGES - 1) * done / total.max(1)).min(STAGES - 1);
+            (self.round.stages, self.round.is_stalled) = (self.round.stages.max(stages), false);
+        }
+    }
+
+    pub fn hand_in(&mut self, now: Duration) {
+        (self.round.stages, self.round.is_stalled) = (STAGES, false);
+        (self.round.caller_waits, self.active_at) = (true, now);
+    }
+
+    pub fn withdraw(&mut self) {
+        (self.round.stages, self.round.caller_waits) = (0, false);
+    }
+
+    /// When the last round committed.
+    pub fn began_at(&self) -> Duration {
+        self.round.began_at
+    }
+
+    pub fn await_commit(&mut self) {
+        self.round.caller_waits = true;
+    }
+
+    /// The caller has been given the oldest skipped round, while we are at `current`.
+    pub fn take_skipped(&mut self, current: u64, now: Duration) {
+        match &mut self.rest {
+            Some(rest) => {
+                rest.last_round.get_or_insert(current + 2 * self.backlog + SPARE_ROUNDS);
+            }
+            None => self.round.grace = now - self.round.began_at,
+        }
+        (self.backlog, self.active_at) = (self.backlog.saturating_sub(1), now);
+    }
+
+    pub fn commit(&mut self, round: u64, now: Duration) {
+        if self.role == Role::Abstains {
+            self.skipped_in_a_row += u32::from(self.rest.is_none());
+            self.backlog += 1;
+            let rest = self.rest.unwrap_or(Rest { first_round: round + 1, last_round: None });
+            self.rest = (!self.round.caller_waits).then_some(rest);
+            self.is_overdue |= self.rest.is_some() && rest.last_round.is_some_and(|at| round >= at);
+        } else {
+            (self.rest, self.skipped_in_a_row, self.is_overdue) = (None, 0, false);
+        }
+        if self.round.caller_waits {
+            self.active_at = now;
+        }
+        (self.role, self.rests, self.cut_off_at) = (Role::Undecided, self.rest.is_some(), None);
+        self.round = ThisRound { began_at: now, ..ThisRound::default() };
+    }
+
+    /// Whether the ring must wait for us in this round, since we have been skipped too often.
+    pub fn insists(&self) -> bool {
+        let is_starved = self.rest.is_none() && self.skipped_in_a_row >= MOST_SKIPPED_IN_A_ROW;
+        is_starved || self.is_overdue
+    }
+
+    fn may_abstain(&self) -> bool {
+        self.can_abstain && !self.insists() && !self.round.needs_all
+    }
+
+    /// Settles our role in the attempt, if it is time.
+    pub fn decide(&mut self, cutoff: &Cutoff, now: Duration) {
+        if self.role != Role::Undecided {
+            return;
+        }
+        if cutoff.stages > 0 {
+            self.cut_off_at.get_or_insert(now);
+        }
+        if self.round.stages > 0 && !self.round.is_stalled {
+            self.role = Role::Contributes;
+        } else if self.abstain_at().is_some_and(|at| at <= now) {
+            self.role = Role::Abstains;
+        }
+    }
+
+    pub fn abstain_at(&self) -> Option<Duration> {
+        let cut_off_at = self.cut_off_at.map(|at| at + self.round.grace);
+        let at = if self.rests { Some(Duration::ZERO) } else { cut_off_at };
+        at.filter(|_| self.role == Role::Undecided && self.may_abstain())
+    }
+
+    /// When to give up an attempt that has part of our gradient. A caller that is slow but moving
+    /// is waited for, since all that has been sent would have to be sent again.
+    pub fn give_up_at(&self, cutoff: &Cutoff) -> Option<Duration> {
+        let is_behind =
+            self.role == Role::Contributes && self.round.stages < cutoff.stages.min(STAGES);
+        (is_behind && self.may_abstain() && !self.round.gave_up)
+            .then(|| self.active_at.saturating_add(cutoff.wait))
+    }
+
+    pub fn give_up(&mut self) {
+        (self.round.gave_up, self.round.is_stalled) = (true, true);
+    }
+
+    /// For how long the ring has gone on without a sign from our caller.
+    pub fn idle_for(&self) -> Duration {
+        self.rest.map_or(Duration::ZERO, |_| self.round.began_at.saturating_sub(self.active_at))
+    }
+
+    /// Our own part of the attendance.
+    pub fn count(&self, rank: usize) -> Count {
+        let reached = match self.role {
+            Role::Undecided => 0,
+            Role::Contributes => self.round.stages.max(1),
+            Role::Abstains => STAGES,
+        };
+        let expects_to_be_late =
+            self.rest.is_some() || self.round.is_stalled || self.round.is_first;
+        Count {
+            pending: std::array::from_fn(|stage| u32::from(stage >= reached)),
+            awaited: u32::from(reached == 0 && !expects_to_be_late),
+            abstained: (self.role == Role::Abstains).then_some(rank).into_iter().collect(),
+            needs_all: self.round.needs_all,
+        }
+    }
+}

@@ -1,0 +1,259 @@
+//! A member's part in skipping: it joins the ring's attendance to its own participation.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use super::{Phase, Worker};
+use crate::commit_tree::{self, Vote};
+use crate::message::Body;
+use crate::reports::Progress;
+use crate::set::MemberSet;
+use crate::skipping::{Attendance, Count, Cutoff, Epoch, MOST_RESTARTS, Pace, Participation, Role};
+use crate::view::Reason;
+
+/// A caller waits for a round that has yet to start for two usual rounds, and this much more.
+const SLACK: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Skipping {
+    pub participation: Participation,
+    attendance: Attendance,
+    pace: Pace,
+    /// The next round's cutoff, if it has overtaken this round's commit.
+    early: Option<(Epoch, Cutoff)>,
+    /// We are ready, but may not vote until we know who abstained.
+    held_vote: Option<Vote>,
+    /// The last round skipped some members, so they may be abstaining from this one already.
+    some_may_rest: bool,
+}
+
+impl Worker {
+    /// Whether this view's rounds may close without some of its members.
+    pub fn may_skip(&self) -> bool {
+        self.most_skipped() > 0
+    }
+
+    fn most_skipped(&self) -> usize {
+        let (members, min_workers) = (self.view.members.len(), self.view.quorum.min_workers);
+        self.timing.straggler_wait.most_skipped(members, min_workers)
+    }
+
+    /// The driver starts an attempt only once this is decided: with the caller's gradient, or with
+    /// none.
+    pub fn role(&self) -> Role {
+        self.attempt().map_or(Role::Undecided, |_| self.skipping.participation.role)
+    }
+
+    pub(super) fn restarts(&self) -> u8 {
+        self.skipping.attendance.epoch.restarts
+    }
+
+    /// Says whether the driver could run an attempt without the caller, and keep its result.
+    pub fn set_can_abstain(&mut self, can_abstain: bool) {
+        self.skipping.participation.can_abstain = can_abstain;
+    }
+
+    /// Our caller has handed in `done` of its `total` tensors for `round`, which may be over.
+    pub fn supply(&mut self, round: u64, done: usize, total: usize, now: Duration) {
+        self.skipping.participation.supply(round, self.position.round, done, total, now);
+    }
+
+    /// Our caller has been given the oldest of the rounds that we abstained from.
+    pub fn take_skipped(&mut self, now: Duration) {
+        self.skipping.participation.take_skipped(self.position.round, now);
+    }
+
+    /// Whether a round is going on without our caller, which should wait for it and not compute.
+    pub fn is_sitting_out(&self, now: Duration) -> bool {
+        let Skipping { participation, attendance, pace, .. } = &self.skipping;
+        let has_started = attendance.cutoff.skipped.is_some();
+        let limit = 2 * pace.period() + SLACK;
+        self.role() == Role::Abstains && (has_started || now < participation.began_at() + limit)
+    }
+
+    /// Our caller has taken every earlier round, and waits for the one that we are sitting out.
+    /// Call it again and again while it does.
+    pub fn await_commit(&mut self, now: Duration) {
+        self.skipping.participation.await_commit();
+        // Nobody else may be waiting, if all the contributors hang part way.
+        if self.skipping.attendance.cutoff.skipped.is_some() {
+            self.handed_in.get_or_insert(now);
+        }
+    }
+
+    /// Makes this round wait for every member's caller, as it must if they are all to change the
+    /// state that decoding depends on. An attempt that someone may have abstained from is given up.
+    pub fn forbid_skipping(&mut self, now: Duration) {
+        self.skipping.participation.forbid_skipping();
+        if self.skipping.some_may_rest || self.role() == Role::Abstains {
+            self.stop(now);
+        }
+    }
+
+    /// Whether the ring has to wait for our caller, because it has been skipped too often.
+    pub fn insists(&self) -> bool {
+        self.skipping.participation.insists()
+    }
+
+    /// When to [`tick`](Self::tick) next, if that is to be more exact than the usual interval.
+    pub fn deadline(&self) -> Option<Duration> {
+        let Phase::Stepping(_) = self.phase else { return None };
+        let Skipping { participation, attendance, .. } = &self.skipping;
+        let deadlines = [
+            attendance.deadline(self.straggler_wait()),
+            participation.abstain_at(),
+            self.give_up_at(),
+        ];
+        deadlines.into_iter().flatten().min()
+    }
+
+    fn straggler_wait(&self) -> Duration {
+        self.timing.straggler_wait.duration(self.skipping.pace.period())
+    }
+
+    pub(super) fn tick_skipping(&mut self, now: Duration) {
+        let round = self.skipping.attendance.epoch.round;
+        if let Some((epoch, cutoff)) = self.skipping.early.take_if(|(at, _)| at.round <= round) {
+            self.hear_cutoff(epoch, cutoff);
+        }
+        let idle_for = self.skipping.participation.idle_for();
+        if self.role() == Role::Abstains && idle_for >= self.timing.step_timeout {
+            return self.excuse(Reason::Idle, now);
+        }
+        // Until nothing follows, since the root may be late itself, and must hear its own cutoff.
+        loop {
+            if self.give_up_at().is_some_and(|at| at <= now) {
+                self.skipping.participation.give_up();
+                self.restart(self.restarts() + 1);
+            }
+            let (rank, wait, attempt) = (self.rank, self.straggler_wait(), self.attempt());
+            let Skipping { participation, attendance, .. } = &mut self.skipping;
+            if attempt.is_some() {
+                participation.decide(&attendance.cutoff, now);
+            }
+            attendance.hear(rank, &participation.count(rank), now);
+            if !attendance.announce(wait, now) {
+                break;
+            }
+            self.send_cutoff(commit_tree::children(rank, self.view.members.len()));
+        }
+        if self.skipping.attendance.report(now) {
+            self.send_count();
+        }
+        self.vote_if_known(now);
+    }
+
+    fn give_up_at(&self) -> Option<Duration> {
+        let Skipping { participation, attendance, .. } = &self.skipping;
+        participation.give_up_at(&attendance.cutoff).filter(|_| self.restarts() < MOST_RESTARTS)
+    }
+
+    /// Starts the attempt over. Only a member that has yet to finish its gradient sets this off, so
+    /// nobody can have been ready, and there is nothing for a view change or the store to settle.
+    fn restart(&mut self, restarts: u8) {
+        self.progress = Progress::Partial;
+        self.skipping.participation.restart();
+        self.open_attendance(Epoch { restarts, ..self.skipping.attendance.epoch });
+        self.send_count();
+        self.send_cutoff(commit_tree::children(self.rank, self.view.members.len()));
+    }
+
+    fn send_count(&mut self) {
+        let attendance = &self.skipping.attendance;
+        let (epoch, count) = (attendance.epoch, attendance.reported.clone());
+        if let Some(parent) = commit_tree::parent(self.rank) {
+            self.send(parent, Body::Count { epoch, count });
+        }
+    }
+
+    fn send_cutoff(&mut self, children: Range<usize>) {
+        for child in children {
+            let Attendance { epoch, cutoff, .. } = &self.skipping.attendance;
+            self.send(child, Body::Cutoff { epoch: *epoch, cutoff: cutoff.clone() });
+        }
+    }
+
+    /// `sender` has entered our view, and has dropped whatever we sent it before.
+    pub(super) fn repeat_attendance(&mut self, sender: usize) {
+        if !self.may_skip() || self.is_stopped() {
+            return;
+        }
+        if commit_tree::parent(self.rank) == Some(sender) {
+            self.send_count();
+        } else if commit_tree::parent(sender) == Some(self.rank) {
+            self.send_cutoff(sender..sender + 1);
+        }
+    }
+
+    /// Follows any restart that `epoch` shows, and returns whether it is now ours.
+    fn join_epoch(&mut self, epoch: Epoch) -> bool {
+        let ours = self.skipping.attendance.epoch;
+        let is_ready =
+            self.skipping.held_vote.is_some() || matches!(self.progress, Progress::Ready(_));
+        let is_open = self.may_skip() && !self.is_stopped() && epoch.restarts <= MOST_RESTARTS;
+        if is_open && !is_ready && epoch.round == ours.round && epoch.restarts > ours.restarts {
+            self.restart(epoch.restarts);
+        }
+        is_open && epoch == self.skipping.attendance.epoch
+    }
+
+    pub(super) fn hear_count(&mut self, sender: usize, epoch: Epoch, count: &Count, now: Duration) {
+        let is_child = commit_tree::parent(sender) == Some(self.rank);
+        if is_child && count.abstained.fits(self.view.members.len()) && self.join_epoch(epoch) {
+            self.skipping.attendance.hear(sender, count, now);
+        }
+    }
+
+    pub(super) fn hear_cutoff(&mut self, epoch: Epoch, cutoff: Cutoff) {
+        if !cutoff.fits(self.view.members.len()) {
+            return;
+        }
+        if self.join_epoch(epoch) {
+            self.skipping.attendance.cutoff.merge(cutoff);
+        } else if epoch.round > self.skipping.attendance.epoch.round {
+            match &mut self.skipping.early {
+                Some((known, _)) if *known > epoch => {}
+                Some((known, early)) if *known == epoch => early.merge(cutoff),
+                early => *early = Some((epoch, cutoff)),
+            }
+        }
+    }
+
+    /// A view change may commit any attempt that all survivors are ready with. So none of them may
+    /// be ready without knowing whose gradients it holds.
+    pub(super) fn hold_vote(&mut self, vote: Vote, now: Duration) {
+        self.skipping.held_vote = Some(vote);
+        self.vote_if_known(now);
+    }
+
+    fn vote_if_known(&mut self, now: Duration) {
+        let is_known = self.skipping.attendance.cutoff.skipped.is_some();
+        if let Some(vote) = self.skipping.held_vote.take_if(|_| is_known) {
+            self.vote(vote, now);
+        }
+    }
+
+    /// Ends the count of the round that has committed, and returns who abstained from it.
+    pub(super) fn close_attendance(&mut self, now: Duration) -> MemberSet {
+        let Skipping { participation, attendance, pace, some_may_rest, .. } = &mut self.skipping;
+        let skipped = attendance.cutoff.skipped.take().expect("we were ready");
+        let round = attendance.epoch.round;
+        participation.commit(round, now);
+        pace.note_commit(now);
+        *some_may_rest = skipped.len() > 0;
+        self.open_attendance(Epoch { round: round + 1, restarts: 0 });
+        skipped
+    }
+
+    pub(super) fn begin_attendance(&mut self, was_outside: bool, now: Duration) {
+        self.open_attendance(Epoch { round: self.view.start.round, restarts: 0 });
+        let skipping = &mut self.skipping;
+        skipping.participation.enter_view(was_outside, now);
+        (skipping.early, skipping.held_vote, skipping.some_may_rest) = (None, None, false);
+    }
+
+    fn open_attendance(&mut self, epoch: Epoch) {
+        self.skipping.attendance =
+            Attendance::new(epoch, self.rank, self.view.members.len(), self.most_skipped());
+    }
+}

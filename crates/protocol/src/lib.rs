@@ -4,6 +4,7 @@
 //! or as a refusal of bad input. A ring makes one *attempt* at a round: an attempt that fails ends
 //! the ring, and the next ring tries the round again.
 //!
+//! - [`rendezvous`]: finding the job, or bootstrapping it.
 //! - `commit_tree`: a healthy round. Votes go up a tree, and the commit comes down.
 //! - `detector`: who has failed, judged by how long each link has been silent.
 //! - `reports`, `suspicions`: after a fault, members stop for good and gossip where they stood.
@@ -26,8 +27,10 @@ mod detector;
 mod gossip;
 mod lateness;
 mod message;
+mod names;
 mod non_finite;
 mod norms;
+pub mod rendezvous;
 mod reports;
 mod residual;
 mod set;
@@ -44,6 +47,7 @@ pub use commit_tree::{Summary, Vote};
 pub use decide::{Candidate, Founder, Proposal, bootstrap};
 pub use detector::LinkSample;
 pub use message::Message;
+pub use names::some_of;
 pub use non_finite::NON_FINITE_LIMIT;
 pub use reports::Fault;
 pub use residual::{Holdings, Settlement, Stamp};

@@ -4,11 +4,11 @@ use std::collections::BTreeMap;
 
 use ringsum_codec::{Settings, TensorSpec};
 use ringsum_plan::Schedule;
-use ringsum_protocol::Quorum;
+use ringsum_protocol::{Quorum, rendezvous};
 use serde::{Deserialize, Serialize};
 
 use crate::config::Config;
-use crate::encoding::digest;
+use crate::encoding::encode;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct JobConfig {
@@ -27,12 +27,15 @@ impl JobConfig {
         Self { tensors, codec, schedule, quorum, shares_model, same_start }
     }
 
-    pub fn fingerprint(&self) -> u64 {
-        digest(self)
+    pub fn encoded(&self) -> rendezvous::JobConfig {
+        rendezvous::JobConfig(encode(self).into())
     }
 
     /// Says how we differ from the worker named `other`.
-    pub fn differences(&self, theirs: &Self, other: &str) -> String {
+    pub fn differences(&self, theirs: &rendezvous::JobConfig, other: &str) -> String {
+        let Ok(theirs) = postcard::from_bytes::<Self>(&theirs.0) else {
+            return format!("{other} runs another build of ringsum");
+        };
         let (ours, theirs) = (self.listed(), theirs.listed());
         let keys = ours.keys().chain(theirs.keys().filter(|key| !ours.contains_key(*key)));
         let show = |value: Option<&String>| value.map_or("missing", String::as_str).to_owned();

@@ -2,6 +2,8 @@
 
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 
+pub(crate) use ringsum_protocol::some_of;
+
 use crate::descriptors::note_shortage;
 
 /// Lines beyond this many unread ones are dropped: logging must never hold up a step.
@@ -28,15 +30,5 @@ impl Log {
     pub(crate) fn say(&self, level: Level, line: String) {
         let line = if matches!(level, Level::Info) { line } else { note_shortage(line) };
         _ = self.0.try_send((level, line));
-    }
-}
-
-/// The first few names, and the number of the rest.
-pub(crate) fn some_of(names: &[impl AsRef<str>]) -> String {
-    const SHOWN: usize = 8;
-    let shown = Vec::from_iter(names.iter().take(SHOWN).map(AsRef::as_ref)).join(", ");
-    match names.len().saturating_sub(SHOWN) {
-        0 => shown,
-        rest => format!("{shown} and {rest} more"),
     }
 }

@@ -83,7 +83,7 @@ impl Observer {
                 *self.contact.lock() = Some(worker.clone());
                 status.metrics = Some(*metrics);
             }
-            Some((_, Response::Rendezvous(rendezvous))) => status.rendezvous = Some(rendezvous),
+            Some((_, Response::Roster(rendezvous))) => status.rendezvous = Some(rendezvous),
             _ => {}
         }
         status.unanswered.append(&mut unanswered.lock());

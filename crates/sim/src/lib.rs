@@ -10,6 +10,8 @@
 //! - `env`, `agenda`, `network`, `store`: what lies between workers.
 //! - `checker`: what must hold all the same.
 //! - `scenario`, `harm`, `packet`, `residual`, `routes`, `tokens`: plain data.
+//!
+//! [`rendezvous`] is a world of its own, which ends where the others begin: at the first view.
 
 mod agenda;
 mod checker;
@@ -18,6 +20,7 @@ mod harm;
 mod network;
 mod packet;
 mod process;
+pub mod rendezvous;
 mod residual;
 mod rng;
 mod routes;

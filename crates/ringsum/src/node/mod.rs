@@ -51,8 +51,7 @@ use crate::timeline::Timeline;
 pub struct Node {
     pub config: Config,
     pub layout: Layout,
-    /// Of our [`JobConfig`].
-    fingerprint: u64,
+    job_config: ringsum_protocol::rendezvous::JobConfig,
     pub rpc: RpcClient,
     pub registry: Registry,
     pub bytes_sent: AtomicU64,
@@ -205,7 +204,7 @@ impl Node {
             };
             Self {
                 compute_threads: compute::thread_count(&config, &layout),
-                fingerprint: JobConfig::of(&config).fingerprint(),
+                job_config: JobConfig::of(&config).encoded(),
                 config,
                 layout,
                 rpc,

@@ -10,7 +10,6 @@ use tokio::task::block_in_place;
 use tokio::time::timeout;
 
 use super::{Node, State};
-use crate::job_config::JobConfig;
 use crate::net::{Acceptor, Purpose};
 use crate::rpc::{Request, Response, Standing, Supply, answer, next_request};
 
@@ -95,10 +94,10 @@ impl Node {
             state.donation.note_replayer();
         }
         match request {
-            Request::Join { fingerprint } if fingerprint != self.fingerprint => {
-                Response::OtherConfig(Box::new(JobConfig::of(&self.config)))
+            Request::Rendezvous(query) => {
+                Response::Rendezvous(query.answer_as_member(&self.job_config, &view))
             }
-            Request::Enrol { .. } | Request::Join { .. } | Request::View => Response::View(view),
+            Request::View => Response::View(view),
             Request::Standing => Response::Standing(Standing {
                 ring: view.ring,
                 position: position.max(view.start),

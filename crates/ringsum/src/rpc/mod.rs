@@ -7,29 +7,18 @@ mod hedge;
 use std::ops::Range;
 use std::sync::Arc;
 
-use ringsum_protocol::{Candidate, Incarnation, Peer, Position, ResidualVersion, RingId, View};
+use ringsum_protocol::{Candidate, Peer, Position, ResidualVersion, RingId, View, rendezvous};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
 pub use self::client::{RpcClient, answer, next_request};
 pub use self::hedge::{first_response, shuffled};
 use crate::history::Piece;
-use crate::job_config::JobConfig;
 use crate::status::{Metrics, RendezvousStatus};
 
 #[derive(Serialize, Deserialize)]
 pub enum Request {
-    /// To the host of a rendezvous. `replaces` is an earlier bearer of our name that we found dead.
-    Enrol {
-        /// As in [`ringsum_protocol::Founder`].
-        leftover: f64,
-        fingerprint: u64,
-        replaces: Option<Incarnation>,
-    },
-    /// Answered with the view, or with the job config if it is not ours.
-    Join {
-        fingerprint: u64,
-    },
+    Rendezvous(rendezvous::Query),
     View,
     Standing,
     /// From an observer, to a member or to the host of a rendezvous.
@@ -73,18 +62,11 @@ pub enum Response {
     CallerAway,
     /// It has the history that was asked for, but is sending some to another worker.
     Busy,
-    /// `conflict` tells of a worker that was refused, and so may never come.
-    Enrolled {
-        present: usize,
-        conflict: Option<String>,
-        given_up: bool,
-    },
-    NameTaken(Peer),
-    OtherConfig(Box<JobConfig>),
+    Rendezvous(rendezvous::Reply),
     View(Arc<View>),
     Standing(Standing),
     Metrics(Box<Metrics>),
-    Rendezvous(RendezvousStatus),
+    Roster(RendezvousStatus),
     /// In bits a second.
     Rate(f64),
     Reached(bool),

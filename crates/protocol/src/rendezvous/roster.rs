@@ -1,0 +1,70 @@
+//! What the host of a rendezvous knows of those that wait with it.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use super::Reply;
+use crate::decide::Founder;
+use crate::view::{Incarnation, Peer};
+
+/// A worker that has failed to enrol again this many times has gone.
+const ENROLMENTS_MISSED: u32 = 5;
+/// Once a worker has been refused the job is likely to stay one short, so the rest give up too,
+/// when nobody has arrived for this long.
+const AFTER_CONFLICT: Duration = Duration::from_secs(10);
+
+#[derive(Default)]
+pub struct Roster {
+    /// By name, with the time at which each last enrolled.
+    participants: BTreeMap<String, (Founder, Duration)>,
+    /// Why a worker was last refused.
+    pub conflict: Option<String>,
+    /// When a worker last came, or was refused.
+    arrival: Duration,
+}
+
+impl Roster {
+    pub fn enrol(&mut self, new: Founder, replaces: Option<Incarnation>, now: Duration) -> Reply {
+        let name = new.worker.name.clone();
+        match self.participants.get(&name).map(|(founder, _)| founder.worker.clone()) {
+            Some(bearer) if bearer == new.worker => {}
+            Some(bearer) if Some(bearer.incarnation) != replaces => {
+                self.refuse(format!("two workers are named {name}"), now);
+                return Reply::NameTaken(bearer);
+            }
+            Some(_) => (self.arrival, self.conflict) = (now, None),
+            None => self.arrival = now,
+        }
+        self.participants.insert(name, (new, now));
+        let (conflict, given_up) = (self.conflict.clone(), self.has_given_up(now));
+        Reply::Enrolled { present: self.len(), conflict, given_up }
+    }
+
+    pub fn refuse(&mut self, why: String, now: Duration) {
+        (self.conflict, self.arrival) = (Some(why), now);
+    }
+
+    pub fn has_given_up(&self, now: Duration) -> bool {
+        self.conflict.is_some() && now >= self.arrival + AFTER_CONFLICT
+    }
+
+    /// Forgets those that have stopped enrolling, and any earlier bearer of the host's own name.
+    pub fn drop_the_gone(&mut self, host: &Peer, enrol_every: Duration, now: Duration) {
+        self.participants.retain(|name, (founder, enrolled)| {
+            now < *enrolled + ENROLMENTS_MISSED * enrol_every
+                && (*name != host.name || founder.worker == *host)
+        });
+    }
+
+    pub fn len(&self) -> usize {
+        self.participants.len()
+    }
+
+    pub fn names(&self) -> Vec<String> {
+        self.participants.keys().cloned().collect()
+    }
+
+    pub fn founders(&self) -> Vec<Founder> {
+        self.participants.values().map(|(founder, _)| founder.clone()).collect()
+    }
+}

@@ -1,0 +1,196 @@
+//! Drives the protocol's [`Rendezvous`] over sockets and the store, until this worker has a view.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use futures_util::stream::{FuturesUnordered, StreamExt};
+use parking_lot::Mutex;
+use ringsum_protocol::rendezvous::{Action, Event, Query, Refusal, Rendezvous, Reply, enrol_every};
+use ringsum_protocol::{Founder, Peer, View};
+use ringsum_secure::random;
+use ringsum_store::StoreError;
+use tokio::sync::Notify;
+use tokio::time::{sleep, timeout};
+
+use crate::config::Config;
+use crate::error::Error;
+use crate::job_config::JobConfig;
+use crate::log::Level;
+use crate::net::{Acceptor, DialError, Identity, Inbound, Purpose};
+use crate::node::Parts;
+use crate::registry::Registry;
+use crate::rpc::{Request, Response, RpcClient, answer, first_response, next_request};
+use crate::status::RendezvousStatus;
+
+const REMIND_EVERY: Duration = Duration::from_secs(10);
+
+/// Returns the job's view, and the members that have already opened links to us.
+pub async fn find_job(
+    parts: &mut Parts,
+    deadline: Instant,
+) -> Result<(Arc<View>, Vec<Inbound>), Error> {
+    let Parts { config, workspace, rpc, registry, acceptor } = parts;
+    let (worker, leftover) = (rpc.identity.me.clone(), workspace.residual.leftover(|_| true));
+    let (me, job_config) = (Founder { worker, leftover }, JobConfig::of(config).encoded());
+    // Participants that gave up on a busy host and dialled again would only make it busier.
+    let dial_timeout = rpc.identity.dial_timeout.max(enrol_every(config.quorum.workers));
+    let driver = Driver {
+        config,
+        registry,
+        rpc: RpcClient::new(Identity { dial_timeout, ..rpc.identity.clone() }),
+        rendezvous: Mutex::new(Rendezvous::new(me, config.quorum, job_config, random())),
+        due: Notify::new(),
+        epoch: Instant::now(),
+    };
+    let mut links = Vec::new();
+    let view = tokio::select! {
+        view = driver.search() => view?,
+        view = driver.accept(acceptor, &mut links) => view,
+        never = driver.remind() => match never {},
+        () = tokio::time::sleep_until(deadline.into()) => {
+            return Err(config.join_timed_out(driver.rendezvous.lock().waiting_for()));
+        }
+    };
+    Ok((view, links))
+}
+
+struct Driver<'a> {
+    config: &'a Config,
+    registry: &'a Registry,
+    rpc: RpcClient,
+    rendezvous: Mutex<Rendezvous>,
+    /// Cuts a wait short.
+    due: Notify,
+    epoch: Instant,
+}
+
+impl Driver<'_> {
+    async fn search(&self) -> Result<Arc<View>, Error> {
+        let (registry, mut event) = (self.registry, Event::Waited);
+        loop {
+            let action = self.rendezvous.lock().advance(event, self.epoch.elapsed());
+            let outcome = match action {
+                Action::PeekView => registry.peek_view().await.map(Event::View),
+                Action::ReadView => registry.view().await.map(Event::Stored),
+                Action::SwapView { version, view } => {
+                    registry.swap_view(version, &view).await.map(Event::Swapped)
+                }
+                Action::ReadHost => {
+                    registry.host().await.map(|(version, host)| Event::Host { version, host })
+                }
+                Action::SwapHost { version } => {
+                    registry.swap_host(version, &self.rpc.identity.me).await.map(Event::Swapped)
+                }
+                Action::Call(peer, query) => Ok(self.call(&peer, query).await?),
+                Action::Hedge(peers, query) => Ok(self.hedge(&peers, query).await?),
+                Action::Wait(duration) => {
+                    // The host cannot keep a connection open for each of a thousand.
+                    self.rpc.hang_up();
+                    _ = timeout(duration, self.due.notified()).await;
+                    Ok(Event::Waited)
+                }
+                Action::Finish(found) => return found.map_err(|refusal| self.explain(refusal)),
+            };
+            event = match outcome {
+                Ok(event) => event,
+                Err(StoreError::Unreachable(why)) => Event::StoreUnreachable(why),
+                Err(error) => return Err(Error::Join(error.to_string())),
+            };
+        }
+    }
+
+    async fn call(&self, peer: &Peer, query: Query) -> Result<Event, Error> {
+        match self.rpc.call(peer, &Request::Rendezvous(query)).await {
+            Ok(Response::Rendezvous(reply)) => Ok(Event::Reply(peer.clone(), reply)),
+            Ok(_) | Err(DialError::Silent) => Ok(Event::Silent),
+            Err(DialError::Gone) => Ok(Event::Gone),
+            Err(error @ DialError::Version(_)) => {
+                Err(self.refused(format!("{}: {error}", peer.name)))
+            }
+        }
+    }
+
+    async fn hedge(&self, peers: &[Peer], query: Query) -> Result<Event, Error> {
+        let query = &query;
+        let first = first_response(peers.iter().collect(), |peer| async move {
+            match self.call(peer, query.clone()).await {
+                Ok(Event::Reply(_, Reply::Later) | Event::Gone | Event::Silent) => None,
+                outcome => Some(outcome),
+            }
+        });
+        first.await.unwrap_or(Ok(Event::Silent))
+    }
+
+    /// Answers requests, and keeps `links` for later. Ends if one of those brings us a view.
+    async fn accept(&self, acceptor: &mut Acceptor, links: &mut Vec<Inbound>) -> Arc<View> {
+        let (mut serving, mut asking) = (FuturesUnordered::new(), FuturesUnordered::new());
+        loop {
+            tokio::select! {
+                inbound = acceptor.next() => match inbound.purpose {
+                    Purpose::Link => {
+                        let (member, query) =
+                            (inbound.worker.clone(), self.rendezvous.lock().join_query());
+                        if asking.is_empty() {
+                            asking.push(async move { self.call(&member, query).await });
+                        }
+                        links.push(inbound);
+                    }
+                    _ => serving.push(self.serve(inbound)),
+                },
+                Some(_) = serving.next() => {}
+                Some(asked) = asking.next() => {
+                    if let Ok(Event::Reply(_, Reply::View(view))) = asked {
+                        return view;
+                    }
+                }
+            }
+        }
+    }
+
+    /// Ends when the caller has gone.
+    async fn serve(&self, mut caller: Inbound) -> Option<()> {
+        loop {
+            let response = match next_request(&mut caller.stream).await? {
+                Request::Rendezvous(query) => {
+                    let now = self.epoch.elapsed();
+                    Response::Rendezvous(self.rendezvous.lock().answer(&caller.worker, query, now))
+                }
+                Request::Status => {
+                    let (workers, roster) =
+                        (self.config.quorum.workers, self.rendezvous.lock().roster());
+                    roster.map_or(Response::Later, |(present, conflict)| {
+                        Response::Roster(RendezvousStatus { workers, present, conflict })
+                    })
+                }
+                _ => Response::Later,
+            };
+            answer(&mut caller.stream, &response).await?;
+            if self.rendezvous.lock().is_due() {
+                self.due.notify_one();
+            }
+        }
+    }
+
+    fn explain(&self, refusal: Refusal) -> Error {
+        match refusal {
+            Refusal::NameTaken(bearer) => Error::name_taken(&bearer),
+            Refusal::OtherConfig(other, theirs) => {
+                self.refused(JobConfig::of(self.config).differences(&theirs, &other.name))
+            }
+            Refusal::Conflict(why) => self.refused(why),
+        }
+    }
+
+    fn refused(&self, why: String) -> Error {
+        Error::Join(format!("{} cannot join job '{}': {why}", self.config.name, self.config.job))
+    }
+
+    async fn remind(&self) -> Infallible {
+        loop {
+            sleep(REMIND_EVERY).await;
+            let line = format!("waiting to join: {}", self.rendezvous.lock().waiting_for());
+            self.config.log.say(Level::Warning, line);
+        }
+    }
+}

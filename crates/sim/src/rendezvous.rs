@@ -1,0 +1,292 @@
+//! Runs the production [`Rendezvous`], from the first worker's arrival until all have one view.
+//!
+//! Workers arrive over a while, and meanwhile die, pause and lose calls, as does the store. A ring
+//! is only a model here: a member answers newcomers, and opens links to a few others.
+
+use std::collections::BTreeMap;
+use std::net::{Ipv4Addr, SocketAddr};
+use std::sync::Arc;
+use std::time::Duration;
+
+use ringsum_protocol::rendezvous::{Action, Event, JobConfig, Query, Refusal, Rendezvous, Reply};
+use ringsum_protocol::{Founder, Incarnation, Peer, Quorum, Stored, View, bootstrap};
+
+use crate::checker::promise;
+use crate::rng::Rng;
+
+const LATENCY: Duration = Duration::from_millis(5);
+const CALL_TIMEOUT: Duration = Duration::from_secs(3);
+const LONGEST_FAULT: Duration = Duration::from_secs(15);
+/// From the end of the last fault: a silent host is given up, and its roster is made anew.
+const RECOVERY_BOUND: Duration = Duration::from_secs(20);
+/// From the last arrival, if nothing fails.
+const CALM_BOUND: Duration = Duration::from_millis(500);
+
+/// What a run reached.
+#[derive(Debug, Default)]
+pub struct Figures {
+    pub hosts: u64,
+    pub views: u64,
+    pub refusals: usize,
+}
+
+enum Happening {
+    Start(usize),
+    Fault,
+    /// Carries out the action of this number, unless a wait was cut short and it is past.
+    Act(Incarnation, u64, Action),
+    Outcome(Incarnation, u64, Event),
+    Link(Incarnation, Arc<View>),
+}
+
+struct Process {
+    me: Peer,
+    config: JobConfig,
+    rendezvous: Rendezvous,
+    actions: u64,
+    is_waiting: bool,
+    paused_until: Duration,
+    found: Option<Result<Arc<View>, Refusal>>,
+}
+
+struct World {
+    rng: Rng,
+    now: Duration,
+    agenda: BTreeMap<(Duration, u64), Happening>,
+    quorum: Quorum,
+    /// This worker was launched with other settings than the rest.
+    misfit: Option<usize>,
+    /// By name.
+    processes: BTreeMap<usize, Process>,
+    view: (u64, Option<Arc<View>>),
+    host: (u64, Option<Peer>),
+    store_down_until: Duration,
+    lossy_until: Duration,
+    /// When the last arrival or fault is over.
+    calm_from: Duration,
+    figures: Figures,
+}
+
+/// Panics if a promise is broken.
+pub fn simulate(seed: u64) -> Figures {
+    let mut rng = Rng::new(seed);
+    let workers = if rng.percent(2) { 300 } else { rng.within(1..=12) };
+    let misfit = (workers > 1 && rng.percent(10)).then(|| rng.within(0..=workers - 1));
+    let faults = if misfit.is_some() { 0 } else { rng.within(0..=6) };
+    let spread = rng.any_scale_up_to(Duration::from_secs(if misfit.is_some() { 5 } else { 60 }));
+    let mut world = World {
+        rng,
+        now: Duration::ZERO,
+        agenda: BTreeMap::new(),
+        quorum: Quorum { workers, min_workers: workers / 2 + 1 },
+        misfit,
+        processes: BTreeMap::new(),
+        view: (0, None),
+        host: (0, None),
+        store_down_until: Duration::ZERO,
+        lossy_until: Duration::ZERO,
+        calm_from: spread,
+        figures: Figures::default(),
+    };
+    if world.rng.percent(50) {
+        world.leave_an_earlier_run();
+    }
+    for happening in (0..workers).map(Happening::Start).chain((0..faults).map(|_| Happening::Fault))
+    {
+        let delay = world.rng.up_to(spread);
+        world.after(delay, happening);
+    }
+    world.run(if faults == 0 && misfit.is_none() { CALM_BOUND } else { RECOVERY_BOUND });
+    world.figures
+}
+
+impl World {
+    fn run(&mut self, bound: Duration) {
+        while let Some(((time, _), happening)) = self.agenda.pop_first() {
+            self.now = time;
+            let searching = self.processes.values().filter(|p| p.found.is_none()).count();
+            let is_late = searching > 0 && time > self.calm_from + bound;
+            promise!("recovery", !is_late, "{searching} workers still search at {time:?}");
+            match happening {
+                Happening::Start(name) => self.start(name),
+                Happening::Fault => self.strike(),
+                Happening::Act(who, number, action) => self.act(who, number, action),
+                Happening::Outcome(who, number, event) => self.advance(who, number, event),
+                Happening::Link(who, view) => self.finish(who, Ok(view)),
+            }
+        }
+        let found = Vec::from_iter(self.processes.values().filter_map(|p| p.found.as_ref()));
+        self.figures.refusals = found.iter().filter(|found| found.is_err()).count();
+        for found in found {
+            match found {
+                Ok(view) => {
+                    let is_stored = self.view.1.as_ref().is_some_and(|ours| ours.run == view.run);
+                    promise!("one side", is_stored, "a worker is in a run that was replaced");
+                    promise!("agreement", self.misfit.is_none(), "a job started with a misfit");
+                }
+                Err(why) => promise!("recovery", self.misfit.is_some(), "refused: {why:?}"),
+            }
+        }
+    }
+
+    fn after(&mut self, delay: Duration, happening: Happening) {
+        self.agenda.insert((self.now + delay, self.rng.bits()), happening);
+    }
+
+    fn new_peer(&mut self, name: usize) -> Peer {
+        Peer {
+            name: format!("w{name}"),
+            rack: String::new(),
+            address: SocketAddr::from((Ipv4Addr::LOCALHOST, name as u16)),
+            incarnation: Incarnation(self.rng.bits() << 16 | name as u64),
+        }
+    }
+
+    fn leave_an_earlier_run(&mut self) {
+        let dead = Vec::from_iter((0..self.quorum.workers).map(|name| self.new_peer(name)));
+        self.host.1 = Some(dead[0].clone());
+        let founders = Vec::from_iter(dead.into_iter().map(Founder::from));
+        self.view.1 = Some(Arc::new(bootstrap(&founders, self.quorum, 0)));
+    }
+
+    fn process(&mut self, who: Incarnation) -> Option<&mut Process> {
+        self.processes.get_mut(&usize::from(who.0 as u16)).filter(|p| p.me.incarnation == who)
+    }
+
+    fn start(&mut self, name: usize) {
+        let (me, config) = (self.new_peer(name), [u8::from(self.misfit == Some(name))]);
+        let (who, config) = (me.incarnation, JobConfig(config.into()));
+        let rendezvous =
+            Rendezvous::new(me.clone().into(), self.quorum, config.clone(), self.rng.bits());
+        let (actions, is_waiting, paused_until, found) = Default::default();
+        let process = Process { me, config, rendezvous, actions, is_waiting, paused_until, found };
+        self.processes.insert(name, process);
+        self.advance(who, 0, Event::Waited);
+    }
+
+    fn strike(&mut self) {
+        let lasts = self.rng.any_scale_up_to(LONGEST_FAULT).max(self.rng.up_to(LONGEST_FAULT) / 2);
+        let until = self.now + lasts;
+        self.calm_from = self.calm_from.max(until + CALL_TIMEOUT);
+        let host = self.host.1.as_ref().map(|host| usize::from(host.address.port()));
+        let anyone = self.rng.within(0..=self.quorum.workers - 1);
+        let victim = host.filter(|_| self.rng.percent(60)).unwrap_or(anyone);
+        // Once a worker has its view, what becomes of it is for the other simulations.
+        let searching = self.processes.get_mut(&victim).filter(|process| process.found.is_none());
+        match (self.rng.within(0..=4), searching) {
+            (0, Some(_)) => {
+                self.processes.remove(&victim);
+                self.after(lasts, Happening::Start(victim));
+            }
+            (1, Some(process)) => process.paused_until = until,
+            (2, _) => self.store_down_until = until,
+            (3, _) if self.view.1.is_none() => self.host = (self.rng.bits(), None),
+            _ => self.lossy_until = until,
+        }
+    }
+
+    fn advance(&mut self, who: Incarnation, number: u64, event: Event) {
+        let now = self.now;
+        let Some(process) = self.process(who) else { return };
+        if process.actions != number || process.found.is_some() {
+            return;
+        }
+        if let Some(pause) = process.paused_until.checked_sub(now).filter(|left| !left.is_zero()) {
+            return self.after(pause, Happening::Outcome(who, number, event));
+        }
+        let action = process.rendezvous.advance(event, now);
+        (process.actions, process.is_waiting) = (number + 1, matches!(action, Action::Wait(_)));
+        let delay = self.rng.up_to(LATENCY);
+        self.after(delay, Happening::Act(who, number + 1, action));
+    }
+
+    fn act(&mut self, who: Incarnation, number: u64, action: Action) {
+        let Some(me) = self.process(who).map(|process| process.me.clone()) else { return };
+        let event = match action {
+            Action::Finish(found) => return self.finish(who, found),
+            Action::Wait(duration) => {
+                return self.after(duration, Happening::Outcome(who, number, Event::Waited));
+            }
+            Action::Call(peer, query) => self.call(&me, peer, query),
+            Action::Hedge(peers, query) => {
+                let events = peers.into_iter().map(|peer| self.call(&me, peer, query.clone()));
+                let mut events = Vec::from_iter(events);
+                events
+                    .retain(|event| !matches!(event, Event::Gone | Event::Reply(_, Reply::Later)));
+                events.sort_by_key(|event| matches!(event, Event::Silent));
+                match events.into_iter().next() {
+                    Some(event) => event,
+                    None => {
+                        return self.after(LATENCY, Happening::Outcome(who, number, Event::Silent));
+                    }
+                }
+            }
+            action => self.call_store(me, action),
+        };
+        let timed_out = matches!(event, Event::Silent | Event::StoreUnreachable(_));
+        let delay = if timed_out { CALL_TIMEOUT } else { self.rng.up_to(LATENCY) };
+        self.after(delay, Happening::Outcome(who, number, event));
+    }
+
+    fn is_lost(&mut self) -> bool {
+        self.now < self.lossy_until && self.rng.percent(30)
+    }
+
+    fn call(&mut self, from: &Peer, to: Peer, query: Query) -> Event {
+        let (now, is_lost, reply_is_lost) = (self.now, self.is_lost(), self.is_lost());
+        let Some(process) = self.process(to.incarnation) else { return Event::Gone };
+        let reply = match &process.found {
+            _ if is_lost || now < process.paused_until => return Event::Silent,
+            Some(Err(_)) => return Event::Gone,
+            Some(Ok(view)) => query.answer_as_member(&process.config, view),
+            None => process.rendezvous.answer(from, query, now),
+        };
+        if process.is_waiting && process.rendezvous.is_due() {
+            let number = process.actions;
+            self.after(Duration::ZERO, Happening::Outcome(to.incarnation, number, Event::Waited));
+        }
+        if reply_is_lost { Event::Silent } else { Event::Reply(to, reply) }
+    }
+
+    fn call_store(&mut self, me: Peer, action: Action) -> Event {
+        let unreachable = Event::StoreUnreachable("timed out".to_owned());
+        if self.now < self.store_down_until || self.is_lost() {
+            return unreachable;
+        }
+        let ((version, view), (host_version, host)) = (self.view.clone(), self.host.clone());
+        let event = match action {
+            Action::PeekView => Event::View(view),
+            Action::ReadView => Event::Stored(Stored { version, view, may_be_rolled_back: false }),
+            Action::ReadHost => Event::Host { version: host_version, host },
+            Action::SwapView { version: seen, view } if seen == version => {
+                let is_whole = view.members.len() >= self.quorum.workers;
+                promise!("agreement", is_whole, "a job was bootstrapped without all its workers");
+                self.view = (self.rng.bits(), Some(view));
+                self.figures.views += 1;
+                Event::Swapped(true)
+            }
+            Action::SwapHost { version } if version == host_version => {
+                self.host = (self.rng.bits(), Some(me));
+                self.figures.hosts += 1;
+                Event::Swapped(true)
+            }
+            _ => Event::Swapped(false),
+        };
+        if self.is_lost() { unreachable } else { event }
+    }
+
+    fn finish(&mut self, who: Incarnation, found: Result<Arc<View>, Refusal>) {
+        let Some(process) = self.process(who).filter(|process| process.found.is_none()) else {
+            return;
+        };
+        let Ok(view) = process.found.insert(found).as_ref().cloned() else { return };
+        let Some(rank) = view.rank_of(who) else { return };
+        for distance in [1, view.members.len() / 2 + 1, 17] {
+            let peer = view.members[(rank + distance) % view.members.len()].worker.incarnation;
+            let now = self.now;
+            if let Some(pause) = self.process(peer).map(|p| p.paused_until.saturating_sub(now)) {
+                self.after(pause + LATENCY, Happening::Link(peer, view.clone()));
+            }
+        }
+    }
+}

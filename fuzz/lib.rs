@@ -46,6 +46,7 @@ pub fn config(job: &str, state_dir: &Path) -> Config {
     Config {
         tensors: vec![TensorSpec { name: "weight".into(), shape: vec![4, 8], exact: false }],
         codec: Settings::new(2).unwrap(),
+        divisor: None,
         schedule: Default::default(),
         coordinator: coordinator_url(),
         job: job.into(),

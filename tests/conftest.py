@@ -9,3 +9,10 @@ from threaded_job import Job
 def job(tmp_path: Path) -> Iterator[Job]:
     with Job(tmp_path) as job:
         yield job
+
+
+@pytest.fixture(autouse=True)
+def simulated_device(request: pytest.FixtureRequest, monkeypatch: pytest.MonkeyPatch) -> None:
+    """Its copies are slow, so that whatever fails to wait for one is sure to be early."""
+    if request.node.get_closest_marker("simulated_device"):
+        monkeypatch.setenv("RINGSUM_SIMULATED_DEVICE", "1e9,0.002")

@@ -24,6 +24,7 @@ def join(
     bits: int | None = None,
     schedule: str | None = None,
     exact: Iterable[str] = (),
+    divisor: str | None = None,
     min_workers: int | None = None,
     heartbeat_timeout: float | None = None,
     step_timeout: float | None = None,
@@ -56,6 +57,7 @@ def join(
         bits: 1, 2 (the default), 3, 4 or 8 for each value, or 32 for no compression.
         schedule: `auto` (the default), `nested`, `direct`, or the classic `flat` ring.
         exact: Tensors to sum uncompressed, such as a loss or a count of frames.
+        divisor: For `ringsum.torch`: the exact tensor of one value that `Ring.divert` divides by.
         min_workers: Fewer than this refuse to go on. By default a majority of `workers`.
         heartbeat_timeout: Seconds of silence before a worker is evicted. By default 3.
         step_timeout: Seconds to wait for a live worker's gradient. By default 600.
@@ -109,10 +111,13 @@ def join(
     if unknown := exact - checked.keys():
         raise SettingError(f"exact names tensors that shapes does not: {sorted(unknown)}")
     tensors = [(key, checked[key], key in exact) for key in sorted(checked)]
+    if divisor is not None and (divisor not in exact or checked[divisor] != (1,)):
+        raise SettingError(f"divisor must name an exact tensor of shape (1,), and not {divisor!r}")
+    divisor_index = None if divisor is None else sorted(checked).index(divisor)
 
     log = _core.Log()
     try:
-        config = _core.Config(tensors, settings, log)
+        config = _core.Config(tensors, divisor_index, settings, log)
     except ValueError as error:
         raise SettingError(str(error)) from None
     threading.Thread(target=_relay, args=(log, settings.name), daemon=True).start()

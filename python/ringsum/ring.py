@@ -12,7 +12,7 @@ import sys
 import threading
 import time
 import weakref
-from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence, Set
 from contextlib import AbstractContextManager, contextmanager
 from typing import Any, Literal, NamedTuple, NoReturn, cast, overload
 
@@ -22,6 +22,7 @@ from ringsum import _core
 from ringsum.checkpoint import check_same_step, share
 from ringsum.errors import BadInput, Error, OutcomeUnknown, StaleGradient
 from ringsum.growth import GrowthWatch
+from ringsum.outputs import BFLOAT16, Outputs
 from ringsum.settings import Settings
 from ringsum.step import Array, Report, Step
 from ringsum.sums import OVERWRITTEN, Sums
@@ -30,6 +31,7 @@ from ringsum.timeline import Event
 logger = logging.getLogger("ringsum")
 
 _WASTED_BEFORE_WARNING = 10
+_DTYPES = {np.dtype(np.float32), np.dtype(np.float16), BFLOAT16}
 
 
 class WriteOff(NamedTuple):
@@ -73,8 +75,9 @@ class Ring:
         _open_rings.add(self)
 
     def allreduce(self, gradients: Mapping[str, Array]) -> Step:
-        """Sums float32 gradients over all members. Blocks, retries, and never alters its input.
+        """Sums gradients over all members. Blocks, retries, and never alters its input.
 
+        They may be float32, float16 or `ml_dtypes.bfloat16`, and the sums are float32.
         If this worker is `behind`, its gradient does not count, and it is given the next step that
         it missed.
 
@@ -104,6 +107,11 @@ class Ring:
             self._begin()
             self._pending = token = object()
         return Pending(self, token)
+
+    def divert(self, names: Set[str]) -> Outputs:
+        """For `ringsum.torch`: takes these tensors out of `step.sums` for good."""
+        self._sums.omit(names)
+        return Outputs(self._core, self._tensors, names)
 
     @property
     def behind(self) -> int:
@@ -397,8 +405,8 @@ class Ring:
             return "is not among the shapes given to join()"
         if not isinstance(values, np.ndarray | np.generic):
             return f"is a {type(values).__name__}, and not a NumPy array"
-        if values.dtype != np.float32:
-            return f"has dtype {values.dtype}, and not float32"
+        if values.dtype not in _DTYPES and values.dtype.name != "bfloat16":
+            return f"has dtype {values.dtype}, and not float32, float16 or bfloat16"
         if values.shape != self.shapes[name]:
             return f"has shape {values.shape}, and not {self.shapes[name]}"
         if self._sums.is_overwritten(values, name if streamed else None):
@@ -412,15 +420,15 @@ class Pending:
     def __init__(self, ring: Ring, token: object) -> None:
         self._ring = ring
         self._token = token
-        self._added: dict[str, Array] = {}
+        self._added: dict[str, tuple[Array, float]] = {}
         self._refusal: tuple[str, str] | None = None
         self._is_withdrawn = False
         """A `finish` that raises takes the tensors back, and the next hands them in again."""
 
-    def add(self, name: str, gradient: Array) -> None:
+    def add(self, name: str, gradient: Array, factor: float = 1.0) -> None:
         """Hands in one tensor, which must not change until `finish` returns. Does not block.
 
-        If it cannot be summed, `finish` raises `BadInput` on every member.
+        It counts `factor` times. If it cannot be summed, every member raises `BadInput`.
         """
         ring = self._open()
         if name in self._added:
@@ -429,8 +437,8 @@ class Pending:
             self.refuse(str(name), reason)
         else:
             readable = ring._sums.readable(gradient)
-            ring._core.add(ring._index[name], readable)
-            self._added[name] = readable
+            ring._core.add(ring._index[name], readable, factor)
+            self._added[name] = readable, factor
 
     def refuse(self, tensor: str, reason: str) -> None:
         """Makes this step a `BadInput` on every member: "tensor T of worker W <reason>"."""
@@ -458,8 +466,8 @@ class Pending:
         ring._begin()
         if self._refusal:
             ring._core.refuse(*self._refusal)
-        for name, gradient in self._added.items():
-            ring._core.add(ring._index[name], gradient)
+        for name, (gradient, factor) in self._added.items():
+            ring._core.add(ring._index[name], gradient, factor)
 
     def _open(self) -> Ring:
         if self._ring._pending is not self._token:

@@ -1,5 +1,7 @@
 """The memory that every step's sums are written to, which a caller may hand back as a gradient."""
 
+from collections.abc import Set
+
 import numpy as np
 
 from ringsum.step import Array
@@ -16,6 +18,9 @@ class Sums:
         self._steps_begun = 0
         """Since the last one was delivered."""
 
+    def omit(self, names: Set[str]) -> None:
+        self._by_name = {name: sums for name, sums in self._by_name.items() if name not in names}
+
     def begin(self) -> None:
         self._steps_begun += 1
 
@@ -28,7 +33,7 @@ class Sums:
         if self._steps_begun == 0 or not self._holds(values):
             return False
         # A step cannot overwrite a tensor's sum until that tensor has been handed in.
-        is_own = streamed_as is not None and values is self._by_name[streamed_as]
+        is_own = streamed_as is not None and values is self._by_name.get(streamed_as)
         return not (is_own and self._steps_begun == 1)
 
     def readable(self, values: Array) -> Array:

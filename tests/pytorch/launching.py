@@ -12,15 +12,16 @@ torch.set_num_threads(1)
 
 HERE = Path(__file__).parent
 NEEDS_GPU = pytest.mark.skipif(not torch.cuda.is_available(), reason="there is no CUDA device")
-DEVICES = ["cpu", pytest.param("cuda", marks=NEEDS_GPU)]
+SIMULATED = pytest.param("cpu", id="simulated", marks=pytest.mark.simulated_device)
+DEVICES = ["cpu", SIMULATED, pytest.param("cuda", marks=NEEDS_GPU)]
 
 
 def command(script, *arguments):
     return [sys.executable, str(HERE / script), *map(str, arguments)]
 
 
-def run(workers, script, *arguments):
-    with Fleet(command(script, *arguments), workers, env={"OMP_NUM_THREADS": "1"}) as fleet:
+def run(workers, script, *arguments, **env):
+    with Fleet(command(script, *arguments), workers, env={"OMP_NUM_THREADS": "1", **env}) as fleet:
         fleet.start()
         assert fleet.wait() == 0
 

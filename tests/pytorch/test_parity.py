@@ -5,13 +5,13 @@ import os
 
 import pytest
 import torch
-from launching import DEVICES, assert_identical, run
+from launching import NEEDS_GPU, assert_identical, run
 from parity_cases import CASES, WORKERS
 
 pytestmark = pytest.mark.filterwarnings("ignore:Validating sparse tensor")
 
 
-@pytest.fixture(scope="module", params=DEVICES)
+@pytest.fixture(scope="module", params=["cpu", "simulated", pytest.param("cuda", marks=NEEDS_GPU)])
 def results(request, tmp_path_factory):
     """One job trains every case, however many processes pytest spreads the tests over."""
     base = tmp_path_factory.getbasetemp()
@@ -21,7 +21,10 @@ def results(request, tmp_path_factory):
         fcntl.flock(lock, fcntl.LOCK_EX)
         if not directory.exists():
             directory.mkdir()
-            run(WORKERS, "parity_cases.py", directory, request.param)
+            device, bus = (
+                ("cpu", "1e9,0.002") if request.param == "simulated" else (request.param, "")
+            )
+            run(WORKERS, "parity_cases.py", directory, device, RINGSUM_SIMULATED_DEVICE=bus)
     return lambda case, mode: [
         torch.load(directory / f"{case}-{mode}-{rank}.pt") for rank in range(WORKERS)
     ]

@@ -119,20 +119,21 @@ def test_a_changing_loss_scale_changes_no_bit_of_the_residuals_or_weights(wrap):
     assert growing.get_scale() == 2**22
 
 
-def test_gradients_are_handed_in_during_backward_and_not_copied(wrap, monkeypatch):
-    model, _ = wrap(network())
-    handed_in, add = {}, ringsum.Pending.add
+@pytest.mark.parametrize("dtype", [torch.float32, torch.bfloat16])
+def test_gradients_are_handed_in_during_backward_and_not_copied(wrap, monkeypatch, dtype):
+    model, _ = wrap(network().to(dtype))
+    layers, handed_in, add = model.module, [], ringsum.Pending.add
 
-    def watch(pending, name, values):
-        handed_in[name.partition(":")[2]] = (
-            values.ctypes.data,
-            model.module[0].weight.grad is None,
-        )
-        add(pending, name, values)
+    def watch(pending, name, values, *factor):
+        if name.endswith(":2.weight"):
+            is_in_place = values.ctypes.data == layers[2].weight.grad.data_ptr()
+            handed_in.append((is_in_place, layers[0].weight.grad is None))
+        add(pending, name, values, *factor)
 
     monkeypatch.setattr(ringsum.Pending, "add", watch)
-    loss(model).backward()
-    assert handed_in["2.weight"] == (model.module[2].weight.grad.data_ptr(), True)
+    model.weigh(3)
+    model(batch().to(dtype)).sum().backward()
+    assert handed_in == [(True, True)]
 
 
 def test_parameters_whose_gradients_share_memory_each_get_their_own_average(wrap):

@@ -85,7 +85,7 @@ impl<'a> Source<'a> {
         }
     }
 
-    pub(crate) fn value_count(self) -> usize {
+    pub fn value_count(self) -> usize {
         self.bytes.len() / self.dtype.size()
     }
 }

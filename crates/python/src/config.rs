@@ -47,6 +47,7 @@ impl Config {
     #[new]
     fn new(
         tensors: Vec<(String, Vec<usize>, bool)>,
+        divisor: Option<usize>,
         settings: Settings,
         log: &Log,
     ) -> PyResult<Self> {
@@ -66,6 +67,7 @@ impl Config {
                 .map(|(name, shape, exact)| TensorSpec { name, shape, exact })
                 .collect(),
             codec,
+            divisor,
             schedule: settings.schedule.parse().map_err(invalid)?,
             coordinator: settings.coordinator,
             job: settings.job,

@@ -1,11 +1,13 @@
 //! `ringsum._core`: the bindings, and nothing else. The Python package checks arguments first.
 
+mod arrays;
 mod caller;
 mod config;
 mod coordinator;
 mod digest;
 mod fork;
 mod observer;
+mod outputs;
 mod plan;
 mod ring;
 mod timeline;
@@ -24,6 +26,7 @@ fn _core(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_class::<coordinator::Coordinator>()?;
     module.add_class::<observer::Observer>()?;
     module.add_class::<ring::RawError>()?;
+    module.add_class::<outputs::Outputs>()?;
     module.add_class::<ring::Ring>()
 }
 

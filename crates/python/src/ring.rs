@@ -1,49 +1,20 @@
 //! One worker, with tensors known by number and passed as NumPy arrays, read in place.
 
-use std::ops::Range;
 use std::sync::Arc;
 
 use numpy::ndarray::ArrayView1;
-use numpy::{PyArray1, PyArrayDyn, PyArrayMethods, PyUntypedArrayMethods};
+use numpy::{PyArray1, PyReadonlyArrayDyn, PyUntypedArray};
 use parking_lot::Mutex;
 use pyo3::prelude::*;
 use pyo3::types::{PyBytes, PyTuple};
 use pyo3::{PyTraverseError, PyVisit};
 use ringsum::{Caller, Checkpoint, Error, Floats, Gradient, Report, Step};
 
+use crate::arrays::Borrowed;
 use crate::caller::{Callbacks, to_python};
-use crate::config::{Config, invalid};
+use crate::config::Config;
 use crate::fork::Threaded;
 use crate::timeline::{RawEvent, raw_events};
-
-/// A contiguous array's values, and a reference that keeps them where they are.
-struct Borrowed {
-    _array: Py<PyAny>,
-    address: usize,
-    len: usize,
-}
-
-impl Borrowed {
-    fn new(array: Bound<'_, PyArrayDyn<f32>>, place: Range<usize>) -> PyResult<Self> {
-        if !array.is_c_contiguous() || !array.data().is_aligned() || array.len() != place.len() {
-            return Err(invalid("expected a contiguous, aligned array of the tensor's size"));
-        }
-        Ok(Self {
-            address: array.data() as usize,
-            len: place.len(),
-            _array: array.into_any().unbind(),
-        })
-    }
-}
-
-impl AsRef<[f32]> for Borrowed {
-    fn as_ref(&self) -> &[f32] {
-        // SAFETY: `new` checked the layout, and NumPy neither frees nor moves the values of an
-        // array that is referred to. The caller promises not to write to them during the step, and
-        // `ringsum.sums` copies any that the step itself would write to.
-        unsafe { std::slice::from_raw_parts(self.address as *const f32, self.len) }
-    }
-}
 
 /// Keeps the sums' memory for as long as any array looks at it.
 #[pyclass(frozen)]
@@ -75,7 +46,7 @@ type Names = (Arc<Vec<String>>, Py<PyTuple>);
 
 #[pyclass(frozen)]
 pub struct Ring {
-    ring: Threaded<ringsum::Ring>,
+    pub ring: Threaded<ringsum::Ring>,
     callbacks: Callbacks,
     /// The last step's members, so that a thousand strings are not made afresh for each step.
     names: Mutex<Option<Names>>,
@@ -126,8 +97,8 @@ impl Ring {
         self.callbacks.block(py, |caller| self.ring.begin(caller))
     }
 
-    fn add(&self, tensor: usize, gradient: Bound<'_, PyArrayDyn<f32>>) -> PyResult<()> {
-        let (tensor, gradient) = self.borrow(tensor, gradient)?;
+    fn add(&self, tensor: usize, gradient: Bound<'_, PyUntypedArray>, factor: f32) -> PyResult<()> {
+        let (tensor, gradient) = self.borrow(tensor, gradient, factor)?;
         self.ring.add(tensor, gradient);
         Ok(())
     }
@@ -152,13 +123,11 @@ impl Ring {
     }
 
     /// A whole step, for one release of the GIL.
-    fn allreduce(
-        &self,
-        py: Python<'_>,
-        gradients: Vec<Bound<'_, PyArrayDyn<f32>>>,
-    ) -> PyResult<()> {
-        let gradients =
-            gradients.into_iter().enumerate().map(|(tensor, array)| self.borrow(tensor, array));
+    fn allreduce(&self, py: Python<'_>, gradients: Vec<Bound<'_, PyUntypedArray>>) -> PyResult<()> {
+        let gradients = gradients
+            .into_iter()
+            .enumerate()
+            .map(|(tensor, array)| self.borrow(tensor, array, 1.0));
         let gradients = gradients.collect::<PyResult<Vec<_>>>()?;
         self.submit(py, |caller| self.ring.allreduce(gradients, caller))
     }
@@ -191,17 +160,16 @@ impl Ring {
     fn restore(
         &self,
         py: Python<'_>,
-        residuals: Vec<Bound<'_, PyArrayDyn<f32>>>,
+        residuals: Vec<PyReadonlyArrayDyn<'_, f32>>,
         codec: Option<&[u8]>,
     ) -> PyResult<()> {
         let residuals =
-            residuals.into_iter().enumerate().map(|(tensor, array)| self.borrow(tensor, array));
+            residuals.iter().enumerate().map(|(tensor, array)| Ok((tensor, array.as_slice()?)));
         let residuals = residuals.collect::<PyResult<Vec<_>>>()?;
         let is_zero = residuals.is_empty();
         let fill = |buffer: &mut [f32]| {
             for (tensor, values) in residuals {
-                buffer[self.ring.layout().tensor_values(tensor)]
-                    .copy_from_slice((*values).as_ref());
+                buffer[self.ring.layout().tensor_values(tensor)].copy_from_slice(values);
             }
         };
         self.callbacks
@@ -300,10 +268,11 @@ impl Ring {
     fn borrow(
         &self,
         tensor: usize,
-        array: Bound<'_, PyArrayDyn<f32>>,
+        array: Bound<'_, PyUntypedArray>,
+        factor: f32,
     ) -> PyResult<(usize, Gradient)> {
-        let values = Borrowed::new(array, self.ring.layout().tensor_values(tensor))?;
-        Ok((tensor, Arc::new(values)))
+        let values = Borrowed::new(array, self.ring.layout().tensor_values(tensor).len())?;
+        Ok((tensor, values.times(factor)))
     }
 
     fn raw(&self, py: Python<'_>, Step { number, members, report }: Step) -> PyResult<RawStep> {

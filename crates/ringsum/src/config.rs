@@ -16,6 +16,8 @@ use crate::log::Log;
 pub struct Config {
     pub tensors: Vec<TensorSpec>,
     pub codec: Settings,
+    /// An exact tensor of one value, by whose sum [`crate::Outputs`] divides diverted tensors.
+    pub divisor: Option<usize>,
     pub schedule: Schedule,
 
     /// The store's URL.

@@ -28,6 +28,11 @@ impl Floats {
         Ok(floats)
     }
 
+    /// Zeros that take no memory until they are written.
+    pub(crate) fn untouched(len: usize) -> io::Result<Self> {
+        Self::reserve(len)
+    }
+
     /// Lengthens the file if need be. Nobody else may write to it.
     pub(crate) fn in_file(file: &File, len: usize) -> io::Result<Self> {
         let (floats, bytes) = (Self::reserve(len)?, 4 * len);

@@ -14,6 +14,7 @@ use crate::encoding::encode;
 pub struct JobConfig {
     tensors: Vec<TensorSpec>,
     codec: Settings,
+    divisor: Option<usize>,
     schedule: Schedule,
     quorum: Quorum,
     shares_model: bool,
@@ -22,9 +23,9 @@ pub struct JobConfig {
 
 impl JobConfig {
     pub fn of(config: &Config) -> Self {
-        let Config { schedule, quorum, shares_model, same_start, .. } = *config;
+        let Config { divisor, schedule, quorum, shares_model, same_start, .. } = *config;
         let (tensors, codec) = (config.tensors.clone(), config.codec.clone());
-        Self { tensors, codec, schedule, quorum, shares_model, same_start }
+        Self { tensors, codec, divisor, schedule, quorum, shares_model, same_start }
     }
 
     pub fn encoded(&self) -> rendezvous::JobConfig {
@@ -59,6 +60,7 @@ impl JobConfig {
         let settings = [
             ("bits", self.codec.bits.to_string()),
             ("tuning", format!("{:?}", self.codec)),
+            ("divisor", format!("{:?}", self.divisor)),
             ("schedule", self.schedule.to_string()),
             ("workers", self.quorum.workers.to_string()),
             ("min_workers", self.quorum.min_workers.to_string()),

@@ -34,7 +34,7 @@ mod status;
 mod timeline;
 
 pub use config::Config;
-pub use engine::{Gradient, Refusal};
+pub use engine::{Destination, Gradient, Outbox, Outputs, Piece, Readable, Refusal, Writable};
 pub use error::{CallerError, Error};
 pub use floats::Floats;
 pub use log::{Level, Log};

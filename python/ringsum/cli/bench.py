@@ -13,7 +13,7 @@ import typer
 
 from ringsum.cli import options
 from ringsum.lab import LabError, StoreKind, Topology
-from ringsum.lab.bench.job import Backend, BenchJob, Mix
+from ringsum.lab.bench.job import Backend, BenchJob, Device, Dtype, Mix
 
 if TYPE_CHECKING:
     from ringsum.lab.bench.conductor import Record
@@ -40,9 +40,15 @@ def bench(
         list[Backend] | None,
         typer.Option(
             show_default="ringsum",
-            help="May be repeated. `tcp` only moves bytes: as many as ringsum just did.",
+            help="May be repeated. `torch` goes through DataParallel, and `torch-alone` is its "
+            "script without ringsum. `tcp` only moves bytes: as many as ringsum just did.",
         ),
     ] = None,
+    dtype: Annotated[Dtype, typer.Option(help="The model's, for `torch`.")] = BenchJob.dtype,
+    device: Annotated[
+        Device,
+        typer.Option(help="The model's, for `torch`. The simulated one copies 12 GB/s each way."),
+    ] = BenchJob.device,
     bits: Annotated[int, typer.Option(help="1, 2, 3, 4, 8, or 32 for none.")] = BenchJob.bits,
     schedule: Annotated[
         str, typer.Option(help="auto, flat, nested or direct.")
@@ -78,8 +84,10 @@ def bench(
     from ringsum.lab.bench.remote import RemoteFleet
 
     backends = backend or [Backend.RINGSUM]
-    if (forward or backward) and set(backends) != {Backend.RINGSUM}:
+    if (forward or backward) and not all(b.is_ringsum or b.is_torch for b in backends):
         raise typer.BadParameter("only ringsum is overlapped here; time its peers without compute")
+    if (dtype, device) != (Dtype.FLOAT32, Device.CPU) and not all(b.is_torch for b in backends):
+        raise typer.BadParameter("--dtype and --device need --backend torch")
     with ExitStack() as stack:
         run: Callable[[BenchJob], Record | None]
         if workers:
@@ -95,6 +103,8 @@ def bench(
             workers,
             values=0,
             mix=mix,
+            dtype=dtype,
+            device=device,
             bits=bits,
             schedule=schedule,
             threads=threads,
@@ -120,7 +130,7 @@ def _measure(
             job = replace(job, tcp_compression=compressions.get(job.values))
         if record := run(job):
             result = summarize(job, record, rate)
-            if job.backend is Backend.RINGSUM:
+            if job.backend.is_ringsum:
                 compressions[job.values] = result.compression
             yield record, result
 

@@ -1,40 +1,104 @@
-"""Carries gradients to the ring, which reads float32 in host memory, and carries sums back."""
+"""Carries gradients to the ring, and averages back, while the backward pass runs."""
 
+from abc import ABC, abstractmethod
+from collections import defaultdict
 from collections.abc import Callable
+from typing import Any
 
 import torch
+from numpy.typing import NDArray
+from torch import Tensor
 
-from ringsum.step import Array
+from ringsum.outputs import Outputs
+from ringsum.torch.memory import allocate, as_array, count_users
 
-Arrival = Callable[[Array], None]
+Arrival = Callable[[NDArray[Any]], None]
+
+# One may be `.grad`, into which autograd accumulates, while the ring writes the other.
+_BUFFERS_KEPT = 2
 
 
-class Bridge:
-    """For a model on the CPU."""
+class Bridge(ABC):
+    """A step is `open`, `expect` and `send` for each tensor, `flush`, the commit, and `close`."""
 
-    def __init__(self) -> None:
-        self._staged: dict[str, torch.Tensor] = {}
+    overwrites_gradients: bool
+    """Whether a gradient's own memory can take its average, since the ring reads a copy."""
 
-    def send(self, name: str, gradient: torch.Tensor, factor: float, arrive: Arrival) -> None:
-        """Has `arrive` called with `gradient * factor`, at the latest during `flush`."""
-        if factor == 1 and gradient.dtype == torch.float32 and gradient.is_contiguous():
-            arrive(gradient.numpy())
-            return
-        # Never in place: autograd may have made `.grad` a view of a tensor that it still needs.
-        if name not in self._staged:
-            self._staged[name] = torch.empty(gradient.shape, dtype=torch.float32, device="cpu")
-        staged = self._staged[name]
-        if gradient.dtype == torch.float32:
-            torch.mul(gradient, factor, out=staged)
+    @abstractmethod
+    def open(self, multiplier: float) -> None: ...
+
+    @abstractmethod
+    def expect(
+        self, name: str, shape: torch.Size, dtype: torch.dtype, old: Tensor | None = None
+    ) -> None:
+        """Finds memory for a tensor's average. That may be the `old` gradient's."""
+
+    @abstractmethod
+    def expect_in(self, name: str, average: Tensor) -> None:
+        """As `expect`, in contiguous memory that the caller provides."""
+
+    @abstractmethod
+    def send(self, name: str, gradient: Tensor, arrive: Arrival) -> None:
+        """Has `arrive` called with the gradient in host memory, at the latest during `flush`."""
+
+    @abstractmethod
+    def flush(self) -> None: ...
+
+    @abstractmethod
+    def close(self) -> tuple[dict[str, Tensor], bool]:
+        """The tensors that the ring wrote to, and whether they hold the whole of its last step."""
+
+
+class HostBridge(Bridge):
+    """For a model on the CPU. The ring reads each gradient where autograd left it, and may have to
+    read it again for a retry. So averages go to other memory, which then becomes `.grad`."""
+
+    overwrites_gradients = False
+
+    def __init__(self, outputs: Outputs) -> None:
+        self._outputs = outputs
+        self._buffers: dict[str, list[_Buffer]] = defaultdict(list)
+        self._averages: dict[str, Tensor] = {}
+
+    def open(self, multiplier: float) -> None:
+        self._outputs.open(multiplier)
+
+    def expect(
+        self, name: str, shape: torch.Size, dtype: torch.dtype, old: Tensor | None = None
+    ) -> None:
+        buffers = self._buffers[name]
+        for buffer in buffers:
+            if buffer.is_free() and buffer.tensor.dtype == dtype:
+                break
         else:
-            staged.copy_(gradient)
-            if factor != 1:
-                staged.mul_(factor)
-        arrive(staged.numpy())
+            buffer = _Buffer(shape, dtype)
+            buffers[:] = [buffer, *buffers][:_BUFFERS_KEPT]
+        self._averages[name] = buffer.tensor.detach()
+        self._outputs.write_to(name, buffer.array)
 
-    def receive(self, sums: Array, factor: float, out: torch.Tensor) -> None:
-        """Makes `out` equal `sums * factor`. It may read `sums` until `flush`."""
-        torch.mul(torch.from_numpy(sums), factor, out=out)
+    def expect_in(self, name: str, average: Tensor) -> None:
+        self._averages[name] = average
+        self._outputs.write_to(name, as_array(average))
+
+    def send(self, name: str, gradient: Tensor, arrive: Arrival) -> None:
+        arrive(as_array(gradient.contiguous()))
 
     def flush(self) -> None:
         """On the CPU nothing is ever under way."""
+
+    def close(self) -> tuple[dict[str, Tensor], bool]:
+        averages, self._averages = self._averages, {}
+        return averages, self._outputs.close()
+
+
+class _Buffer:
+    """Used again from step to step, so that no page is faulted in, but never while the script
+    still holds an earlier average in it."""
+
+    def __init__(self, shape: torch.Size, dtype: torch.dtype) -> None:
+        self.tensor = allocate(shape, dtype)
+        self.array = as_array(self.tensor)
+        self._own_users = count_users(self.tensor)
+
+    def is_free(self) -> bool:
+        return count_users(self.tensor) == self._own_users

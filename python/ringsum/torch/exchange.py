@@ -2,7 +2,7 @@
 
 import logging
 import time
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Container, Mapping
 from functools import cached_property, partial
 from typing import Any, TypeVar
 
@@ -14,8 +14,10 @@ from ringsum.errors import BadInput, Error, OutcomeUnknown, StaleGradient, StepA
 from ringsum.joining import join
 from ringsum.ring import Pending
 from ringsum.step import Array, Step
-from ringsum.torch.bridge import Bridge
-from ringsum.torch.cuda import CudaBridge
+from ringsum.torch.bridge import Bridge, HostBridge
+from ringsum.torch.cuda import CudaDevice
+from ringsum.torch.device import DeviceBridge
+from ringsum.torch.simulated import SimulatedDevice
 from ringsum.torch.support import Unsupported, check_parameters
 
 logger = logging.getLogger("ringsum")
@@ -25,9 +27,9 @@ _LEAST_LOSS_SCALE = 1e-30
 
 T = TypeVar("T")
 Outcome = Step | BadInput
-Notes = Mapping[str, Array]
-"""Small vectors that ride in the step, summed exactly: "(weight)" in the average, which parameters
-were "(used)", and so on. A name in brackets sorts first, and so is sent last."""
+Metadata = Mapping[str, Array]
+"""Small tensors that ride in the step, summed exactly: which parameters were "(used)", and so on.
+A name in brackets sorts first, and so is sent last. The exception is "(weight)", the divisor."""
 
 
 class Exchange:
@@ -35,7 +37,7 @@ class Exchange:
         self,
         module: nn.Module,
         parameters: Mapping[str, nn.Parameter],
-        note_sizes: Mapping[str, int],
+        metadata_sizes: Mapping[str, int],
         quorum_timeout: float,
         settings: Mapping[str, Any],
     ) -> None:
@@ -48,7 +50,7 @@ class Exchange:
         self._names: dict[Tensor, str] = {
             p: f"{self._index[p]:0{digits}}:{name}" for name, p in parameters.items()
         }
-        self._row_notes = {
+        self._row_counts = {
             layer.weight: f"(rows of {self._names[layer.weight]})"
             for layer in module.modules()
             if isinstance(layer, nn.Embedding | nn.EmbeddingBag)
@@ -59,34 +61,54 @@ class Exchange:
         self._last_refusal = "none"
         self._weight = self._factor = 0.0
         self._added: set[Tensor] = set()
-        self._handed_in: dict[str, Array] = {}
+        self._handed_in: dict[str, tuple[Array, float]] = {}
+        self._into: dict[Tensor, Tensor] = {}
+        self._loss_scale: float | None = None
+        """By which the averages are being multiplied. None while the bridge is closed."""
 
-        sizes = {"(weight)": 1, "(used)": len(parameters), **note_sizes}
+        sizes = {"(weight)": 1, "(used)": len(parameters), **metadata_sizes}
         # A count for each row, and a last one for the workers whose gradient was dense after all.
-        sizes |= {note: len(table) + 1 for table, note in self._row_notes.items()}
+        sizes |= {name: len(table) + 1 for table, name in self._row_counts.items()}
         self._shapes = {name: tuple(parameter.shape) for parameter, name in self._names.items()}
-        notes = {name: (size,) for name, size in sizes.items()}
+        metadata = {name: (size,) for name, size in sizes.items()}
         exact = set(settings.get("exact", ()))
         if unknown := exact - parameters.keys():
             raise Unsupported(f"exact names what is not a trained parameter: {sorted(unknown)}")
-        exact = {*notes, *(self._names[parameters[name]] for name in exact)}
-        self.ring = join(self._shapes | notes, **{**settings, "exact": exact})
+        exact = {*metadata, *(self._names[parameters[name]] for name in exact)}
+        self.ring = join(
+            self._shapes | metadata, **{**settings, "exact": exact}, divisor="(weight)"
+        )
+        self._outputs = self.ring.divert(self._shapes.keys())
 
     @cached_property
-    def _bridge(self) -> Bridge:
+    def bridge(self) -> Bridge:
         """Made on first use, since a script may move its model after wrapping it."""
-        device = check_parameters(self._parameters)
-        return CudaBridge(device, self._shapes) if device.type == "cuda" else Bridge()
+        place = check_parameters(self._parameters)
+        device = CudaDevice(place) if place.type == "cuda" else SimulatedDevice.from_environment()
+        return HostBridge(self._outputs) if device is None else DeviceBridge(self._outputs, device)
 
     def begin(self, weight: float, loss_scale: float) -> None:
         """Gradients are unscaled on the way in, so that a residual outlives a change of scale."""
         if loss_scale < _LEAST_LOSS_SCALE:
             why = "the loss scale has fallen to zero: no scale made the gradients finite"
             raise Error(f"{why}. The last refusal: {self._last_refusal}")
-        self._bridge.flush()
+        self.abandon()
         self.discard()
-        self._weight, self._factor = weight, weight / loss_scale
-        self._pending = self.ring.begin()
+        self._weight, self._factor, self._into = weight, weight / loss_scale, {}
+        self._open(loss_scale)
+        self._pending = self._begin_attempt()
+
+    def abandon(self) -> None:
+        """Ends a step that will not be delivered, as after a backward pass that raised."""
+        if self._loss_scale is None:
+            return
+        try:
+            self.bridge.flush()
+        finally:
+            written, _ = self._close()
+        for parameter, name in self._names.items():
+            if name in written and parameter.grad is written[name]:
+                parameter.grad = None  # Part of it is an average that was never committed.
 
     def discard(self) -> None:
         """From now on this step's gradients count for nothing."""
@@ -95,7 +117,8 @@ class Exchange:
     def has(self, parameter: Tensor) -> bool:
         return parameter in self._added
 
-    def add(self, parameter: Tensor, gradient: Tensor) -> None:
+    def add(self, parameter: Tensor, gradient: Tensor, into: Tensor | None = None) -> None:
+        """The average will go `into` that tensor, if one is given."""
         if self._weight == 0:
             return
         name = self._names[parameter]
@@ -105,72 +128,128 @@ class Exchange:
                 "use_reentrant=False"
             )
         self._added.add(parameter)
-        if note := self._row_notes.get(parameter):
+        if counts := self._row_counts.get(parameter):
             rows = np.zeros(len(parameter) + 1, np.float32)
             rows[gradient._indices()[0].cpu().numpy() if gradient.is_sparse else -1] = 1
-            self._hand_in(note, rows)
-        dense = gradient.detach().to_dense()
-        self._bridge.send(name, dense, self._factor, partial(self._hand_in, name))
+            self._hand_in(counts, 1.0, rows)
+        if gradient.is_sparse:
+            gradient = gradient.detach().to_dense()
+        if into is not None:
+            self._into[parameter] = into
+        self._expect(parameter, gradient)
+        self.bridge.send(name, gradient, partial(self._hand_in, name, self._factor))
 
-    def finish(self, notes: Callable[[], Notes] = dict) -> Outcome:
-        self._bridge.flush()
+    def finish(self, metadata: Callable[[], Metadata] = dict) -> Outcome:
+        """If the outcome is a step, `averages` must follow."""
 
         def attempt() -> Outcome:
             pending, self._pending = self._pending, None
             if pending is None:
-                pending = self.ring.begin()
-                for name, values in self._handed_in.items():
-                    pending.add(name, values)
-            pending.add("(weight)", np.array([self._weight], np.float32))
-            pending.add("(used)", np.array([*map(self.has, self._names)], np.float32))
-            for name, values in notes().items():
+                pending = self._begin_attempt()
+                for name, (values, factor) in self._handed_in.items():
+                    pending.add(name, values, factor)
+            pending.add("(used)", used if self._added else np.zeros_like(used))
+            for name, values in metadata().items():
                 pending.add(name, values)
             return pending.finish()
 
         try:
+            used = np.array([*map(self.has, self._names)], np.float32)
+            for parameter in self._names:
+                if parameter in self._added:
+                    continue
+                if parameter.requires_grad:
+                    self._expect(parameter, parameter.grad)
+                else:
+                    self._outputs.ignore(self._names[parameter])
+            self.bridge.flush()
             return self._persist(attempt)
         except BadInput as refusal:
             self._last_refusal = str(refusal)
+            self.abandon()
             return refusal
+        except BaseException:
+            self.abandon()
+            raise
         finally:
             self.discard()
 
     def next_missed(self) -> Outcome | None:
-        """What the others did next, or None if this worker is level with them."""
+        """What the others did next, or None if this worker has caught up with them."""
+        self.abandon()
         if not self.ring.behind and self.ring.name in self.ring.members:
             return None
-        self._bridge.flush()  # A backward pass that raised may have left copies under way.
         return self._persist(lambda: next(self.ring.catch_up(refusals=True), None))
 
-    def averages(
-        self, step: Step, loss_scale: float, reuse: Mapping[Tensor, Tensor]
-    ) -> dict[Tensor, Tensor]:
-        """The gradient of each parameter that some member used, written into `reuse` if there."""
-        factor = loss_scale / (float(step.sums["(weight)"][0]) or 1.0)
+    def averages(self, step: Step, loss_scale: float) -> dict[Tensor, Tensor]:
+        """The average gradient of each parameter that some member used in the latest step."""
+        counts = step.sums["(used)"].tolist()
+        used = {
+            p: name for (p, name), count in zip(self._names.items(), counts, strict=True) if count
+        }
+        is_same_scale = loss_scale == self._loss_scale
+        written, is_whole = self._close()
+        if not (is_whole and is_same_scale and all(name in written for name in used.values())):
+            # The step was replayed, or has been delivered before, or the model was replaced.
+            del written
+            written = self._decode_again(used, loss_scale)
+
         averages = {}
-        for parameter, name in self._names.items():
-            if not step.sums["(used)"][self._index[parameter]]:
-                continue
-            out = reuse.get(parameter)
-            if out is None or out.is_sparse:
-                out = torch.empty_like(parameter)
-            self._bridge.receive(step.sums[name], factor, out)
-            note = self._row_notes.get(parameter)
-            if note and not step.sums[note][-1]:
-                out = _only_rows(out, torch.from_numpy(np.flatnonzero(step.sums[note])))
-            averages[parameter] = out
-        self._bridge.flush()
+        for parameter, name in used.items():
+            average = written[name]
+            if (rows := self._row_counts.get(parameter)) and not step.sums[rows][-1]:
+                average = _only_rows(average, torch.from_numpy(np.flatnonzero(step.sums[rows])))
+            elif (into := self._into.get(parameter)) is not None:
+                average = into if into is average else into.copy_(average)
+            elif not parameter.is_contiguous():
+                average = torch.empty_like(parameter, dtype=average.dtype).copy_(average)
+            averages[parameter] = average
         return averages
 
     def overflowed(self, parameter: Tensor) -> Tensor:
         """A gradient that makes a GradScaler skip its step."""
         gradient = torch.full_like(parameter, torch.inf)
-        return _only_rows(gradient, torch.arange(1)) if parameter in self._row_notes else gradient
+        return _only_rows(gradient, torch.arange(1)) if parameter in self._row_counts else gradient
 
-    def _hand_in(self, name: str, values: Array) -> None:
+    def _open(self, loss_scale: float) -> None:
+        self._loss_scale = loss_scale
+        self.bridge.open(loss_scale)
+
+    def _close(self) -> tuple[dict[str, Tensor], bool]:
+        closed = self.bridge.close()
+        self._loss_scale = None
+        return closed
+
+    def _expect(self, parameter: Tensor, old: Tensor | None) -> None:
+        name, into = self._names[parameter], self._into.get(parameter)
+        if into is not None and into.is_contiguous():
+            self.bridge.expect_in(name, into)
+        else:
+            dtype = getattr(parameter, "grad_dtype", None) or parameter.dtype
+            self.bridge.expect(name, parameter.shape, dtype, old)
+
+    def _decode_again(self, used: Container[Tensor], loss_scale: float) -> dict[str, Tensor]:
+        self._open(loss_scale)
+        for parameter, name in self._names.items():
+            if parameter in used:
+                self._expect(parameter, parameter.grad)
+            else:
+                self._outputs.ignore(name)
+        self._outputs.decode_again()
+        written, is_whole = self._close()
+        if not is_whole:
+            raise Error(f"worker {self.ring.name} was closed while it decoded a step")
+        return written
+
+    def _begin_attempt(self) -> Pending:
+        pending = self.ring.begin()
+        pending.add("(weight)", np.array([self._weight], np.float32))
+        return pending
+
+    def _hand_in(self, name: str, factor: float, values: Array) -> None:
         assert self._pending is not None
-        self._handed_in[name] = values
-        self._pending.add(name, values)
+        self._handed_in[name] = values, factor
+        self._pending.add(name, values, factor)
 
     def _persist(self, call: Callable[[], T]) -> T:
         """A training loop has no way to try again, so we do, while workers may yet come back."""

@@ -17,6 +17,7 @@ from ringsum.step import Step
 from ringsum.torch.checkpoint import RingsumState
 from ringsum.torch.discovery import find_scaler
 from ringsum.torch.exchange import Exchange
+from ringsum.torch.memory import allocate
 from ringsum.torch.overflows import note_overflow
 from ringsum.torch.support import Unsupported
 
@@ -56,9 +57,10 @@ class HookState:
         self._exchange = Exchange(model.module, parameters, {}, quorum_timeout, settings)
         self._given_scaler = scaler
         self._loss_scale = 1.0
-        self._gradients: dict[Tensor, Tensor] = {}
+        self._results: dict[int, Tensor] = {}
+        """By bucket: the memory for its averages, where they cannot overwrite its gradients."""
         self._buckets: list[tuple[Tensor, Tensor, Future[Tensor]]] = []
-        """Each one's first parameter, its buffer, and DDP's wait for it."""
+        """Each one's first parameter, its averages, and DDP's wait for it."""
         self.ring = self._exchange.ring
         self.ringsum_state = RingsumState(self.ring, model.module)
         self.last_step: Step | None = None
@@ -78,29 +80,42 @@ class HookState:
 
     def _add(self, bucket: GradBucket) -> Future[Tensor]:
         if bucket.index() == 0:
-            self._gradients, self._buckets = {}, []
+            self._buckets = []
             self._loss_scale = 1.0 if self._scaler is None else self._scaler.get_scale()
             self.ringsum_state.check_weights()
             self._exchange.begin(1.0, self._loss_scale)
         buffer, parameters = bucket.buffer(), bucket.parameters()
-        # A sparse gradient has a bucket to itself.
-        gradients = [buffer] if buffer.is_sparse else bucket.gradients()
-        for parameter, gradient in zip(parameters, gradients, strict=True):
-            self._gradients[parameter] = gradient
-            self._exchange.add(parameter, gradient)
+        if buffer.is_sparse:  # It has the bucket to itself.
+            result = buffer
+            self._exchange.add(parameters[0], buffer)
+        else:
+            result = self._result(bucket.index(), buffer)
+            shift = result.storage_offset() - buffer.storage_offset()
+            for parameter, gradient in zip(parameters, bucket.gradients(), strict=True):
+                place = gradient.shape, gradient.stride(), gradient.storage_offset() + shift
+                self._exchange.add(parameter, gradient, result.as_strided(*place))
         future: Future[Tensor] = Future(devices=[buffer.device] if buffer.is_cuda else None)
-        self._buckets.append((parameters[0], buffer, future))
+        self._buckets.append((parameters[0], result, future))
         # A step commits whole or not at all, so no bucket is done before the last.
         if bucket.is_last():
             self._finish()
         return future
+
+    def _result(self, index: int, buffer: Tensor) -> Tensor:
+        """DDP takes a bucket's averages from whatever tensor we give it."""
+        if self._exchange.bridge.overwrites_gradients:
+            return buffer
+        result = self._results.get(index)
+        if result is None or (result.shape, result.dtype) != (buffer.shape, buffer.dtype):
+            result = self._results[index] = allocate(buffer.shape, buffer.dtype)
+        return result
 
     @torch.no_grad()
     def _finish(self) -> None:
         outcome = self._exchange.finish()
         self.last_step = outcome if isinstance(outcome, Step) else None
         if isinstance(outcome, Step):
-            averages = self._exchange.averages(outcome, self._loss_scale, self._gradients)
+            averages = self._exchange.averages(outcome, self._loss_scale)
             for first, buffer, future in self._buckets:
                 future.set_result(averages[first] if buffer.is_sparse else buffer)
         else:

@@ -24,7 +24,7 @@ from ringsum.torch.buffers import Buffers
 from ringsum.torch.checkpoint import RingsumState
 from ringsum.torch.delivery import Delivery, call_of_backward
 from ringsum.torch.discovery import unwrap
-from ringsum.torch.exchange import Exchange, Notes, Outcome
+from ringsum.torch.exchange import Exchange, Metadata, Outcome
 from ringsum.torch.overflows import note_overflow
 from ringsum.torch.replica import FINGERPRINT_BITS, Replica, Stateful
 from ringsum.torch.support import Unsupported, check_layers, check_optimizers, check_parameters
@@ -86,6 +86,7 @@ class DataParallel(nn.Module):
         self._replica = Replica(module, optimizers, schedulers, scaler, also)
         self._shared_buffers = Buffers(module, shared_buffers)
         self._checks_replicas = check_replicas
+        self._graph_splitter = backward.GraphSplitter(self._summed)
 
         self._weight = 1.0
         self._forward_syncs = True
@@ -97,9 +98,12 @@ class DataParallel(nn.Module):
         self._objection: Exception | None = None
         """What to raise if an optimizer is about to use `.grad`."""
 
-        notes = {"(buffers)": self._shared_buffers.float_count, "(fingerprint)": FINGERPRINT_BITS}
+        metadata = {
+            "(buffers)": self._shared_buffers.float_count,
+            "(fingerprint)": FINGERPRINT_BITS,
+        }
         settings |= {"save_state": self._replica.save, "load_state": self._load, "same_start": True}
-        self._exchange = Exchange(module, parameters, notes, quorum_timeout, settings)
+        self._exchange = Exchange(module, parameters, metadata, quorum_timeout, settings)
         self.ring = self._exchange.ring
         self._delivery = Delivery(self.ring, self._replica)
         self.ringsum_state = RingsumState(self.ring, module, self._replica_at_rest)
@@ -120,9 +124,14 @@ class DataParallel(nn.Module):
         while self.step < total:
             yield self.step
 
+    @torch.compiler.disable(recursive=False)
     def forward(self, *args: Any, **kwargs: Any) -> Any:
         marks = self._before_forward()
-        outputs = self.module(*args, **kwargs)
+        self._graph_splitter.start()
+        try:
+            outputs = _call(self.module, args, kwargs)
+        finally:
+            self._graph_splitter.stop()
         return self._after_forward(outputs, (args, kwargs), marks)
 
     @contextmanager
@@ -273,17 +282,19 @@ class DataParallel(nn.Module):
             """The model may be replaced while the step waits."""
             return self._replica.fingerprint() if self._is_stale else taken
 
-        outcome = self._exchange.finish(lambda: self._notes(fingerprint()))
+        outcome = self._exchange.finish(lambda: self._metadata(fingerprint()))
         self._deliver(outcome, fingerprint(), call_of_backward())
 
-    def _notes(self, fingerprint: Array) -> Notes:
-        notes = {"(fingerprint)": fingerprint}
+    def _metadata(self, fingerprint: Array) -> Metadata:
+        metadata = {"(fingerprint)": fingerprint}
         if self.ring.members[0] == self.ring.name:
-            notes["(buffers)"] = self._shared_buffers.encode()
-        return notes
+            metadata["(buffers)"] = self._shared_buffers.encode()
+        return metadata
 
     def _deliver(self, outcome: Outcome, fingerprint: Array, call: FrameType | None) -> None:
         self._objection = Unsupported(_NOT_SUMMED)
+        if outcome is self._missed:
+            self._exchange.abandon()  # Since an interrupted delivery, it may have been zeroed.
         gradients: dict[Tensor, Tensor] = {}
         if isinstance(outcome, Step):
             if self._checks_replicas:
@@ -292,7 +303,7 @@ class DataParallel(nn.Module):
                 )
             self._shared_buffers.adopt(outcome.sums["(buffers)"])
             scale = self._replica.loss_scale()
-            gradients = self._exchange.averages(outcome, scale, _reusable_gradients(self._summed))
+            gradients = self._exchange.averages(outcome, scale)
         elif self._replica.scaler is not None:
             note_overflow(self.ring.name, outcome, self._replica.scaler)
             # Only where an optimizer will zero it, or the next step would overflow too.
@@ -300,7 +311,7 @@ class DataParallel(nn.Module):
             updated = {parameter for group in groups for parameter in group["params"]}
             gradients = {p: self._exchange.overflowed(p) for p in self._summed if p in updated}
         for parameter in self._summed:
-            parameter.grad = gradients.get(parameter)
+            backward.set_gradient(parameter, gradients.get(parameter))
 
         self._weight, self._missed, self._is_stale = 1.0, None, False
         self.last_step = outcome if isinstance(outcome, Step) else None
@@ -339,11 +350,6 @@ class DataParallel(nn.Module):
             raise self._objection
 
 
-def _reusable_gradients(parameters: Sequence[nn.Parameter]) -> dict[Tensor, Tensor]:
-    """Autograd may give two parameters the same memory, and then only one can keep it."""
-    owners = {
-        p.grad.untyped_storage().data_ptr(): (p, p.grad.detach())
-        for p in parameters
-        if p.grad is not None and not p.grad.is_sparse
-    }
-    return dict(owners.values())
+def _call(module: nn.Module, args: Any, kwargs: Any) -> Any:
+    """Where `torch.compile` starts tracing, if it was given the wrapper."""
+    return module(*args, **kwargs)

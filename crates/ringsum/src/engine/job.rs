@@ -2,18 +2,15 @@
 
 use std::sync::Arc;
 
-use ringsum_codec::{BadValue, Cause, Encode, Message};
+use ringsum_codec::{BadValue, Cause, Encode, Message, Sink};
 use ringsum_protocol::Attempt;
-use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::{Gradient, Grounds, Refusal, Routing, Workspace};
+use super::outbox::Room;
+use super::{Few, Gradient, Grounds, Readable, Refusal, Routing, Workspace};
 use crate::encoding::encode;
 use crate::net::{Frame, Label, Pass, Pool};
 use crate::timeline::Activity;
-
-/// A chunk's tensors, or its children. It seldom has more, so a job seldom allocates.
-type Few<T> = SmallVec<[T; 16]>;
 
 /// A run gives out each of its chunks' jobs once, and the next run starts only when they have
 /// ended.
@@ -26,8 +23,17 @@ pub struct Job {
 
 #[expect(clippy::large_enum_variant, reason = "a box would be an allocation for each chunk")]
 pub(super) enum Work {
-    Encode { gradients: Few<Option<Gradient>>, children: Few<Frame>, refusal: Option<Refusal> },
-    Decode(Frame),
+    Encode {
+        gradients: Few<Option<Gradient>>,
+        children: Few<Frame>,
+        refusal: Option<Refusal>,
+    },
+    /// Without `deliver`, only the codec sees the sums.
+    Decode {
+        result: Frame,
+        deliver: bool,
+        room: Option<Room>,
+    },
 }
 
 pub struct Done {
@@ -47,14 +53,18 @@ impl Job {
     pub fn activity(&self) -> Activity {
         match self.work {
             Work::Encode { .. } => Activity::Encode { chunk: self.chunk },
-            Work::Decode(_) => Activity::Decode { chunk: self.chunk },
+            Work::Decode { .. } => Activity::Decode { chunk: self.chunk },
         }
     }
 
-    pub fn perform(self, workspace: &Workspace, pool: &Arc<Pool>) -> Done {
+    pub fn perform(mut self, workspace: &Workspace, pool: &Arc<Pool>) -> Done {
+        let room = match &mut self.work {
+            Work::Decode { room, .. } => room.take(),
+            Work::Encode { .. } => None,
+        };
         let mut non_finite = false;
         let made = match &self.work {
-            Work::Decode(result) => self.decode(result, workspace),
+            Work::Decode { result, deliver, .. } => self.decode(result, *deliver, room, workspace),
             Work::Encode { gradients, children, refusal } => {
                 let refusals = children.iter().filter_map(Refusal::in_frame).chain(refusal.clone());
                 let earlier = refusals.min();
@@ -89,9 +99,7 @@ impl Job {
         let messages = chunk.route.children.iter().zip(children);
         let messages =
             messages.map(|(hop, child)| Message { bits: hop.bits, bytes: child.payload() });
-        let gradients = gradients
-            .iter()
-            .map(|gradient| gradient.as_deref().map(|values| values.as_ref().into()));
+        let gradients = gradients.iter().map(|gradient| gradient.as_deref().map(Readable::source));
         let residual = workspace.residual.values().expect("a member's residual is settled");
         let encoded = codec.encode(Encode {
             step: workspace.codec_step(self.attempt.step),
@@ -127,12 +135,21 @@ impl Job {
         Made::Message { frame, checksum: 0 }
     }
 
-    fn decode(&self, result: &Frame, workspace: &Workspace) -> Made {
+    fn decode(
+        &self,
+        result: &Frame,
+        deliver: bool,
+        room: Option<Room>,
+        workspace: &Workspace,
+    ) -> Made {
         let (codec, blocks) = (&workspace.codec, self.routing.chunks[self.chunk].blocks.clone());
-        if !result.label.refused {
-            // SAFETY: chunks are disjoint, and this is the only job that decodes this one.
-            let sums = unsafe { workspace.sums.slice_mut(codec.layout().values(blocks.clone())) };
-            codec.decode(workspace.codec_step(self.attempt.step), blocks, result.payload(), sums);
+        let (step, bytes) = (workspace.codec_step(self.attempt.step), result.payload());
+        match (result.label.refused, deliver) {
+            (true, _) => {}
+            // SAFETY: chunks are disjoint, this is the only job that decodes this one, and the run
+            // gives out no other until the divisor's has ended.
+            (false, true) => unsafe { workspace.outputs.decode(codec, step, blocks, bytes, room) },
+            (false, false) => codec.decode_into(step, blocks, bytes, |_, _| Sink::discard()),
         }
         let digest = xxh3_64_with_seed(result.wire(), self.chunk as u64);
         Made::Sums { digest, refusal: Refusal::in_frame(result) }

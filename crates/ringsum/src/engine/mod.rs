@@ -4,6 +4,9 @@
 //! performed on any thread, and what it made goes back to the run, which says where to send it.
 
 mod job;
+mod outbox;
+mod outputs;
+mod result;
 mod routing;
 mod run;
 #[cfg(test)]
@@ -13,7 +16,13 @@ mod window;
 mod workspace;
 
 pub use job::Done;
+pub use outbox::{Outbox, Piece};
+pub use outputs::{Destination, Outputs, Writable};
+pub use result::StepResult;
 pub use routing::Routing;
 pub use run::{Finished, Run};
-pub use submission::{Gradient, Grounds, Refusal, Submission};
+pub use submission::{Gradient, Grounds, Readable, Refusal, Submission};
 pub use workspace::Workspace;
+
+/// A chunk's tensors, or its children. It seldom has more, so a job seldom allocates.
+type Few<T> = smallvec::SmallVec<[T; 16]>;

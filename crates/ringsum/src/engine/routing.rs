@@ -1,5 +1,6 @@
 //! One member's part of one ring's plan, with every size and offset worked out beforehand.
 
+use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
@@ -8,10 +9,14 @@ use ringsum_codec::Layout;
 use ringsum_plan::{Leaves, Plan, Route, Schedule, Site};
 use ringsum_protocol::{Incarnation, View};
 
+use super::result::isolate;
+
 pub struct Chunk {
     pub route: Route,
     pub blocks: Range<usize>,
     pub tensors: Range<usize>,
+    /// Its length in a model-shaped buffer.
+    pub values: usize,
     /// Where its result lies in the whole step's.
     pub result_bytes: Range<usize>,
     /// Where its children are, among those of all chunks.
@@ -33,6 +38,9 @@ pub struct Routing {
     pub window: usize,
     /// For each tensor, the chunks that need it.
     pub chunks_of: Vec<Vec<usize>>,
+    /// The chunk that holds only the job's divisor. It is sent first, and waits for no gradient,
+    /// since no average can be written until it is back.
+    pub divisor: Option<usize>,
 }
 
 impl Routing {
@@ -42,6 +50,7 @@ impl Routing {
         schedule: Schedule,
         bits: u8,
         layout: &Layout,
+        divisor_block: Option<usize>,
     ) -> Self {
         let workers = view.members.iter().map(|member| &member.worker);
         let sites =
@@ -53,8 +62,15 @@ impl Routing {
 
         let mut chunks: Vec<Chunk> = Vec::new();
         let mut chunks_of = vec![Vec::new(); layout.tensors().len()];
-        for (index, route) in leaves.routes(&plan, rank).into_iter().enumerate() {
-            let blocks = plan.blocks(index);
+        let mut order = Vec::from_iter(leaves.send_order(&plan, rank).into_iter().enumerate());
+        order.sort_by_key(|&(_, planned)| planned);
+        let parts = leaves.routes(&plan, rank).into_iter().zip(order).flat_map(
+            |(route, (priority, planned))| {
+                let parts = isolate(plan.blocks(planned), divisor_block).into_iter();
+                parts.map(move |blocks| (route.clone(), priority, blocks))
+            },
+        );
+        for (index, (route, priority, blocks)) in parts.enumerate() {
             let tensors = layout.tensors_in(blocks.clone());
             chunks_of[tensors.clone()].iter_mut().for_each(|chunks| chunks.push(index));
             let child_len = |bits| layout.message_len(blocks.clone(), bits);
@@ -64,15 +80,20 @@ impl Routing {
             let children = first_child..first_child + route.children.len();
             chunks.push(Chunk {
                 route,
+                values: layout.values(blocks.clone()).len(),
                 blocks,
                 tensors,
                 result_bytes,
                 children,
                 child_bytes,
-                priority: 0,
+                priority,
             });
         }
-        for (priority, chunk) in leaves.send_order(&plan, rank).into_iter().enumerate() {
+        let divisor = chunks.iter().position(|chunk| Some(chunk.blocks.start) == divisor_block);
+        let mut order = Vec::from_iter(0..chunks.len());
+        order
+            .sort_by_key(|&chunk| (Some(chunk) != divisor, chunks[chunk].priority, Reverse(chunk)));
+        for (priority, chunk) in order.into_iter().enumerate() {
             chunks[chunk].priority = priority;
         }
         let names =
@@ -86,6 +107,7 @@ impl Routing {
             window: plan.window(),
             chunks,
             chunks_of,
+            divisor,
         }
     }
 

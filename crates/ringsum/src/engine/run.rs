@@ -9,7 +9,7 @@ use ringsum_protocol::{Attempt, Incarnation};
 use super::job::{Done, Job, Made, Work};
 use super::routing::Chunk;
 use super::window::Window;
-use super::{Refusal, Routing, Submission};
+use super::{Outputs, Refusal, Routing, Submission};
 use crate::net::{Frame, Pass};
 
 /// This chunk is held back until the caller has finished. Nobody can then be ready before every
@@ -51,6 +51,10 @@ pub struct Run {
     relays: VecDeque<usize>,
     window: Window,
     decodes: VecDeque<usize>,
+    /// Where the sums go. Without it they go nowhere.
+    outputs: Option<Arc<Outputs>>,
+    /// The divisor's chunk, until it has been decoded.
+    awaited_divisor: Option<usize>,
     /// Frames to send, and the ranks of the members to send them to.
     pub outgoing: Vec<(usize, Frame)>,
 
@@ -63,7 +67,14 @@ pub struct Run {
 }
 
 impl Run {
-    pub fn new(attempt: Attempt, routing: Arc<Routing>, submission: &Submission) -> Self {
+    /// No job of an earlier run may be left.
+    pub fn new(
+        attempt: Attempt,
+        routing: Arc<Routing>,
+        submission: &Submission,
+        outputs: Option<Arc<Outputs>>,
+    ) -> Self {
+        outputs.iter().for_each(|outputs| outputs.begin());
         let chunks = routing.chunks.iter().enumerate().map(|(index, chunk)| {
             let unsupplied = chunk.tensors.len() + usize::from(index == SEAL);
             ChunkState {
@@ -82,6 +93,8 @@ impl Run {
             relays: VecDeque::new(),
             window: Window::new(routing.window, routing.chunks.len(), Instant::now()),
             decodes: VecDeque::new(),
+            outputs,
+            awaited_divisor: routing.divisor,
             outgoing: Vec::new(),
             unencoded: routing.chunks.len(),
             undecoded: routing.chunks.len(),
@@ -182,13 +195,26 @@ impl Run {
         let sinks = &self.routing.chunks[index].route.result_to;
         self.outgoing.extend(sinks.iter().map(|&rank| (rank, frame.clone())));
         self.chunks[index].result = Some(frame);
-        self.decodes.push_back(index);
+        if Some(index) == self.awaited_divisor {
+            self.decodes.push_front(index);
+        } else {
+            self.decodes.push_back(index);
+        }
         self.window.close(self.routing.chunks[index].priority, Instant::now());
     }
 
-    /// How many jobs [`Run::next_job`] is sure to give.
+    /// How many jobs [`Run::next_job`] would give, if the outbox had room for all.
     pub fn jobs_due(&self) -> usize {
-        self.relays.len() + self.decodes.len() + usize::from(self.window.may_start())
+        self.relays.len() + self.decodes_due() + usize::from(self.window.may_start())
+    }
+
+    fn decodes_due(&self) -> usize {
+        match (self.decodes.front(), self.awaited_divisor) {
+            (None, _) => 0,
+            _ if self.outputs.as_ref().is_some_and(|outputs| outputs.is_full()) => 0,
+            (Some(&first), Some(divisor)) => usize::from(first == divisor),
+            (Some(_), None) => self.decodes.len(),
+        }
     }
 
     /// What others wait for comes first, then what keeps our link busy, then what only we need.
@@ -202,8 +228,14 @@ impl Run {
                 (chunk, Work::Encode { gradients, children, refusal: submission.refusal.clone() })
             }
             None => {
-                let chunk = self.decodes.pop_front()?;
-                (chunk, Work::Decode(self.chunks[chunk].result.clone()?))
+                let chunk = *self.decodes.front().filter(|_| self.decodes_due() > 0)?;
+                let room = match &self.outputs {
+                    Some(outputs) => outputs.try_reserve(self.routing.chunks[chunk].values).ok()?,
+                    None => None,
+                };
+                self.decodes.pop_front();
+                let result = self.chunks[chunk].result.clone()?;
+                (chunk, Work::Decode { result, deliver: self.outputs.is_some(), room })
             }
         };
         Some(Job { attempt: self.attempt, routing: self.routing.clone(), chunk, work })
@@ -227,6 +259,7 @@ impl Run {
                 self.digest = self.digest.wrapping_add(digest);
                 self.refusal = self.refusal.take().into_iter().chain(refusal).min();
                 self.undecoded -= 1;
+                self.awaited_divisor.take_if(|divisor| *divisor == chunk);
                 None
             }
         }

@@ -29,6 +29,7 @@ fn member(view: &Arc<View>, rank: usize, dir: &std::path::Path) -> (Arc<Routing>
     let config = Config {
         tensors: vec![TensorSpec { name: "weight".into(), shape: vec![VALUES], exact: false }],
         codec: Settings::new(32).unwrap(),
+        divisor: None,
         schedule: Schedule::Nested,
         coordinator: String::new(),
         job: "steady".into(),
@@ -55,7 +56,7 @@ fn member(view: &Arc<View>, rank: usize, dir: &std::path::Path) -> (Arc<Routing>
     let mut workspace = Workspace::open(&config).unwrap();
     let Workspace { residual, codec, .. } = &mut workspace;
     residual.settle(residual.holdings().settle(view.run, Some(Default::default()), true), codec);
-    let routing = Routing::new(view.clone(), rank, config.schedule, 32, codec.layout());
+    let routing = Routing::new(view.clone(), rank, config.schedule, 32, codec.layout(), None);
     (Arc::new(routing), workspace)
 }
 
@@ -69,8 +70,9 @@ fn a_steady_step_allocates_nothing_for_each_chunk() {
     submission.finished = Some(Instant::now());
 
     let step = || {
-        let start =
-            |(routing, _): &(Arc<Routing>, _)| Run::new(attempt, routing.clone(), &submission);
+        let start = |(routing, workspace): &(Arc<Routing>, Workspace)| {
+            Run::new(attempt, routing.clone(), &submission, Some(workspace.outputs.clone()))
+        };
         let (mut runs, mut sent) = (Vec::from_iter(members.iter().map(start)), Vec::new());
         while !runs.iter().all(Run::is_finished) {
             for (rank, (routing, workspace)) in members.iter().enumerate() {

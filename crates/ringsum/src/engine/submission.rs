@@ -5,13 +5,24 @@ use std::fmt;
 use std::sync::Arc;
 use std::time::Instant;
 
+use ringsum_codec::Source;
 use ringsum_protocol::NON_FINITE_LIMIT;
 use serde::{Deserialize, Serialize};
 
 use crate::net::Frame;
 
 /// One tensor's values, in the caller's own memory.
-pub type Gradient = Arc<dyn AsRef<[f32]> + Send + Sync>;
+pub type Gradient = Arc<dyn Readable>;
+
+pub trait Readable: Send + Sync {
+    fn source(&self) -> Source<'_>;
+}
+
+impl Readable for Vec<f32> {
+    fn source(&self) -> Source<'_> {
+        self[..].into()
+    }
+}
 
 /// Why a round is refused. It travels in place of a chunk's values, and ends up in the result, so
 /// that members who agree on the result agree on the refusal. Where several meet, the least goes

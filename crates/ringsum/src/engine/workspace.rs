@@ -6,9 +6,11 @@ use std::sync::Arc;
 use ringsum_codec::{Codec, Measure};
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::result::decode_all;
+use super::{Outputs, StepResult};
 use crate::config::Config;
 use crate::encoding::digest;
-use crate::floats::Floats;
+use crate::net::Frame;
 use crate::residual::Residual;
 
 pub struct Workspace {
@@ -17,15 +19,15 @@ pub struct Workspace {
     /// is saved, so that a restored job goes on with the very bits that it would have had.
     pub step_offset: u64,
     pub residual: Residual,
-    pub sums: Arc<Floats>,
+    pub outputs: Arc<Outputs>,
 }
 
 impl Workspace {
     pub fn open(config: &Config) -> io::Result<Self> {
         let codec = Codec::new(config.tensors.clone(), config.codec.clone(), 0);
         let residual = Residual::open(config, &codec)?;
-        let sums = Arc::new(Floats::zeroed(codec.layout().buffer_len())?);
-        Ok(Self { codec, step_offset: xxh3_64(config.job.as_bytes()), residual, sums })
+        let outputs = Arc::new(Outputs::new(codec.layout(), config.divisor)?);
+        Ok(Self { codec, step_offset: xxh3_64(config.job.as_bytes()), residual, outputs })
     }
 
     pub fn codec_step(&self, step: u64) -> u64 {
@@ -64,25 +66,20 @@ impl Workspace {
         Ok(())
     }
 
+    /// Keeps the result of the step that the codec is about to commit.
+    pub fn step_result(&self, step: u64, frames: Vec<Frame>) -> StepResult {
+        StepResult {
+            codec_step: self.codec_step(step),
+            codec_state: self.codec.save_state(),
+            frames,
+        }
+    }
+
     /// Decodes the whole result of a step that was committed without us.
-    pub fn replay(&mut self, step: u64, result: &[u8], threads: usize) -> Vec<Measure> {
-        self.codec.begin();
-        let (step, codec, sums) = (self.codec_step(step), &self.codec, &self.sums);
-        let (layout, bits) = (codec.layout(), codec.settings().bits);
-        let decode = |part: usize| {
-            let [from, to] = [part, part + 1].map(|part| layout.block_count() * part / threads);
-            let bytes = layout.message_len(0..from, bits)..layout.message_len(0..to, bits);
-            // SAFETY: the parts are disjoint, and `&mut self` excludes any job.
-            let sums = unsafe { sums.slice_mut(layout.values(from..to)) };
-            codec.decode(step, from..to, &result[bytes], sums);
-        };
-        std::thread::scope(|scope| {
-            for part in 1..threads {
-                scope.spawn(move || decode(part));
-            }
-            decode(0);
-        });
-        let measures = self.codec.measures();
+    pub fn replay(&mut self, step: u64, result: &[Frame], threads: usize) -> Vec<Measure> {
+        let step = self.codec_step(step);
+        // SAFETY: `&mut self` excludes any job.
+        let measures = unsafe { decode_all(&mut self.codec, step, result, &self.outputs, threads) };
         self.codec.commit();
         measures
     }

@@ -125,8 +125,16 @@ impl Node {
 
         let (schedule, bits) = (self.config.schedule, self.config.codec.bits);
         let rank = view.rank_of(me.incarnation);
-        state.routing = rank
-            .map(|rank| Arc::new(Routing::new(view.clone(), rank, schedule, bits, &self.layout)));
+        state.routing = rank.map(|rank| {
+            Arc::new(Routing::new(
+                view.clone(),
+                rank,
+                schedule,
+                bits,
+                &self.layout,
+                self.outputs.divisor_block(),
+            ))
+        });
         self.pool.clear();
         let mut sinks = Default::default();
         if let Some(routing) = &state.routing {
@@ -165,7 +173,8 @@ impl Node {
         drop(workspace);
 
         submission.attempts += 1;
-        state.run = Some(Run::new(attempt, routing.clone(), submission));
+        state.run =
+            Some(Run::new(attempt, routing.clone(), submission, Some(self.outputs.clone())));
         state.early_bytes = 0;
         for (from, frame) in std::mem::take(&mut state.early) {
             self.take_chunk(state, from, frame, now);
@@ -278,8 +287,11 @@ impl Node {
             state.ready.take().expect("only the ready commit");
         assert_eq!((round.ring, round.number), (attempt.ring, attempt.round));
         failpoint::reach("decided", attempt.step);
+        let mut result = None;
         if round.refusal.is_none() {
             let mut workspace = self.workspace.write();
+            let keep = |_| workspace.step_result(attempt.step, finished.results.clone());
+            result = self.config.divisor.map(keep);
             workspace.residual.commit();
             workspace.codec.commit();
         }
@@ -299,7 +311,7 @@ impl Node {
         } else {
             state.history.clear();
         }
-        let outcome = state.outcome.insert(Outcome { round, measures, summary });
+        let outcome = state.outcome.insert(Outcome { round, measures, summary, result });
         state.recent_steps.note(attempt.step, outcome, self.now());
         if let Some(summary) = summary.filter(|summary| !summary.traffic.disturbed) {
             self.note_bottleneck(state, summary.bottleneck());

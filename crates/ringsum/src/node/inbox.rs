@@ -21,6 +21,11 @@ pub struct Inbox {
 impl Inbox {
     pub fn put(&self, tensor: usize, gradient: Gradient) {
         self.tensors.lock().push_back((tensor, gradient));
+        self.wake();
+    }
+
+    /// Has the network's thread look for jobs.
+    pub fn wake(&self) {
         self.arrived.notify_one();
     }
 

@@ -38,7 +38,7 @@ pub use self::settling::Settling;
 use self::slow_link::SlowLink;
 use self::watch::Watch;
 use crate::config::Config;
-use crate::engine::{Finished, Routing, Run, Submission, Workspace};
+use crate::engine::{Finished, Outputs, Routing, Run, StepResult, Submission, Workspace};
 use crate::error::Error;
 use crate::history::{History, Round};
 use crate::job_config::JobConfig;
@@ -61,6 +61,7 @@ pub struct Node {
     bytes_received: AtomicU64,
     pub timeline: Timeline,
     pub inbox: Inbox,
+    pub outputs: Arc<Outputs>,
     /// Taken after `state`, if both are. While `state` is held, only for a moment.
     pub workspace: RwLock<Workspace>,
     pub state: Mutex<State>,
@@ -76,7 +77,7 @@ pub struct Node {
     serving_history: Semaphore,
     /// Zero for a model so small that waking a thread would cost more than the work.
     compute_threads: usize,
-    pool: Arc<Pool>,
+    pub pool: Arc<Pool>,
     epoch: Instant,
     runtime: Handle,
     /// Ends every task but the links.
@@ -152,6 +153,8 @@ pub struct Outcome {
     /// Of this worker's own part, by tensor.
     pub measures: Vec<Measure>,
     pub summary: Option<Summary>,
+    /// Kept in a job with a divisor, whose caller may need it decoded again.
+    pub result: Option<StepResult>,
 }
 
 /// What a worker has by the time that it has found its job.
@@ -214,6 +217,7 @@ impl Node {
                 bytes_received: AtomicU64::new(0),
                 timeline: Timeline::default(),
                 inbox: Inbox::default(),
+                outputs: workspace.outputs.clone(),
                 workspace: RwLock::new(workspace),
                 state: Mutex::new(state),
                 news: Condvar::new(),

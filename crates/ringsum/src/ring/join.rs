@@ -56,7 +56,6 @@ impl Ring {
             .build()
             .map_err(|error| Error::Join(format!("cannot start a thread: {error}")))?;
 
-        let sums = workspace.sums.clone();
         let start = async {
             let mut parts = open(config, workspace, deadline).await?;
             let (view, inbound_links) = find_job(&mut parts, deadline).await?;
@@ -73,7 +72,7 @@ impl Ring {
         let node = runtime.block_on(async {
             tokio::select! { node = start => node, interrupted = interrupt => interrupted }
         })?;
-        Ok(Self { node, sums, runtime: Mutex::new(Some(runtime)) })
+        Ok(Self { node, last_result: Mutex::new(None), runtime: Mutex::new(Some(runtime)) })
     }
 
     fn wait_for_state(&self, deadline: Instant, caller: &mut dyn Caller) -> Result<(), Error> {

@@ -3,6 +3,7 @@
 mod checkpoint;
 mod join;
 mod leave;
+mod outputs;
 mod snapshot;
 mod step;
 mod wait_limit;
@@ -19,6 +20,7 @@ use tokio::runtime::Runtime;
 
 pub use self::checkpoint::Checkpoint;
 pub use self::step::Step;
+use crate::engine::StepResult;
 use crate::error::{CallerError, Error};
 use crate::floats::Floats;
 use crate::node::{Node, State};
@@ -50,7 +52,8 @@ enum Model {
 /// One worker. Its blocking calls must be made one at a time.
 pub struct Ring {
     node: Arc<Node>,
-    sums: Arc<Floats>,
+    /// Of the step that the caller was last given, for [`Ring::decode_again`].
+    last_result: Mutex<Option<Arc<StepResult>>>,
     runtime: Mutex<Option<Runtime>>,
 }
 
@@ -61,7 +64,7 @@ impl Ring {
 
     /// Where each step's sums are, laid out as [`Ring::layout`] says, until the next step begins.
     pub fn sums(&self) -> &Arc<Floats> {
-        &self.sums
+        &self.node.outputs.sums
     }
 
     /// The number of the next step that the caller will be given.
@@ -130,6 +133,7 @@ impl Ring {
     /// `last` is called while the residual's files are still ours alone.
     fn end(&self, last: impl FnOnce(&Residual)) {
         let Some(runtime) = self.runtime.lock().take() else { return };
+        self.node.outputs.close();
         // Others may still be waiting for us to pass on the last commit.
         let mut state = self.node.state.lock();
         self.node.end(&mut state, Error::Closed);

@@ -12,6 +12,7 @@ use super::wait_limit::WaitLimit;
 use super::{Caller, Model, Ring};
 use crate::engine::{Gradient, Grounds, Refusal, Submission};
 use crate::error::Error;
+use crate::net::{Label, Pass};
 use crate::node::{Outcome, State};
 use crate::report::Report;
 use crate::timeline::Activity;
@@ -32,6 +33,7 @@ impl Ring {
         }
         self.withdraw(&mut state);
         self.donate_model(&mut state, caller)?;
+        *self.last_result.lock() = None;
         let mut submission = Submission::new(state.seen.round, self.layout().tensors().len());
         submission.refusal =
             state.worker.is_faulty().then(|| Refusal::of_faulty(self.node.config.name.clone()));
@@ -63,7 +65,7 @@ impl Ring {
     }
 
     fn admit(&self, tensor: usize, gradient: &Gradient) {
-        assert_eq!((**gradient).as_ref().len(), self.layout().tensor_values(tensor).len());
+        assert_eq!(gradient.source().value_count(), self.layout().tensor_values(tensor).len());
         self.node.timeline.mark(Activity::Add { tensor });
     }
 
@@ -137,7 +139,8 @@ impl Ring {
         if state.outcome.is_none() && state.failure.is_none() {
             self.replay(state);
         }
-        let Outcome { round, measures, summary } = state.outcome.take()?;
+        let Outcome { round, measures, summary, result } = state.outcome.take()?;
+        *self.last_result.lock() = result.map(Arc::new);
         let number = state.seen.step;
         state.seen = state.worker.position();
         assert_eq!(state.seen.round, round.number + 1, "the caller sees rounds in order");
@@ -156,17 +159,35 @@ impl Ring {
         let (round, position) = (&piece.round, state.worker.position());
         assert_eq!(round.number, position.round, "rounds are fetched in order");
         let measures = MutexGuard::unlocked(state, || {
+            let label = Label {
+                restarts: round.result.restarts,
+                ring: round.ring,
+                round: round.number,
+                chunk: 0,
+                pass: Pass::Gather,
+                refused: false,
+            };
+            let frames = Vec::from_iter(piece.bytes.chunks(64 << 10).map(|bytes| {
+                let mut frame = self.node.pool.frame(label, bytes.len());
+                frame.payload_mut().copy_from_slice(bytes);
+                frame
+            }));
             let mut workspace = self.node.workspace.write();
             (workspace.state_digest() == round.state_digest).then(|| match round.refusal {
-                Some(_) => Vec::new(),
-                None => workspace.replay(position.step, &piece.bytes, self.node.threads()),
+                Some(_) => (Vec::new(), None),
+                None => {
+                    let keep = |_| workspace.step_result(position.step, frames.clone());
+                    let result = self.node.config.divisor.map(keep);
+                    (workspace.replay(position.step, &frames, self.node.threads()), result)
+                }
             })
         });
         let replayed = match measures {
-            Some(measures) => {
+            Some((measures, result)) => {
                 state.catch_up_to(position.after(round.ring, round.result)).map(|()| {
                     state.catch_up.missed.pop_front();
-                    state.outcome = Some(Outcome { round: round.clone(), measures, summary: None });
+                    state.outcome =
+                        Some(Outcome { round: round.clone(), measures, summary: None, result });
                 })
             }
             None => {

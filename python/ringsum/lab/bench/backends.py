@@ -8,7 +8,8 @@ from contextlib import AbstractContextManager, nullcontext, suppress
 from dataclasses import dataclass
 
 import ringsum
-from ringsum.lab.bench.gradients import Gradients, Tensors
+from ringsum import _core
+from ringsum.lab.bench.gradients import Floats, Gradients, Sampler, Tensors
 from ringsum.lab.bench.job import Backend, BenchJob
 from ringsum.timeline import Event
 
@@ -43,6 +44,15 @@ class Summer(ABC):
     @abstractmethod
     def close(self) -> None: ...
 
+    def refresh(self, sampler: Sampler) -> Floats:
+        """Draws the next step's gradients, and gives a sample of them."""
+        self.gradients.refresh()
+        return sampler.take(self.gradients.tensors)
+
+    def audit(self, sums: Tensors, sampler: Sampler) -> tuple[int, Floats]:
+        """A digest and a sample of what `step` gave. This is not timed."""
+        return _core.digest(list(sums.values())), sampler.take(sums)
+
     def bytes_sent(self) -> int:
         """Since joining. Zero where it cannot be known."""
         return 0
@@ -60,12 +70,7 @@ class Ringsum(Summer):
         self._ring = ringsum.join(
             {name: tensor.shape for name, tensor in self.gradients.tensors.items()},
             job=meeting.name,
-            workers=self.job.workers,
-            # A step that left someone out would be another, smaller benchmark.
-            min_workers=self.job.workers,
-            bits=self.job.bits,
-            schedule=self.job.schedule,
-            threads=self.job.threads,
+            **self.job.ring_settings,
         )
         self.schedule = self._ring.schedule
 

@@ -1,7 +1,8 @@
 """Fresh, uneven gradients at the cost of one multiplication a value, and samples of them."""
 
 import math
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
+from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
@@ -81,11 +82,13 @@ class Sampler:
             runs.add((names[index], within - within % RUN_VALUES))
         self._runs = sorted(runs)
 
-    def take(self, tensors: Tensors) -> Floats:
+    def take(
+        self, tensors: Mapping[str, Any], widen: Callable[[Any], Floats] = np.asarray
+    ) -> Floats:
         """One row for each run, filled up with zeros where a tensor ends."""
         sample = np.zeros((len(self._runs), RUN_VALUES), np.float32)
         for row, (name, start) in zip(sample, self._runs, strict=True):
-            run = tensors[name].reshape(-1)[start : start + RUN_VALUES]
+            run = widen(tensors[name].reshape(-1)[start : start + RUN_VALUES])
             row[: run.size] = run
         return sample
 

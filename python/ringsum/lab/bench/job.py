@@ -2,14 +2,40 @@
 
 from dataclasses import dataclass
 from enum import Enum
+from typing import Any
+
+SIMULATED_BUS_BYTES_PER_S = 12e9
+"""Each way, as PCIe 3 with 16 lanes gives."""
 
 
 class Backend(str, Enum):
     RINGSUM = "ringsum"
+    TORCH = "torch"
+    TORCH_ALONE = "torch-alone"
     GLOO = "gloo"
     GLOO_FP16 = "gloo-fp16"
     MPI = "mpi"
     TCP = "tcp"
+
+    @property
+    def is_ringsum(self) -> bool:
+        return self in (Backend.RINGSUM, Backend.TORCH)
+
+    @property
+    def is_torch(self) -> bool:
+        return self in (Backend.TORCH, Backend.TORCH_ALONE)
+
+
+class Dtype(str, Enum):
+    FLOAT32 = "float32"
+    BFLOAT16 = "bfloat16"
+    FLOAT16 = "float16"
+
+
+class Device(str, Enum):
+    CPU = "cpu"
+    SIMULATED = "simulated"
+    CUDA = "cuda"
 
 
 class Mix(str, Enum):
@@ -26,6 +52,9 @@ class BenchJob:
     values: int
     mix: Mix = Mix.SPEECH
     backend: Backend = Backend.RINGSUM
+    dtype: Dtype = Dtype.FLOAT32
+    device: Device = Device.CPU
+    """These two are the model's, where there is one."""
     bits: int = 2
     schedule: str = "auto"
     threads: int | None = None
@@ -38,6 +67,12 @@ class BenchJob:
     """The bare TCP ring moves a float32 ring's bytes over this. By default, 32 / bits."""
     traced: bool = False
     """Gathers every worker's times at the end, and not only the slowest's."""
+
+    @property
+    def ring_settings(self) -> dict[str, Any]:
+        # A step that left someone out would be another, smaller benchmark.
+        workers = {"workers": self.workers, "min_workers": self.workers}
+        return {**workers, "bits": self.bits, "schedule": self.schedule, "threads": self.threads}
 
     @property
     def float32_ring_bytes(self) -> float:

@@ -42,7 +42,7 @@ def run_locally(
 
 
 def _start(job: BenchJob, fleet: Fleet, command: list[str]) -> list[Process]:
-    if job.backend is Backend.RINGSUM:
+    if job.backend.is_ringsum:
         fleet.store.start()
     if job.backend is Backend.MPI:
         processes = [mpirun(fleet, command, _to_stderr)]

@@ -5,15 +5,18 @@ import statistics
 from dataclasses import dataclass
 
 from ringsum.lab.bench.conductor import Record
-from ringsum.lab.bench.job import Backend, BenchJob
+from ringsum.lab.bench.job import Backend, BenchJob, Dtype
 
-# See Books for what a leak is. The bare TCP ring sums nothing, so there is nothing to check.
+# See Books for what a leak is. The others sum nothing, so there is nothing to check.
 _ALLOWED_LEAK = {
     Backend.RINGSUM: 1e-5,
+    Backend.TORCH: 1e-5,
     Backend.GLOO: 1e-5,
     Backend.MPI: 1e-5,
     Backend.GLOO_FP16: 5e-2,
 }
+# Each average is rounded once, to as few as 8 bits.
+_ALLOWED_LEAK_IN_16_BITS = 2**-8
 
 
 @dataclass(frozen=True)
@@ -53,6 +56,8 @@ def summarize(job: BenchJob, record: Record, link_rate: float | None) -> Result:
     before = record.steps[job.warmup - 1].bytes_sent if job.warmup else 0
     sent_each = (timed[-1].bytes_sent - before) / job.steps / job.workers
     allowed_leak = _ALLOWED_LEAK.get(job.backend)
+    if allowed_leak and job.dtype is not Dtype.FLOAT32:
+        allowed_leak = _ALLOWED_LEAK_IN_16_BITS
     return Result(
         job=job,
         link_rate=link_rate,

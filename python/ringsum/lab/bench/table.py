@@ -17,7 +17,7 @@ class _Column(NamedTuple):
 _COLUMNS = [
     _Column("size", "(B)", 11, "d", lambda r: 4 * r.job.values),
     _Column("count", "(values)", 10, "d", lambda r: r.job.values),
-    _Column("backend", "", 9, "s", lambda r: r.job.backend.value),
+    _Column("backend", "", 11, "s", lambda r: r.job.backend.value),
     _Column("schedule", "", 8, "s", lambda r: r.schedule),
     _Column("time", "(ms)", 9, ".2f", lambda r: r.median_seconds * 1e3),
     _Column("algbw", "(GB/s)", 6, ".3f", lambda r: r.algbw_gbytes),

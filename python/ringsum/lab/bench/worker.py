@@ -9,12 +9,11 @@ from contextlib import suppress
 from pathlib import Path
 from urllib.parse import urlsplit
 
-from ringsum import _core
 from ringsum.lab.bench.audit import Books
 from ringsum.lab.bench.backends import SUMMERS, Meeting, Summer, sleep_until
 from ringsum.lab.bench.channel import Channel
 from ringsum.lab.bench.gradients import Gradients, Sampler
-from ringsum.lab.bench.job import Backend, BenchJob, Mix
+from ringsum.lab.bench.job import Backend, BenchJob, Device, Dtype, Mix
 from ringsum.lab.bench.mixes import shapes_of
 
 
@@ -37,19 +36,15 @@ def own_address() -> str:
 def serve(conductor: Channel, rank: int) -> None:
     fields = conductor.receive()
     fields.update(mix=Mix(fields["mix"]), backend=Backend(fields["backend"]))
+    fields.update(dtype=Dtype(fields["dtype"]), device=Device(fields["device"]))
     job = BenchJob(**fields)
     shapes = shapes_of(job.mix, job.values)
     gradients, sampler, books = Gradients(shapes, rank), Sampler(shapes), Books()
-
-    def prepare() -> None:
-        gradients.refresh()
-        books.submitted(sampler.take(gradients.tensors))
-
-    prepare()
     port = socket.socket()
     port.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
     port.bind((own_address(), 0))
-    summer = SUMMERS[job.backend](job, rank, gradients, port)
+    summer = _summer_class(job.backend)(job, rank, gradients, port)
+    books.submitted(summer.refresh(sampler))
     memory_before, sockets_before = _memory_bytes("VmRSS"), _count_sockets()
     conductor.send(addresses={rank: "{}:{}".format(*port.getsockname())})
     _join(conductor, summer)
@@ -68,11 +63,11 @@ def serve(conductor: Channel, rank: int) -> None:
             conductor.receive()
             cpu_seconds, sent = time.process_time() - cpu_before, summer.bytes_sent()
         timeline.append((seconds, cpu_seconds, [e._replace(start=e.start - start) for e in events]))
-        digest = _core.digest(list(sums.values()))
+        digest, sample = summer.audit(sums, sampler)
         if rank == 0:
-            books.delivered(sampler.take(sums))
+            books.delivered(sample)
         if steps_left:
-            prepare()
+            books.submitted(summer.refresh(sampler))
         conductor.send(cpu_seconds=cpu_seconds, bytes_sent=sent, digests={digest: 1})
 
     conductor.receive()
@@ -84,6 +79,14 @@ def serve(conductor: Channel, rank: int) -> None:
     conductor.receive()
     summer.close()
     conductor.send(books=vars(books), timelines={rank: timeline} if job.traced else {})
+
+
+def _summer_class(backend: Backend) -> type[Summer]:
+    if not backend.is_torch:
+        return SUMMERS[backend]
+    from ringsum.lab.bench import trainer
+
+    return trainer.Torch if backend is Backend.TORCH else trainer.TorchAlone
 
 
 def _join(conductor: Channel, summer: Summer) -> None:

@@ -1,0 +1,82 @@
+//! A ring's outputs, as `ringsum.outputs` uses them.
+
+use std::sync::Arc;
+
+use numpy::{PyArrayDescr, PyUntypedArray, PyUntypedArrayMethods};
+use pyo3::prelude::*;
+use ringsum::{Destination, Piece};
+
+use crate::arrays::{Borrowed, dtype};
+use crate::caller::to_python;
+use crate::ring::Ring;
+
+#[pyclass(frozen)]
+pub struct Outputs(Py<Ring>);
+
+#[pymethods]
+impl Outputs {
+    #[new]
+    fn new(ring: Py<Ring>) -> Self {
+        Self(ring)
+    }
+
+    fn __traverse__(&self, visit: pyo3::PyVisit<'_>) -> Result<(), pyo3::PyTraverseError> {
+        visit.call(&self.0)
+    }
+
+    fn divert(&self, tensor: usize) {
+        self.ring().outputs().divert(tensor, Destination::Nowhere);
+    }
+
+    fn open(
+        &self,
+        multiplier: f64,
+        memory: Option<Bound<'_, PyUntypedArray>>,
+    ) -> PyResult<Option<Outbox>> {
+        let memory = memory.map(|array| Borrowed::writable(array.clone(), array.len()));
+        let outbox = memory.transpose()?.map(|memory| self.ring().outbox(memory));
+        self.ring().outputs().open(multiplier, outbox.clone());
+        Ok(outbox.map(Outbox))
+    }
+
+    fn write_to(&self, tensor: usize, array: Bound<'_, PyUntypedArray>) -> PyResult<()> {
+        let memory = Borrowed::writable(array, self.ring().layout().tensor_values(tensor).len())?;
+        self.ring().outputs().divert(tensor, Destination::Memory(memory.dtype, memory));
+        Ok(())
+    }
+
+    fn stream(&self, tensor: usize, kind: Bound<'_, PyArrayDescr>) -> PyResult<()> {
+        self.ring().outputs().divert(tensor, Destination::Outbox(dtype(&kind)?));
+        Ok(())
+    }
+
+    fn ignore(&self, tensor: usize) {
+        self.ring().outputs().divert(tensor, Destination::Ignored);
+    }
+
+    fn decode_again(&self, py: Python<'_>) -> PyResult<()> {
+        py.detach(|| self.ring().decode_again()).map_err(|error| to_python(py, error))
+    }
+
+    fn close(&self) -> bool {
+        self.ring().outputs().close()
+    }
+}
+
+impl Outputs {
+    fn ring(&self) -> &ringsum::Ring {
+        &self.0.get().ring
+    }
+}
+
+#[pyclass(frozen)]
+pub struct Outbox(Arc<ringsum::Outbox>);
+
+#[pymethods]
+impl Outbox {
+    /// Each piece's tensor, its first value, its number of values, and its offset in bytes.
+    fn take(&self, py: Python<'_>) -> Option<Vec<(usize, usize, usize, usize)>> {
+        let raw = |Piece { tensor, values, offset }| (tensor, values.start, values.len(), offset);
+        py.detach(|| self.0.take()).map(|pieces| pieces.into_iter().map(raw).collect())
+    }
+}

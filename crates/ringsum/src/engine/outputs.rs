@@ -1,0 +1,167 @@
+//! Where decoded sums go.
+//!
+//! By default that is one float32 buffer, which the caller reads after the commit. A caller that
+//! wants averages *diverts* tensors to memory of its own, or through an [`Outbox`] to a device. Each
+//! chunk is then divided, rounded to the caller's type and in place as soon as it is decoded, so
+//! that the commit leaves nothing to do. The caller must not show them to anyone before the commit.
+
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
+
+use parking_lot::Mutex;
+use ringsum_codec::{Codec, Dtype, Layout, Sink};
+
+use super::Few;
+use super::outbox::{Full, Outbox, Piece, Room};
+use crate::floats::Floats;
+
+/// Memory that the caller has lent us.
+///
+/// # Safety
+/// The bytes must stay where they are for as long as this lives, and nobody else may rely on their
+/// contents while they are lent.
+pub unsafe trait Writable: Send + Sync {
+    fn bytes(&self) -> *mut [u8];
+}
+
+/// Of one tensor's sums.
+#[derive(Clone)]
+pub enum Destination {
+    /// The float32 buffer. They are not scaled.
+    Sums,
+    /// The tensor is diverted, and the caller has yet to say where to.
+    Nowhere,
+    /// The caller does not want them.
+    Ignored,
+    Memory(Dtype, Arc<dyn Writable>),
+    Outbox(Dtype),
+}
+
+pub struct Outputs {
+    pub sums: Arc<Floats>,
+    /// The block of the tensor by which diverted sums are divided, and its place in `sums`. It
+    /// must be decoded before any other.
+    divisor: Option<(usize, usize)>,
+    destinations: Vec<Mutex<Destination>>,
+    /// The multiplier of diverted sums, and the outbox, if the caller has one.
+    open: Mutex<(f64, Option<Arc<Outbox>>)>,
+    /// All that has been decoded since [`Outputs::begin`] is in the current destinations.
+    is_intact: AtomicBool,
+}
+
+impl Outputs {
+    pub fn new(layout: &Layout, divisor: Option<usize>) -> io::Result<Self> {
+        // A caller with a divisor will divert nearly everything, and untouched pages cost nothing.
+        let allocate = if divisor.is_some() { Floats::untouched } else { Floats::zeroed };
+        Ok(Self {
+            sums: Arc::new(allocate(layout.buffer_len())?),
+            divisor: divisor
+                .map(|t| (layout.tensor_blocks(t).start, layout.tensor_values(t).start)),
+            destinations: layout.tensors().iter().map(|_| Mutex::new(Destination::Sums)).collect(),
+            open: Mutex::new((1.0, None)),
+            is_intact: AtomicBool::new(false),
+        })
+    }
+
+    pub fn divisor_block(&self) -> Option<usize> {
+        self.divisor.map(|(block, _)| block)
+    }
+
+    /// From now on, diverted sums are multiplied by `multiplier` over the divisor.
+    pub fn open(&self, multiplier: f64, outbox: Option<Arc<Outbox>>) {
+        self.close();
+        *self.open.lock() = (multiplier, outbox);
+    }
+
+    /// Say where a tensor goes before handing it in, and at most once until [`Outputs::close`].
+    pub fn divert(&self, tensor: usize, destination: Destination) {
+        *self.destinations[tensor].lock() = destination;
+    }
+
+    /// Gives the caller's memory back. Returns whether it holds all of the latest outcome's sums.
+    pub fn close(&self) -> bool {
+        for destination in &self.destinations {
+            let mut destination = destination.lock();
+            if !matches!(*destination, Destination::Sums) {
+                *destination = Destination::Nowhere;
+            }
+        }
+        self.open.lock().1.take().inspect(|outbox| outbox.close());
+        self.is_intact.swap(false, SeqCst)
+    }
+
+    /// Every block is about to be decoded, and no job of an earlier attempt is left.
+    pub fn begin(&self) {
+        self.is_intact.store(true, SeqCst);
+    }
+
+    pub(super) fn is_full(&self) -> bool {
+        self.outbox().is_some_and(|outbox| outbox.is_full())
+    }
+
+    /// Room in the outbox, if there is one, to decode these blocks.
+    pub(super) fn try_reserve(&self, values: usize) -> Result<Option<Room>, Full> {
+        self.outbox().map_or(Ok(None), |outbox| outbox.try_reserve(values * size_of::<f32>()))
+    }
+
+    pub(super) fn reserve(&self, values: usize) -> Option<Room> {
+        self.outbox()?.reserve(values * size_of::<f32>())
+    }
+
+    fn outbox(&self) -> Option<Arc<Outbox>> {
+        self.open.lock().1.clone()
+    }
+
+    /// # Safety
+    /// No other thread may be decoding these blocks, or the divisor's.
+    pub(super) unsafe fn decode(
+        &self,
+        codec: &Codec,
+        step: u64,
+        blocks: Range<usize>,
+        result: &[u8],
+        mut room: Option<Room>,
+    ) {
+        let layout = codec.layout();
+        let (tensors, chunk) = (layout.tensors_in(blocks.clone()), layout.values(blocks.clone()));
+        // These keep the caller's memory alive, even if it closes the outputs meanwhile.
+        let destinations =
+            Few::from_iter(self.destinations[tensors.clone()].iter().map(|to| to.lock().clone()));
+        // SAFETY: our caller has seen to it that nobody is writing the divisor.
+        let divisor = self.divisor.map(|(_, at)| unsafe { self.sums.slice(at..at + 1) }[0]);
+        let divisor = divisor.filter(|&divisor| divisor != 0.0).unwrap_or(1.0);
+        let factor = (self.open.lock().0 / f64::from(divisor)) as f32;
+
+        codec.decode_into(step, blocks, result, |tensor, values| {
+            let start = layout.tensor_values(tensor).start + values.start;
+            let (dtype, memory, offset) = match (&destinations[tensor - tensors.start], &mut room) {
+                (Destination::Sums, _) => {
+                    // SAFETY: these values belong to our blocks.
+                    return unsafe { self.sums.slice_mut(start..start + values.len()) }.into();
+                }
+                (Destination::Memory(dtype, memory), _) => {
+                    (*dtype, memory.bytes(), values.start * dtype.size())
+                }
+                (Destination::Outbox(dtype), Some(room)) => {
+                    let offset = room.bytes.start + (start - chunk.start) * size_of::<f32>();
+                    room.pieces.push(Piece { tensor, values: values.clone(), offset });
+                    (*dtype, room.outbox.memory.bytes(), offset)
+                }
+                (Destination::Ignored, _) => return Sink::discard(),
+                (Destination::Nowhere, _) | (Destination::Outbox(_), None) => {
+                    self.is_intact.store(false, SeqCst);
+                    return Sink::discard();
+                }
+            };
+            let len = values.len() * dtype.size();
+            assert!(offset + len <= memory.len());
+            // SAFETY: the bytes lie in lent memory, and belong to our blocks or to our room.
+            let bytes =
+                unsafe { std::slice::from_raw_parts_mut(memory.cast::<u8>().add(offset), len) };
+            Sink { dtype, bytes, factor }
+        });
+    }
+}

@@ -1,0 +1,113 @@
+//! Decodes a step's whole result at once, outside any attempt.
+
+use std::borrow::Cow;
+use std::ops::Range;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+
+use ringsum_codec::{Codec, Measure};
+
+use super::Outputs;
+use crate::config::Config;
+use crate::net::Frame;
+
+/// The blocks that a thread takes at a time. Their sums fit any outbox.
+const BLOCKS_AT_ONCE: usize = 1024;
+
+/// A committed step in compressed form, with all that it takes to decode it later.
+pub struct StepResult {
+    pub(super) codec_step: u64,
+    /// From before the step was committed.
+    pub(super) codec_state: Vec<u8>,
+    pub frames: Vec<Frame>,
+}
+
+impl StepResult {
+    /// Uses a codec of its own, since the worker's has moved on.
+    ///
+    /// # Safety
+    /// Nobody else may be decoding to `outputs`.
+    pub unsafe fn decode(
+        &self,
+        config: &Config,
+        outputs: &Outputs,
+        threads: usize,
+    ) -> Vec<Measure> {
+        let mut codec = Codec::new(config.tensors.clone(), config.codec.clone(), 0);
+        codec.load_state(&self.codec_state).expect("a codec like this one saved it");
+        // SAFETY: as our caller promises.
+        unsafe { decode_all(&mut codec, self.codec_step, &self.frames, outputs, threads) }
+    }
+}
+
+/// The result is the frames' payloads, one after another, wherever they are cut.
+///
+/// # Safety
+/// Nobody else may be decoding to `outputs`.
+pub(super) unsafe fn decode_all(
+    codec: &mut Codec,
+    step: u64,
+    frames: &[Frame],
+    outputs: &Outputs,
+    threads: usize,
+) -> Vec<Measure> {
+    codec.begin();
+    outputs.begin();
+    let (codec, result) = (&*codec, Concatenated::new(frames));
+    let (layout, bits) = (codec.layout(), codec.settings().bits);
+    let decode = |blocks: &Range<usize>| {
+        let bytes =
+            layout.message_len(0..blocks.start, bits)..layout.message_len(0..blocks.end, bits);
+        let room = outputs.reserve(layout.values(blocks.clone()).len());
+        // SAFETY: the parts are disjoint, and the divisor's is done before any other begins.
+        unsafe { outputs.decode(codec, step, blocks.clone(), &result.get(bytes), room) };
+    };
+
+    let count = layout.block_count();
+    let cut = |start: usize| start..count.min(start + BLOCKS_AT_ONCE);
+    let parts = (0..count).step_by(BLOCKS_AT_ONCE).map(cut);
+    let mut parts = Vec::from_iter(parts.flat_map(|part| isolate(part, outputs.divisor_block())));
+    if let Some(first) = parts.iter().position(|part| Some(part.start) == outputs.divisor_block()) {
+        decode(&parts.remove(first));
+    }
+    let next = AtomicUsize::new(0);
+    let work = || std::iter::from_fn(|| parts.get(next.fetch_add(1, Relaxed))).for_each(decode);
+    std::thread::scope(|scope| {
+        for _ in 1..threads.min(parts.len()) {
+            scope.spawn(work);
+        }
+        work();
+    });
+    codec.measures()
+}
+
+/// Cuts `blocks` so that `block`, if it is among them, is a range of its own.
+pub(super) fn isolate(blocks: Range<usize>, block: Option<usize>) -> Vec<Range<usize>> {
+    let Some(block) = block.filter(|block| blocks.contains(block)) else { return vec![blocks] };
+    let parts = [blocks.start..block, block..block + 1, block + 1..blocks.end];
+    parts.into_iter().filter(|part| !part.is_empty()).collect()
+}
+
+/// Payloads, each with the place where it starts.
+struct Concatenated<'a>(Vec<(usize, &'a [u8])>);
+
+impl<'a> Concatenated<'a> {
+    fn new(frames: &'a [Frame]) -> Self {
+        let place = |end: &mut usize, frame: &'a Frame| {
+            Some((std::mem::replace(end, *end + frame.payload().len()), frame.payload()))
+        };
+        Self(frames.iter().scan(0, place).collect())
+    }
+
+    fn get(&self, bytes: Range<usize>) -> Cow<'a, [u8]> {
+        let first = self.0.partition_point(|(start, part)| start + part.len() <= bytes.start);
+        let within = self.0[first..].iter().take_while(|(start, _)| *start < bytes.end);
+        let parts = Vec::from_iter(within.map(|&(start, part)| {
+            &part[bytes.start.saturating_sub(start)..part.len().min(bytes.end - start)]
+        }));
+        match parts[..] {
+            [only] => only.into(),
+            _ => parts.concat().into(),
+        }
+    }
+}

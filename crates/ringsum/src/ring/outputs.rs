@@ -1,0 +1,32 @@
+//! Lets a caller take averages in its own memory and types. See [`crate::engine::Outputs`].
+
+use std::sync::Arc;
+
+use super::Ring;
+use crate::engine::{Outbox, Outputs, Writable};
+use crate::error::Error;
+
+impl Ring {
+    pub fn outputs(&self) -> &Outputs {
+        &self.node.outputs
+    }
+
+    /// An outbox in this memory, for [`Outputs::open`].
+    pub fn outbox(&self, memory: Arc<dyn Writable>) -> Arc<Outbox> {
+        // The uploader must never wait for the node's lock: its holder may be waiting for a replay,
+        // and the replay for the uploader.
+        let node = Arc::downgrade(&self.node);
+        Arc::new(Outbox::new(memory, move || node.upgrade().iter().for_each(|n| n.inbox.wake())))
+    }
+
+    /// Decodes the step that the caller was last given once more, to the current destinations.
+    /// That works in a job with a divisor, until the caller begins or is given another.
+    pub fn decode_again(&self) -> Result<(), Error> {
+        let result = self.last_result.lock().clone();
+        let result = result.ok_or_else(|| Error::Failed("that step's result is gone".into()))?;
+        // SAFETY: only attempts with the caller's gradient decode to the outputs, and it has handed
+        // in none since that step, which was decoded after the jobs of earlier attempts had ended.
+        unsafe { result.decode(&self.node.config, self.outputs(), self.node.threads()) };
+        Ok(())
+    }
+}

@@ -1,0 +1,128 @@
+"""A stand-in for an accelerator, so that the device path is tested and timed without one.
+
+With RINGSUM_SIMULATED_DEVICE=12e9, a model on the CPU is treated as if it were behind a bus that
+carries that many bytes a second each way. `12e9,0.002` also delays each copy by 2 ms. Copies run on
+threads of their own, and their targets hold NaNs from the moment that they are queued. So whoever
+reads a target too early, or queues an upload over memory that is still needed, gets a NaN.
+"""
+
+import ctypes
+import os
+import time
+from collections.abc import Sequence
+from concurrent.futures import Future, ThreadPoolExecutor
+
+import torch
+from torch import Tensor
+
+from ringsum.torch.device import Device, Event
+
+VARIABLE = "RINGSUM_SIMULATED_DEVICE"
+
+# One core cannot copy as fast as a bus.
+_LANES = 4
+_SLICE_BYTES = 2 << 20
+# Poisoning every value would take as long as the copy. This still hits each large chunk.
+_POISON_EVERY = 1 << 16
+
+
+class SimulatedDevice(Device):
+    def __init__(self, bytes_per_second: float, latency_seconds: float = 0.0) -> None:
+        self._down = _CopyEngine(bytes_per_second, latency_seconds)
+        self._up = _CopyEngine(bytes_per_second, latency_seconds)
+        self._pinned: set[int] = set()
+
+    @classmethod
+    def from_environment(cls) -> "SimulatedDevice | None":
+        text = os.environ.get(VARIABLE)
+        return cls(*map(float, text.split(","))) if text else None
+
+    def enter_thread(self) -> None:
+        """Threads need no preparation."""
+
+    def follow_stream(self) -> None:
+        """The computation is the CPU's, and is done when its call returns."""
+
+    def mark(self) -> Event:
+        return _Event(None)
+
+    def empty(self, shape: torch.Size, dtype: torch.dtype) -> Tensor:
+        return _poison(torch.empty(shape, dtype=dtype, device="cpu"))
+
+    def pin(self, memory: Tensor) -> None:
+        self._pinned.add(memory.data_ptr())
+
+    def download(self, source: Tensor, target: Tensor, after: Event) -> Event:
+        self._check_pinned(target)
+        return self._down.queue([(source.contiguous(), target)], [after])
+
+    def upload(self, copies: Sequence[tuple[Tensor, Tensor]], after: Sequence[Event]) -> Event:
+        self._check_pinned(copies[0][0])
+        return self._up.queue(copies, after)
+
+    def _check_pinned(self, memory: Tensor) -> None:
+        if memory.numel() and memory.untyped_storage().data_ptr() not in self._pinned:
+            raise RuntimeError("a real device would block on this copy, whose memory is not pinned")
+
+
+class _Event:
+    def __init__(self, copy: Future[None] | None) -> None:
+        self._copy = copy
+
+    def synchronize(self) -> None:
+        if self._copy is not None:
+            self._copy.result()
+
+
+class _CopyEngine:
+    """One direction of the bus."""
+
+    def __init__(self, bytes_per_second: float, latency_seconds: float) -> None:
+        self._rate, self._latency = bytes_per_second, latency_seconds
+        self._in_order = ThreadPoolExecutor(1, "simulated-bus")
+        self._lanes = ThreadPoolExecutor(_LANES - 1, "simulated-lane")
+        self._busy_until = 0.0
+
+    def queue(self, copies: Sequence[tuple[Tensor, Tensor]], after: Sequence[Event]) -> Event:
+        for _, target in copies:
+            _poison(target)
+        return _Event(self._in_order.submit(self._copy, copies, after, time.monotonic()))
+
+    def _copy(
+        self, copies: Sequence[tuple[Tensor, Tensor]], after: Sequence[Event], queued: float
+    ) -> None:
+        for event in after:
+            event.synchronize()
+        _sleep_until(queued + self._latency)
+        slices = [
+            (target.data_ptr() + at, source.data_ptr() + at, min(_SLICE_BYTES, source.nbytes - at))
+            for source, target in copies
+            for at in range(0, source.nbytes, _SLICE_BYTES)
+        ]
+        seconds = sum(size for _, _, size in slices) / self._rate
+        self._busy_until = max(self._busy_until, queued + self._latency) + seconds
+
+        lanes = range(1, min(_LANES, len(slices)))
+        others = [self._lanes.submit(_move, slices[lane::_LANES]) for lane in lanes]
+        _move(slices[::_LANES])
+        for other in others:
+            other.result()
+        _sleep_until(self._busy_until)
+
+
+def _move(slices: Sequence[tuple[int, int, int]]) -> None:
+    for target, source, size in slices:
+        ctypes.memmove(target, source, size)
+
+
+def _poison(tensor: Tensor) -> Tensor:
+    """Without PyTorch's operators, each of which would hand the GIL to another thread."""
+    size = tensor.element_size()
+    for at in range(tensor.data_ptr(), tensor.data_ptr() + tensor.nbytes, _POISON_EVERY * size):
+        (ctypes.c_int32 if size == 4 else ctypes.c_int16).from_address(at).value = -1
+    return tensor
+
+
+def _sleep_until(moment: float) -> None:
+    if (seconds := moment - time.monotonic()) > 0:
+        time.sleep(seconds)

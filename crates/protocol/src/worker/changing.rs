@@ -119,7 +119,7 @@ impl Worker {
         }
         // We have kept the round waiting just as long, and must not cost it a second
         // `step_timeout`.
-        if reports.excused.values().any(|&reason| reason == Reason::Idle) && self.is_awaited() {
+        if reports.excused.values().any(|&reason| reason == Reason::Idle) && self.is_idle_too(now) {
             self.excuse(Reason::Idle, now);
         }
         if matches!(self.progress, Progress::Ready(ours) if !ours.resumed)

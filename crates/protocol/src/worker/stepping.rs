@@ -165,8 +165,16 @@ impl Worker {
         self.lateness.get_or_insert_with(|| Lateness::new(round, rank, members, now))
     }
 
+    /// Whether our caller has stayed away for most of a `step_timeout` that the round has waited.
+    /// That we abstain is no excuse, since the next view may be unable to skip us.
+    pub(super) fn is_idle_too(&self, now: Duration) -> bool {
+        let is_long = |late: &Lateness| now >= late.since + self.timing.step_timeout / 2;
+        let is_away = self.is_awaited() || self.handed_in.is_none();
+        is_away && self.lateness.as_ref().is_some_and(is_long)
+    }
+
     /// Whether a slow round is waiting for our caller.
-    pub(super) fn is_awaited(&self) -> bool {
+    fn is_awaited(&self) -> bool {
         let is_in = self.handed_in.is_some() || self.role() == Role::Abstains;
         let lacks_ours = |round| !is_in || round != self.position.round;
         !self.is_stopped() && self.lateness.as_ref().is_some_and(|late| lacks_ours(late.round))

@@ -11,7 +11,7 @@ SPEECH_PACKAGES := $(foreach language,en es fr it ru,asterisk-core-sounds-$(lang
 TEST_JOBS ?= $(shell echo $$(( $$(nproc) / 4 )))
 
 .PHONY: build demo test lint bench accuracy bench-codec wheel toolchain everything
-.PHONY: simulate planted-bugs fuzz faults recovery
+.PHONY: simulate planted-bugs fuzz faults recovery returns
 .PHONY: bench-pytorch speech
 
 # A release build, in .venv.
@@ -82,6 +82,11 @@ faults: build
 recovery: build
 	scripts/install-debian $(LAB_PACKAGES)
 	$(PYTHON) -m benchmarks.recovery $(ROWS)
+
+# Needs root, 32 idle cores and 128 GiB. `make returns ROWS=shared-link` needs far less.
+returns: build
+	scripts/install-debian $(LAB_PACKAGES)
+	$(PYTHON) -m benchmarks.returns $(ROWS)
 
 # Needs root, 32 idle cores and 128 GiB. `make stragglers ROWS="freeze --trials 3"` needs far less.
 stragglers: build

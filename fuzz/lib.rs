@@ -61,7 +61,7 @@ pub fn config(job: &str, state_dir: &Path) -> Config {
         write_off_after: forever,
         shares_model: false,
         same_start: false,
-        history: 4,
+        history: Some(4),
         state_dir: Some(state_dir.into()),
         threads: None,
         log: Log::channel().0,

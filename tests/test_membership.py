@@ -190,7 +190,7 @@ def test_a_hung_trainer_is_named_evicted_and_replays_what_it_missed(
     job: Job, values: int, caplog: pytest.LogCaptureFixture
 ) -> None:
     shapes = {"weight": (values // 100, 100)}
-    *others, hung = job.found(6, shapes, step_timeout=2)
+    *others, hung = job.found(6, shapes, step_timeout=2, history=128)
     job.step([*others, hung])
     residual = bits_of(hung.residuals())
     tensors, nan = gradient(shapes, 0), {"weight": np.full(shapes["weight"], np.nan, np.float32)}

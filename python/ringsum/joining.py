@@ -64,7 +64,8 @@ def join(
         join_timeout: Seconds before this call gives up. By default 300.
         state_dir: Where the residual outlives this process. By default shared memory.
         write_off_after: Seconds of absence before a residual is written off. By default 600.
-        history: At least this many steps are kept for a worker that is evicted. By default 128.
+        history: At least this many steps are kept for an evicted worker, whatever their size.
+            By default as many as fit in one gradient's size.
         save_state: Returns the model and optimizer, for a worker that is new or too far behind.
         load_state: Takes what another worker's `save_state` returned. Both are called only on the
             caller's thread, inside `join`, `begin`, `finish`, `allreduce` or `catch_up`. Without

@@ -39,7 +39,7 @@ class Settings:
     threads: int | None
     join_timeout: float
     write_off_after: float
-    history: int
+    history: int | None
     secret: str | None
     listen: str | None
     advertise: str | None
@@ -63,7 +63,7 @@ class Settings:
         ):
             if (value := getattr(self, key)) is not None and not value > 0:
                 raise SettingError(f"{key} is {value}, and must be above zero")
-        if self.history < 0:
+        if self.history is not None and self.history < 0:
             raise SettingError(f"history is {self.history}, and must not be negative")
         if self.same_start and not self.shares_model:
             raise SettingError("same_start needs save_state and load_state")
@@ -112,7 +112,7 @@ def resolve(
         threads=setting("threads", _whole),
         join_timeout=setting("join_timeout", float, 300.0),
         write_off_after=setting("write_off_after", float, 600.0),
-        history=setting("history", _whole, 128),
+        history=setting("history", _whole, None),
         secret=setting("secret", str),
         listen=setting("listen", socket_address),
         advertise=setting("advertise", socket_address),

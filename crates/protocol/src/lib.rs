@@ -18,13 +18,16 @@
 //! - `skipping`: closing a round without the latest of them.
 //! - `traffic`: which flow, if any, held a turn up.
 //! - [`Worker`] joins these. Events go in, and [`Output`]s come out.
+//! - [`CatchUp`] brings a worker back into the ring, from the members' [`History`].
 
 mod backoff;
 mod blocked;
+mod catch_up;
 mod commit_tree;
 mod decide;
 mod detector;
 mod gossip;
+mod history;
 mod lateness;
 mod message;
 mod names;
@@ -43,9 +46,13 @@ mod view_change;
 mod worker;
 
 pub use blocked::Blocked;
+pub use catch_up::{
+    Action, CallError, CallId, CatchUp, Failure, Local, Query, Reply, RingState, Unreplayable,
+};
 pub use commit_tree::{Summary, Vote};
 pub use decide::{Candidate, Founder, Proposal, bootstrap};
 pub use detector::LinkSample;
+pub use history::{History, Retention, Shard, Sharding};
 pub use message::Message;
 pub use names::some_of;
 pub use non_finite::NON_FINITE_LIMIT;

@@ -30,7 +30,7 @@ pub struct Settings {
     threads: Option<usize>,
     join_timeout: f64,
     write_off_after: f64,
-    history: usize,
+    history: Option<u64>,
     secret: Option<String>,
     listen: Option<String>,
     advertise: Option<String>,

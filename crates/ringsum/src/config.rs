@@ -42,8 +42,8 @@ pub struct Config {
     pub shares_model: bool,
     /// The job's first members, too, start from a copy of one member's model.
     pub same_start: bool,
-    /// At least this many rounds are kept for a worker that is evicted.
-    pub history: usize,
+    /// At least this many rounds are kept for an evicted worker, whatever their size.
+    pub history: Option<u64>,
     /// Where the residual outlives this process. By default shared memory, if it has room.
     pub state_dir: Option<PathBuf>,
     /// Threads that encode and decode. By default as many as the model's size calls for.

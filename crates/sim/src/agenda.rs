@@ -4,11 +4,12 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ringsum_protocol::{Fault, Incarnation, Stored, View};
+use ringsum_protocol::{CallError, CallId, Fault, Incarnation, Peer, Query, Reply, Stored, View};
 
 use crate::checker::promise;
 use crate::packet::Packet;
 use crate::store::Call;
+use crate::tokens::Shard;
 
 const MOST_PENDING: usize = 1 << 20;
 
@@ -30,7 +31,9 @@ pub enum Input {
     Suspect(Incarnation, Fault),
     Read(Result<Stored, String>),
     Swapped(Result<(), String>),
-    LookedUp(Arc<View>),
+    LookedUp(Option<Arc<View>>),
+    Query(Peer, CallId, Query),
+    Reply(CallId, Result<Reply<Shard>, CallError>),
     /// The gradient of this id is ready.
     Computed(u64),
     Order(Order),

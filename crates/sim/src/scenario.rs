@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use ringsum_plan::Schedule;
-use ringsum_protocol::{Quorum, StragglerWait, Timing};
+use ringsum_protocol::{Quorum, Retention, StragglerWait, Timing};
 
 use crate::harm::Harm;
 use crate::rng::Rng;
@@ -14,6 +14,12 @@ pub struct Scenario {
     pub racks: usize,
     pub schedule: Schedule,
     pub blocks: usize,
+    /// Consecutive hosts have one address, and so catch up together.
+    pub hosts_per_machine: usize,
+    pub shares_model: bool,
+    /// What history takes a round to be. It sets the number of shards.
+    pub result_bytes: usize,
+    pub retention: Retention,
     pub timing: Timing,
     /// The longest that a healthy message, a gradient or a failing call to the store takes.
     pub latency: Duration,
@@ -51,6 +57,10 @@ impl Scenario {
             racks: rng.within(1..=4),
             schedule: rng.one_of([Schedule::Flat, Schedule::Nested, Schedule::Direct]),
             blocks: rng.one_of([1, 2, 5, 16]),
+            hosts_per_machine: rng.one_of([1, 1, 2, 4]),
+            shares_model: rng.percent(70),
+            result_bytes: rng.one_of([1_000, 100_000, 600_000, 800_000]),
+            retention: Retention { budget_bytes: rng.one_of([1, 16, 256]) << 20, rounds: None },
             timing: Timing {
                 heartbeat_timeout: milliseconds(rng, 300..=1_500),
                 step_timeout: milliseconds(rng, 2_000..=4_000),

@@ -19,6 +19,8 @@ pub struct Stats {
     /// Rounds that a member abstained from, and those of them that it had first sent a part for.
     pub abstentions: u64,
     pub abstentions_part_way: u64,
+    /// Requests for history that waited for another worker of the machine to fetch it.
+    pub waits_for_siblings: u64,
     pub hand_overs: u64,
     pub write_offs: u64,
     /// Writes to a store that had lost the view, or could not vouch for it.
@@ -44,6 +46,7 @@ impl Stats {
         self.rounds += other.rounds;
         self.views += other.views;
         self.commits_after_stopping += other.commits_after_stopping;
+        self.waits_for_siblings += other.waits_for_siblings;
         self.replays += other.replays;
         self.abstentions += other.abstentions;
         self.abstentions_part_way += other.abstentions_part_way;

@@ -1,8 +1,9 @@
 //! Gradients as indivisible tokens, so that conservation is checked exactly and not within a bound.
 
 use std::fmt;
+use std::rc::Rc;
 
-use ringsum_protocol::{Attempt, Position};
+use ringsum_protocol::{Attempt, Position, ResultDigest};
 
 /// A worker's number, which outlives its processes and its hosts.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -67,4 +68,27 @@ pub struct Outcome {
     /// Sorted. `None` for a refusal.
     pub sum: Option<Vec<Token>>,
     pub after: Position,
+}
+
+/// A shard of history. Each stands for the whole outcome.
+#[derive(Clone, Debug)]
+pub struct Shard {
+    pub outcome: Rc<Outcome>,
+    pub bytes: usize,
+}
+
+impl ringsum_protocol::Shard for Shard {
+    fn round(&self) -> u64 {
+        self.outcome.attempt.round
+    }
+
+    fn result(&self) -> ResultDigest {
+        let Outcome { attempt, sum, after, .. } = &*self.outcome;
+        let (digest, restarts) = (after.digest, attempt.restarts);
+        ResultDigest { digest, refused: sum.is_none(), resumed: false, restarts }
+    }
+
+    fn bytes(&self) -> usize {
+        self.bytes
+    }
 }

@@ -189,6 +189,10 @@ impl Worker {
         self.outputs.pop_front()
     }
 
+    pub fn me(&self) -> &Peer {
+        &self.me
+    }
+
     pub fn view(&self) -> &Arc<View> {
         &self.view
     }

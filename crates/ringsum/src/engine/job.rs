@@ -49,6 +49,11 @@ pub(super) enum Made {
     Sums { digest: u64, refusal: Option<Refusal> },
 }
 
+/// What one chunk's result adds to the digest that members vote on.
+pub fn chunk_digest(result: &Frame) -> u64 {
+    xxh3_64_with_seed(result.wire(), result.label.chunk as u64)
+}
+
 impl Job {
     pub fn activity(&self) -> Activity {
         match self.work {
@@ -151,7 +156,7 @@ impl Job {
             (false, true) => unsafe { workspace.outputs.decode(codec, step, blocks, bytes, room) },
             (false, false) => codec.decode_into(step, blocks, bytes, |_, _| Sink::discard()),
         }
-        let digest = xxh3_64_with_seed(result.wire(), self.chunk as u64);
+        let digest = chunk_digest(result);
         Made::Sums { digest, refusal: Refusal::in_frame(result) }
     }
 

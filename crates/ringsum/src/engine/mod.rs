@@ -15,7 +15,7 @@ mod submission;
 mod window;
 mod workspace;
 
-pub use job::Done;
+pub use job::{Done, chunk_digest};
 pub use outbox::{Outbox, Piece};
 pub use outputs::{Destination, Outputs, Writable};
 pub use result::StepResult;

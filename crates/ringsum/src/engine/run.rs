@@ -24,6 +24,8 @@ pub struct Unexpected;
 pub struct Finished {
     pub routing: Arc<Routing>,
     pub results: Vec<Frame>,
+    pub chunk_digests: Vec<u64>,
+    /// Their sum.
     pub digest: u64,
     pub refusal: Option<Refusal>,
     /// Our own gradient holds a NaN or an infinity.
@@ -61,7 +63,7 @@ pub struct Run {
     unencoded: usize,
     undecoded: usize,
     checksum: u64,
-    digest: u64,
+    chunk_digests: Vec<u64>,
     refusal: Option<Refusal>,
     non_finite: bool,
 }
@@ -99,7 +101,7 @@ impl Run {
             unencoded: routing.chunks.len(),
             undecoded: routing.chunks.len(),
             checksum: 0,
-            digest: 0,
+            chunk_digests: vec![0; routing.chunks.len()],
             refusal: None,
             non_finite: false,
             routing,
@@ -256,7 +258,7 @@ impl Run {
                 (self.unencoded == 0).then_some(self.checksum)
             }
             Made::Sums { digest, refusal } => {
-                self.digest = self.digest.wrapping_add(digest);
+                self.chunk_digests[chunk] = digest;
                 self.refusal = self.refusal.take().into_iter().chain(refusal).min();
                 self.undecoded -= 1;
                 self.awaited_divisor.take_if(|divisor| *divisor == chunk);
@@ -271,12 +273,8 @@ impl Run {
 
     pub fn into_finished(self) -> Finished {
         let results = self.chunks.into_iter().filter_map(|chunk| chunk.result).collect();
-        Finished {
-            routing: self.routing,
-            results,
-            digest: self.digest,
-            refusal: self.refusal,
-            non_finite: self.non_finite,
-        }
+        let Self { routing, chunk_digests, refusal, non_finite, .. } = self;
+        let digest = chunk_digests.iter().copied().fold(0, u64::wrapping_add);
+        Finished { routing, results, chunk_digests, digest, refusal, non_finite }
     }
 }

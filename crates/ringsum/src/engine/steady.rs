@@ -48,7 +48,7 @@ fn member(view: &Arc<View>, rank: usize, dir: &std::path::Path) -> (Arc<Routing>
         write_off_after: never,
         shares_model: false,
         same_start: false,
-        history: 0,
+        history: None,
         state_dir: Some(dir.into()),
         threads: None,
         log: Log::channel().0,

@@ -3,11 +3,12 @@
 //!
 //! Only the caller can save its model, so a snapshot with one waits for the caller's next call.
 
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use ringsum_protocol::{Position, RingId};
 
-use super::{Node, State};
+use super::{Node, Snapshot, State};
 use crate::net::BULK_BYTES;
 use crate::rpc::{SnapshotHeader, Supply};
 
@@ -32,6 +33,8 @@ pub struct Donation {
     bootstrap: Option<Offer>,
     /// How many snapshots have been fetched to the end.
     pub given: usize,
+    /// Another's snapshot, ready to be loaded.
+    pub received: Option<Arc<Snapshot>>,
 }
 
 struct Offer {
@@ -93,14 +96,14 @@ impl Donation {
 }
 
 impl State {
-    pub(super) fn supply_of_model(&self) -> Supply {
+    pub(super) fn supply_of_model(&self, now: Duration) -> Supply {
         let Self { catch_up, donation, .. } = self;
-        let is_recent = |at: Instant| at.elapsed() < CALLER_SEEN_EVERY;
-        if catch_up.needs_snapshot && catch_up.snapshot.is_none() {
+        let is_recent = |at: Duration| now < at + CALLER_SEEN_EVERY;
+        if catch_up.needs_snapshot() && donation.received.is_none() {
             Supply::Lacking
         } else if !self.is_caught_up() {
             Supply::Unready
-        } else if donation.is_saving || catch_up.caller_seen.is_some_and(is_recent) {
+        } else if donation.is_saving || catch_up.caller_seen().is_some_and(is_recent) {
             Supply::AtOnce
         } else {
             Supply::AtNextCall

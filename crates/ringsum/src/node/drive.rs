@@ -9,13 +9,11 @@ use ringsum_protocol::{
     Vote,
 };
 
-use super::catch_up::seek;
 use super::{Alarm, Node, Outcome, Ready, Settling, State};
-use crate::encoding::digest;
 use crate::engine::{Done, Finished, Routing, Run};
 use crate::error::Error;
 use crate::failpoint;
-use crate::history::Round;
+use crate::history::{Round, Shard, result_digest};
 use crate::net::{Frame, Link, Listen, Pool};
 use crate::report;
 use crate::timeline::Activity;
@@ -27,11 +25,15 @@ impl Node {
         }
         let now = self.now();
         state.worker.tick(now);
-        while let Some(output) = state.worker.poll() {
-            self.carry_out(state, output);
-            if state.failure.is_some() {
-                return;
-            }
+        self.carry_out_all(state);
+        let had_applicants = state.catch_up.has_applicants();
+        self.advance_catch_up(state, now);
+        if had_applicants {
+            state.worker.tick(now);
+            self.carry_out_all(state);
+        }
+        if state.failure.is_some() {
+            return;
         }
 
         let attempt = state.worker.attempt();
@@ -46,6 +48,14 @@ impl Node {
         }
         self.start_run(state, now);
         self.send_chunks(state);
+    }
+
+    fn carry_out_all(&self, state: &mut State) {
+        while state.failure.is_none()
+            && let Some(output) = state.worker.poll()
+        {
+            self.carry_out(state, output);
+        }
     }
 
     fn carry_out(&self, state: &mut State, output: Output) {
@@ -78,7 +88,7 @@ impl Node {
                 let swapped = swapped.map(drop).map_err(|error| error.to_string());
                 node.update(|state, now| state.worker.store_swapped(swapped, now));
             }),
-            Output::Seek(view) => self.spawn(|node| async move { seek(&node, &view).await }),
+            Output::Seek(view) => state.catch_up.seek(&state.worker, &view),
             Output::StoreForgot if state.watch.should_advertise() => {
                 self.spawn(|node| async move {
                     if let Ok((version, _)) = node.registry.host().await {
@@ -105,7 +115,7 @@ impl Node {
     fn enter_ring(&self, state: &mut State, view: Arc<View>) {
         let me = self.me();
         let listed = view.find(&me.name).map(|(worker, _)| worker);
-        let was_listed = state.catch_up.enter_ring(&view, me);
+        let was_listed = state.catch_up.enter_view(&state.worker, &view);
         if was_listed && let Some(other) = listed.filter(|&other| other != me) {
             let error = format!(
                 "another worker named {}, at {}, has taken this one's place",
@@ -117,7 +127,6 @@ impl Node {
             return self.fail(state, Error::Failed(error.to_owned()));
         }
 
-        state.skip_earlier_life(self, &view);
         state.settling = Settling::Due;
         (state.run, state.ready) = (None, None);
         state.early.retain(|(_, frame)| frame.label.ring.number >= view.ring.number);
@@ -195,7 +204,7 @@ impl Node {
             _ => {
                 // Our children cannot be more than an attempt or two ahead, at four times the
                 // width.
-                let limit = 16 * state.history.shards.result_bytes + (16 << 20);
+                let limit = 16 * state.catch_up.history.sharding().round_bytes() + (16 << 20);
                 let fits = state.early_bytes < limit;
                 if fits {
                     state.early_bytes += frame.footprint();
@@ -259,7 +268,7 @@ impl Node {
 
         let refusal = finished.refusal.clone();
         let result = ResultDigest {
-            digest: digest(&(finished.digest, state_digest)),
+            digest: result_digest(finished.digest, state_digest),
             refused: refusal.is_some(),
             resumed,
             restarts: finished.results.first().map_or(0, |frame| frame.label.restarts),
@@ -267,7 +276,7 @@ impl Node {
         let waited = state.submission.as_ref().and_then(|submission| submission.finished);
         let wait_s = waited.map_or(0.0, |since| since.elapsed().as_secs_f32());
         let summary = Summary {
-            keep_history: state.donation.is_wanted(),
+            keep_history: state.donation.is_wanted() || state.catch_up.has_joiner(self.now()),
             shortest_wait_s: wait_s,
             longest_wait_s: wait_s,
             traffic: self.traffic(state),
@@ -282,7 +291,8 @@ impl Node {
         state.worker.ready(Vote { result, summary }, self.now());
     }
 
-    fn commit(&self, state: &mut State, Commit { attempt, summary, keep_history, .. }: Commit) {
+    fn commit(&self, state: &mut State, commit: Commit) {
+        let Commit { attempt, summary, .. } = commit;
         let Ready { round, finished, measures } =
             state.ready.take().expect("only the ready commit");
         assert_eq!((round.ring, round.number), (attempt.ring, attempt.round));
@@ -299,18 +309,10 @@ impl Node {
         self.timeline.mark(Activity::Commit);
         state.donation.end_bootstrap();
 
-        if keep_history {
-            let for_newcomer = summary.map_or(state.donation.is_wanted(), |all| all.keep_history);
-            state.history.keep(
-                round.clone(),
-                &finished.results,
-                &finished.routing,
-                for_newcomer,
-                summary.is_none(),
-            );
-        } else {
-            state.history.clear();
-        }
+        let (history, routing) = (&mut state.catch_up.history, &finished.routing);
+        let sharding = history.sharding();
+        let cut = |number| Shard::cut(&round, &finished, sharding, number);
+        history.commit(&commit, (&routing.view, routing.rank), cut, self.now());
         let outcome = state.outcome.insert(Outcome { round, measures, summary, result });
         state.recent_steps.note(attempt.step, outcome, self.now());
         if let Some(summary) = summary.filter(|summary| !summary.traffic.disturbed) {

@@ -24,13 +24,16 @@ use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex, MutexGuard, RwLock};
 use ringsum_codec::{Layout, Measure};
-use ringsum_protocol::{Incarnation, Peer, Position, Summary, View, Worker, WriteOff};
+use ringsum_protocol::{
+    CatchUp, History, Incarnation, Peer, Position, Retention, Sharding, Summary, View, Worker,
+    WriteOff,
+};
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, Semaphore};
 use tokio_util::sync::CancellationToken;
 
 pub use self::catch_up::Snapshot;
-use self::catch_up::{CatchUp, keep_up};
+use self::catch_up::{Bootstrap, fetch_snapshots};
 use self::donation::Donation;
 use self::inbox::Inbox;
 use self::metrics::RecentSteps;
@@ -40,7 +43,7 @@ use self::watch::Watch;
 use crate::config::Config;
 use crate::engine::{Finished, Outputs, Routing, Run, StepResult, Submission, Workspace};
 use crate::error::Error;
-use crate::history::{History, Round};
+use crate::history::{Round, Shard};
 use crate::job_config::JobConfig;
 use crate::log::Level;
 use crate::net::{Acceptor, Frame, Inbound, Links, Pool};
@@ -67,7 +70,7 @@ pub struct Node {
     pub state: Mutex<State>,
     /// Wakes the caller's thread.
     pub news: Condvar,
-    /// Wakes the task that catches up.
+    /// Wakes the task that keeps time for catch-up.
     pub lagging: Notify,
     /// Wakes the threads that compute.
     work: Condvar,
@@ -113,9 +116,8 @@ pub struct State {
     /// The position that the caller has seen.
     pub seen: Position,
 
-    pub catch_up: CatchUp,
+    pub catch_up: CatchUp<Shard>,
     pub donation: Donation,
-    pub history: History,
     /// We are leaving, or are being handed a residual, and so take no other.
     pub refuses_handoffs: bool,
     pub write_offs: VecDeque<WriteOff>,
@@ -127,8 +129,7 @@ pub struct State {
 impl State {
     /// Whether we are a member, and have all that the ring has committed.
     pub fn is_caught_up(&self) -> bool {
-        let caught_up = self.worker.position().round >= self.worker.view().start.round;
-        self.worker.rank().is_some() && caught_up && !self.catch_up.needs_snapshot
+        self.catch_up.is_caught_up(&self.worker)
     }
 
     /// Takes the members' word that the ring has come this far without us.
@@ -173,11 +174,18 @@ impl Node {
         let layout = workspace.codec.layout().clone();
         let mut worker =
             Worker::new(rpc.identity.me.clone(), config.timing, view.clone(), Duration::ZERO);
-        let catch_up = CatchUp::new(&config, &view, worker.rank());
         if worker.rank().is_some() {
             worker.caught_up(view.start);
         }
         let result_bytes = layout.message_len(0..layout.block_count(), config.codec.bits);
+        let retention = Retention::new(size_of::<f32>() * layout.buffer_len(), config.history);
+        let history = History::new(Sharding::new(result_bytes), retention);
+        let mut catch_up = CatchUp::new(&worker, config.shares_model, history);
+        let first_rank = worker.rank().filter(|_| config.same_start);
+        let bootstrap = first_rank.and_then(|rank| Bootstrap::new(&view, rank));
+        if bootstrap.is_some() {
+            catch_up.want_snapshot(0);
+        }
 
         let node = Arc::new_cyclic(|this: &Weak<Self>| {
             let state = State {
@@ -197,7 +205,6 @@ impl Node {
                 seen: worker.position(),
                 catch_up,
                 donation: Donation::default(),
-                history: History::new(result_bytes, config.history),
                 refuses_handoffs: false,
                 write_offs: VecDeque::new(),
                 recent_steps: RecentSteps::default(),
@@ -242,7 +249,8 @@ impl Node {
         node.spawn(|node| async move { node.serve(acceptor).await });
         node.spawn(|node| async move { node.keep_time().await });
         node.spawn(|node| async move { node.collect_tensors().await });
-        node.spawn(|node| async move { keep_up(&node).await });
+        node.spawn(|node| async move { node.time_catch_up().await });
+        node.spawn(|node| async move { fetch_snapshots(&node, bootstrap).await });
         node
     }
 
@@ -291,7 +299,7 @@ impl Node {
         (state.submission, state.run, state.ready) = (None, None, None);
         self.inbox.collect(state);
         state.early.clear();
-        state.history.clear();
+        state.catch_up.history.clear();
         self.stop.cancel();
         state.computing += self.work.notify_all();
         self.news.notify_all();

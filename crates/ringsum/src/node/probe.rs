@@ -107,7 +107,8 @@ impl Node {
     /// `None` if this thread was kept from running for so long that the fault may be its own.
     async fn throughput(&self) -> Option<f64> {
         let sent = || self.bytes_sent.load(Relaxed) + self.background_bytes_sent.load(Relaxed);
-        let counts = || [sent(), self.bytes_received.load(Relaxed)];
+        let received = || self.bytes_received.load(Relaxed) + self.rpc.bytes_received.load(Relaxed);
+        let counts = || [sent(), received()];
         let (before, began, mut ticks) = (counts(), Instant::now(), 0);
         while began.elapsed() < WINDOW {
             sleep(TICK).await;

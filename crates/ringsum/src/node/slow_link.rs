@@ -103,8 +103,7 @@ impl Node {
         self.bear_slowness().await;
     }
 
-    /// Keeps our membership, if we have one, in line with our finding. With none, `keep_up`
-    /// retests.
+    /// Keeps our membership, if we have one, in line with our finding, and retests the link.
     async fn bear_slowness(&self) {
         loop {
             let (is_over, retest) = self.update(|state, now| {
@@ -117,7 +116,9 @@ impl Node {
                     }
                     _ => {}
                 }
-                (!slow, marked == Some(true) && !state.slow_link.implicated)
+                // A probe would slow a ring that is waiting for us.
+                let is_awaited = state.catch_up.trouble().is_some();
+                (!slow, marked.map_or(!is_awaited, |slow| slow && !state.slow_link.implicated))
             });
             if is_over {
                 return;
@@ -130,7 +131,7 @@ impl Node {
     }
 
     /// Probes a link that was found slow, if it is time to, and drops that finding if it may.
-    pub async fn retest_link(&self) {
+    async fn retest_link(&self) {
         let finding = self.state.lock().slow_link.finding;
         let Some(mut finding) = finding.filter(|f| f.tested.elapsed() >= RETEST_EVERY) else {
             return;

@@ -82,7 +82,7 @@ impl Ring {
             (state.worker.view().clone(), state.worker.rank())
         };
         self.wait(caller, Model::AtRest, |state| {
-            if !state.catch_up.needs_snapshot && state.settling == Settling::Done {
+            if !state.catch_up.needs_snapshot() && state.settling == Settling::Done {
                 return Some(Ok(()));
             }
             (Instant::now() >= deadline)

@@ -80,7 +80,7 @@ impl Ring {
     /// Committed steps that the caller has yet to be given, as far as we know.
     pub fn behind(&self) -> u64 {
         let state = self.node.state.lock();
-        state.catch_up.target.max(state.worker.position()).step.saturating_sub(state.seen.step)
+        state.catch_up.target().max(state.worker.position()).step.saturating_sub(state.seen.step)
     }
 
     pub fn members(&self) -> Vec<String> {
@@ -160,7 +160,7 @@ impl Ring {
         loop {
             let at_rest = model == Model::AtRest && state.failure.is_none();
             if at_rest {
-                state.catch_up.caller_seen = Some(Instant::now());
+                state.catch_up.caller_is_here(self.node.now());
                 self.load_model(&mut state, caller)?;
                 self.donate_model(&mut state, caller)?;
             }

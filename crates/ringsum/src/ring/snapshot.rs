@@ -37,7 +37,7 @@ impl Ring {
         state: &mut MutexGuard<'_, State>,
         caller: &mut dyn Caller,
     ) -> Result<(), Error> {
-        let Some(snapshot) = state.catch_up.snapshot.clone() else { return Ok(()) };
+        let Some(snapshot) = state.donation.received.clone() else { return Ok(()) };
         state.submission = None;
         MutexGuard::unlocked(state, || {
             if self.node.config.shares_model {
@@ -53,7 +53,8 @@ impl Ring {
             .catch_up_to(snapshot.position)
             .inspect_err(|error| self.node.fail(state, error.clone()))?;
         (state.seen, state.outcome) = (snapshot.position, None);
-        state.catch_up.note_loaded(snapshot.position);
+        state.donation.received = None;
+        state.catch_up.snapshot_loaded(snapshot.position);
         // A first member passes on what it was given, and so need not save it again.
         if state.worker.rank().is_some()
             && let Some(Snapshot { position, model, codec }) = Arc::into_inner(snapshot)
@@ -76,6 +77,6 @@ impl State {
     }
 
     pub(super) fn needs_model(&self) -> bool {
-        self.catch_up.snapshot.is_some() || self.may_donate()
+        self.donation.received.is_some() || self.may_donate()
     }
 }

@@ -7,12 +7,13 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use parking_lot::MutexGuard;
+use ringsum_protocol::Unreplayable;
 
 use super::wait_limit::WaitLimit;
 use super::{Caller, Model, Ring};
 use crate::engine::{Gradient, Grounds, Refusal, Submission};
 use crate::error::Error;
-use crate::net::{Label, Pass};
+use crate::history::verified_result;
 use crate::node::{Outcome, State};
 use crate::report::Report;
 use crate::timeline::Activity;
@@ -155,51 +156,36 @@ impl Ring {
 
     /// Makes the next round that we missed the outcome, if it has been fetched.
     fn replay(&self, state: &mut MutexGuard<'_, State>) {
-        let Some(piece) = state.catch_up.missed.front().cloned() else { return };
-        let (round, position) = (&piece.round, state.worker.position());
+        let Some(shards) = state.catch_up.next_missed().map(<[_]>::to_vec) else { return };
+        let (round, position) = (&shards[0].round, state.worker.position());
         assert_eq!(round.number, position.round, "rounds are fetched in order");
         let measures = MutexGuard::unlocked(state, || {
-            let label = Label {
-                restarts: round.result.restarts,
-                ring: round.ring,
-                round: round.number,
-                chunk: 0,
-                pass: Pass::Gather,
-                refused: false,
-            };
-            let frames = Vec::from_iter(piece.bytes.chunks(64 << 10).map(|bytes| {
-                let mut frame = self.node.pool.frame(label, bytes.len());
-                frame.payload_mut().copy_from_slice(bytes);
-                frame
-            }));
+            let frames = verified_result(&shards).ok_or(Unreplayable::Corrupt)?;
             let mut workspace = self.node.workspace.write();
-            (workspace.state_digest() == round.state_digest).then(|| match round.refusal {
-                Some(_) => (Vec::new(), None),
-                None => {
-                    let keep = |_| workspace.step_result(position.step, frames.clone());
-                    let result = self.node.config.divisor.map(keep);
-                    (workspace.replay(position.step, &frames, self.node.threads()), result)
-                }
-            })
+            if workspace.state_digest() != round.state_digest {
+                return Err(Unreplayable::OtherCodecState);
+            }
+            if round.refusal.is_some() {
+                return Ok((Vec::new(), None));
+            }
+            let keep = |_| workspace.step_result(position.step, frames.clone());
+            let result = self.node.config.divisor.map(keep);
+            Ok((workspace.replay(position.step, &frames, self.node.threads()), result))
         });
-        let replayed = match measures {
-            Some((measures, result)) => {
-                state.catch_up_to(position.after(round.ring, round.result)).map(|()| {
-                    state.catch_up.missed.pop_front();
-                    state.outcome =
-                        Some(Outcome { round: round.clone(), measures, summary: None, result });
-                })
+        let state = &mut **state;
+        match measures {
+            Ok((measures, result)) => {
+                match state.catch_up_to(position.after(round.ring, round.result)) {
+                    Ok(()) => {
+                        state.catch_up.replayed(&state.worker);
+                        state.outcome =
+                            Some(Outcome { round: round.clone(), measures, summary: None, result });
+                    }
+                    Err(error) => self.node.fail(state, error),
+                }
             }
-            None => {
-                let why = "the codec's state is not that which the members had for";
-                state.fall_back_on_snapshot(&self.node, why)
-            }
-        };
-        if let Err(error) = replayed {
-            self.node.fail(state, error);
+            Err(why) => state.catch_up.cannot_replay(&state.worker, why),
         }
-        if state.catch_up.missed.len() < 2 {
-            self.node.lagging.notify_one();
-        }
+        self.node.lagging.notify_one();
     }
 }

@@ -65,7 +65,7 @@ impl<'a> WaitLimit<'a> {
 impl State {
     /// Why we are getting no further, if we know.
     pub(super) fn trouble(&self) -> Option<String> {
-        let outsider = self.catch_up.trouble.clone().filter(|_| !self.is_caught_up());
+        let outsider = self.catch_up.trouble().filter(|_| !self.is_caught_up());
         self.worker.blocked().map(Blocked::to_string).or(outsider)
     }
 

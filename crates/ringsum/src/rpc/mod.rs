@@ -4,16 +4,15 @@
 mod client;
 mod hedge;
 
-use std::ops::Range;
 use std::sync::Arc;
 
-use ringsum_protocol::{Candidate, Peer, Position, ResidualVersion, RingId, View, rendezvous};
+use ringsum_protocol::{Position, Query, Reply, ResidualVersion, RingId, View, rendezvous};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
 pub use self::client::{RpcClient, answer, next_request};
 pub use self::hedge::{first_response, shuffled};
-use crate::history::Piece;
+use crate::history::WireShard;
 use crate::status::{Metrics, RendezvousStatus};
 
 #[derive(Serialize, Deserialize)]
@@ -25,13 +24,7 @@ pub enum Request {
     Status,
     /// To measure its own link, so that the caller can compare.
     Probe,
-    /// To dial this worker, and say whether that worked.
-    Reach(Peer),
-    /// One shard of each of these rounds' results.
-    History {
-        rounds: Range<u64>,
-        shard: usize,
-    },
+    CatchUp(Query),
     /// The codec's state and, if `model`, the caller's too, as of `round` or later.
     Snapshot {
         model: bool,
@@ -40,10 +33,6 @@ pub enum Request {
     SnapshotPart {
         id: u64,
         offset: usize,
-    },
-    Admit {
-        candidate: Candidate,
-        ring: RingId,
     },
     /// The next part of the residual of a worker that is leaving.
     Handoff {
@@ -60,8 +49,6 @@ pub enum Response {
     Later,
     /// Not until this worker's caller makes its next call.
     CallerAway,
-    /// It has the history that was asked for, but is sending some to another worker.
-    Busy,
     Rendezvous(rendezvous::Reply),
     View(Arc<View>),
     Standing(Standing),
@@ -69,11 +56,7 @@ pub enum Response {
     Roster(RendezvousStatus),
     /// In bits a second.
     Rate(f64),
-    Reached(bool),
-    History {
-        pieces: Vec<Piece>,
-        next_round: u64,
-    },
+    CatchUp(Reply<WireShard>),
     Snapshot(SnapshotHeader),
     Bytes(ByteBuf),
 }
@@ -81,11 +64,8 @@ pub enum Response {
 /// Where a member stands.
 #[derive(Serialize, Deserialize)]
 pub struct Standing {
-    pub ring: RingId,
-    pub position: Position,
     pub stalled: bool,
     pub model: Supply,
-    pub blocked: Option<String>,
 }
 
 /// How near a worker is to being able to give a copy of the model.

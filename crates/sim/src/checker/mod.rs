@@ -47,6 +47,11 @@ impl Checker {
         self.newest.as_ref().expect("the job has been bootstrapped")
     }
 
+    /// The view of a ring that some worker has entered.
+    pub fn view(&self, ring: RingId) -> Option<&View> {
+        self.views.get(&ring).map(Arc::as_ref)
+    }
+
     /// The last sum that any caller saw, and the view of its ring.
     pub fn last_sum(&self) -> Option<(Attempt, &View)> {
         self.ledgers.last().map(|(attempt, _)| (*attempt, &*self.views[&attempt.ring]))

@@ -117,6 +117,11 @@ impl Env {
         self.gradients
     }
 
+    /// Whether a small mishap of this likelihood happens. None does unless the network is in a storm.
+    pub fn has_mishap(&mut self, percent: usize) -> bool {
+        self.now() < self.network.storm.until && self.rng.percent(percent)
+    }
+
     pub fn is_alive(&self, worker: Incarnation) -> bool {
         self.hosts[host_of(worker)].running == Some(worker)
     }

@@ -57,7 +57,7 @@ impl Env {
                 }
                 Some(Input::Swapped(Ok(())))
             }
-            Operation::LookUp => self.store.look_up().map(Input::LookedUp),
+            Operation::LookUp => Some(Input::LookedUp(self.store.look_up())),
             Operation::Signpost(view) => {
                 self.store.signpost = Some(view);
                 None
@@ -84,6 +84,7 @@ fn failure(operation: &Operation) -> Option<Input> {
     match operation {
         Operation::Read => Some(Input::Read(Err("timed out".into()))),
         Operation::Swap { .. } => Some(Input::Swapped(Err("timed out".into()))),
-        Operation::LookUp | Operation::Signpost(_) => None,
+        Operation::LookUp => Some(Input::LookedUp(None)),
+        Operation::Signpost(_) => None,
     }
 }

@@ -46,6 +46,10 @@ impl Process {
         let (Some(attempt), Some(rank)) = (self.worker.attempt(), self.worker.rank()) else {
             return;
         };
+        // Its caller is still in `join`.
+        if self.catch_up.needs_snapshot() {
+            return;
+        }
         let current = self.exchange.take().filter(|exchange| exchange.attempt == attempt);
         let mut exchange = current.unwrap_or_else(|| Exchange::new(attempt));
         let routes = env.routes(self.worker.view());
@@ -143,7 +147,8 @@ impl Process {
 
         self.note(env, format_args!("is ready with round {}", attempt.round));
         let non_finite = exchange.gradient.is_some_and(|gradient| gradient.bad).into();
-        let summary = Summary { non_finite, ..Summary::default() };
+        let keep_history = self.catch_up.has_joiner(env.now());
+        let summary = Summary { non_finite, keep_history, ..Summary::default() };
         self.worker.ready(Vote { result, summary }, env.now());
         env.reached(Moment::Ready);
     }

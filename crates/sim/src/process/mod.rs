@@ -1,16 +1,20 @@
 //! One life of a worker: the production [`Worker`], inside a model of the runtime that drives it.
 
+mod catch_up;
 mod exchange;
-mod rejoining;
+mod handoff;
+mod snapshot;
 mod trainer;
 
+use std::collections::BTreeSet;
 use std::fmt;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
 use ringsum_protocol::{
-    Attempt, Commit, Fault, Incarnation, Output, Peer, Proposal, Reason, RingId, View, Worker,
+    Attempt, CallId, CatchUp, Commit, Fault, History, Incarnation, Output, Peer, Reason, RingId,
+    Sharding, View, Worker,
 };
 
 use crate::agenda::{Event, Input};
@@ -18,7 +22,7 @@ use crate::env::{Env, Moment, host_of};
 use crate::packet::Packet;
 use crate::residual::ResidualFile;
 use crate::store::Operation;
-use crate::tokens::{Name, Outcome};
+use crate::tokens::{Name, Outcome, Shard};
 use crate::trace::{Trace, note};
 use exchange::{Exchange, Inbox};
 use trainer::Trainer;
@@ -37,7 +41,8 @@ pub struct Process {
     exchange: Option<Exchange>,
     /// An attempt that we contributed to, and whose fate our caller has not been told.
     unsettled: Option<Attempt>,
-    history: Vec<Rc<Outcome>>,
+    pub catch_up: CatchUp<Shard>,
+    open_calls: BTreeSet<CallId>,
     /// Some view has listed this incarnation.
     listed: bool,
     /// The last ring in which we were asked for admission, which that ring will stop to give.
@@ -51,17 +56,21 @@ impl Process {
     pub fn start(me: Peer, view: Arc<View>, env: &mut Env) -> Self {
         let host = &mut env.hosts[host_of(me.incarnation)];
         host.running = Some(me.incarnation);
+        let (scenario, file) = (&env.scenario, host.file.clone());
+        let worker = Worker::new(me.clone(), scenario.timing, view, env.agenda.now());
+        let history = History::new(Sharding::new(scenario.result_bytes), scenario.retention);
         let mut process = Self {
             name: host.name,
-            file: host.file.clone(),
-            worker: Worker::new(me.clone(), env.scenario.timing, view, env.now()),
+            file,
+            catch_up: CatchUp::new(&worker, scenario.shares_model, history),
+            worker,
             me,
             fuse: u64::MAX,
             trainer: Trainer::default(),
             inbox: Inbox::new(),
             exchange: None,
             unsettled: None,
-            history: Vec::new(),
+            open_calls: BTreeSet::new(),
             listed: false,
             asked_in: None,
             wants_to_leave: false,
@@ -112,11 +121,9 @@ impl Process {
             Input::Suspect(peer, fault) => self.suspect(peer, fault, env),
             Input::Read(result) => self.worker.store_read(result, now),
             Input::Swapped(result) => self.worker.store_swapped(result, now),
-            // A newcomer that has followed a signpost to a job that has ended looks afresh.
-            Input::LookedUp(view) if view.run != self.worker.view().run && !self.listed => {
-                self.exit();
-            }
-            Input::LookedUp(view) => self.ask_member_of(&view, env),
+            Input::Query(from, id, query) => self.answer(&from, id, query, env),
+            Input::Reply(id, reply) => self.hear_reply(id, reply, env),
+            Input::LookedUp(view) => self.catch_up.looked_up(&self.worker, view.as_deref()),
             Input::Computed(id) => self.computed(id, env),
             Input::Order(order) => self.obey(order, env),
             Input::Tick(due) if due == self.next_tick => {
@@ -127,6 +134,7 @@ impl Process {
             Input::Chores => self.do_chores(env),
         }
         self.tick(env);
+        self.advance_catch_up(env);
         self.exchange_pieces(env);
         self.tick(env);
         self.serve_skipped(env);
@@ -137,7 +145,8 @@ impl Process {
         self.settle_doubt(env);
         self.tick(env);
 
-        let next = self.worker.next_look().min(self.worker.deadline().unwrap_or(Duration::MAX));
+        let deadlines = [self.worker.deadline(), self.catch_up.deadline()].into_iter().flatten();
+        let next = deadlines.fold(self.worker.next_look(), Duration::min);
         let due = next.clamp(now, now + self.worker.tick_interval());
         if due < self.next_tick {
             self.next_tick = due;
@@ -156,14 +165,8 @@ impl Process {
         match packet {
             Packet::Protocol(message) => self.worker.receive(from, message, env.now()),
             Packet::Piece(attempt, label, piece) => _ = self.inbox.insert((attempt, label), piece),
-            Packet::WantNews(round) => self.tell_news(from, round, env),
-            Packet::News(news) => self.hear_news(news, env),
-            Packet::Admit(candidate, ring) => {
-                if self.worker.rank().is_some() && ring == self.worker.view().ring {
-                    self.asked_in = Some(ring);
-                }
-                self.worker.propose(Proposal::Admit { candidate, ring }, env.now());
-            }
+            Packet::WantSnapshot => self.give_snapshot(from, env),
+            Packet::Snapshot(ring, position) => self.take_snapshot(ring, position, env),
             Packet::Handoff(handoff) => self.take_handoff(from, handoff, env),
         }
     }
@@ -174,6 +177,7 @@ impl Process {
         let within_reach = env.network.connects(self.host(), host_of(peer), env.now());
         let fault = if within_reach { fault } else { Fault::Silent };
         if self.worker.is_stopped() || self.worker.neighbours().any(|w| w.incarnation == peer) {
+            self.catch_up.lost_touch(peer, fault);
             self.worker.suspect(peer, fault, env.now());
         }
     }
@@ -192,7 +196,7 @@ impl Process {
                 self.worker.suspect(peer, Fault::Gone, env.now());
             }
         }
-        self.ask_for_news(env);
+        self.ask_for_snapshot(env);
         self.offer_residual(env);
         let delay = env.rng.up_to(CHORES_EVERY);
         env.agenda.after(delay, Event::Process(self.id(), Input::Chores));
@@ -211,7 +215,7 @@ impl Process {
                     let parent = self.worker.view().ring;
                     self.call_store(Operation::Swap { version, view, parent }, env);
                 }
-                Output::Seek(view) => self.ask_member_of(&view, env),
+                Output::Seek(view) => self.catch_up.seek(&self.worker, &view),
                 Output::StoreForgot => {
                     self.call_store(Operation::Signpost(self.worker.view().clone()), env);
                 }
@@ -232,11 +236,12 @@ impl Process {
         }
         self.inbox.retain(|(attempt, _), _| attempt.round > commit.attempt.round);
         env.stats.commits_after_stopping += u64::from(commit.summary.is_none());
+        self.keep_history(commit, &outcome, env);
         if exchange_abstained {
             self.keep_skipped(outcome, env);
         } else {
             self.trainer.last_counted = Some(commit.attempt.step);
-            self.deliver(outcome, env);
+            self.deliver(&outcome, env);
         }
         env.reached(Moment::Commit);
     }
@@ -246,6 +251,7 @@ impl Process {
         if !self.is_dead() {
             env.checker.entered(view);
         }
+        self.catch_up.enter_view(&self.worker, view);
         self.follow_version(view, env);
         if let Some(rank) = view.rank_of(self.id()) {
             self.worker.meet(env.routes(view).peers(rank));

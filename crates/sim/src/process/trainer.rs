@@ -60,7 +60,7 @@ impl Trainer {
         }
     }
 
-    pub fn wants_admission(&self, now: Duration) -> bool {
+    pub fn is_in_a_call(&self, now: Duration) -> bool {
         !self.is_leaving() && now >= self.hung_until
     }
 
@@ -146,7 +146,6 @@ impl Process {
         self.note(env, format_args!("is skipped in round {}", outcome.attempt.round));
         env.stats.abstentions += 1;
         env.stats.abstentions_part_way += u64::from(std::mem::take(&mut self.trainer.has_sent));
-        self.history.push(outcome.clone());
         self.trainer.backlog.push_back(outcome);
         self.unsettled = None;
     }
@@ -155,9 +154,8 @@ impl Process {
         !self.trainer.is_leaving() && self.trainer.backlog.len() < BACKLOG_ROUNDS
     }
 
-    pub(super) fn deliver(&mut self, outcome: Rc<Outcome>, env: &mut Env) {
-        self.see(&outcome, env);
-        self.history.push(outcome);
+    pub(super) fn deliver(&mut self, outcome: &Rc<Outcome>, env: &mut Env) {
+        self.see(outcome, env);
         self.unsettled = None;
         self.compute(env);
     }

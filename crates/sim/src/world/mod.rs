@@ -108,10 +108,11 @@ impl World {
 
     fn new_worker(&mut self, host: usize) -> Peer {
         let name = self.env.hosts[host].name;
+        let machine = host / self.env.scenario.hosts_per_machine;
         Peer {
             name: format!("{name:?}"),
             rack: format!("r{}", name.0 % self.env.scenario.racks),
-            address: SocketAddr::from((Ipv4Addr::LOCALHOST, host as u16)),
+            address: SocketAddr::from((Ipv4Addr::from(machine as u32), host as u16)),
             incarnation: self.env.new_incarnation(host),
         }
     }

@@ -132,8 +132,9 @@ impl World {
         let mut admitted =
             self.processes.values().filter(|process| process.worker.rank().is_some());
         let can_be_told = admitted.any(|p| p.worker.view().ring.number + 1 >= view.ring.number);
-        !self.living(view).any(|member| match member.view().ring == view.ring {
-            true => member.position().round >= view.start.round,
+        let mut living = view.members.iter().filter_map(|m| self.running(m.worker.incarnation));
+        !living.any(|process| match process.worker.view().ring == view.ring {
+            true => process.catch_up.is_caught_up(&process.worker),
             false => can_be_told,
         })
     }

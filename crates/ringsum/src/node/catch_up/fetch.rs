@@ -1,124 +1,60 @@
-//! Fetches from members what a worker has missed: rounds to replay, or a snapshot.
+//! Fetches a snapshot whenever catch-up wants one.
 
-use std::collections::VecDeque;
-use std::ops::Range;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use futures_util::stream::{self, FuturesOrdered, StreamExt, TryStreamExt};
 use ringsum_protocol::{Peer, Position, View};
-use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 
-use crate::history::{Piece, Shards};
-use crate::net::DialError;
-use crate::rpc::{Request, Response, RpcClient, SnapshotHeader, Supply, shuffled};
+use super::Bootstrap;
+use crate::node::Node;
+use crate::rpc::{Request, Response, RpcClient, SnapshotHeader, Supply, first_response, shuffled};
 
-/// How many shards are fetched at once.
-const AT_ONCE: usize = 12;
-/// Later batches keep the link full while an earlier one waits for its last shard.
-const BATCHES_AT_ONCE: usize = 4;
-/// How far down the ranks a shard is looked for. Members that came later may outrank its holders.
-const HOLDERS_TRIED: usize = 24;
+const POLL_EVERY: Duration = Duration::from_millis(100);
+const MEMBERS_TRIED: usize = 8;
 /// How long a donor is given to get and save its model, before another is asked.
 const DONOR_TIMEOUT: Duration = Duration::from_secs(5);
 const ASK_DONOR_EVERY: Duration = Duration::from_millis(25);
 /// While a donor's caller is away, we look this often for a member whose caller is not.
 const LOOK_AROUND_EVERY: Duration = Duration::from_millis(100);
 
-pub enum Lacking {
-    /// Those that would hold it say that they do not, or are dead.
-    Forgotten,
-    /// One of them may, but did not answer or was not that far yet.
-    ForNow,
-    /// They hold different results for this round, which breaks the promise of agreement.
-    Disputed(u64),
-}
-
-/// Delivers the first of these rounds, and more in order for as long as there is room for them.
-pub async fn rounds(
-    rpc: &RpcClient,
-    view: &View,
-    shards: Shards,
-    rounds: Range<u64>,
-    has_room: impl Fn() -> bool,
-    deliver: impl Fn(Vec<Piece>),
-) -> Result<(), Lacking> {
-    let slots = &Semaphore::new(AT_ONCE);
-    let fetches = shards.batches(rounds).take_while(|_| has_room()).map(|rounds| async move {
-        let wanted = rounds.clone().count();
-        batch(rpc, view, shards, rounds, slots).await.map(|pieces| (pieces, wanted))
-    });
-    let mut fetched = stream::iter(fetches).buffered(BATCHES_AT_ONCE);
-    while let Some((pieces, wanted)) = fetched.try_next().await? {
-        let is_short = pieces.len() < wanted;
-        deliver(pieces);
-        if is_short {
-            break;
-        }
-    }
-    Ok(())
-}
-
-/// The first of these rounds, and perhaps more, each with its whole result.
-async fn batch(
-    rpc: &RpcClient,
-    view: &View,
-    shards: Shards,
-    rounds: Range<u64>,
-    slots: &Semaphore,
-) -> Result<Vec<Piece>, Lacking> {
-    let rounds = &rounds;
-    let mut fetched = FuturesOrdered::from_iter((0..shards.count).map(|shard| async move {
-        let _slot = slots.acquire().await;
-        self::shard(rpc, view, shards, rounds.clone(), shard).await
-    }));
-    let mut whole = fetched.try_next().await?.unwrap_or_default();
-    while let Some(pieces) = fetched.try_next().await? {
-        whole.truncate(pieces.len());
-        for (whole, piece) in whole.iter_mut().zip(pieces) {
-            if whole.round.result != piece.round.result {
-                return Err(Lacking::Disputed(piece.round.number));
+/// `bootstrap` lasts until we have the first model.
+pub async fn fetch_snapshots(node: &Node, mut bootstrap: Option<Bootstrap>) {
+    loop {
+        let (wanted, view) = {
+            let state = node.state.lock();
+            let wanted = state.catch_up.snapshot_wanted(&state.worker);
+            (wanted.filter(|_| state.donation.received.is_none()), state.worker.view().clone())
+        };
+        let Some(round) = wanted else {
+            sleep(ASK_DONOR_EVERY).await;
+            continue;
+        };
+        let members = shuffled(&view, node.me()).into_iter().take(MEMBERS_TRIED).collect();
+        let found = first_response(members, |member| async move {
+            match node.rpc.call(member, &Request::Standing).await {
+                Ok(Response::Standing(standing)) => Some((member.clone(), standing)),
+                _ => None,
             }
-            whole.bytes.extend(piece.bytes);
+        })
+        .await;
+        if let Some(bootstrap) = &mut bootstrap
+            && let Err(error) = bootstrap.check(node, &view, found.as_ref().map(|f| &f.1)).await
+        {
+            return node.fail(&mut node.state.lock(), error);
         }
-    }
-    let is_whole =
-        |piece: &Piece| piece.round.refusal.is_some() || piece.bytes.len() == shards.result_bytes;
-    if whole.iter().all(is_whole) { Ok(whole) } else { Err(Lacking::Forgotten) }
-}
-
-async fn shard(
-    rpc: &RpcClient,
-    view: &View,
-    shards: Shards,
-    rounds: Range<u64>,
-    shard: usize,
-) -> Result<Vec<Piece>, Lacking> {
-    let mut lacking = Lacking::Forgotten;
-    let holders = shards
-        .sources(view, rounds.start, shard)
-        .into_iter()
-        .map(|rank| &view.members[rank].worker);
-    let mut holders = VecDeque::from_iter(
-        holders.filter(|&holder| *holder != rpc.identity.me).take(HOLDERS_TRIED),
-    );
-    while let Some(holder) = holders.pop_front() {
-        match rpc.call(holder, &Request::History { rounds: rounds.clone(), shard }).await {
-            Ok(Response::History { pieces, .. }) if are_first_of(&pieces, &rounds) => {
-                return Ok(pieces);
-            }
-            Ok(Response::History { next_round, .. }) if next_round > rounds.start => {}
-            Ok(Response::Busy) => holders.push_back(holder),
-            Err(DialError::Gone) => {}
-            _ => lacking = Lacking::ForNow,
+        let parent = bootstrap.as_mut().and_then(|bootstrap| bootstrap.parent.take());
+        let able = found.filter(|(_, standing)| standing.model >= Supply::AtNextCall);
+        if let Some(donor) = parent.or(able.map(|(member, _)| member))
+            && let Some(snapshot) =
+                snapshot(&node.rpc, &view, &donor, node.config.shares_model, round).await
+        {
+            bootstrap = None;
+            node.state.lock().donation.received = Some(Arc::new(snapshot));
+            node.news.notify_all();
         }
+        sleep(POLL_EVERY).await;
     }
-    Err(lacking)
-}
-
-fn are_first_of(pieces: &[Piece], rounds: &Range<u64>) -> bool {
-    let numbers = pieces.iter().map(|piece| piece.round.number);
-    !pieces.is_empty() && numbers.eq(rounds.clone().take(pieces.len()))
 }
 
 /// A member's state between two rounds.

@@ -1,128 +1,157 @@
-//! How far a worker that is new, or was evicted, has come in catching up with the ring.
-//!
-//! The task only fetches. What it fetches is applied on the caller's thread, one round to a call,
-//! since the caller must see every round. So a worker is admitted only once its caller is caught up
-//! too.
+//! Drives `ringsum_protocol::CatchUp`: makes its calls, keeps its time, and answers others' calls.
 
 mod bootstrap;
 mod fetch;
-mod gap;
-mod task;
 
-use std::collections::{HashSet, VecDeque};
-use std::sync::Arc;
-use std::time::Instant;
+use std::convert::Infallible;
+use std::pin::pin;
+use std::time::Duration;
 
-use ringsum_protocol::{Absentee, Fault, Incarnation, Peer, Position, View};
+use parking_lot::RwLock;
+use ringsum_protocol::{Action, CallError, Failure, Local, Peer, Query, Reply, ResidualVersion};
+use tokio::io::AsyncWrite;
+use tokio::time::timeout;
 
-use self::bootstrap::Bootstrap;
-pub use self::fetch::Snapshot;
-pub use self::task::{keep_up, seek};
+pub use self::bootstrap::Bootstrap;
+pub use self::fetch::{Snapshot, fetch_snapshots};
 use super::{Node, State};
-use crate::config::Config;
+use crate::engine::Workspace;
 use crate::error::Error;
-use crate::history::Piece;
+use crate::history::Shard;
 use crate::log::Level;
+use crate::net::DialError;
+use crate::rpc::{Request, Response, answer};
 
-const PREFETCH_BYTES: usize = 32 << 20;
+/// How long a caller waits its turn for history, before it is sent to another holder.
+const QUEUE_FOR: Duration = Duration::from_millis(500);
+/// A caller that has stopped reading holds up the others for no longer than this.
+const LONGEST_TURN: Duration = Duration::from_secs(5);
 
-#[derive(Default)]
-pub struct CatchUp {
-    /// The furthest that we know the ring to have come.
-    pub target: Position,
-    /// The rounds that follow our position, ready to be replayed.
-    pub missed: VecDeque<Arc<Piece>>,
-    pub needs_snapshot: bool,
-    /// Ready to be loaded.
-    pub snapshot: Option<Arc<Snapshot>>,
-    /// Why we are getting no further.
-    pub trouble: Option<String>,
-    /// When the caller last showed that it wants to go on.
-    pub caller_seen: Option<Instant>,
-
-    /// For the chase to take.
-    bootstrap: Option<Bootstrap>,
-    /// A copy from before this round would only lead us to a round that we must not replay.
-    useless_before: u64,
-    listed: bool,
-    ever_admitted: bool,
-    /// Those that we could not reach in our last ring.
-    unreachable: HashSet<Incarnation>,
+struct ThisWorker<'a> {
+    is_slow: bool,
+    workspace: &'a RwLock<Workspace>,
 }
 
-impl CatchUp {
-    pub fn new(config: &Config, view: &View, rank: Option<usize>) -> Self {
-        let bootstrap =
-            rank.filter(|_| config.same_start).and_then(|rank| Bootstrap::new(view, rank));
-        Self { needs_snapshot: rank.is_none() || bootstrap.is_some(), bootstrap, ..Self::default() }
+impl Local for ThisWorker<'_> {
+    fn is_slow(&self) -> bool {
+        self.is_slow
     }
 
-    /// Returns whether the last view listed us.
-    pub fn enter_ring(&mut self, view: &View, me: &Peer) -> bool {
-        self.target = self.target.max(view.start);
-        self.trouble = None;
-        if view.rank_of(me.incarnation).is_some() {
-            self.ever_admitted = true;
-            self.unreachable.clear();
-        }
-        let listed = view.find(&me.name).is_some_and(|(worker, _)| worker == me);
-        std::mem::replace(&mut self.listed, listed)
-    }
-
-    /// Gives up replaying, for a copy of a member's state as of `round` or later.
-    fn start_over(&mut self, round: u64) {
-        self.missed.clear();
-        (self.needs_snapshot, self.useless_before) = (true, round);
-    }
-
-    /// The caller has loaded a snapshot, which may have become too old since it was asked for.
-    pub fn note_loaded(&mut self, position: Position) {
-        (self.snapshot, self.needs_snapshot) = (None, position.round < self.useless_before);
-    }
-
-    /// Whether to fetch more rounds.
-    fn has_room(&self) -> bool {
-        let queued_bytes: usize = self.missed.iter().map(|piece| piece.bytes.len()).sum();
-        !self.needs_snapshot && (self.missed.len() < 2 || queued_bytes < PREFETCH_BYTES)
-    }
-
-    pub fn lost_touch(&mut self, peer: Incarnation, fault: Fault) {
-        if fault != Fault::Broken {
-            self.unreachable.insert(peer);
-        }
+    fn holds(&self, run: u64) -> Option<Vec<ResidualVersion>> {
+        Some(self.workspace.try_read()?.residual.holdings().versions(run))
     }
 }
 
-impl State {
-    /// Whether the ring may be waiting for us to catch up.
-    fn is_awaited(&self) -> bool {
-        self.worker.rank().is_some() || self.catch_up.trouble.is_some()
-    }
-
-    /// A restarted worker that replayed a step which had counted its earlier life would take the
-    /// name in that step for its own. So its copy of the model must be from after that life.
-    pub fn skip_earlier_life(&mut self, node: &Node, view: &View) {
-        let me = node.me();
-        let earlier = view.absentee(&me.name).filter(|absentee| absentee.worker != *me);
-        if let Some(Absentee { ended, .. }) = earlier
-            && node.config.shares_model
-            && self.worker.position().round < ended.round
-        {
-            self.catch_up.start_over(ended.round);
+impl Node {
+    pub(super) fn advance_catch_up(&self, state: &mut State, now: Duration) {
+        let local = ThisWorker { is_slow: state.slow_link.is_slow(), workspace: &self.workspace };
+        let deadline = state.catch_up.deadline();
+        state.catch_up.tick(&mut state.worker, &local, now);
+        while let Some(action) = state.catch_up.poll() {
+            self.act(state, action);
+        }
+        if state.catch_up.deadline() != deadline {
+            self.lagging.notify_one();
         }
     }
 
-    /// The next step cannot be replayed. `why` completes "... step N".
-    pub fn fall_back_on_snapshot(&mut self, node: &Node, why: &str) -> Result<(), Error> {
-        let why = format!("{why} step {}", self.worker.position().step);
-        if !node.config.shares_model {
-            return Err(Error::TooFarBehind(format!(
-                "this worker cannot catch up, since {why}; restart it from a recent checkpoint, or \
-                 give join() save_state and load_state, or a longer history"
-            )));
+    pub(super) async fn time_catch_up(&self) {
+        loop {
+            self.update(|_, _| {});
+            let (deadline, is_caught_up) = {
+                let state = self.state.lock();
+                (state.catch_up.deadline(), state.is_caught_up())
+            };
+            if is_caught_up {
+                self.rpc.hang_up();
+            }
+            let wait = deadline.map_or(Duration::MAX, |at| at.saturating_sub(self.now()));
+            _ = timeout(wait, self.lagging.notified()).await;
         }
-        node.say(Level::Warning, format!("fetching a copy of the model, since {why}"));
-        self.catch_up.start_over(self.worker.position().round + 1);
-        Ok(())
+    }
+
+    fn act(&self, state: &mut State, action: Action) {
+        match action {
+            Action::Call { id, to, query } => self.spawn(|node| async move {
+                let reply = node.query(&to, query).await;
+                let has_news = node.update(|state, now| {
+                    state.catch_up.reply(&mut state.worker, id, reply, now);
+                    state.catch_up.next_missed().is_some()
+                });
+                if has_news {
+                    node.news.notify_all();
+                }
+            }),
+            Action::LookUp => self.spawn(|node| async move {
+                let stored = node.registry.peek_view().await.ok().flatten();
+                node.update(|state, _| state.catch_up.looked_up(&state.worker, stored.as_deref()));
+            }),
+            Action::Warn(line) => self.say(Level::Warning, line),
+            Action::Fail(failure) => self.fail(state, error_of(failure)),
+        }
+    }
+
+    async fn query(&self, to: &Peer, query: Query) -> Result<Reply<Shard>, CallError> {
+        if let Query::Ping = query {
+            return self.rpc.reaches(to).await.then_some(Reply::Done).ok_or(CallError::Silent);
+        }
+        match self.rpc.call(to, &Request::CatchUp(query)).await {
+            Ok(Response::CatchUp(reply)) => {
+                reply.try_map(|wire| Shard::from_wire(wire, &self.pool))
+            }
+            Err(DialError::Gone) => Err(CallError::Gone),
+            _ => Err(CallError::Silent),
+        }
+    }
+
+    /// `None` once the caller has gone.
+    pub(super) async fn answer_query(
+        &self,
+        from: &Peer,
+        query: Query,
+        line: &mut (impl AsyncWrite + Unpin),
+    ) -> Option<()> {
+        if let Query::DialBack = query {
+            let reply = if self.rpc.reaches(from).await { Reply::Done } else { Reply::Refused };
+            return answer(line, &Response::CatchUp(reply)).await;
+        }
+        let (reply, is_member) = self.update(|state, now| {
+            let reply = state.catch_up.answer(&state.worker, from, query, now);
+            (reply, state.worker.view().rank_of(from.incarnation).is_some())
+        });
+        let is_bulk = matches!(&reply, Reply::History { shards, .. } if !shards.is_empty());
+        let send = async |line: &mut _| {
+            let Ok(reply) = reply.try_map(|shard| Ok::<_, Infallible>(shard.to_wire()));
+            answer(line, &Response::CatchUp(reply)).await
+        };
+        // The ring is idle while it waits for a member to catch up.
+        if !is_bulk || is_member {
+            return send(line).await;
+        }
+        // TCP shares a link equally among connections, so a crowd of callers would leave the ring
+        // none.
+        let Ok(turn) = timeout(QUEUE_FOR, self.serving_history.acquire()).await else {
+            return answer(line, &Response::CatchUp(Reply::Busy)).await;
+        };
+        let mut sending = pin!(send(line));
+        if let Ok(sent) = timeout(LONGEST_TURN, &mut sending).await {
+            return sent;
+        }
+        drop(turn);
+        sending.await
+    }
+}
+
+fn error_of(failure: Failure) -> Error {
+    match failure {
+        Failure::NameTaken(bearer) => Error::name_taken(&bearer),
+        Failure::JobGone => Error::JobGone,
+        Failure::TooFarBehind { step, why } => Error::TooFarBehind(format!(
+            "this worker cannot catch up, since {why} step {step}; restart it from a recent \
+             checkpoint, or give join() save_state and load_state, or a longer history"
+        )),
+        Failure::Disputed { round } => {
+            Error::contradiction(format!("hold different results for round {round}"))
+        }
     }
 }

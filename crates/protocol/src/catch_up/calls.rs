@@ -1,0 +1,77 @@
+//! Calls and timers without sockets or a clock, and hedged requests built on them.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use super::messages::{Action, CallError, CallId, Query};
+use crate::view::Peer;
+
+/// How long a hedged request waits for one worker, before it also asks the next.
+const HEAD_START: Duration = Duration::from_millis(200);
+/// It gives up after this many. The dead refuse at once, and do not count.
+const MOST_ASKED: usize = 8;
+
+/// Collects what the driver is to do, and when it is to tick next.
+#[derive(Default)]
+pub struct Outbox {
+    pub now: Duration,
+    pub deadline: Option<Duration>,
+    pub actions: VecDeque<Action>,
+    calls: u64,
+}
+
+impl Outbox {
+    pub fn call(&mut self, to: Peer, query: Query) -> CallId {
+        self.calls += 1;
+        let id = CallId(self.calls);
+        self.actions.push_back(Action::Call { id, to, query });
+        id
+    }
+
+    pub fn warn(&mut self, line: String) {
+        self.actions.push_back(Action::Warn(line));
+    }
+
+    /// Whether `time` has come. If not, there will be a tick when it does.
+    pub fn is_time(&mut self, time: Duration) -> bool {
+        if self.now < time {
+            self.deadline = Some(self.deadline.map_or(time, |deadline| deadline.min(time)));
+        }
+        self.now >= time
+    }
+}
+
+/// A query that any of several workers could answer. The next is asked whenever the last fails or
+/// is slow.
+pub struct Hedge {
+    query: Query,
+    unasked: VecDeque<Peer>,
+    open: Vec<(CallId, Peer)>,
+    asked: usize,
+    next_at: Duration,
+}
+
+impl Hedge {
+    pub fn new(query: Query, peers: impl IntoIterator<Item = Peer>) -> Self {
+        let unasked = peers.into_iter().collect();
+        Self { query, unasked, open: Vec::new(), asked: 0, next_at: Duration::ZERO }
+    }
+
+    /// Returns whether a reply may yet come.
+    pub fn advance(&mut self, outbox: &mut Outbox) -> bool {
+        while !self.unasked.is_empty() && self.asked < MOST_ASKED && outbox.is_time(self.next_at) {
+            let peer = self.unasked.pop_front().expect("it is not empty");
+            self.open.push((outbox.call(peer.clone(), self.query.clone()), peer));
+            (self.asked, self.next_at) = (self.asked + 1, outbox.now + HEAD_START);
+        }
+        !self.open.is_empty()
+    }
+
+    /// Ends a call, and returns whom it went to, if it is one of ours.
+    pub fn close(&mut self, id: CallId, error: Option<&CallError>) -> Option<Peer> {
+        let index = self.open.iter().position(|(open, _)| *open == id)?;
+        self.asked -= usize::from(error == Some(&CallError::Gone));
+        self.next_at = Duration::ZERO;
+        Some(self.open.remove(index).1)
+    }
+}

@@ -1,0 +1,98 @@
+//! What a member knows of the workers that are catching up with it, and when it proposes them.
+//!
+//! A view change costs least just after a commit. Nothing is in flight then, and the worker that
+//! is admitted fetches its last missed round while the others compute. So a request for admission
+//! is held until the next commit, which also lets one view change admit a whole rack.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use crate::decide::{Candidate, Proposal};
+use crate::view::{Incarnation, Peer, RingId, View};
+use crate::worker::Worker;
+
+/// A follower polls ten times a second. Its siblings stop waiting for one that is this late.
+const SIBLING_KEPT_FOR: Duration = Duration::from_secs(2);
+/// History is kept for a joiner until it has not polled for this long.
+const JOINER_KEPT_FOR: Duration = Duration::from_secs(20);
+const MOST_SIBLINGS: usize = 8;
+/// A view change this soon after a commit is as good as one at the commit.
+const JUST_COMMITTED: Duration = Duration::from_millis(50);
+/// The shortest of their periods is taken for the ring's, since a fault may have stretched some.
+const COMMITS_KEPT: usize = 4;
+
+struct Follower {
+    peer: Peer,
+    polled: Duration,
+    is_joiner: bool,
+}
+
+#[derive(Default)]
+pub struct Followers {
+    followers: BTreeMap<Incarnation, Follower>,
+    applicants: BTreeMap<Incarnation, (Candidate, RingId)>,
+    /// When we saw the latest rounds commit, the last of them first.
+    commits: VecDeque<Duration>,
+    next_round: u64,
+}
+
+impl Followers {
+    /// Notes a poll, and returns the poller's siblings, those that it may wait for first.
+    pub fn poll(&mut self, from: &Peer, is_joiner: bool, view: &View, now: Duration) -> Vec<Peer> {
+        self.followers.retain(|_, follower| now < follower.polled + JOINER_KEPT_FOR);
+        // The ring commits nothing without a member, so it need keep nothing more for one.
+        let is_joiner = is_joiner && view.rank_of(from.incarnation).is_none();
+        let follower = Follower { peer: from.clone(), polled: now, is_joiner };
+        self.followers.insert(from.incarnation, follower);
+
+        let is_beside = |peer: &Peer| peer.address.ip() == from.address.ip();
+        if view.members.iter().all(|member| is_beside(&member.worker)) {
+            return Vec::new();
+        }
+        let recent = self.followers.values().filter(|f| now < f.polled + SIBLING_KEPT_FOR);
+        let siblings = recent.map(|f| &f.peer).filter(|&peer| peer != from && is_beside(peer));
+        siblings.take(MOST_SIBLINGS).cloned().collect()
+    }
+
+    pub fn has_joiner(&self, now: Duration) -> bool {
+        self.followers.values().any(|f| f.is_joiner && now < f.polled + JOINER_KEPT_FOR)
+    }
+
+    pub fn enter_view(&mut self, view: &View) {
+        for (&incarnation, follower) in &mut self.followers {
+            follower.is_joiner &= view.rank_of(incarnation).is_none();
+        }
+    }
+
+    pub fn hold(&mut self, candidate: Candidate, ring: RingId) {
+        self.applicants.insert(candidate.worker.incarnation, (candidate, ring));
+    }
+
+    /// Whether any request for admission has yet to be proposed.
+    pub fn has_applicants(&self) -> bool {
+        !self.applicants.is_empty()
+    }
+
+    /// Proposes the applicants, if it is time to.
+    pub fn advance(&mut self, worker: &mut Worker, now: Duration) {
+        let round = worker.position().round;
+        if std::mem::replace(&mut self.next_round, round) != round {
+            self.commits.truncate(COMMITS_KEPT - 1);
+            self.commits.push_front(now);
+        }
+        if self.has_applicants() && (worker.is_stopped() || !self.expects_commit(now)) {
+            for (candidate, ring) in std::mem::take(&mut self.applicants).into_values() {
+                worker.propose(Proposal::Admit { candidate, ring }, now);
+            }
+        }
+    }
+
+    /// Whether the ring is in the middle of a round that should end within its usual period.
+    fn expects_commit(&self, now: Duration) -> bool {
+        let commits = &self.commits;
+        let period = commits.iter().zip(commits.iter().skip(1)).map(|(&b, &a)| b - a).min();
+        period
+            .filter(|_| commits.len() == COMMITS_KEPT)
+            .is_some_and(|period| (JUST_COMMITTED..2 * period).contains(&(now - commits[0])))
+    }
+}

@@ -1,0 +1,50 @@
+//! Decides when a returning worker is close enough to the ring to be admitted.
+//!
+//! Once it is a member, the ring may have to wait for whatever it has yet to fetch and replay. But
+//! a ring that fills its links may run as fast as anyone can fetch, and then the gap closes no
+//! other way.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::time::Duration;
+
+use crate::history::Sharding;
+
+/// A caller that has reached where the ring was this long ago will not keep it waiting for long.
+const CAUGHT_UP_WITHIN: Duration = Duration::from_secs(1);
+/// This much is fetched in no time.
+const NEGLIGIBLE_BYTES: usize = 2 << 20;
+/// The most rounds that a ring waits for. On idle links, each comes in about half a step.
+const WIDEST_GAP: u64 = 8;
+
+#[derive(Default)]
+pub struct Gap {
+    /// The ring's next round, at each poll in the last `CAUGHT_UP_WITHIN`.
+    marks: VecDeque<(Duration, u64)>,
+    /// The rounds that we lacked when we had last fetched all that we knew of.
+    lap: Range<u64>,
+    /// How often the ring has committed as many rounds as we fetched meanwhile.
+    setbacks: u64,
+}
+
+impl Gap {
+    /// A poll has shown that these rounds have yet to be fetched.
+    pub fn observe(&mut self, unfetched: Range<u64>, now: Duration) {
+        self.marks.retain(|&(at, _)| now < at + CAUGHT_UP_WITHIN);
+        self.marks.push_back((now, unfetched.end));
+        if unfetched.start >= self.lap.end && !unfetched.is_empty() {
+            let last = std::mem::replace(&mut self.lap, unfetched.clone());
+            self.setbacks += u64::from(!last.is_empty() && unfetched.count() >= last.count());
+        }
+    }
+
+    /// `round` is our caller's next, and `unfetched` rounds have yet to come.
+    pub fn is_narrow(&self, round: u64, unfetched: u64, sharding: Sharding) -> bool {
+        let is_closed = unfetched <= sharding.rounds_in(NEGLIGIBLE_BYTES)
+            && self.marks.iter().any(|&(_, mark)| round >= mark);
+        // Each setback asks the ring to wait for one round more, if our caller keeps up with us.
+        let is_as_narrow_as_it_gets =
+            (1..=self.setbacks.min(WIDEST_GAP)).contains(&unfetched) && round >= self.lap.start;
+        is_closed || is_as_narrow_as_it_gets
+    }
+}

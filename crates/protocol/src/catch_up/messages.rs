@@ -1,0 +1,136 @@
+//! What a worker that is catching up asks of others, and what it asks of its driver.
+
+use std::fmt;
+use std::ops::Range;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::decide::Candidate;
+use crate::view::{Peer, Position, RingId, View};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Query {
+    /// How far the ring has come. `is_joiner`: no view says that it needs history, but it will.
+    Poll {
+        known: RingId,
+        is_joiner: bool,
+    },
+    /// Any reply shows that this very incarnation is within reach.
+    Ping,
+    /// To dial the asker. The driver answers this one, with `Done` or `Refused`.
+    DialBack,
+    /// One shard of each of these rounds.
+    History {
+        rounds: Range<u64>,
+        shard: usize,
+    },
+    Admit {
+        candidate: Candidate,
+        ring: RingId,
+    },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Reply<S> {
+    Done,
+    Refused,
+    Ring(RingState),
+    /// Those of the first rounds that were asked for. `next_round` is the answerer's.
+    History {
+        shards: Vec<S>,
+        next_round: u64,
+    },
+    /// It has the history, but is sending some to another worker.
+    Busy,
+    /// It is on the asker's machine, and about to fetch that history itself.
+    Coming,
+}
+
+impl<S> Reply<S> {
+    /// Converts the shards, to or from their form on the wire.
+    pub fn try_map<T, E>(self, convert: impl Fn(S) -> Result<T, E>) -> Result<Reply<T>, E> {
+        Ok(match self {
+            Self::Done => Reply::Done,
+            Self::Refused => Reply::Refused,
+            Self::Ring(state) => Reply::Ring(state),
+            Self::History { shards, next_round } => {
+                let shards = shards.into_iter().map(convert).collect::<Result<_, _>>()?;
+                Reply::History { shards, next_round }
+            }
+            Self::Busy => Reply::Busy,
+            Self::Coming => Reply::Coming,
+        })
+    }
+}
+
+/// Where a member's ring stands.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RingState {
+    pub ring: RingId,
+    /// Only if it is later than the asker's.
+    pub view: Option<Arc<View>>,
+    pub position: Position,
+    /// The next view is overdue, so the ring needs every absent worker.
+    pub stalled: bool,
+    pub blocked: Option<String>,
+    /// The others on the asker's machine that are catching up.
+    pub siblings: Vec<Peer>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct CallId(pub(super) u64);
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum CallError {
+    /// That incarnation has ended.
+    Gone,
+    Silent,
+    /// It sent a shard that does not match its checksum.
+    Corrupt,
+}
+
+#[derive(Debug)]
+pub enum Action {
+    /// Answer with [`CatchUp::reply`](super::CatchUp::reply), exactly once.
+    Call {
+        id: CallId,
+        to: Peer,
+        query: Query,
+    },
+    /// Read the store, and answer with [`CatchUp::looked_up`](super::CatchUp::looked_up).
+    LookUp,
+    Warn(String),
+    /// This worker cannot go on.
+    Fail(Failure),
+}
+
+#[derive(Debug, PartialEq)]
+pub enum Failure {
+    /// This living worker bears our name.
+    NameTaken(Peer),
+    /// Nobody answers, and we have nothing to lose by looking for the job afresh.
+    JobGone,
+    /// This step cannot be replayed, and we have no model to load.
+    TooFarBehind { step: u64, why: Unreplayable },
+    /// Members hold different results for this round, which breaks the promise of agreement.
+    Disputed { round: u64 },
+}
+
+/// Why the next step cannot be replayed. Its text completes "... step N".
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Unreplayable {
+    Forgotten,
+    Corrupt,
+    OtherCodecState,
+}
+
+impl fmt::Display for Unreplayable {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Self::Forgotten => "the members no longer hold",
+            Self::Corrupt => "no copy matches the committed digest of",
+            Self::OtherCodecState => "the codec's state is not that which the members had for",
+        })
+    }
+}

@@ -1,0 +1,495 @@
+//! Catch-up: how a worker that is new, or was evicted, reaches the ring's position and is admitted.
+//!
+//! - `tracker` polls a member for the view and the position.
+//! - `replay` fetches the missed rounds from the members' [`History`].
+//! - `gap` decides when we are close enough, and `admission` then asks to be admitted.
+//! - `followers` is the members' side.
+//!
+//! Rounds are only fetched here. The driver applies them on the caller's thread, one to a call,
+//! since the caller must see every round. So a worker is admitted only once its caller has caught
+//! up too. If rounds cannot be replayed, [`CatchUp::snapshot_wanted`] says so.
+//!
+//! The driver calls [`CatchUp::tick`] after each event and at [`CatchUp::deadline`], and carries
+//! out the [`Action`]s.
+
+mod admission;
+mod calls;
+mod followers;
+mod gap;
+mod messages;
+mod replay;
+mod tracker;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use self::admission::Admission;
+use self::calls::Outbox;
+use self::followers::Followers;
+use self::gap::Gap;
+pub use self::messages::{
+    Action, CallError, CallId, Failure, Query, Reply, RingState, Unreplayable,
+};
+use self::replay::{Obstacle, Replay, Sources};
+use self::tracker::Tracker;
+use crate::blocked::Blocked;
+use crate::decide::Candidate;
+use crate::history::{History, Shard};
+use crate::reports::Fault;
+use crate::view::{Incarnation, Peer, Position, ResidualVersion, View};
+use crate::worker::Worker;
+
+/// A caller that waits in a call shows itself ten times as often.
+const CALLER_PRESENT_FOR: Duration = Duration::from_secs(1);
+
+/// What only the driver knows of this worker.
+pub trait Local {
+    /// Whether its link has been found slow.
+    fn is_slow(&self) -> bool;
+    /// The versions of its residual in `run`, or `None` while they cannot be looked at.
+    fn holds(&self, run: u64) -> Option<Vec<ResidualVersion>>;
+}
+
+/// Whether we can go on from our position by replay.
+#[derive(Clone, Copy, PartialEq)]
+enum Base {
+    /// We were a member at it.
+    Own,
+    Snapshot,
+    /// No, so we need a snapshot.
+    Lacking,
+}
+
+/// Another worker that the view lists under our name.
+enum Namesake {
+    Unchecked,
+    Pinged(CallId, Peer),
+    /// It is dead or silent, and so an earlier life of ours.
+    Cleared(Incarnation),
+}
+
+pub struct CatchUp<S> {
+    pub history: History<S>,
+    me: Peer,
+    /// The caller can load a model, and so can use a snapshot from any round.
+    shares_model: bool,
+    base: Base,
+    /// A snapshot from before this round would only lead us to one that we cannot replay.
+    useless_before: u64,
+    /// The furthest that we know the ring to have come.
+    target: Position,
+    /// The last answer to a poll in this view.
+    ring: Option<RingState>,
+    /// No member has answered since we last asked all that we know of.
+    is_alone: bool,
+    caller_seen: Option<Duration>,
+    was_ever_member: bool,
+    /// The last view that we entered listed us, as a member or as absent.
+    is_listed: bool,
+    namesake: Namesake,
+    tracker: Tracker,
+    replay: Replay<S>,
+    gap: Gap,
+    admission: Admission,
+    followers: Followers,
+    outbox: Outbox,
+}
+
+impl<S: Shard> CatchUp<S> {
+    /// For a worker that has just started. If it is not a member, it needs a snapshot.
+    pub fn new(worker: &Worker, shares_model: bool, history: History<S>) -> Self {
+        Self {
+            me: worker.me().clone(),
+            shares_model,
+            base: if worker.rank().is_some() { Base::Own } else { Base::Lacking },
+            useless_before: 0,
+            target: Position::default(),
+            ring: None,
+            is_alone: false,
+            caller_seen: None,
+            was_ever_member: false,
+            is_listed: false,
+            namesake: Namesake::Unchecked,
+            tracker: Tracker::new(),
+            replay: Replay::new(history.sharding()),
+            gap: Gap::default(),
+            admission: Admission::new(),
+            followers: Followers::default(),
+            outbox: Outbox::default(),
+            history,
+        }
+    }
+
+    pub fn poll(&mut self) -> Option<Action> {
+        self.outbox.actions.pop_front()
+    }
+
+    pub fn deadline(&self) -> Option<Duration> {
+        self.outbox.deadline
+    }
+
+    /// Whether we are a member, and have all that the ring has committed.
+    pub fn is_caught_up(&self, worker: &Worker) -> bool {
+        let has_all = worker.position().round >= worker.view().start.round;
+        worker.rank().is_some() && has_all && !self.needs_snapshot()
+    }
+
+    pub fn target(&self) -> Position {
+        self.target
+    }
+
+    /// Why we are getting no further, if we know.
+    pub fn trouble(&self) -> Option<String> {
+        let partition =
+            self.admission.partitioned_from.as_ref().map(|member| {
+                format!("this worker has been evicted, and still cannot reach {member}")
+            });
+        let alone = self.is_alone.then(|| Blocked::Evicted.to_string());
+        alone.or_else(|| self.ring.as_ref()?.blocked.clone()).or(partition)
+    }
+
+    /// Whether our next vote should ask the ring to keep history.
+    pub fn has_joiner(&self, now: Duration) -> bool {
+        self.followers.has_joiner(now)
+    }
+
+    /// Whether we hold a request for admission that the worker has yet to be given.
+    pub fn has_applicants(&self) -> bool {
+        self.followers.has_applicants()
+    }
+
+    /// The caller is waiting in a call, and wants to go on.
+    pub fn caller_is_here(&mut self, now: Duration) {
+        self.caller_seen = Some(now);
+    }
+
+    /// The caller does not want to be admitted.
+    pub fn caller_is_leaving(&mut self) {
+        self.caller_seen = None;
+    }
+
+    pub fn caller_seen(&self) -> Option<Duration> {
+        self.caller_seen
+    }
+
+    /// Our link to a member has failed.
+    pub fn lost_touch(&mut self, peer: Incarnation, fault: Fault) {
+        if fault != Fault::Broken {
+            self.admission.unreachable.insert(peer);
+        }
+    }
+
+    pub fn needs_snapshot(&self) -> bool {
+        self.base == Base::Lacking
+    }
+
+    /// The earliest round as of which a snapshot would do, if one is to be fetched now.
+    pub fn snapshot_wanted(&self, worker: &Worker) -> Option<u64> {
+        // Without a model to load, a newcomer needs only the codec's state at its first step.
+        let is_of_use = self.shares_model || worker.rank().is_some();
+        let is_named = self.unchecked_namesake(worker.view()).is_none();
+        (self.needs_snapshot() && is_of_use && is_named).then_some(self.useless_before)
+    }
+
+    /// Gives up replaying, for a snapshot as of `round` or later.
+    pub fn want_snapshot(&mut self, round: u64) {
+        (self.base, self.useless_before) = (Base::Lacking, self.useless_before.max(round));
+        self.replay = Replay::new(self.history.sharding());
+    }
+
+    /// The caller has loaded a snapshot, which may have become too old since it was asked for.
+    pub fn snapshot_loaded(&mut self, position: Position) {
+        let is_recent = position.round >= self.useless_before;
+        self.base = if is_recent { Base::Snapshot } else { Base::Lacking };
+        (self.replay, self.gap) = (Replay::new(self.history.sharding()), Gap::default());
+        self.tracker.poll_at_once();
+    }
+
+    /// The shards of the round at the worker's position, once all have come.
+    pub fn next_missed(&self) -> Option<&[S]> {
+        self.replay.front()
+    }
+
+    /// The driver has applied [`CatchUp::next_missed`], and moved the worker past it.
+    pub fn replayed(&mut self, worker: &Worker) {
+        self.replay.pop();
+        if worker.position().round >= self.target.round {
+            self.tracker.poll_at_once();
+        }
+    }
+
+    /// The round at the worker's position cannot be replayed.
+    pub fn cannot_replay(&mut self, worker: &Worker, why: Unreplayable) {
+        let Position { round, step, .. } = worker.position();
+        if self.shares_model {
+            self.outbox.warn(format!("fetching a copy of the model, since {why} step {step}"));
+            self.want_snapshot(round + 1);
+        } else {
+            self.replay = Replay::new(self.history.sharding());
+            self.fail(Failure::TooFarBehind { step, why });
+        }
+    }
+
+    fn fail(&mut self, failure: Failure) {
+        self.outbox.actions.push_back(Action::Fail(failure));
+    }
+
+    /// Call it for each [`Output::Ring`](crate::Output::Ring). Returns whether the view before
+    /// this one listed us.
+    pub fn enter_view(&mut self, worker: &Worker, view: &View) -> bool {
+        self.target = self.target.max(view.start);
+        (self.ring, self.is_alone) = (None, false);
+        if view.rank_of(self.me.incarnation).is_some() {
+            self.was_ever_member = true;
+            self.admission.unreachable.clear();
+        }
+        self.tracker.enter_view();
+        self.replay.enter_view(view);
+        self.admission.enter_view();
+        self.followers.enter_view(view);
+        // A restarted worker that replayed a step which had counted its earlier life would take
+        // the name in that step for its own. So its snapshot must be from after that life.
+        if let Some(earlier) = view.absentee(&self.me.name).filter(|a| a.worker != self.me)
+            && self.shares_model
+            && worker.position().round < earlier.ended.round
+        {
+            self.want_snapshot(earlier.ended.round);
+        }
+        let is_listed = view.find(&self.me.name).is_some_and(|(peer, _)| *peer == self.me);
+        std::mem::replace(&mut self.is_listed, is_listed)
+    }
+
+    /// Call it for each [`Output::Seek`](crate::Output::Seek).
+    pub fn seek(&mut self, worker: &Worker, stored: &View) {
+        self.tracker.seek(stored, &self.me, self.poll_query(worker.view()));
+    }
+
+    /// What the store held, if it could be read.
+    pub fn looked_up(&mut self, worker: &Worker, stored: Option<&View>) {
+        let ours = worker.view();
+        if let Some(later) = stored.filter(|s| s.run == ours.run && s.ring > ours.ring) {
+            self.seek(worker, later);
+        }
+        self.tracker.looked_up();
+    }
+
+    fn poll_query(&self, view: &View) -> Query {
+        let is_joiner = match self.base {
+            Base::Own => !self.is_listed,
+            Base::Snapshot => true,
+            Base::Lacking => self.shares_model,
+        };
+        Query::Poll { known: view.ring, is_joiner }
+    }
+
+    pub fn tick(&mut self, worker: &mut Worker, local: &impl Local, now: Duration) {
+        (self.outbox.now, self.outbox.deadline) = (now, None);
+        self.followers.advance(worker, now);
+        self.tracker.advance_search(&mut self.outbox);
+        if self.is_caught_up(worker) {
+            (self.base, self.gap, self.ring) = (Base::Own, Gap::default(), None);
+            return;
+        }
+        let view = worker.view().clone();
+        if self.is_checking_name(&view) {
+            return;
+        }
+        if self.tracker.advance(&view, &self.me, self.poll_query(&view), &mut self.outbox) {
+            // A worker that was never a member has nothing to lose, and the rest may be starting
+            // the job anew.
+            if !self.was_ever_member && self.needs_snapshot() {
+                return self.fail(Failure::JobGone);
+            }
+            (self.ring, self.is_alone) = (None, true);
+        }
+        if !self.needs_snapshot() {
+            self.fetch_rounds(worker);
+        }
+        if worker.rank().is_none() {
+            self.ask_for_admission(worker, local);
+        }
+    }
+
+    fn unchecked_namesake<'a>(&self, view: &'a View) -> Option<&'a Peer> {
+        let (bearer, _) = view.find(&self.me.name).filter(|(bearer, _)| **bearer != self.me)?;
+        let is_cleared = matches!(self.namesake, Namesake::Cleared(of) if of == bearer.incarnation);
+        (!is_cleared).then_some(bearer)
+    }
+
+    fn is_checking_name(&mut self, view: &View) -> bool {
+        let Some(bearer) = self.unchecked_namesake(view) else { return false };
+        if !matches!(self.namesake, Namesake::Pinged(..)) {
+            let call = self.outbox.call(bearer.clone(), Query::Ping);
+            self.namesake = Namesake::Pinged(call, bearer.clone());
+        }
+        true
+    }
+
+    fn fetch_rounds(&mut self, worker: &Worker) {
+        let (view, round) = (worker.view(), worker.position().round);
+        // A ring cannot have gone on without a member.
+        let end = if worker.rank().is_some() { view.start.round } else { self.target.round };
+        let siblings = self.ring.as_ref().map_or(&[][..], |ring| &ring.siblings);
+        // Only a poll tells of siblings, who must not all fetch what a new view says they lack.
+        if self.ring.is_some() || self.is_alone || !self.shares_machine(view) {
+            let sources = Sources { view, me: &self.me, siblings };
+            self.replay.advance(round..end, &sources, &mut self.outbox);
+        }
+        // A ring that is blocked will not evict the holders that are silent.
+        let is_blocked = self.ring.as_ref().is_some_and(|ring| ring.blocked.is_some());
+        match self.replay.obstacle() {
+            Some(Obstacle::Lost(why)) if self.ring.is_some() => self.cannot_replay(worker, why),
+            Some(Obstacle::Silence) if is_blocked && self.shares_model => {
+                self.cannot_replay(worker, Unreplayable::Forgotten);
+            }
+            Some(Obstacle::Disputed) => self.fail(Failure::Disputed { round }),
+            _ => {}
+        }
+    }
+
+    /// Whether the view lists another worker of our machine, which may want what we fetch.
+    fn shares_machine(&self, view: &View) -> bool {
+        let members = view.members.iter().map(|member| &member.worker);
+        let mut listed = members.chain(view.absent.iter().map(|absentee| &absentee.worker));
+        listed.any(|peer| peer.name != self.me.name && peer.address.ip() == self.me.address.ip())
+    }
+
+    fn is_caller_present(&self, now: Duration) -> bool {
+        self.caller_seen.is_some_and(|seen| now < seen + CALLER_PRESENT_FOR)
+    }
+
+    fn ask_for_admission(&mut self, worker: &Worker, local: &impl Local) {
+        let Some(ring) = &self.ring else { return };
+        let (view, round, now) = (worker.view(), worker.position().round, self.outbox.now);
+        let unfetched = self.target.round.saturating_sub(round + self.replay.rounds_ready());
+        let is_close = match self.base {
+            Base::Lacking => !self.shares_model,
+            _ => self.gap.is_narrow(round, unfetched, self.history.sharding()),
+        };
+        // A ring that cannot go on needs us, however we have behaved.
+        let is_rested = ring.stalled || worker.is_rested(now);
+        let is_fit = ring.blocked.is_some() || !local.is_slow();
+        let checker = self.tracker.contact.as_ref().filter(|_| !ring.stalled);
+        if is_close && is_rested && is_fit && self.is_caller_present(now) {
+            self.admission.apply(view, checker, &mut self.outbox);
+        }
+        let candidate =
+            || Some(Candidate { worker: self.me.clone(), holds: local.holds(view.run)? });
+        self.admission.advance(view, checker, candidate, &mut self.outbox);
+    }
+
+    /// The outcome of an [`Action::Call`].
+    pub fn reply(
+        &mut self,
+        worker: &mut Worker,
+        id: CallId,
+        reply: Result<Reply<S>, CallError>,
+        now: Duration,
+    ) {
+        self.outbox.now = now;
+        if let Namesake::Pinged(call, bearer) = &self.namesake
+            && *call == id
+        {
+            return match reply {
+                Ok(_) => self.fail(Failure::NameTaken(bearer.clone())),
+                Err(_) => self.namesake = Namesake::Cleared(bearer.incarnation),
+            };
+        }
+        self.admission.reply(id, &reply, &self.me, &mut self.outbox);
+        let state = match &reply {
+            Ok(Reply::Ring(state)) => Some(state),
+            _ => None,
+        };
+        if let Some(later) = state.and_then(|state| state.view.clone()) {
+            worker.offer(later, now);
+        }
+        if self.tracker.reply(id, &reply, worker.view(), &mut self.outbox)
+            && let Some(state) = state
+        {
+            return self.hear_ring(worker, RingState { view: None, ..state.clone() });
+        }
+        let view = worker.view();
+        let has_siblings = self.ring.as_ref().is_some_and(|ring| !ring.siblings.is_empty());
+        let is_shared = has_siblings || self.may_gain_siblings(view);
+        let keep = |number, shard: &S| {
+            if is_shared {
+                self.history.cache(number, shard.clone());
+            }
+        };
+        self.replay.reply(id, reply, keep, &mut self.outbox);
+    }
+
+    /// Whether another worker of our machine is absent, and may come to catch up behind us.
+    fn may_gain_siblings(&self, view: &View) -> bool {
+        let is_beside = |peer: &Peer| peer.address.ip() == self.me.address.ip();
+        let mut returning = view.absent.iter().filter(|absentee| absentee.reason.may_return());
+        returning.any(|absentee| absentee.worker != self.me && is_beside(&absentee.worker))
+            && !view.members.iter().all(|member| is_beside(&member.worker))
+    }
+
+    fn hear_ring(&mut self, worker: &Worker, ring: RingState) {
+        let round = worker.position().round;
+        // Until the ring evicts our earlier life, `join` does not return and nothing is replayed.
+        // If the ring cannot do that without us, only a fresher snapshot can bring us up to date.
+        let members = &worker.view().members;
+        let is_joining =
+            members.iter().any(|m| m.worker.name == self.me.name && m.worker != self.me);
+        if is_joining && ring.blocked.is_some() && round < ring.position.round {
+            self.want_snapshot(ring.position.round);
+        }
+        self.target = self.target.max(ring.position);
+        self.gap.observe(round + self.replay.rounds_ready()..self.target.round, self.outbox.now);
+        (self.ring, self.is_alone) = (Some(ring), false);
+    }
+
+    /// Answers another worker's query.
+    pub fn answer(
+        &mut self,
+        worker: &Worker,
+        from: &Peer,
+        query: Query,
+        now: Duration,
+    ) -> Reply<S> {
+        let view = worker.view();
+        let position = worker.position().max(view.start);
+        match query {
+            Query::Poll { known, is_joiner } => Reply::Ring(RingState {
+                ring: view.ring,
+                view: (view.ring.number > known.number).then(|| Arc::clone(view)),
+                position,
+                stalled: worker.is_stalled(now),
+                blocked: worker.blocked().map(ToString::to_string),
+                siblings: self.followers.poll(from, is_joiner, view, now),
+            }),
+            Query::History { rounds, shard } => {
+                let shards = self.history.shards(rounds.clone(), shard);
+                if shards.is_empty() && self.will_fetch_for(from, rounds.start, worker, now) {
+                    return Reply::Coming;
+                }
+                Reply::History { shards, next_round: position.round }
+            }
+            Query::Admit { candidate, ring } if worker.rank().is_some() => {
+                if ring == view.ring {
+                    self.followers.hold(candidate, ring);
+                }
+                Reply::Done
+            }
+            Query::Admit { .. } => Reply::Refused,
+            Query::Ping | Query::DialBack => Reply::Done,
+        }
+    }
+
+    /// Whether a sibling should wait for us to fetch `round`. Only the later of two ever waits.
+    fn will_fetch_for(&self, from: &Peer, round: u64, worker: &Worker, now: Duration) -> bool {
+        let (next, window) = (worker.position().round, self.replay.window());
+        // Our window moves on only while our caller replays.
+        let reach = if self.is_caller_present(now) { 4 * window } else { window / 2 };
+        let is_unfetched = (next + self.replay.rounds_ready()..next + reach).contains(&round);
+        let is_missed = worker.rank().is_none() || round < worker.view().start.round;
+        let is_fetching = self.ring.is_some() && !self.needs_snapshot() && !self.replay.is_stuck();
+        self.me.incarnation < from.incarnation && is_unfetched && is_missed && is_fetching
+    }
+}
+
+#[cfg(test)]
+mod tests;

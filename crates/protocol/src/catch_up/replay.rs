@@ -1,0 +1,324 @@
+//! Fetches missed rounds, shard by shard, and queues them in order for the caller.
+//!
+//! Workers of one machine share its link, so each asks its *siblings* before any member, and waits
+//! for one that is about to fetch the same shard. The machine then fetches each round once.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::ops::Range;
+use std::time::Duration;
+
+use super::calls::Outbox;
+use super::messages::{CallError, CallId, Query, Reply, Unreplayable};
+use crate::history::{Shard, Sharding};
+use crate::view::{Incarnation, Peer, View, fingerprint};
+
+/// How far fetching runs ahead of the caller. It is never less than two rounds.
+const PREFETCH_BYTES: usize = 32 << 20;
+const CALLS_AT_ONCE: usize = 12;
+/// Holders are first tried at random, since a rack that returns wants the same shards at once.
+const RANDOM_HOLDERS_TRIED: usize = 3;
+/// How far down the order a shard is looked for. Members that came later may precede its holders.
+const HOLDERS_TRIED: usize = 24;
+const ASK_AGAIN_AFTER: Duration = Duration::from_millis(20);
+const SILENCE_RETRIED_AFTER: Duration = Duration::from_millis(100);
+
+/// Whom we may fetch from.
+pub struct Sources<'a> {
+    pub view: &'a View,
+    pub me: &'a Peer,
+    pub siblings: &'a [Peer],
+}
+
+/// Why a shard has not come, once everyone has been asked. The later outweighs the earlier.
+#[derive(Clone, Copy, PartialEq, PartialOrd)]
+enum Miss {
+    Forgotten,
+    Corrupt,
+    /// Some member may hold it, but did not answer.
+    Silent,
+    /// Some member has yet to commit it.
+    Early,
+}
+
+struct Source {
+    peer: Peer,
+    is_sibling: bool,
+}
+
+/// One shard of each round of a batch.
+struct Fetch<S> {
+    fetched: VecDeque<S>,
+    /// Those yet to be asked in this pass. An open call is to the first.
+    sources: VecDeque<Source>,
+    call: Option<CallId>,
+    not_before: Duration,
+    /// Of this pass, and of the last one that ended in vain.
+    miss: Miss,
+    last_miss: Option<Miss>,
+}
+
+/// Rounds that have the same holders.
+struct Batch<S> {
+    rounds: Range<u64>,
+    fetches: Vec<Fetch<S>>,
+}
+
+/// Why the caller's next round is not coming.
+pub enum Obstacle {
+    Lost(Unreplayable),
+    Silence,
+    Disputed,
+}
+
+pub struct Replay<S> {
+    sharding: Sharding,
+    /// Whole rounds, each with its shards in order. The first is the caller's next.
+    ready: VecDeque<Vec<S>>,
+    /// The rounds after those.
+    batches: VecDeque<Batch<S>>,
+    /// Workers that have failed to answer in this view. They are asked last.
+    silent: BTreeSet<Incarnation>,
+}
+
+impl<S: Shard> Replay<S> {
+    pub fn new(sharding: Sharding) -> Self {
+        let (ready, batches) = (VecDeque::new(), VecDeque::new());
+        Self { sharding, ready, batches, silent: BTreeSet::new() }
+    }
+
+    pub fn front(&self) -> Option<&[S]> {
+        self.ready.front().map(Vec::as_slice)
+    }
+
+    pub fn pop(&mut self) {
+        self.ready.pop_front();
+    }
+
+    pub fn rounds_ready(&self) -> u64 {
+        self.ready.len() as u64
+    }
+
+    /// How many rounds may be queued or on their way.
+    pub fn window(&self) -> u64 {
+        self.sharding.rounds_in(PREFETCH_BYTES).clamp(2, 8 * self.sharding.span())
+    }
+
+    /// Whether some shard has been asked for everywhere in vain.
+    pub fn is_stuck(&self) -> bool {
+        let mut fetches = self.batches.iter().flat_map(|batch| &batch.fetches);
+        fetches.any(|fetch| fetch.last_miss.is_some_and(|miss| miss != Miss::Early))
+    }
+
+    /// Gives up on calls to workers that have gone, and starts every search afresh.
+    pub fn enter_view(&mut self, view: &View) {
+        self.silent.clear();
+        for fetch in self.batches.iter_mut().flat_map(|batch| &mut batch.fetches) {
+            let callee = fetch.sources.front().filter(|_| fetch.call.is_some());
+            if callee.is_none_or(|source| view.rank_of(source.peer.incarnation).is_none()) {
+                fetch.call = None;
+                fetch.sources.clear();
+            } else {
+                fetch.sources.truncate(1);
+                fetch.miss = Miss::Early;
+            }
+            fetch.last_miss = None;
+        }
+    }
+
+    /// Asks for as many of `missed` as there is room for. They begin with the caller's next round.
+    pub fn advance(&mut self, missed: Range<u64>, sources: &Sources<'_>, outbox: &mut Outbox) {
+        self.open_batches(missed);
+        let fetches = self.batches.iter().flat_map(|batch| &batch.fetches);
+        let mut open = fetches.filter(|fetch| fetch.call.is_some()).count();
+        for Batch { rounds, fetches } in &mut self.batches {
+            for (shard, fetch) in fetches.iter_mut().enumerate() {
+                let rounds = rounds.start + fetch.fetched.len() as u64..rounds.end;
+                // A sibling that has stopped polling may be frozen, and no view will say so.
+                let is_lost = |to: &Source| to.is_sibling && !sources.siblings.contains(&to.peer);
+                while fetch.sources.len() > 1 && fetch.sources.front().is_some_and(is_lost) {
+                    fetch.sources.pop_front();
+                    fetch.call = None;
+                }
+                let is_idle = fetch.call.is_none() && !rounds.is_empty() && !fetch.is_hopeless();
+                if !is_idle || open >= CALLS_AT_ONCE || !outbox.is_time(fetch.not_before) {
+                    continue;
+                }
+                if fetch.sources.is_empty() {
+                    fetch.sources = sources.list(self.sharding, rounds.start, shard, &self.silent);
+                    fetch.miss = Miss::Forgotten;
+                }
+                let Some(source) = fetch.sources.front() else {
+                    fetch.last_miss = Some(Miss::Forgotten);
+                    continue;
+                };
+                fetch.call =
+                    Some(outbox.call(source.peer.clone(), Query::History { rounds, shard }));
+                open += 1;
+            }
+        }
+    }
+
+    fn open_batches(&mut self, missed: Range<u64>) {
+        let len = self.sharding.span().min(1 << (self.window() / 2).ilog2());
+        let after_ready = missed.start + self.rounds_ready();
+        let mut start = self.batches.back().map_or(after_ready, |last| last.rounds.end);
+        loop {
+            let end = missed.end.min((start / len + 1) * len);
+            if start >= end || end > missed.start + self.window() {
+                return;
+            }
+            let fetches = (0..self.sharding.count).map(|_| Fetch::new()).collect();
+            self.batches.push_back(Batch { rounds: start..end, fetches });
+            start = end;
+        }
+    }
+
+    /// Takes the outcome of a call, which may not be ours. `keep` is shown each new shard.
+    pub fn reply(
+        &mut self,
+        id: CallId,
+        reply: Result<Reply<S>, CallError>,
+        mut keep: impl FnMut(usize, &S),
+        outbox: &mut Outbox,
+    ) {
+        let found = self.batches.iter_mut().find_map(|Batch { rounds, fetches }| {
+            let shard = fetches.iter().position(|fetch| fetch.call == Some(id))?;
+            Some((rounds.clone(), shard, &mut fetches[shard]))
+        });
+        let Some((rounds, shard, fetch)) = found else { return };
+        let wanted = rounds.start + fetch.fetched.len() as u64..rounds.end;
+        let source = fetch.sources.pop_front().expect("a call is to the first source");
+        fetch.call = None;
+        let miss = match reply {
+            Ok(Reply::History { shards, .. }) if are_first_of(&shards, &wanted) => {
+                shards.iter().for_each(|fetched| keep(shard, fetched));
+                fetch.fetched.extend(shards);
+                // Whoever lacked the first of these rounds may hold the rest.
+                fetch.sources.clear();
+                fetch.last_miss = None;
+                return self.collect();
+            }
+            Ok(Reply::Coming) if source.is_sibling => {
+                fetch.not_before = outbox.now + ASK_AGAIN_AFTER;
+                return fetch.sources.push_front(source);
+            }
+            Ok(Reply::Busy) => return fetch.sources.push_back(source),
+            Ok(Reply::History { next_round, .. }) if next_round <= wanted.start => Miss::Early,
+            Ok(Reply::History { .. }) | Err(CallError::Gone) => Miss::Forgotten,
+            Err(CallError::Corrupt) => {
+                let (name, round) = (&source.peer.name, wanted.start);
+                outbox.warn(format!(
+                    "the history of round {round} that {name} sent is corrupt, so another holder \
+                     is asked; suspect the memory of {name}, or of this worker"
+                ));
+                Miss::Corrupt
+            }
+            Ok(_) | Err(CallError::Silent) => {
+                self.silent.insert(source.peer.incarnation);
+                Miss::Silent
+            }
+        };
+        if !source.is_sibling && miss > fetch.miss {
+            fetch.miss = miss;
+        }
+        if fetch.sources.is_empty() {
+            let is_early = fetch.miss == Miss::Early;
+            let pause = if is_early { ASK_AGAIN_AFTER } else { SILENCE_RETRIED_AFTER };
+            (fetch.last_miss, fetch.not_before) = (Some(fetch.miss), outbox.now + pause);
+        }
+    }
+
+    /// Moves the rounds that have all their shards to the caller's queue.
+    fn collect(&mut self) {
+        while let Some(batch) = self.batches.front_mut()
+            && batch.is_first_round_whole()
+            && !batch.is_first_round_disputed()
+        {
+            let shards = batch.fetches.iter_mut().filter_map(|fetch| fetch.fetched.pop_front());
+            self.ready.push_back(shards.collect());
+            batch.rounds.start += 1;
+            if batch.rounds.is_empty() {
+                self.batches.pop_front();
+            }
+        }
+    }
+
+    /// `None` until the caller has taken all that is ready.
+    pub fn obstacle(&self) -> Option<Obstacle> {
+        let batch = self.batches.front().filter(|_| self.ready.is_empty())?;
+        if batch.is_first_round_disputed() {
+            return Some(Obstacle::Disputed);
+        }
+        let lacking = || batch.fetches.iter().filter(|fetch| fetch.fetched.is_empty());
+        let has = |miss| lacking().any(|fetch| fetch.last_miss == Some(miss));
+        [
+            (Miss::Corrupt, Obstacle::Lost(Unreplayable::Corrupt)),
+            (Miss::Forgotten, Obstacle::Lost(Unreplayable::Forgotten)),
+            (Miss::Silent, Obstacle::Silence),
+        ]
+        .into_iter()
+        .find_map(|(miss, obstacle)| has(miss).then_some(obstacle))
+    }
+}
+
+impl<S> Fetch<S> {
+    fn new() -> Self {
+        Self {
+            fetched: VecDeque::new(),
+            sources: VecDeque::new(),
+            call: None,
+            not_before: Duration::ZERO,
+            miss: Miss::Forgotten,
+            last_miss: None,
+        }
+    }
+
+    fn is_hopeless(&self) -> bool {
+        self.last_miss.is_some_and(|miss| miss <= Miss::Corrupt)
+    }
+}
+
+impl<S: Shard> Batch<S> {
+    fn is_first_round_whole(&self) -> bool {
+        self.fetches.iter().all(|fetch| !fetch.fetched.is_empty())
+    }
+
+    fn is_first_round_disputed(&self) -> bool {
+        let mut results = self.fetches.iter().filter_map(|f| f.fetched.front().map(S::result));
+        results.next().is_some_and(|first| results.any(|other| other != first))
+    }
+}
+
+impl Sources<'_> {
+    /// Whom to ask for a shard, in order.
+    fn list(
+        &self,
+        sharding: Sharding,
+        round: u64,
+        shard: usize,
+        silent: &BTreeSet<Incarnation>,
+    ) -> VecDeque<Source> {
+        let (view, me) = (self.view, self.me);
+        let peer = |rank: usize| &view.members[rank].worker;
+        let mut ranks = sharding.holders(view, round, shard);
+        let mut first = ranks[..sharding.copies(view)].to_vec();
+        first.sort_by_cached_key(|&rank| {
+            let draw = fingerprint([me.incarnation.0, round, shard as u64, rank as u64]);
+            (peer(rank).address.ip() != me.address.ip(), draw)
+        });
+        first.truncate(RANDOM_HOLDERS_TRIED);
+        ranks.retain(|rank| !first.contains(rank));
+
+        let holders = first.into_iter().chain(ranks).map(peer).filter(|&holder| holder != me);
+        let mut holders = Vec::from_iter(holders.take(HOLDERS_TRIED));
+        holders.sort_by_key(|holder| silent.contains(&holder.incarnation));
+        let siblings = self.siblings.iter().filter(|peer| !silent.contains(&peer.incarnation));
+        let siblings = siblings.filter(|_| !holders.is_empty());
+        let source = |is_sibling| move |peer: &Peer| Source { peer: peer.clone(), is_sibling };
+        siblings.map(source(true)).chain(holders.iter().copied().map(source(false))).collect()
+    }
+}
+
+fn are_first_of<S: Shard>(shards: &[S], rounds: &Range<u64>) -> bool {
+    !shards.is_empty() && shards.iter().map(S::round).eq(rounds.clone().take(shards.len()))
+}

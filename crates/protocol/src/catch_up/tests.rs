@@ -1,0 +1,172 @@
+//! Members that stand still, and workers that catch up with them over a network without delay.
+
+use std::collections::BTreeMap;
+use std::net::Ipv4Addr;
+
+use super::*;
+use crate::StragglerWait;
+use crate::history::tests::{Sized, commit, ring};
+use crate::history::{Retention, Sharding};
+use crate::view::{Absentee, Reason};
+use crate::worker::Timing;
+
+const RESULT_BYTES: usize = 8 << 20;
+
+struct Healthy;
+
+impl Local for Healthy {
+    fn is_slow(&self) -> bool {
+        false
+    }
+
+    fn holds(&self, _: u64) -> Option<Vec<ResidualVersion>> {
+        Some(Vec::new())
+    }
+}
+
+struct Job {
+    /// The members, and then the evicted, who share a machine.
+    nodes: Vec<(Worker, CatchUp<Sized>)>,
+    members: usize,
+    rounds: u64,
+    now: Duration,
+    /// Members whose memory is bad.
+    corrupt: Vec<usize>,
+    /// How many shards each member has sent.
+    served: BTreeMap<usize, usize>,
+    failures: Vec<Failure>,
+}
+
+fn at(round: u64) -> Position {
+    Position { round, step: round, ..Position::default() }
+}
+
+impl Job {
+    /// The evicted have missed all the `rounds`.
+    fn new(members: usize, evicted: usize, rounds: u64) -> Self {
+        let mut view = View { start: at(rounds), ..ring(members + evicted) };
+        for (rank, member) in view.members.iter_mut().enumerate() {
+            member.worker.address.set_ip(Ipv4Addr::from(rank.min(members) as u32).into());
+        }
+        let peers = Vec::from_iter(view.members.iter().map(|member| member.worker.clone()));
+        view.absent.extend(view.members.drain(members..).map(|member| Absentee {
+            worker: member.worker,
+            version: member.version,
+            ended: at(0),
+            reason: Reason::Silent,
+            norm: 0.0,
+        }));
+        let timing = Timing {
+            heartbeat_timeout: Duration::ZERO,
+            step_timeout: Duration::MAX,
+            straggler_wait: StragglerWait::Auto,
+        };
+        let view = Arc::new(view);
+        let node = |peer| {
+            let mut worker = Worker::new(peer, timing, view.clone(), Duration::ZERO);
+            let history = History::new(Sharding::new(RESULT_BYTES), Retention::new(1 << 30, None));
+            let mut catch_up = CatchUp::new(&worker, false, history);
+            catch_up.enter_view(&worker, &view);
+            catch_up.base = Base::Own;
+            if let Some(rank) = worker.rank() {
+                (0..rounds).for_each(|round| commit(&mut catch_up.history, &view, rank, round));
+                worker.caught_up(view.start);
+            }
+            (worker, catch_up)
+        };
+        let (nodes, now) = (peers.into_iter().map(node).collect(), Duration::ZERO);
+        let (corrupt, served, failures) = Default::default();
+        Self { nodes, members, rounds, now, corrupt, served, failures }
+    }
+
+    /// Returns whether all the evicted caught up.
+    fn run(&mut self) -> bool {
+        while self.now < Duration::from_secs(60) && self.failures.is_empty() {
+            self.now += Duration::from_millis(10);
+            (self.members..self.nodes.len()).for_each(|index| self.step(index));
+            if self.nodes.iter().all(|(worker, _)| worker.position().round == self.rounds) {
+                return true;
+            }
+        }
+        false
+    }
+
+    fn step(&mut self, index: usize) {
+        let (worker, catch_up) = &mut self.nodes[index];
+        catch_up.caller_is_here(self.now);
+        if let Some(shards) = catch_up.next_missed() {
+            assert!(shards.iter().all(|shard| shard.round == worker.position().round));
+            worker.caught_up(at(worker.position().round + 1));
+            catch_up.replayed(worker);
+        }
+        catch_up.tick(worker, &Healthy, self.now);
+        let me = worker.me().clone();
+        while let Some(action) = self.nodes[index].1.poll() {
+            match action {
+                Action::Call { id, to, query } => {
+                    let reply = self.answer(&me, &to, query);
+                    let (worker, catch_up) = &mut self.nodes[index];
+                    catch_up.reply(worker, id, reply, self.now);
+                }
+                Action::Fail(failure) => self.failures.push(failure),
+                Action::LookUp | Action::Warn(_) => {}
+            }
+        }
+    }
+
+    fn answer(&mut self, from: &Peer, to: &Peer, query: Query) -> Result<Reply<Sized>, CallError> {
+        let callee = self.nodes.iter().position(|(worker, _)| worker.me() == to).unwrap();
+        let (worker, catch_up) = &mut self.nodes[callee];
+        let reply = catch_up.answer(worker, from, query, self.now);
+        match &reply {
+            Reply::History { shards, .. } if !shards.is_empty() && callee < self.members => {
+                *self.served.entry(callee).or_default() += shards.len();
+                if self.corrupt.contains(&callee) { Err(CallError::Corrupt) } else { Ok(reply) }
+            }
+            _ => Ok(reply),
+        }
+    }
+}
+
+#[test]
+fn a_corrupt_shard_is_fetched_again_from_another_holder() {
+    let mut job = Job { corrupt: vec![0, 1], ..Job::new(5, 1, 20) };
+    assert!(job.run());
+    assert!(job.served.contains_key(&0) && job.served.contains_key(&1));
+}
+
+#[test]
+fn a_round_whose_every_copy_is_corrupt_is_never_replayed() {
+    let mut job = Job { corrupt: vec![0, 1, 2], ..Job::new(3, 1, 20) };
+    assert!(!job.run());
+    assert_eq!(job.failures, [Failure::TooFarBehind { step: 0, why: Unreplayable::Corrupt }]);
+}
+
+#[test]
+fn workers_of_one_machine_fetch_each_round_over_its_link_about_once() {
+    let (rounds, shards) = (40, Sharding::new(RESULT_BYTES).count);
+    let mut job = Job::new(8, 4, rounds as u64);
+    assert!(job.run());
+    assert!(job.served.values().sum::<usize>() < rounds * shards * 5 / 4, "{:?}", job.served);
+}
+
+#[test]
+fn a_request_for_admission_waits_for_the_next_commit_unless_that_is_overdue() {
+    let seconds = Duration::from_secs_f32;
+    for (next_round, proposed_at) in [(5, 6.0), (4, 7.0)] {
+        let Job { mut nodes, .. } = Job::new(2, 1, 10);
+        let applicant = nodes[2].0.me().clone();
+        let (worker, catch_up) = &mut nodes[0];
+        let mut tick = |catch_up: &mut CatchUp<_>, round, now| {
+            worker.caught_up(at(round));
+            catch_up.tick(worker, &Healthy, seconds(now));
+            worker.view().ring
+        };
+        let ring = (0..5).map(|round| tick(catch_up, round, round as f32 + 1.0)).last().unwrap();
+        catch_up.followers.hold(Candidate { worker: applicant, holds: Vec::new() }, ring);
+        tick(catch_up, 4, 5.9);
+        assert!(catch_up.has_applicants());
+        tick(catch_up, next_round, proposed_at);
+        assert!(!catch_up.has_applicants());
+    }
+}

@@ -1,0 +1,147 @@
+//! Follows the ring from outside: polls a member for its view and position, and turns to the store
+//! when no member answers.
+
+use std::time::Duration;
+
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use super::calls::{Hedge, Outbox};
+use super::messages::{Action, CallError, CallId, Query, Reply};
+use crate::view::{Peer, View};
+
+const POLL_EVERY: Duration = Duration::from_millis(100);
+/// A stalled ring may be a minority that the rest have left behind, so the store is asked too.
+const DOUBT_STALLED_RING_EVERY: Duration = Duration::from_secs(2);
+
+enum Stage {
+    Resting {
+        until: Duration,
+    },
+    Polling(Hedge),
+    /// `alone`: no member answered the last poll.
+    LookingUp {
+        alone: bool,
+    },
+    /// Asking the members of a later view in the store.
+    Seeking {
+        alone: bool,
+    },
+}
+
+pub struct Tracker {
+    stage: Stage,
+    /// The member that answered last.
+    pub contact: Option<Peer>,
+    /// Asks the members of a view in the store for the one that they know to have taken effect.
+    search: Option<Hedge>,
+    /// How many polls in this view found no healthy member. It varies whom we try.
+    misses: u64,
+    looked_up: Duration,
+}
+
+impl Tracker {
+    pub fn new() -> Self {
+        let stage = Stage::Resting { until: Duration::ZERO };
+        Self { stage, contact: None, search: None, misses: 0, looked_up: Duration::ZERO }
+    }
+
+    pub fn enter_view(&mut self) {
+        (self.contact, self.search, self.misses) = (None, None, 0);
+        self.stage = Stage::Resting { until: Duration::ZERO };
+    }
+
+    pub fn poll_at_once(&mut self) {
+        if let Stage::Resting { until } = &mut self.stage {
+            *until = Duration::ZERO;
+        }
+    }
+
+    pub fn seek(&mut self, stored: &View, me: &Peer, poll: Query) {
+        self.misses += 1;
+        self.search.get_or_insert_with(|| Hedge::new(poll, contacts(stored, me, self.misses)));
+    }
+
+    /// All that a caught-up member needs.
+    pub fn advance_search(&mut self, outbox: &mut Outbox) {
+        self.search.take_if(|search| !search.advance(outbox));
+    }
+
+    /// Returns `true` once each time that neither the members nor the store led to anyone.
+    pub fn advance(&mut self, view: &View, me: &Peer, poll: Query, outbox: &mut Outbox) -> bool {
+        if let Stage::Resting { until } = self.stage
+            && outbox.is_time(until)
+        {
+            let members = self.contact.clone().into_iter().chain(contacts(view, me, self.misses));
+            self.stage = Stage::Polling(Hedge::new(poll, members));
+        }
+        match &mut self.stage {
+            Stage::Polling(hedge) => {
+                if !hedge.advance(outbox) {
+                    self.look_up(true, outbox);
+                }
+                false
+            }
+            &mut Stage::Seeking { alone } if self.search.is_none() => {
+                self.rest(outbox);
+                alone
+            }
+            _ => false,
+        }
+    }
+
+    fn rest(&mut self, outbox: &mut Outbox) {
+        let until = outbox.now + POLL_EVERY;
+        outbox.is_time(until);
+        self.stage = Stage::Resting { until };
+    }
+
+    fn look_up(&mut self, alone: bool, outbox: &mut Outbox) {
+        outbox.actions.push_back(Action::LookUp);
+        (self.stage, self.looked_up) = (Stage::LookingUp { alone }, outbox.now);
+        self.misses += 1;
+    }
+
+    pub fn looked_up(&mut self) {
+        if let Stage::LookingUp { alone } = self.stage {
+            self.stage = Stage::Seeking { alone };
+        }
+    }
+
+    /// Takes the outcome of a call, which may not be ours. Returns whether it was the answer to a
+    /// poll, from a member that is in `view` too.
+    pub fn reply<S>(
+        &mut self,
+        id: CallId,
+        reply: &Result<Reply<S>, CallError>,
+        view: &View,
+        outbox: &mut Outbox,
+    ) -> bool {
+        if let Some(search) = &mut self.search {
+            search.close(id, reply.as_ref().err());
+        }
+        let Stage::Polling(hedge) = &mut self.stage else { return false };
+        let member = hedge.close(id, reply.as_ref().err());
+        let (Some(member), Ok(Reply::Ring(state))) = (member, reply) else { return false };
+        if state.ring != view.ring {
+            return false;
+        }
+        if state.stalled && outbox.now >= self.looked_up + DOUBT_STALLED_RING_EVERY {
+            self.contact = None;
+            self.look_up(false, outbox);
+        } else {
+            self.contact = Some(member);
+            self.rest(outbox);
+        }
+        true
+    }
+}
+
+/// The other members, in an order that is the same for all workers of a machine. They thus poll the
+/// same member, which tells them of one another.
+fn contacts(view: &View, me: &Peer, misses: u64) -> Vec<Peer> {
+    let machine = xxh3_64_with_seed(me.address.ip().to_string().as_bytes(), misses);
+    let members = view.members.iter().map(|member| &member.worker);
+    let mut others = Vec::from_iter(members.filter(|&peer| peer != me));
+    others.sort_by_cached_key(|peer| xxh3_64_with_seed(peer.name.as_bytes(), machine));
+    others.into_iter().cloned().collect()
+}

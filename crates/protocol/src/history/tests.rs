@@ -1,0 +1,89 @@
+use super::*;
+use crate::commit_tree::Summary;
+use crate::decide::tests::candidate;
+use crate::view::{Attempt, Quorum};
+use crate::{Founder, bootstrap};
+
+#[derive(Clone, Debug)]
+pub struct Sized {
+    pub round: u64,
+    pub bytes: usize,
+}
+
+impl Shard for Sized {
+    fn round(&self) -> u64 {
+        self.round
+    }
+
+    fn result(&self) -> ResultDigest {
+        ResultDigest { digest: self.round, refused: false, resumed: false, restarts: 0 }
+    }
+
+    fn bytes(&self) -> usize {
+        self.bytes
+    }
+}
+
+pub fn ring(workers: usize) -> View {
+    let founder = |index| {
+        let worker = candidate(&format!("w{index}"), index as u64, &[]).worker;
+        Founder { worker, leftover: 0.0 }
+    };
+    bootstrap(&Vec::from_iter((0..workers).map(founder)), Quorum { workers, min_workers: 1 }, 0)
+}
+
+/// Has the member at `rank` commit a round while some worker is absent.
+pub fn commit(history: &mut History<Sized>, view: &View, rank: usize, round: u64) {
+    let attempt = Attempt { ring: view.ring, round, step: round, restarts: 0 };
+    let commit = Commit {
+        attempt,
+        skipped: Vec::new(),
+        summary: Some(Summary::default()),
+        keep_history: true,
+    };
+    let bytes = history.sharding.round_bytes() / history.sharding.count;
+    history.commit(&commit, (view, rank), |_| Sized { round, bytes }, Duration::ZERO);
+}
+
+const GRADIENT_BYTES: usize = 480_000_000;
+
+/// Every member's history after `rounds`, and how many of the last of those can be replayed.
+fn after(workers: usize, bits: usize, rounds: u64, kept: Option<u64>) -> (Vec<usize>, usize) {
+    let (view, sharding) = (ring(workers), Sharding::new(GRADIENT_BYTES / 32 * bits));
+    let histories = Vec::from_iter((0..workers).map(|rank| {
+        let mut history = History::new(sharding, Retention::new(GRADIENT_BYTES, kept));
+        (0..rounds).for_each(|round| commit(&mut history, &view, rank, round));
+        history
+    }));
+    let is_held =
+        |round, shard| histories.iter().any(|h| h.shards(round..round + 1, shard).len() == 1);
+    let is_whole = |&round: &u64| (0..sharding.count).all(|shard| is_held(round, shard));
+    (histories.iter().map(History::bytes).collect(), (0..rounds).rev().take_while(is_whole).count())
+}
+
+#[test]
+fn history_is_at_most_one_gradient_at_any_worker_count_and_bits() {
+    for (workers, bits) in [1, 3, 7, 32].into_iter().flat_map(|n| [1, 2, 8, 32].map(|b| (n, b))) {
+        let (bytes, _) = after(workers, bits, 150, None);
+        assert!(bytes.iter().all(|&bytes| bytes <= GRADIENT_BYTES), "{workers} at {bits} bits");
+    }
+}
+
+#[test]
+fn spare_copies_make_way_for_older_rounds() {
+    // Three whole copies of each would be 14 rounds.
+    assert!(after(3, 2, 150, None).1 >= 28);
+}
+
+#[test]
+fn a_large_ring_does_not_fill_its_budget_with_rounds_that_nobody_would_replay() {
+    let (bytes, rounds) = after(64, 2, 400, None);
+    assert_eq!(rounds, 128);
+    assert!(bytes.iter().sum::<usize>() / 64 < GRADIENT_BYTES / 5 * 3);
+}
+
+#[test]
+fn rounds_that_were_asked_for_are_kept_whatever_their_size() {
+    assert_eq!(after(3, 32, 50, Some(20)).1, 20);
+    assert_eq!(after(3, 2, 50, Some(0)).1, 0);
+}

@@ -1,0 +1,84 @@
+"""What members keep for an absent worker: how much, and that it is what the ring committed."""
+
+import logging
+import multiprocessing
+import os
+import re
+from collections.abc import Callable
+from concurrent.futures import ProcessPoolExecutor
+from contextlib import suppress
+from pathlib import Path
+from typing import TypeVar
+
+import numpy as np
+import psutil
+import pytest
+import ringsum
+from threaded_job import Job, bits_of, gradient
+
+T = TypeVar("T")
+
+SHAPES = {"x": (4096,)}
+
+
+def in_a_process_of_its_own(work: Callable[..., T], *arguments: object) -> T:
+    with ProcessPoolExecutor(1, multiprocessing.get_context("spawn")) as pool:
+        return pool.submit(work, *arguments).result()
+
+
+def flip_a_bit_in_each_run_of(value: np.float32) -> None:
+    """Anywhere in this process's heap. Through the file, a part that has just been freed is only
+    an error."""
+    run = re.compile(b"(?:%s){1000,}" % re.escape(value.tobytes()))
+    with Path("/proc/self/mem").open("r+b", buffering=0) as memory:
+        for line in Path("/proc/self/maps").read_text().splitlines():
+            span, permissions, _, _, _, *name = line.split()
+            start, end = (int(address, 16) for address in span.split("-"))
+            if permissions == "rw-p" and name in ([], ["[heap]"]):
+                with suppress(OSError):
+                    for found in run.finditer(os.pread(memory.fileno(), end - start, start)):
+                        flipped = bytes([found[0][400] ^ 1])
+                        os.pwrite(memory.fileno(), flipped, start + found.start() + 400)
+
+
+def replay_after_bit_flips(state_dir: Path) -> list[bytes] | str:
+    mark = np.float32(12345.678)
+    with Job(state_dir) as job:
+        *others, hung = job.found(3, SHAPES, bits=32, step_timeout=1)
+        for value in (mark / 2, 1):
+            tensors = {"x": np.full(4096, value, np.float32)}
+            job.each(others, lambda ring, tensors=tensors: ring.allreduce(tensors))
+        flip_a_bit_in_each_run_of(mark)
+        try:
+            return [bits_of(step.sums) for step in hung.catch_up()]
+        except ringsum.TooFarBehind as error:
+            return str(error)
+
+
+def test_history_whose_bits_have_flipped_is_never_replayed(tmp_path: Path) -> None:
+    outcome = in_a_process_of_its_own(replay_after_bit_flips, tmp_path)
+    assert "no copy matches the committed digest of step 0" in outcome
+
+
+def history_growth(state_dir: Path, bits: int) -> float:
+    """In gradients for each survivor."""
+    logging.getLogger("ringsum").setLevel(logging.ERROR)
+    shapes = {"weight": (4000, 1000)}
+    tensors = gradient(shapes, 0)
+    with Job(state_dir) as job:
+        rings = job.found(4, shapes, bits=bits, step_timeout=4)
+        for _ in range(5):
+            job.each(rings, lambda ring: ring.allreduce(tensors))
+        before = psutil.Process().memory_info().rss
+        for _ in range(60):
+            job.each(rings[:3], lambda ring: ring.allreduce(tensors))
+        # The absent worker has fetched what it may, ahead of its caller.
+        grown = psutil.Process().memory_info().rss - before - (40 << 20)
+    return grown / 3 / tensors["weight"].nbytes
+
+
+@pytest.mark.parametrize("bits", [2, 8])
+def test_history_takes_about_one_gradient_while_a_worker_is_absent(
+    tmp_path: Path, bits: int
+) -> None:
+    assert in_a_process_of_its_own(history_growth, tmp_path, bits) < 1.3

@@ -9,6 +9,7 @@ Every member gets the same bits, or none gets any. Start at `join`.
 
 from ringsum._core import VERSION, simd_level
 from ringsum.checkpoint import reshard
+from ringsum.collectives import Collectives
 from ringsum.coordinator import Coordinator
 from ringsum.errors import (
     BadInput,
@@ -27,6 +28,7 @@ __version__ = VERSION
 
 __all__ = [
     "BadInput",
+    "Collectives",
     "Coordinator",
     "Error",
     "JoinError",

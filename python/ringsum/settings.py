@@ -94,7 +94,7 @@ def resolve(
             )
         return value
 
-    rank, size = _launcher_rank()
+    rank, size = launcher_rank()
     coordinator = required("coordinator", str)
     workers = required("workers", _whole, size)
     return Settings(
@@ -128,7 +128,7 @@ def _whole(value: str | float) -> int:
     return int(value)
 
 
-def _launcher_rank() -> tuple[str | None, str | None]:
+def launcher_rank() -> tuple[str | None, str | None]:
     for rank, size in _LAUNCHERS:
         if rank in os.environ:
             return os.environ[rank], os.environ.get(size)

@@ -19,10 +19,12 @@
 //! - `traffic`: which flow, if any, held a turn up.
 //! - [`Worker`] joins these. Events go in, and [`Output`]s come out.
 //! - [`CatchUp`] brings a worker back into the ring, from the members' [`History`].
+//! - [`collective`], which stands apart: small exact collectives between rounds.
 
 mod backoff;
 mod blocked;
 mod catch_up;
+pub mod collective;
 mod commit_tree;
 mod decide;
 mod detector;

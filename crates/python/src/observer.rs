@@ -32,6 +32,11 @@ impl Observer {
         Ok(ip.map_err(to_python)?.to_string())
     }
 
+    fn set_up_log(&self, py: Python<'_>) -> PyResult<Option<(Vec<u8>, bool)>> {
+        let log = py.detach(|| self.runtime.block_on(self.observer.set_up_log()));
+        Ok(log.map_err(to_python)?.map(|log| (log.bytes, log.is_complete)))
+    }
+
     /// The status, as JSON.
     fn look(&self, py: Python<'_>) -> PyResult<String> {
         let status = py.detach(|| self.runtime.block_on(self.observer.look()));

@@ -204,6 +204,30 @@ impl Ring {
         self.ring.bytes_sent()
     }
 
+    fn collective_round(&self, py: Python<'_>) -> Option<u64> {
+        py.detach(|| self.ring.collective_round())
+    }
+
+    fn gather(
+        &self,
+        py: Python<'_>,
+        round: u64,
+        index: u64,
+        bytes: &[u8],
+    ) -> PyResult<Vec<(String, Vec<u8>)>> {
+        let key = ringsum::Key { round, index };
+        let all = self.callbacks.block(py, |caller| self.ring.gather(key, bytes.into(), caller))?;
+        Ok(all.iter().map(|one| (one.worker.clone(), one.bytes.to_vec())).collect())
+    }
+
+    fn publish_set_up_log(&self, py: Python<'_>, log: &[u8]) {
+        py.detach(|| self.ring.publish_set_up_log(log.into()));
+    }
+
+    fn fetch_set_up_log(&self, py: Python<'_>) -> Option<(Vec<u8>, bool)> {
+        py.detach(|| self.ring.fetch_set_up_log()).map(|log| (log.bytes, log.is_complete))
+    }
+
     fn start_timeline(&self, limit: usize) {
         self.ring.timeline().start(limit);
     }

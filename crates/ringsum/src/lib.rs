@@ -38,9 +38,11 @@ pub use engine::{Destination, Gradient, Outbox, Outputs, Piece, Readable, Refusa
 pub use error::{CallerError, Error};
 pub use floats::Floats;
 pub use log::{Level, Log};
+pub use node::SetUpLog;
 pub use observer::Observer;
 pub use report::Report;
 pub use ring::{Caller, Checkpoint, Ring, Step};
+pub use ringsum_protocol::collective::Key;
 pub use status::Status;
 pub use timeline::{Activity, Event, Timeline};
 

@@ -10,6 +10,7 @@ use ringsum_secure::{Secret, random};
 use ringsum_store::StoreError;
 
 use crate::net::{DialError, Identity};
+use crate::node::{SetUpLog, fetch_set_up_log};
 use crate::registry::Registry;
 use crate::rpc::{Request, Response, RpcClient, first_response, shuffled};
 use crate::status::{AbsenteeStatus, MemberStatus, RingStatus, Status, Unanswered, WriteOffStatus};
@@ -40,6 +41,12 @@ impl Observer {
     /// The address that a worker on this machine would choose.
     pub async fn local_ip(&self) -> Result<IpAddr, StoreError> {
         self.registry.store.local_ip().await
+    }
+
+    /// What the members of a running job have published with [`crate::Ring::publish_set_up_log`].
+    pub async fn set_up_log(&self) -> Result<Option<SetUpLog>, StoreError> {
+        let Some(view) = self.registry.peek_view().await? else { return Ok(None) };
+        Ok(fetch_set_up_log(&self.rpc, &view).await)
     }
 
     pub async fn look(&self) -> Result<Status, StoreError> {

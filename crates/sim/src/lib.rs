@@ -15,6 +15,8 @@
 
 mod agenda;
 mod checker;
+#[cfg(test)]
+mod collectives;
 mod env;
 mod harm;
 mod network;

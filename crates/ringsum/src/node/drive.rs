@@ -114,6 +114,8 @@ impl Node {
 
     fn enter_ring(&self, state: &mut State, view: Arc<View>) {
         let me = self.me();
+        state.collectives.machine.enter(view.clone());
+        self.drive_collectives(state);
         let listed = view.find(&me.name).map(|(worker, _)| worker);
         let was_listed = state.catch_up.enter_view(&state.worker, &view);
         if was_listed && let Some(other) = listed.filter(|&other| other != me) {

@@ -5,6 +5,7 @@
 //! everything that follows from the change happen before it returns.
 
 mod catch_up;
+mod collectives;
 mod compute;
 mod donation;
 mod drive;
@@ -34,6 +35,8 @@ use tokio_util::sync::CancellationToken;
 
 pub use self::catch_up::Snapshot;
 use self::catch_up::{Bootstrap, fetch_snapshots};
+use self::collectives::CollectiveDriver;
+pub use self::collectives::{CollectiveRequest, SetUpLog, fetch_set_up_log};
 use self::donation::Donation;
 use self::inbox::Inbox;
 use self::metrics::RecentSteps;
@@ -123,6 +126,7 @@ pub struct State {
     pub write_offs: VecDeque<WriteOff>,
     recent_steps: RecentSteps,
     pub slow_link: SlowLink,
+    pub collectives: CollectiveDriver,
     watch: Watch,
 }
 
@@ -209,6 +213,7 @@ impl Node {
                 write_offs: VecDeque::new(),
                 recent_steps: RecentSteps::default(),
                 slow_link: SlowLink::default(),
+                collectives: CollectiveDriver::new(&config, &rpc.identity.me, &view),
                 watch: Watch::default(),
                 worker,
             };

@@ -42,6 +42,9 @@ impl Node {
                     self.answer_query(&peer, query, &mut line).await?;
                     continue;
                 }
+                Request::Collective(request) => {
+                    self.serve_collective(&mut self.state.lock(), peer.incarnation, request)
+                }
                 Request::Probe => self.probe().await.map_or(Response::Later, Response::Rate),
                 request => self.update(|state, now| self.reply(state, from, request, now)),
             };

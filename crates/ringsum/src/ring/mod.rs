@@ -1,6 +1,7 @@
 //! The worker as its caller sees it. Everything here runs on the caller's thread, and may block.
 
 mod checkpoint;
+mod collective;
 mod join;
 mod leave;
 mod outputs;

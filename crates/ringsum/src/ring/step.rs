@@ -146,6 +146,10 @@ impl Ring {
         state.seen = state.worker.position();
         assert_eq!(state.seen.round, round.number + 1, "the caller sees rounds in order");
 
+        let counted = round.members.contains(&self.node.config.name);
+        let counted = round.refusal.is_none().then_some(counted);
+        state.collectives.machine.note_delivered(round.number, counted);
+
         let attempts = state.submission.as_ref().map_or(0, |submission| submission.attempts);
         let report = Report::new(measures, summary, number, attempts);
         Some(match round.refusal {

@@ -13,6 +13,7 @@ use serde_bytes::ByteBuf;
 pub use self::client::{RpcClient, answer, next_request};
 pub use self::hedge::{first_response, shuffled};
 use crate::history::WireShard;
+use crate::node::{CollectiveRequest, SetUpLog};
 use crate::status::{Metrics, RendezvousStatus};
 
 #[derive(Serialize, Deserialize)]
@@ -25,6 +26,7 @@ pub enum Request {
     /// To measure its own link, so that the caller can compare.
     Probe,
     CatchUp(Query),
+    Collective(CollectiveRequest),
     /// The codec's state and, if `model`, the caller's too, as of `round` or later.
     Snapshot {
         model: bool,
@@ -57,6 +59,8 @@ pub enum Response {
     /// In bits a second.
     Rate(f64),
     CatchUp(Reply<WireShard>),
+    Collective(ringsum_protocol::collective::Answer),
+    SetUpLog(SetUpLog),
     Snapshot(SnapshotHeader),
     Bytes(ByteBuf),
 }

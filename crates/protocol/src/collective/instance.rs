@@ -1,0 +1,188 @@
+//! One member's part in one collective, until that is decided.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use super::{Answer, Contribution, RESEND_AFTER};
+use crate::commit_tree::{children, parent};
+use crate::view::{Incarnation, View};
+
+/// Orders proposals: by the view's number, and then by how many of its members were dead.
+pub type Ballot = (u32, usize);
+
+/// Our neighbours in the commit tree of the members that are alive. While all are, these are links
+/// of the ring, so a cut between two of them leads to a view change.
+#[derive(Clone)]
+pub struct Tree {
+    parent: Option<Incarnation>,
+    children: Vec<Incarnation>,
+}
+
+impl Tree {
+    pub fn new(view: &View, dead: &BTreeSet<Incarnation>, me: Incarnation) -> Option<Self> {
+        let members = view.members.iter().map(|member| member.worker.incarnation);
+        let alive = Vec::from_iter(members.filter(|member| !dead.contains(member)));
+        let rank = alive.iter().position(|&member| member == me)?;
+        let children = alive[children(rank, alive.len())].to_vec();
+        Some(Self { parent: parent(rank).map(|rank| alive[rank]), children })
+    }
+
+    pub fn neighbours(&self) -> impl Iterator<Item = Incarnation> {
+        self.parent.iter().chain(&self.children).copied()
+    }
+}
+
+/// All that a subtree knows.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Offer {
+    contributions: Vec<Contribution>,
+    /// The latest proposal that any of it accepted. Someone may have been given that answer.
+    accepted: Option<(Ballot, Answer)>,
+    /// One of it would know, if an answer had been decided.
+    vouched: bool,
+}
+
+impl Offer {
+    fn merge(mut self, other: &Self) -> Self {
+        self.contributions.extend_from_slice(&other.contributions);
+        self.vouched |= other.vouched;
+        let ballot = |offer: &Self| offer.accepted.as_ref().map(|&(ballot, _)| ballot);
+        if ballot(other) > ballot(&self) {
+            self.accepted.clone_from(&other.accepted);
+        }
+        self
+    }
+
+    fn into_proposal(self) -> Answer {
+        match self.accepted {
+            _ if !self.vouched => Answer::Forgotten,
+            Some((_, answer)) => answer,
+            None => Answer::Gathered(Arc::new(self.contributions)),
+        }
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Body {
+    /// This collective is under way, and the sender waits.
+    Open,
+    Offer(Offer),
+    Propose(Answer),
+    /// By the sender's whole subtree.
+    Accepted,
+    Decided(Answer),
+}
+
+impl Body {
+    pub fn kind(&self) -> u8 {
+        match self {
+            Self::Open => 0,
+            Self::Offer(_) => 1,
+            Self::Propose(_) => 2,
+            Self::Accepted => 3,
+            Self::Decided(_) => 4,
+        }
+    }
+}
+
+pub struct Instance {
+    pub own: Option<Contribution>,
+    pub opened: Duration,
+    accepted: Option<(Ballot, Answer)>,
+    attempt: Attempt,
+}
+
+/// What holds only within one term.
+#[derive(Default)]
+struct Attempt {
+    offers: BTreeMap<Incarnation, Offer>,
+    has_proposal: bool,
+    acceptances: BTreeSet<Incarnation>,
+    /// The parent has been sent our latest word, and has not asked again.
+    told_parent: bool,
+    resend_at: Option<Duration>,
+}
+
+impl Instance {
+    pub fn new(now: Duration) -> Self {
+        Self { own: None, opened: now, accepted: None, attempt: Attempt::default() }
+    }
+
+    pub fn start_over(&mut self) {
+        self.attempt = Attempt::default();
+    }
+
+    pub fn offer(&self, vouched: bool) -> Offer {
+        let contributions = Vec::from_iter(self.own.clone());
+        Offer { contributions, accepted: self.accepted.clone(), vouched }
+    }
+
+    /// A message of the current term.
+    pub fn receive(&mut self, from: Incarnation, body: Body, tree: &Tree, ballot: Ballot) {
+        let (is_parent, is_child) = (tree.parent == Some(from), tree.children.contains(&from));
+        match body {
+            Body::Open if is_parent => self.attempt.told_parent = false,
+            Body::Offer(offer) if is_child => _ = self.attempt.offers.insert(from, offer),
+            Body::Propose(answer) if is_parent => self.accept(ballot, answer),
+            Body::Accepted if is_child => _ = self.attempt.acceptances.insert(from),
+            _ => {}
+        }
+    }
+
+    fn accept(&mut self, ballot: Ballot, answer: Answer) {
+        self.attempt.told_parent = false;
+        if !std::mem::replace(&mut self.attempt.has_proposal, true) {
+            self.accepted = Some((ballot, answer));
+            self.attempt.resend_at = None;
+        }
+    }
+
+    /// Returns what to send, and at the root the answer once every member has accepted it.
+    pub fn advance(
+        &mut self,
+        own: Option<Offer>,
+        tree: &Tree,
+        ballot: Ballot,
+        now: Duration,
+    ) -> (Vec<(Incarnation, Body)>, Option<Answer>) {
+        let mut upwards = None;
+        let attempt = &self.attempt;
+        if let Some(own) = own
+            && !attempt.has_proposal
+            && !attempt.told_parent
+            && attempt.offers.len() == tree.children.len()
+        {
+            let offer = attempt.offers.values().fold(own, Offer::merge);
+            match tree.parent {
+                Some(_) => upwards = Some(Body::Offer(offer)),
+                None => self.accept(ballot, offer.into_proposal()),
+            }
+        }
+
+        let attempt = &mut self.attempt;
+        let proposal = self.accepted.as_ref().filter(|_| attempt.has_proposal).map(|(_, a)| a);
+        if proposal.is_some() && attempt.acceptances.len() == tree.children.len() {
+            if tree.parent.is_none() {
+                return (Vec::new(), proposal.cloned());
+            }
+            upwards = (!attempt.told_parent).then_some(Body::Accepted);
+        }
+        attempt.told_parent |= upwards.is_some();
+
+        let mut sends = Vec::new();
+        if attempt.resend_at.is_none_or(|at| now >= at) {
+            attempt.resend_at = Some(now + RESEND_AFTER);
+            upwards.get_or_insert(Body::Open);
+            sends.extend(tree.children.iter().filter_map(|&child| match proposal {
+                Some(_) if attempt.acceptances.contains(&child) => None,
+                Some(answer) => Some((child, Body::Propose(answer.clone()))),
+                None => (!attempt.offers.contains_key(&child)).then_some((child, Body::Open)),
+            }));
+        }
+        sends.extend(tree.parent.zip(upwards));
+        (sends, None)
+    }
+}

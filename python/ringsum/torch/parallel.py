@@ -19,7 +19,7 @@ from torch.optim import Optimizer
 
 from ringsum.errors import BadInput
 from ringsum.step import Array, Step
-from ringsum.torch import backward
+from ringsum.torch import backend, backward, claims
 from ringsum.torch.buffers import Buffers
 from ringsum.torch.checkpoint import RingsumState
 from ringsum.torch.delivery import Delivery, call_of_backward
@@ -53,6 +53,7 @@ class DataParallel(nn.Module):
         module: The model that was wrapped.
         ring: For its `name`, `members` and `leave()`.
         ringsum_state: What a checkpoint needs beside `state_dict()`, which is the same as DDP's.
+        collectives: Sums, gathers and barriers between steps, for metrics and the like.
         last_step: The latest step, for its `members` and `report`. None if that was refused.
     """
 
@@ -98,7 +99,9 @@ class DataParallel(nn.Module):
         self._objection: Exception | None = None
         """What to raise if an optimizer is about to use `.grad`."""
 
+        self._claims = claims.Claims()
         metadata = {
+            "(batches)": claims.FLOAT_COUNT,
             "(buffers)": self._shared_buffers.float_count,
             "(fingerprint)": FINGERPRINT_BITS,
         }
@@ -107,6 +110,7 @@ class DataParallel(nn.Module):
         self.ring = self._exchange.ring
         self._delivery = Delivery(self.ring, self._replica)
         self.ringsum_state = RingsumState(self.ring, module, self._replica_at_rest)
+        self.collectives = backend.collectives_for(self.ring, quorum_timeout)
         self._hooks = [
             self.ringsum_state.hook,
             *(p.register_post_accumulate_grad_hook(self._on_gradient) for p in self._summed),
@@ -151,6 +155,15 @@ class DataParallel(nn.Module):
         if not 0 <= float(weight) < math.inf:
             raise ValueError(f"a weight must be finite and not negative, and this is {weight}")
         self._weight = float(weight)
+
+    def track(self, part: Stateful) -> None:
+        """Adds to `also`, for what is made after the model is wrapped."""
+        if self._replica.started:
+            raise Unsupported(
+                f"make the {type(part).__name__} before training starts, which it does at the "
+                "first forward pass or use of model.step"
+            )
+        self._replica.others.append(part)
 
     def replay(self) -> bool:
         """If this worker is behind, fills `.grad` as `backward()` would have, and returns True.
@@ -264,7 +277,8 @@ class DataParallel(nn.Module):
         backward.call_at_end(self._finish)
         self._missed = self._missed or self._exchange.next_missed()
         if self._missed is None:
-            self._exchange.begin(0 if self._is_stale else self._weight, self._replica.loss_scale())
+            is_void = self._is_stale or self._claims.is_idle(self._replica.step)
+            self._exchange.begin(0 if is_void else self._weight, self._replica.loss_scale())
 
     @torch.compiler.disable
     def _finish(self) -> None:
@@ -287,6 +301,8 @@ class DataParallel(nn.Module):
 
     def _metadata(self, fingerprint: Array) -> Metadata:
         metadata = {"(fingerprint)": fingerprint}
+        if not self._is_stale:
+            metadata["(batches)"] = self._claims.encode(self._replica.step)
         if self.ring.members[0] == self.ring.name:
             metadata["(buffers)"] = self._shared_buffers.encode()
         return metadata
@@ -312,6 +328,7 @@ class DataParallel(nn.Module):
             gradients = {p: self._exchange.overflowed(p) for p in self._summed if p in updated}
         for parameter in self._summed:
             backward.set_gradient(parameter, gradients.get(parameter))
+        self._claims.note(self._replica.step, outcome)
 
         self._weight, self._missed, self._is_stale = 1.0, None, False
         self.last_step = outcome if isinstance(outcome, Step) else None

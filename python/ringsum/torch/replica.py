@@ -45,7 +45,7 @@ class Replica:
         self.scaler = scaler if scaler is None or scaler.is_enabled() else None
         self._module = module
         self._weights = [weight for weight in module.parameters() if weight.requires_grad]
-        self._schedulers, self._others = schedulers, others
+        self._schedulers, self.others = schedulers, list(others)
         self._looks_for_scaler = scaler is None
         self._stateful: list[Stateful] | None = None
         self._running_job: bytes | None = None
@@ -67,7 +67,7 @@ class Replica:
         """
         if self._looks_for_scaler:
             self.scaler = find_scaler()
-        stateful = [*(self._schedulers or find_schedulers(self.optimizers)), *self._others]
+        stateful = [*(self._schedulers or find_schedulers(self.optimizers)), *self.others]
         if self.scaler is not None:
             # It makes its scale on first use, and a replay may come before that.
             self.scaler.scale(torch.zeros((), device=self._weights[0].device))

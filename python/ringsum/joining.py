@@ -28,6 +28,7 @@ def join(
     min_workers: int | None = None,
     heartbeat_timeout: float | None = None,
     step_timeout: float | None = None,
+    straggler_wait: float | str | None = None,
     join_timeout: float | None = None,
     state_dir: str | os.PathLike[str] | None = None,
     write_off_after: float | None = None,
@@ -61,6 +62,9 @@ def join(
         min_workers: Fewer than this refuse to go on. By default a majority of `workers`.
         heartbeat_timeout: Seconds of silence before a worker is evicted. By default 3.
         step_timeout: Seconds to wait for a live worker's gradient. By default 600.
+        straggler_wait: Seconds that a step waits for its latest workers once the rest have begun,
+            before it skips them. `inf` always waits, and makes runs reproducible. The default,
+            `auto`, skips at most 3% of the workers, so a ring of fewer than 34 always waits.
         join_timeout: Seconds before this call gives up. By default 300.
         state_dir: Where the residual outlives this process. By default shared memory.
         write_off_after: Seconds of absence before a residual is written off. By default 600.
@@ -95,6 +99,7 @@ def join(
         heartbeat_timeout=heartbeat_timeout,
         patience=patience,
         step_timeout=step_timeout,
+        straggler_wait=straggler_wait,
         join_timeout=join_timeout,
         state_dir=state_dir,
         write_off_after=write_off_after,

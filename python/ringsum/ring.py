@@ -78,8 +78,8 @@ class Ring:
         """Sums gradients over all members. Blocks, retries, and never alters its input.
 
         They may be float32, float16 or `ml_dtypes.bfloat16`, and the sums are float32.
-        If this worker is `behind`, its gradient does not count, and it is given the next step that
-        it missed.
+        If this worker is late or `behind`, its gradient does not count, and it is given the next
+        step that it missed.
 
         Raises:
             BadInput: Some member's gradient cannot be summed. All raise it, and nothing changed.
@@ -115,8 +115,13 @@ class Ring:
 
     @property
     def behind(self) -> int:
-        """Committed steps that this worker has yet to see, as far as it knows."""
+        """The steps that this worker has missed, as far as it knows, or is missing now."""
         return self._core.behind() + (self._unclaimed_step() is not None)
+
+    @property
+    def is_sitting_out(self) -> bool:
+        """Whether the next step is under way without this worker. `catch_up` would wait for it."""
+        return self._core.unclaimed is None and self._core.is_sitting_out()
 
     @overload
     def catch_up(self, *, refusals: Literal[False] = False) -> Iterator[Step]: ...
@@ -127,6 +132,7 @@ class Ring:
 
         Apply each before taking the next. A refusal that it missed is raised, as it was on the
         members, and then this may be called again; with `refusals`, it is yielded instead.
+        After a skip, it also waits for the step under way, so as to start the next with the others.
         """
         while True:
             began = time.perf_counter()
@@ -347,7 +353,7 @@ class Ring:
     def _hand_over(self, outcome: Step | Error) -> Step:
         """Between claiming the outcome and the caller's own code, nothing may make a call."""
         if isinstance(outcome, Step):
-            self._last_members = outcome.members
+            self._last_members = outcome.members + outcome.skipped
             self._core.unclaimed, self._pending, self.last_outcome = None, None, outcome
             return outcome
         last = self.last_outcome
@@ -381,7 +387,7 @@ class Ring:
         self._measured = self._measured | measured
         report = Report(raw, self._measured, time.perf_counter() - began)
         self._growth.note(report)
-        return Step(raw.number, raw.members, self._sums.deliver(), report)
+        return Step(raw.number, raw.members, self._sums.deliver(), report, tuple(raw.skipped))
 
     def _split(self, buffer: Array) -> dict[str, Array]:
         return {

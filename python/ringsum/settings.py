@@ -35,6 +35,8 @@ class Settings:
     min_workers: int
     heartbeat_timeout: float
     step_timeout: float
+    straggler_wait: float | None
+    """None for `auto`."""
     state_dir: str | None
     threads: int | None
     join_timeout: float
@@ -107,6 +109,7 @@ def resolve(
         schedule=setting("schedule", str, "auto"),
         min_workers=setting("min_workers", _whole, workers // 2 + 1),
         heartbeat_timeout=setting("heartbeat_timeout", float, setting("patience", float, 3.0)),
+        straggler_wait=setting("straggler_wait", _wait),
         step_timeout=setting("step_timeout", float, 600.0),
         state_dir=setting("state_dir", os.path.abspath),
         threads=setting("threads", _whole),
@@ -120,6 +123,14 @@ def resolve(
         shares_model=shares_model,
         same_start=same_start,
     )
+
+
+def _wait(value: str | float) -> float | None:
+    if value == "auto":
+        return None
+    if not float(value) >= 0:
+        raise ValueError("it must be a number of seconds, inf or auto")
+    return float(value)
 
 
 def _whole(value: str | float) -> int:

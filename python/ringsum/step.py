@@ -100,3 +100,5 @@ class Step:
     sums: dict[str, Array] = field(repr=False)
     """Valid until the next step begins. Copy what you want to keep."""
     report: Report
+    skipped: tuple[str, ...] = ()
+    """The ring's other workers, which were late. They relayed, and added no gradient."""

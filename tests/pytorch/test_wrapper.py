@@ -268,6 +268,39 @@ def test_sparse_and_dense_optimizers_keep_compressed_replicas_identical(job, wra
     assert_identical(job.each(range(2), train))
 
 
+@pytest.mark.parametrize("stalls_in", ["forward", "backward"])
+def test_a_late_worker_is_skipped_comes_back_and_stays_identical(job, wrap, stalls_in):
+    start, counted = network(), []
+
+    @one_thread_each
+    def worker(rank):
+        module = copy.deepcopy(start)
+        model, optimizer = wrap(module, None, rank, 3, straggler_wait=1, min_workers=2)
+
+        def stall(*_):
+            if rank == 0 and model.step == 2:
+                until(lambda: len(counted) >= 6)
+
+        def stall_backward(_module, _inputs, output):
+            output.register_hook(stall)
+
+        module[0].register_forward_hook(stall if stalls_in == "forward" else stall_backward)
+        while not model.last_step or model.step < 8 or model.last_step.skipped:
+            model.weigh(rank + 1)
+            loss(model, rank, model.step).backward()
+            optimizer.step()
+            optimizer.zero_grad()
+            if rank == 1:
+                step = model.last_step
+                counted.append((step.members, float(step.sums["(weight)"][0])))
+                assert step.sums["(buffers)"][0] == 1 or step.number == 2
+        return module.state_dict()
+
+    assert_identical(job.each(range(3), worker))
+    assert counted[2:6] == [(("w1", "w2"), 5)] * 4
+    assert counted[-1][0] == ("w0", "w1", "w2")
+
+
 def test_a_worker_of_weight_zero_changes_no_average_even_with_a_nan(job, wrap):
     def gradients(rank):
         model, _ = wrap(network(), rank=rank, workers=2, bits=32)

@@ -39,6 +39,7 @@ pub struct Summary {
     pub last_in: usize,
     pub shortest_wait_s: f32,
     pub longest_wait_s: f32,
+    pub total_wait_s: f32,
     pub traffic: Traffic,
     /// How many members' own gradients held a NaN or an infinity.
     pub non_finite: usize,
@@ -57,6 +58,7 @@ impl Summary {
             tensors: from_fn(|slot| from_fn(|i| self.tensors[slot][i] + other.tensors[slot][i])),
             keep_history: self.keep_history || other.keep_history,
             longest_wait_s: self.longest_wait_s.max(other.longest_wait_s),
+            total_wait_s: self.total_wait_s + other.total_wait_s,
             traffic: self.traffic.add(other.traffic),
             non_finite: self.non_finite.saturating_add(other.non_finite),
             ..last

@@ -11,7 +11,7 @@ use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 use ringsum::Level;
 use ringsum_codec::TensorSpec;
-use ringsum_protocol::{Quorum, Timing};
+use ringsum_protocol::{Quorum, StragglerWait, Timing};
 use ringsum_secure::Secret;
 
 #[derive(FromPyObject)]
@@ -26,6 +26,8 @@ pub struct Settings {
     min_workers: usize,
     heartbeat_timeout: f64,
     step_timeout: f64,
+    /// `None` for `auto`.
+    straggler_wait: Option<f64>,
     state_dir: Option<PathBuf>,
     threads: Option<usize>,
     join_timeout: f64,
@@ -80,7 +82,11 @@ impl Config {
             timing: Timing {
                 heartbeat_timeout: seconds(settings.heartbeat_timeout)?,
                 step_timeout: seconds(settings.step_timeout)?,
-                straggler_wait: ringsum_protocol::StragglerWait::Forever,
+                straggler_wait: match settings.straggler_wait {
+                    None => StragglerWait::Auto,
+                    Some(f64::INFINITY) => StragglerWait::Forever,
+                    Some(wait) => StragglerWait::After(seconds(wait)?),
+                },
             },
             join_timeout: seconds(settings.join_timeout)?,
             write_off_after: seconds(settings.write_off_after)?,

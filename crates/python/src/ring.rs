@@ -24,6 +24,7 @@ struct Sums(#[expect(dead_code)] Arc<Floats>);
 struct RawStep {
     number: u64,
     members: Py<PyTuple>,
+    skipped: Vec<String>,
     attempts: u32,
     /// For each tensor, the energies of our error, of our residual and of the sum.
     measures: Py<PyArray1<f64>>,
@@ -188,6 +189,10 @@ impl Ring {
         py.detach(|| self.ring.behind())
     }
 
+    fn is_sitting_out(&self, py: Python<'_>) -> bool {
+        py.detach(|| self.ring.is_sitting_out())
+    }
+
     fn members(&self, py: Python<'_>) -> Vec<String> {
         py.detach(|| self.ring.members())
     }
@@ -299,7 +304,11 @@ impl Ring {
         Ok((tensor, values.times(factor)))
     }
 
-    fn raw(&self, py: Python<'_>, Step { number, members, report }: Step) -> PyResult<RawStep> {
+    fn raw(
+        &self,
+        py: Python<'_>,
+        Step { number, members, skipped, report }: Step,
+    ) -> PyResult<RawStep> {
         let known = self.names.lock().take().filter(|(known, _)| Arc::ptr_eq(known, &members));
         let tuple = match known {
             Some((_, tuple)) => tuple,
@@ -314,6 +323,6 @@ impl Ring {
         let summary = summary.map(|s| {
             (s.error_energy, s.residual_energy, s.last_in, s.longest_wait_s - s.shortest_wait_s)
         });
-        Ok(RawStep { number, members: tuple, attempts, measures, summary, tensors })
+        Ok(RawStep { number, members: tuple, skipped, attempts, measures, summary, tensors })
     }
 }

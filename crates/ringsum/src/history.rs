@@ -17,10 +17,22 @@ pub struct Round {
     pub number: u64,
     pub ring: RingId,
     pub result: ResultDigest,
+    /// Those whose gradients it holds.
     pub members: Arc<Vec<String>>,
+    /// The ring's other members, which abstained.
+    pub skipped: Vec<String>,
     pub refusal: Option<Refusal>,
     /// Of the shared state that the result must be decoded with.
     pub state_digest: u64,
+}
+
+impl Round {
+    /// Moves the members of these ranks, which are in order, to `skipped`.
+    pub fn skip(&mut self, ranks: &[usize]) {
+        let take = |&rank: &usize| Arc::make_mut(&mut self.members).remove(rank);
+        self.skipped = ranks.iter().rev().map(take).collect();
+        self.skipped.reverse();
+    }
 }
 
 /// The digest that members vote on, from the sum of the chunks' digests.

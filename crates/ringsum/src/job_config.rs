@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use ringsum_codec::{Settings, TensorSpec};
 use ringsum_plan::Schedule;
-use ringsum_protocol::{Quorum, rendezvous};
+use ringsum_protocol::{Quorum, StragglerWait, rendezvous};
 use serde::{Deserialize, Serialize};
 
 use crate::config::Config;
@@ -17,6 +17,7 @@ pub struct JobConfig {
     divisor: Option<usize>,
     schedule: Schedule,
     quorum: Quorum,
+    straggler_wait: StragglerWait,
     shares_model: bool,
     same_start: bool,
 }
@@ -25,7 +26,8 @@ impl JobConfig {
     pub fn of(config: &Config) -> Self {
         let Config { divisor, schedule, quorum, shares_model, same_start, .. } = *config;
         let (tensors, codec) = (config.tensors.clone(), config.codec.clone());
-        Self { tensors, codec, divisor, schedule, quorum, shares_model, same_start }
+        let straggler_wait = config.timing.straggler_wait;
+        Self { tensors, codec, divisor, schedule, quorum, straggler_wait, shares_model, same_start }
     }
 
     pub fn encoded(&self) -> rendezvous::JobConfig {
@@ -64,6 +66,7 @@ impl JobConfig {
             ("schedule", self.schedule.to_string()),
             ("workers", self.quorum.workers.to_string()),
             ("min_workers", self.quorum.min_workers.to_string()),
+            ("straggler_wait", self.straggler_wait.to_string()),
             ("save_state", if self.shares_model { "given" } else { "not given" }.to_owned()),
             ("same_start", self.same_start.to_string()),
         ];

@@ -4,6 +4,7 @@
 //! Each commit tells every member the whole ring's figures. So an observer needs one read of the
 //! store and one call to any member, however large the job.
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
 use ringsum_protocol::Reason;
@@ -84,6 +85,8 @@ pub struct Metrics {
     pub blocked: Option<String>,
     pub awaited: Vec<String>,
     pub silent: Vec<String>,
+    pub skips: BTreeMap<String, u64>,
+    pub stragglers_s: f64,
     /// Oldest first.
     pub recent: Vec<Sample>,
 }
@@ -99,5 +102,7 @@ pub struct Sample {
     pub residual: f64,
     pub last_in: String,
     pub late_s: f32,
+    pub skipped: Vec<String>,
+    pub stragglers_s: f32,
     pub bottleneck: Option<(String, String)>,
 }

@@ -1,5 +1,6 @@
 """A communication hook that compresses the gradients of an existing DistributedDataParallel."""
 
+import math
 import os
 from collections.abc import Mapping
 from functools import cached_property
@@ -46,8 +47,10 @@ class HookState:
             raise Unsupported("this DDP spans only some ranks; give each group a job= of its own")
         if settings.setdefault("min_workers", workers) != workers:
             raise Unsupported("DDP needs every rank; to lose some, use ringsum.torch.DataParallel")
+        if settings.get("straggler_wait", "auto") not in ("auto", "inf", math.inf):
+            raise Unsupported("DDP needs every rank; to skip some, use ringsum.torch.DataParallel")
         settings.setdefault("name", os.environ.get("RINGSUM_NAME") or f"w{dist.get_rank()}")
-        settings |= {"workers": workers, "history": 0}
+        settings |= {"workers": workers, "history": 0, "straggler_wait": "inf"}
 
         parameters = {
             name: parameter

@@ -94,6 +94,9 @@ class DataParallel(nn.Module):
         self._in_step = False
         self._missed: Outcome | None = None
         """The next outcome, if the others reached it without us."""
+        self._sits_out = False
+        """The others are reaching it without us now. We wait for it at the end of `backward()`."""
+        self._last_counted: Sequence[str] = ()
         self._is_stale = False
         """The model was replaced since the last outcome, so `.grad` may hold anything."""
         self._objection: Exception | None = None
@@ -239,6 +242,18 @@ class DataParallel(nn.Module):
             self._is_stale = True
             self._exchange.discard()
 
+    @property
+    def _takes_part(self) -> bool:
+        return self._missed is None and not self._sits_out
+
+    def _look_for_missed(self) -> None:
+        """Waiting here for a step that skips us would put the rest of this pass after its commit,
+        and so make us late for the next step too."""
+        if self._takes_part:
+            self._sits_out = self.ring.is_sitting_out
+        if self._takes_part:
+            self._missed = self._exchange.next_missed()
+
     @torch.compiler.disable
     def _before_forward(self) -> dict[str, tuple[int, int]]:
         self._start()
@@ -246,13 +261,13 @@ class DataParallel(nn.Module):
             self._in_step = False  # The last backward pass may have raised half way.
             self._forward_syncs = self.require_backward_grad_sync
             self.ringsum_state.check_weights()
-            self._missed = self._missed or self._exchange.next_missed()
+            self._look_for_missed()
         return self._shared_buffers.marks()
 
     @torch.compiler.disable
     def _after_forward(self, outputs: Any, inputs: Any, marks: dict[str, tuple[int, int]]) -> Any:
         self._shared_buffers.check_unchanged(marks)
-        if self._missed is None:
+        if self._takes_part:
             return outputs
         return backward.cut_off(outputs, inputs, self._on_gradient)
 
@@ -265,7 +280,7 @@ class DataParallel(nn.Module):
             return
         if not self._in_step:
             self._begin()
-        if self._missed is None:
+        if self._takes_part:
             assert leaf.grad is not None
             self._exchange.add(leaf, leaf.grad)
 
@@ -275,14 +290,20 @@ class DataParallel(nn.Module):
         self._in_step = True
         self._objection = Unsupported(_NOT_SUMMED)
         backward.call_at_end(self._finish)
-        self._missed = self._missed or self._exchange.next_missed()
-        if self._missed is None:
+        self._look_for_missed()
+        if self._takes_part:
             is_void = self._is_stale or self._claims.is_idle(self._replica.step)
             self._exchange.begin(0 if is_void else self._weight, self._replica.loss_scale())
 
     @torch.compiler.disable
     def _finish(self) -> None:
         self._in_step = False
+        if self._sits_out and self._missed is None:
+            self._missed = self._exchange.next_missed()
+            if self._missed is None:
+                # The step wants us after all, and this pass has no gradient for it.
+                self._sits_out, self._is_stale = False, True
+                self._exchange.begin(0, self._replica.loss_scale())
         if self._missed is not None:
             self._deliver(self._missed, self._replica.fingerprint(), call_of_backward())
             return
@@ -303,7 +324,9 @@ class DataParallel(nn.Module):
         metadata = {"(fingerprint)": fingerprint}
         if not self._is_stale:
             metadata["(batches)"] = self._claims.encode(self._replica.step)
-        if self.ring.members[0] == self.ring.name:
+        # The first member, unless it has just been skipped and so may be again.
+        members = self.ring.members
+        if next((m for m in self._last_counted if m in members), members[0]) == self.ring.name:
             metadata["(buffers)"] = self._shared_buffers.encode()
         return metadata
 
@@ -318,6 +341,7 @@ class DataParallel(nn.Module):
                     fingerprint, outcome.sums["(fingerprint)"], len(outcome.members)
                 )
             self._shared_buffers.adopt(outcome.sums["(buffers)"])
+            self._last_counted = outcome.members
             scale = self._replica.loss_scale()
             gradients = self._exchange.averages(outcome, scale)
         elif self._replica.scaler is not None:
@@ -331,6 +355,7 @@ class DataParallel(nn.Module):
         self._claims.note(self._replica.step, outcome)
 
         self._weight, self._missed, self._is_stale = 1.0, None, False
+        self._sits_out = False
         self.last_step = outcome if isinstance(outcome, Step) else None
         if isinstance(outcome, BadInput) and self._replica.scaler is None:
             self._objection = None

@@ -30,6 +30,7 @@ FIGURES = [
     Figure("period_s", "step", " s", "step_seconds", "From one step to the next"),
     Figure("exposed_s", "exposed", " s", "exposed_seconds", "The last worker's wait for the sums"),
     Figure("late_s", "spread", " s", "spread_seconds", "From the first gradient to the last"),
+    Figure("stragglers_s", "stragglers", " s", "straggler_seconds", "Lost to late workers, a step"),
     Figure("compression", "compression", "x", "compression_ratio", "Float32's bytes over ours"),
     Figure("error", "error", "", "error_ratio", "A step's squared error, over the sums' energy"),
     Figure("residual", "residual", "", "residual_ratio", "The residuals' energy, over the sums'"),

@@ -3,6 +3,7 @@
 import math
 import re
 import statistics
+from collections import Counter
 from collections.abc import Iterator, Mapping, Sequence
 from itertools import takewhile
 
@@ -23,6 +24,7 @@ _NAMES_SHOWN = 8
 _LATE_SHARE = 0.2
 _LEAST_LATE_SECONDS = 0.05
 _LATE_STEPS = 5
+_OFTEN_SKIPPED_SHARE = 0.25
 _BOTTLENECK_STEPS = 8
 _AS_SLOW_SHARE = 0.5
 # Two flows may share an end by chance.
@@ -83,7 +85,13 @@ def _missing(rendezvous: Rendezvous) -> list[str]:
 
 
 def of_ring(ring: Ring, metrics: Metrics) -> list[Finding]:
-    found = [*_of_step(metrics), *_of_pace(ring, metrics), *_of_absent(ring), *_of_write_offs(ring)]
+    found = [
+        *_of_step(metrics),
+        *_of_pace(ring, metrics),
+        *_of_skips(metrics),
+        *_of_absent(ring),
+        *_of_write_offs(ring),
+    ]
     if ring.may_be_rolled_back:
         text = "etcd may have come back old, so a view change now needs more survivors"
         fix = (
@@ -170,6 +178,20 @@ def _of_compute(ring: Ring, metrics: Metrics) -> Iterator[Finding]:
             text = f"{member.name} computes slowly: {statistics.median(late):.2g} s late each step"
             fix = "Its link is not to blame. Look at its accelerator, data loader and batch size."
             yield Finding(Cause.COMPUTE, text, fix, [member.name])
+
+
+def _of_skips(metrics: Metrics) -> Iterator[Finding]:
+    """One stall costs a worker a step or two, and is not worth a finding."""
+    steps = Counter(name for sample in metrics.recent for name in sample.skipped)
+    least = max(_LATE_STEPS, len(metrics.recent) * _OFTEN_SKIPPED_SHARE)
+    lately = {name for sample in metrics.recent[-_LATE_STEPS:] for name in sample.skipped}
+    if names := [name for name, count in steps.items() if count >= least and name in lately]:
+        most = max(steps[name] for name in names)
+        text = f"{some_of(names)} late: skipped in {most} of the last {len(metrics.recent)} steps"
+        fix = (
+            "Those batches are not trained on. Look at its accelerator, data loader and batch size."
+        )
+        yield Finding(Cause.COMPUTE, text, fix, names)
 
 
 def _of_absent(ring: Ring) -> Iterator[Finding]:

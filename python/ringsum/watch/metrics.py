@@ -11,6 +11,7 @@ from ringsum.watch.status import Cause, State, Status
 
 # Prometheus itself sets the label `job`.
 _JOB = "ringsum_job"
+_MOST_SKIPPED_SHOWN = 16
 
 
 class StatusCollector(Collector):
@@ -43,6 +44,14 @@ class StatusCollector(Collector):
         yield gauge("workers", "Workers that the job was started with", ring.workers)
         yield gauge("min_workers", "Fewer than this refuse to go on", ring.min_workers)
         yield gauge("since_commit_seconds", "Since the last commit", metrics.seconds_since_commit)
+        yield counter("lost_to_stragglers_seconds", "By the average worker", metrics.stragglers_s)
+        yield counter("skips", "Workers skipped, over all steps", sum(metrics.skips.values()))
+        skipped = CounterMetricFamily(
+            "ringsum_worker_skips", "Steps, for the workers skipped most", labels=[_JOB, "worker"]
+        )
+        for worker, steps in Counter(metrics.skips).most_common(_MOST_SKIPPED_SHOWN):
+            skipped.add_metric([status.job, worker], steps)
+        yield skipped
         for figure in FIGURES:
             if (value := figure.now(status)) is not None:
                 yield gauge(figure.metric, figure.meaning, value)

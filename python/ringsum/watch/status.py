@@ -99,6 +99,9 @@ class Sample:
     """How long after the first member `last_in` handed in its gradient."""
     bottleneck: tuple[str, str] | None
     """The ends of a flow that was busy while the others idled."""
+    skipped: list[str] = field(default_factory=list)
+    stragglers_s: float | None = None
+    """How much longer the average member waited than if nobody had been late."""
 
 
 @dataclass(frozen=True)
@@ -116,6 +119,10 @@ class Metrics:
     """Live members that have not handed in their gradient, while others have long been waiting."""
     silent: list[str]
     recent: list[Sample]
+    skips: dict[str, int] = field(default_factory=dict)
+    """The steps that each worker was skipped in, since this member joined."""
+    stragglers_s: float = 0.0
+    """The sum of `Sample.stragglers_s`, since this member joined."""
 
 
 @dataclass(frozen=True)

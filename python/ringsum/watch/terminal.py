@@ -1,5 +1,6 @@
 """Draws a status in a terminal: what is wrong first, then the figures, then the ring by rack."""
 
+from collections import Counter
 from collections.abc import Iterator
 
 from rich.console import Group, RenderableType
@@ -12,6 +13,7 @@ from ringsum.watch.status import Cause, State, Status
 
 # Beyond this many racks, those where all is well are only counted.
 _RACKS_SHOWN = 16
+_SKIPPED_SHOWN = 5
 # Each has a letter too, for those who see no colour.
 _MARKS = {
     None: ("·", "green"),
@@ -23,7 +25,7 @@ _MARKS = {
 
 
 def draw(status: Status) -> RenderableType:
-    parts = [headline(status), _findings(status), _figures(status), _racks(status)]
+    parts = [headline(status), _findings(status), _figures(status), _skips(status), _racks(status)]
     return Group(*(line for part in parts if part for line in (part, "")))
 
 
@@ -59,6 +61,16 @@ def _figures(status: Status) -> Table | None:
     table.add_row(*(Text(figure.label, "dim") for figure, _ in known))
     table.add_row(*(f"{value:.3g}{figure.unit}" for figure, value in known))
     return table if known else None
+
+
+def _skips(status: Status) -> Text | None:
+    if not (status.metrics and status.metrics.skips):
+        return None
+    skips = Counter(status.metrics.skips)
+    most = ", ".join(f"{name} in {steps}" for name, steps in skips.most_common(_SKIPPED_SHOWN))
+    rest = f", and {len(skips) - _SKIPPED_SHOWN} more" if len(skips) > _SKIPPED_SHOWN else ""
+    cost = f"; stragglers have cost {status.metrics.stragglers_s:.3g} s"
+    return Text.assemble(("steps skipped  ", "dim"), most, rest, cost)
 
 
 def _racks(status: Status) -> Table | None:

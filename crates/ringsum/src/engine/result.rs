@@ -23,6 +23,16 @@ pub struct StepResult {
 }
 
 impl StepResult {
+    /// The memory that it holds.
+    pub fn footprint(&self) -> usize {
+        self.codec_state.len() + self.frames.iter().map(Frame::footprint).sum::<usize>()
+    }
+
+    /// What [`Workspace::save_codec`](super::Workspace::save_codec) gave before the step.
+    pub fn codec_before(&self) -> Vec<u8> {
+        [&self.codec_step.to_le_bytes()[..], &self.codec_state].concat()
+    }
+
     /// Uses a codec of its own, since the worker's has moved on.
     ///
     /// # Safety

@@ -115,6 +115,11 @@ impl Run {
         run
     }
 
+    /// Whether it goes on without the caller. It has then been given all that it will get.
+    pub fn abstains(&self) -> bool {
+        self.outputs.is_none()
+    }
+
     /// The submission now has this tensor.
     pub fn supply(&mut self, tensor: usize) {
         if !std::mem::replace(&mut self.supplied[tensor], true) {

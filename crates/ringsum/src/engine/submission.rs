@@ -80,6 +80,9 @@ pub struct Submission {
     pub round: u64,
     /// By tensor. Once `finished`, a missing one counts as zero.
     pub gradients: Vec<Option<Gradient>>,
+    /// How many of them there are, and whether that has grown since the protocol was told.
+    pub supplied: usize,
+    pub has_grown: bool,
     pub refusal: Option<Refusal>,
     /// When the caller began to wait.
     pub finished: Option<Instant>,
@@ -88,6 +91,14 @@ pub struct Submission {
 
 impl Submission {
     pub fn new(round: u64, tensors: usize) -> Self {
-        Self { round, gradients: vec![None; tensors], refusal: None, finished: None, attempts: 0 }
+        Self {
+            round,
+            gradients: vec![None; tensors],
+            supplied: 0,
+            has_grown: false,
+            refusal: None,
+            finished: None,
+            attempts: 0,
+        }
     }
 }

@@ -108,10 +108,11 @@ impl Node {
         if state.must_settle() {
             self.settle(state);
         } else {
-            let State { run: Some(run), submission: Some(submission), .. } = &mut **state else {
+            let State { run: Some(run), submission, backlog, .. } = &mut **state else {
                 return false;
             };
-            let Some(job) = run.next_job(submission) else {
+            let input = if run.abstains() { Some(&backlog.nothing) } else { submission.as_ref() };
+            let Some(job) = input.and_then(|input| run.next_job(input)) else {
                 return false;
             };
             if state.computing > 0 {

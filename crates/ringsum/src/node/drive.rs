@@ -5,8 +5,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use ringsum_protocol::{
-    Absentee, Commit, Fault, Incarnation, Message, Output, Reason, ResultDigest, Summary, View,
-    Vote,
+    Absentee, Attempt, Commit, Fault, Incarnation, Message, Output, Reason, ResultDigest, Role,
+    Summary, View, Vote,
 };
 
 use super::{Alarm, Node, Outcome, Ready, Settling, State};
@@ -14,7 +14,7 @@ use crate::engine::{Done, Finished, Routing, Run};
 use crate::error::Error;
 use crate::failpoint;
 use crate::history::{Round, Shard, result_digest};
-use crate::net::{Frame, Link, Listen, Pool};
+use crate::net::{Frame, Label, Link, Listen, Pool};
 use crate::report;
 use crate::timeline::Activity;
 
@@ -24,6 +24,7 @@ impl Node {
             return;
         }
         let now = self.now();
+        self.report_on_caller(state, now);
         state.worker.tick(now);
         self.carry_out_all(state);
         let had_applicants = state.catch_up.has_applicants();
@@ -46,6 +47,7 @@ impl Node {
                 failpoint::reach("reported", state.worker.position().step);
             }
         }
+        self.set_deadline(state);
         self.start_run(state, now);
         self.send_chunks(state);
     }
@@ -158,21 +160,21 @@ impl Node {
         self.news.notify_all();
     }
 
-    /// Starts the current attempt, once the caller has begun its round.
+    /// Starts the current attempt, once the caller has begun its round or we abstain.
     fn start_run(&self, state: &mut State, now: Duration) {
-        let is_settled = state.is_settled();
-        let (Some(attempt), Some(submission), Some(routing)) =
-            (state.worker.attempt(), &mut state.submission, &state.routing)
-        else {
-            return;
-        };
-        if state.run.is_some()
-            || state.ready.is_some()
-            || !is_settled
-            || submission.round != attempt.round
-        {
+        if state.run.is_some() || state.ready.is_some() || !state.is_settled() {
             return;
         }
+        let (Some(attempt), Some(routing)) = (state.worker.attempt(), &state.routing) else {
+            return;
+        };
+        let (submission, outputs) = match (state.worker.role(), &mut state.submission) {
+            (Role::Contributes, Some(submission)) if submission.round == attempt.round => {
+                (submission, Some(self.outputs.clone()))
+            }
+            (Role::Abstains, _) => (&mut state.backlog.nothing, None),
+            _ => return,
+        };
         // This also waits for the last attempt's jobs to end.
         let mut workspace = self.workspace.write();
         // A snapshot has shown it to be from before the job's last checkpoint.
@@ -183,9 +185,8 @@ impl Node {
         workspace.residual.begin_staging();
         drop(workspace);
 
-        submission.attempts += 1;
-        state.run =
-            Some(Run::new(attempt, routing.clone(), submission, Some(self.outputs.clone())));
+        submission.attempts += u32::from(outputs.is_some());
+        state.run = Some(Run::new(attempt, routing.clone(), submission, outputs));
         state.early_bytes = 0;
         for (from, frame) in std::mem::take(&mut state.early) {
             self.take_chunk(state, from, frame, now);
@@ -193,13 +194,15 @@ impl Node {
     }
 
     fn take_chunk(&self, state: &mut State, from: Incarnation, frame: Frame, now: Duration) {
-        let (ring, round) = (frame.label.ring, frame.label.round);
+        let Label { ring, round, restarts, .. } = frame.label;
+        let is_of = |attempt: Attempt| (ring, round) == (attempt.ring, attempt.round);
         let sound = match &mut state.run {
-            Some(run) if (ring, round) == (run.attempt.ring, run.attempt.round) => {
+            Some(run) if is_of(run.attempt) && restarts == run.attempt.restarts => {
                 run.receive(from, frame).is_ok()
             }
             _ if ring.number < state.worker.view().ring.number
-                || round < state.worker.position().round =>
+                || round < state.worker.position().round
+                || state.worker.attempt().is_some_and(|at| is_of(at) && restarts < at.restarts) =>
             {
                 true
             }
@@ -273,37 +276,42 @@ impl Node {
             digest: result_digest(finished.digest, state_digest),
             refused: refusal.is_some(),
             resumed,
-            restarts: finished.results.first().map_or(0, |frame| frame.label.restarts),
+            restarts: state.worker.attempt().map_or(0, |attempt| attempt.restarts),
         };
         let waited = state.submission.as_ref().and_then(|submission| submission.finished);
-        let wait_s = waited.map_or(0.0, |since| since.elapsed().as_secs_f32());
+        let waited = waited.filter(|_| state.worker.role() == Role::Contributes);
+        let wait_s = waited.map(|since| since.elapsed().as_secs_f32());
         let summary = Summary {
             keep_history: state.donation.is_wanted() || state.catch_up.has_joiner(self.now()),
-            shortest_wait_s: wait_s,
-            longest_wait_s: wait_s,
+            shortest_wait_s: wait_s.unwrap_or(f32::INFINITY),
+            longest_wait_s: wait_s.unwrap_or(0.0),
+            total_wait_s: wait_s.unwrap_or(0.0),
             traffic: self.traffic(state),
             non_finite: finished.non_finite.into(),
             ..report::summarize(&measures, state.worker.position().step)
         };
         let (number, routing) = (state.worker.position().round, &finished.routing);
         let (ring, members) = (routing.view.ring, routing.names.clone());
-        let round = Round { number, ring, result, members, refusal, state_digest };
+        let round =
+            Round { number, ring, result, members, skipped: Vec::new(), refusal, state_digest };
         state.ready = Some(Ready { round, finished, measures });
         self.timeline.mark(Activity::Ready);
         state.worker.ready(Vote { result, summary }, self.now());
     }
 
     fn commit(&self, state: &mut State, commit: Commit) {
-        let Commit { attempt, summary, .. } = commit;
-        let Ready { round, finished, measures } =
+        let Commit { attempt, ref skipped, summary, .. } = commit;
+        let Ready { mut round, finished, measures } =
             state.ready.take().expect("only the ready commit");
         assert_eq!((round.ring, round.number), (attempt.ring, attempt.round));
+        let abstained = skipped.contains(&finished.routing.rank);
+        round.skip(skipped);
         failpoint::reach("decided", attempt.step);
         let mut result = None;
         if round.refusal.is_none() {
             let mut workspace = self.workspace.write();
-            let keep = |_| workspace.step_result(attempt.step, finished.results.clone());
-            result = self.config.divisor.map(keep);
+            let keep = || workspace.step_result(attempt.step, finished.results.clone());
+            result = (abstained || self.config.divisor.is_some()).then(keep);
             workspace.residual.commit();
             workspace.codec.commit();
         }
@@ -315,8 +323,18 @@ impl Node {
         let sharding = history.sharding();
         let cut = |number| Shard::cut(&round, &finished, sharding, number);
         history.commit(&commit, (&routing.view, routing.rank), cut, self.now());
-        let outcome = state.outcome.insert(Outcome { round, measures, summary, result });
-        state.recent_steps.note(attempt.step, outcome, self.now());
+        let mut outcome = Outcome { round, measures, summary, result };
+        state.recent_steps.note(attempt.step, &outcome, &finished.routing.names, self.now());
+        // The caller knows only those that counted.
+        if let Some(Summary { last_in, .. }) = &mut outcome.summary {
+            *last_in -= skipped.partition_point(|&rank| rank < *last_in);
+        }
+        if abstained {
+            state.backlog.push(outcome);
+            self.warn_if_always_late(state);
+        } else {
+            state.outcome = Some(outcome);
+        }
         if let Some(summary) = summary.filter(|summary| !summary.traffic.disturbed) {
             self.note_bottleneck(state, summary.bottleneck());
         }

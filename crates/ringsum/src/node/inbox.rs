@@ -44,6 +44,7 @@ impl State {
         // A caller that was interrupted cannot know whether it has added the tensor already.
         let slot @ None = &mut submission.gradients[tensor] else { return };
         *slot = Some(gradient);
+        (submission.supplied, submission.has_grown) = (submission.supplied + 1, true);
         self.run.iter_mut().for_each(|run| run.supply(tensor));
     }
 }

@@ -1,7 +1,7 @@
 //! A member's side of the status: its share of each round's figures, and the ring's for recent
 //! steps.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -27,19 +27,34 @@ pub struct RecentSteps {
     last_bottleneck: Option<Flow>,
     /// The bytes sent for the ring, and as background traffic, that earlier votes have told of.
     bytes_told: [u64; 2],
+    /// Since we joined: the steps that each worker was skipped in, and what stragglers have cost.
+    skips: BTreeMap<String, u64>,
+    stragglers_s: f64,
 }
 
 /// Names are looked up only if someone asks.
 struct Kept {
     step: u64,
     period: Duration,
+    /// By rank, so the skipped are among them.
     members: Arc<Vec<String>>,
+    skipped: Vec<String>,
+    stragglers_s: f32,
     summary: Summary,
     sum_energy: f64,
 }
 
 impl RecentSteps {
-    pub fn note(&mut self, step: u64, outcome: &Outcome, now: Duration) {
+    pub fn note(
+        &mut self,
+        step: u64,
+        outcome: &Outcome,
+        members: &Arc<Vec<String>>,
+        now: Duration,
+    ) {
+        for name in &outcome.round.skipped {
+            *self.skips.entry(name.clone()).or_default() += 1;
+        }
         let period = now - std::mem::replace(&mut self.last_commit, now);
         let Some(summary) = outcome.summary.filter(|_| outcome.round.refusal.is_none()) else {
             return;
@@ -49,8 +64,29 @@ impl RecentSteps {
             self.recent.pop_front();
         }
         let sum_energy = outcome.measures.iter().map(|measure| measure.sum_energy).sum();
-        let members = outcome.round.members.clone();
-        self.recent.push_back(Kept { step, period, members, summary, sum_energy });
+        let (members, skipped) = (members.clone(), outcome.round.skipped.clone());
+        let mean_wait_s = summary.total_wait_s / outcome.round.members.len() as f32;
+        // With nobody late, all would have waited as long as the last to hand in usually does.
+        let usual_s = skipped.first().and_then(|_| self.usual_exposed_s());
+        let least_s = summary.shortest_wait_s.min(usual_s.unwrap_or(f32::INFINITY));
+        let stragglers_s = (mean_wait_s - least_s).max(0.0);
+        self.stragglers_s += f64::from(stragglers_s);
+        self.recent.push_back(Kept {
+            step,
+            period,
+            members,
+            skipped,
+            stragglers_s,
+            summary,
+            sum_energy,
+        });
+    }
+
+    fn usual_exposed_s(&self) -> Option<f32> {
+        let mut exposed =
+            Vec::from_iter(self.recent.iter().map(|kept| kept.summary.shortest_wait_s));
+        exposed.sort_by(f32::total_cmp);
+        exposed.get(exposed.len() / 4).copied()
     }
 }
 
@@ -68,6 +104,8 @@ impl Kept {
             residual: summary.residual_energy / self.sum_energy,
             last_in: name(summary.last_in),
             late_s: summary.longest_wait_s - summary.shortest_wait_s,
+            skipped: self.skipped.clone(),
+            stragglers_s: self.stragglers_s,
             bottleneck: summary.bottleneck().map(|flow| (name(flow.from), name(flow.to))),
         }
     }
@@ -127,6 +165,8 @@ impl Node {
             blocked: worker.blocked().map(ToString::to_string),
             awaited: owned(worker.awaited()),
             silent: owned(worker.silent()),
+            skips: recent_steps.skips.clone(),
+            stragglers_s: recent_steps.stragglers_s,
             recent: recent_steps.recent.iter().map(|kept| kept.sample(values)).collect(),
         }
     }

@@ -15,6 +15,7 @@ mod metrics;
 mod probe;
 mod serve;
 mod settling;
+mod skipping;
 mod slow_link;
 mod watch;
 
@@ -41,6 +42,7 @@ use self::donation::Donation;
 use self::inbox::Inbox;
 use self::metrics::RecentSteps;
 pub use self::settling::Settling;
+use self::skipping::Backlog;
 use self::slow_link::SlowLink;
 use self::watch::Watch;
 use crate::config::Config;
@@ -116,6 +118,8 @@ pub struct State {
     ready: Option<Ready>,
     /// A round that has committed, until the caller takes it.
     pub outcome: Option<Outcome>,
+    /// The rounds after that one.
+    pub backlog: Backlog,
     /// The position that the caller has seen.
     pub seen: Position,
 
@@ -206,6 +210,7 @@ impl Node {
                 early_bytes: 0,
                 ready: None,
                 outcome: None,
+                backlog: Backlog::new(&layout),
                 seen: worker.position(),
                 catch_up,
                 donation: Donation::default(),
@@ -253,6 +258,7 @@ impl Node {
         });
         node.spawn(|node| async move { node.serve(acceptor).await });
         node.spawn(|node| async move { node.keep_time().await });
+        node.spawn(|node| async move { node.keep_deadlines().await });
         node.spawn(|node| async move { node.collect_tensors().await });
         node.spawn(|node| async move { node.time_catch_up().await });
         node.spawn(|node| async move { fetch_snapshots(&node, bootstrap).await });
@@ -304,6 +310,7 @@ impl Node {
         (state.submission, state.run, state.ready) = (None, None, None);
         self.inbox.collect(state);
         state.early.clear();
+        state.backlog.clear();
         state.catch_up.history.clear();
         self.stop.cancel();
         state.computing += self.work.notify_all();

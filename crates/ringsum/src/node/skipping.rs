@@ -14,11 +14,11 @@ use tokio::sync::Notify;
 use tokio::time::timeout;
 
 use super::{Node, Outcome, State};
-use crate::engine::{StepResult, Submission};
+use crate::engine::{StepResult, Submission, Workspace};
 use crate::log::Level;
 
 /// The backlog may grow to this many times a float32 gradient, which is about 30 steps at 2 bits.
-/// When it is full, the ring waits for us.
+/// When it is full, we finish the round that we are sitting out, and then the ring waits for us.
 const GRADIENTS_KEPT: usize = 2;
 const LEAST_ROOM_BYTES: usize = 64 << 20;
 /// What a round takes besides its result, for each member's name and each tensor's measures.
@@ -54,12 +54,8 @@ impl Backlog {
         }
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.rounds.is_empty()
-    }
-
     /// The first step that has changed our residual and codec behind the caller's back.
-    pub fn first_step(&self) -> Option<&StepResult> {
+    fn first_step(&self) -> Option<&StepResult> {
         self.rounds.iter().find_map(|(outcome, _)| outcome.result.as_ref())
     }
 
@@ -74,6 +70,18 @@ impl Backlog {
     pub fn clear(&mut self) {
         self.rounds.clear();
         self.bytes = 0;
+    }
+}
+
+impl State {
+    /// Whether the caller has had every committed round, and the next goes on without it.
+    pub fn is_sitting_out(&self, now: Duration) -> bool {
+        self.seen.round == self.worker.position().round && self.worker.is_sitting_out(now)
+    }
+
+    /// Whether a gradient of the caller's may count in the round that is under way.
+    pub fn is_gradient_in_doubt(&self) -> bool {
+        self.worker.in_doubt() && self.worker.role() != Role::Abstains
     }
 }
 
@@ -122,13 +130,13 @@ impl Node {
         state.outcome = Some(outcome);
         state.worker.take_skipped(self.now());
         // There is room again, which the ring may be waiting for.
-        self.advance(state);
+        self.follow_up(state);
     }
 
     /// The codec's state as of the last step that the caller has been given.
-    pub fn codec_state_at_seen(&self, state: &State) -> Vec<u8> {
-        let current = || self.workspace.read().save_state(state.seen.step);
-        state.backlog.first_step().map_or_else(current, StepResult::state_before)
+    pub fn codec_at_seen(&self, state: &State, workspace: &Workspace) -> Vec<u8> {
+        let current = || workspace.save_codec(state.seen.step);
+        state.backlog.first_step().map_or_else(current, StepResult::codec_before)
     }
 
     pub(super) fn warn_if_always_late(&self, state: &mut State) {

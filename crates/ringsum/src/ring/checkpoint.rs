@@ -36,11 +36,11 @@ impl Ring {
                 return Some(Err(Error::unclaimed_outcome()));
             }
             // After an interrupt, a view change is about to decide whether our gradient counted.
-            let is_decided = !state.worker.in_doubt() || !state.is_caught_up();
+            let is_decided = !state.is_gradient_in_doubt() || !state.is_caught_up();
             if !(state.is_settled() && (is_decided || state.failure.is_some())) {
                 return limit.reached(state).map(Err);
             }
-            let codec = self.node.workspace.try_read()?.save_codec(state.seen.step);
+            let codec = self.node.codec_at_seen(state, &*self.node.workspace.try_read()?);
             Some(Ok((state.seen, state.worker.view().clone(), codec)))
         })?;
         let (residual, stamp) = self.copy_residual(caller)?;
@@ -76,6 +76,7 @@ impl Ring {
         caller: &mut dyn Caller,
     ) -> Result<(), Error> {
         self.withdraw(&mut self.node.state.lock());
+        self.node.update(|state, now| state.worker.forbid_skipping(now));
         let mut fill = Some(fill);
         self.wait(caller, Model::Unknown, |state| {
             if let Some(error) = state.objection_to_restoring() {

@@ -25,6 +25,8 @@ impl Ring {
     pub fn leave(&self, caller: &mut dyn Caller) -> Result<(), Error> {
         let node = &self.node;
         self.withdraw(&mut node.state.lock());
+        // Abstaining would change the residual that is being handed over.
+        node.update(|state, now| state.worker.forbid_skipping(now));
         let mut limit = WaitLimit::new(&self.node.config);
         self.wait(caller, Model::Unknown, |state| {
             // Once a view has passed our round, it names the residual that counts.

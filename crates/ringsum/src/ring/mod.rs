@@ -78,10 +78,16 @@ impl Ring {
         self.node.state.lock().seen.round
     }
 
-    /// Committed steps that the caller has yet to be given, as far as we know.
+    /// Whether the next step goes on without the caller, which has been given all before it.
+    pub fn is_sitting_out(&self) -> bool {
+        self.node.state.lock().is_sitting_out(self.node.now())
+    }
+
+    /// The steps that the caller has missed, as far as we know, and any that it is missing now.
     pub fn behind(&self) -> u64 {
         let state = self.node.state.lock();
         state.catch_up.target().max(state.worker.position()).step.saturating_sub(state.seen.step)
+            + u64::from(state.worker.is_sitting_out(self.node.now()))
     }
 
     pub fn members(&self) -> Vec<String> {

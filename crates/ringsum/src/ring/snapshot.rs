@@ -54,6 +54,7 @@ impl Ring {
             .inspect_err(|error| self.node.fail(state, error.clone()))?;
         (state.seen, state.outcome) = (snapshot.position, None);
         state.donation.received = None;
+        state.backlog.clear();
         state.catch_up.snapshot_loaded(snapshot.position);
         // A first member passes on what it was given, and so need not save it again.
         if state.worker.rank().is_some()
@@ -73,7 +74,10 @@ impl State {
     /// asks the ring to keep it for the newcomer, must be still to come.
     fn may_donate(&self) -> bool {
         let in_time = !self.worker.in_doubt() || self.worker.is_stopped();
-        self.donation.awaits_model && self.is_caught_up() && self.outcome.is_none() && in_time
+        self.donation.awaits_model
+            && self.is_caught_up()
+            && self.seen.round == self.worker.position().round
+            && in_time
     }
 
     pub(super) fn needs_model(&self) -> bool {

@@ -22,6 +22,7 @@ use crate::timeline::Activity;
 pub struct Step {
     pub number: u64,
     pub members: Arc<Vec<String>>,
+    pub skipped: Vec<String>,
     pub report: Report,
 }
 
@@ -118,7 +119,12 @@ impl Ring {
         self.wait(caller, Model::AtRest, |state| match self.next_round(state) {
             Some(step) => Some(step.map(Some)),
             None if state.failure.is_some() => None,
-            None if state.is_caught_up() && !state.worker.in_doubt() => Some(Ok(None)),
+            // A gradient that was begun now would be late again.
+            None if state.is_sitting_out(self.node.now()) => {
+                state.worker.await_commit(self.node.now());
+                None
+            }
+            None if state.is_caught_up() && !state.is_gradient_in_doubt() => Some(Ok(None)),
             None => limit.reached(state).map(Err),
         })
     }
@@ -130,21 +136,24 @@ impl Ring {
         if let Some(submission) = submission {
             let underway =
                 submission.attempts > 0 && submission.round == state.worker.position().round;
-            state.run = None;
+            state.run.take_if(|run| !run.abstains());
             state.worker.withdraw(underway, self.node.now());
             self.node.follow_up(state);
         }
     }
 
     fn next_round(&self, state: &mut MutexGuard<'_, State>) -> Option<Result<Step, Error>> {
+        if state.outcome.is_none() {
+            self.node.take_skipped(state);
+        }
         if state.outcome.is_none() && state.failure.is_none() {
             self.replay(state);
         }
         let Outcome { round, measures, summary, result } = state.outcome.take()?;
         *self.last_result.lock() = result.map(Arc::new);
         let number = state.seen.step;
-        state.seen = state.worker.position();
-        assert_eq!(state.seen.round, round.number + 1, "the caller sees rounds in order");
+        assert_eq!(state.seen.round, round.number, "the caller sees rounds in order");
+        state.seen = state.seen.after(round.ring, round.result);
 
         let counted = round.members.contains(&self.node.config.name);
         let counted = round.refusal.is_none().then_some(counted);
@@ -154,7 +163,7 @@ impl Ring {
         let report = Report::new(measures, summary, number, attempts);
         Some(match round.refusal {
             Some(refusal) => Err(Error::BadInput(refusal)),
-            None => Ok(Step { number, members: round.members, report }),
+            None => Ok(Step { number, members: round.members, skipped: round.skipped, report }),
         })
     }
 

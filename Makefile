@@ -12,7 +12,7 @@ TEST_JOBS ?= $(shell echo $$(( $$(nproc) / 4 )))
 
 .PHONY: build demo test lint bench accuracy bench-codec wheel toolchain everything
 .PHONY: simulate planted-bugs fuzz faults recovery returns
-.PHONY: bench-pytorch speech
+.PHONY: bench-pytorch speech overload
 
 # A release build, in .venv.
 build: toolchain
@@ -92,6 +92,9 @@ returns: build
 stragglers: build
 	scripts/install-debian $(LAB_PACKAGES)
 	$(PYTHON) -m benchmarks.stragglers $(ROWS)
+
+overload: build
+	$(PYTHON) -m benchmarks.overload
 
 # One wheel for every supported Python, in dist/. Installing it needs no Rust.
 wheel: toolchain

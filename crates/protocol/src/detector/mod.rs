@@ -35,6 +35,9 @@ pub struct LinkSample {
     pub peer: Incarnation,
     /// Since anything last arrived: a ping, a message or a chunk.
     pub silent_for: Duration,
+    /// The same for the quietest connection. Two workers that dial each other at once have two,
+    /// and each must work, though one may carry only pings.
+    pub worst_silent_for: Duration,
     /// The longest that TCP expects. Acknowledgements come late behind a slow link, at once from a
     /// paused process, and never across a partition. So only a slow link raises this.
     pub round_trip: Duration,
@@ -43,7 +46,8 @@ pub struct LinkSample {
 #[derive(Clone, Copy, Debug, Default)]
 struct Silence {
     lasted: Duration,
-    /// Less than it `lasted`, if round trips are long.
+    worst_lasted: Duration,
+    /// Less than `worst_lasted`, if round trips are long.
     counted: Duration,
 }
 
@@ -126,21 +130,22 @@ impl Detector {
         // A peer may have been due to ping when it stopped, and that wait is not part of its pause.
         let limit = self.heartbeat_timeout + self.ping_interval();
         let (before, mut silent, mut delay) = (std::mem::take(&mut self.links), vec![], own_delay);
-        for &LinkSample { peer, silent_for, round_trip } in samples {
-            let had_lasted = before.get(&peer).map_or(Duration::ZERO, |silence| silence.lasted);
-            let lasted = silent_for.min(had_lasted + ran_for);
-            if lasted < had_lasted && self.group().is_some_and(|group| group.watches(peer)) {
-                delay = delay.max(had_lasted.saturating_sub(HEARTBEAT_INTERVAL));
+        for &LinkSample { peer, silent_for, worst_silent_for, round_trip } in samples {
+            let last = before.get(&peer).copied().unwrap_or_default();
+            let lasted = silent_for.min(last.lasted + ran_for);
+            let worst_lasted = worst_silent_for.min(last.worst_lasted + ran_for);
+            if lasted < last.lasted && self.group().is_some_and(|group| group.watches(peer)) {
+                delay = delay.max(last.lasted.saturating_sub(HEARTBEAT_INTERVAL));
             }
             let stretch = round_trip.div_duration_f64(LONG_ROUND_TRIP).clamp(1.0, MOST_STRETCH);
-            let counted = lasted.div_f64(stretch);
+            let counted = worst_lasted.div_f64(stretch);
             if counted >= self.heartbeat_timeout / 3 {
                 self.lapses.insert(peer, now);
             }
             if counted >= limit {
                 silent.push(peer);
             } else {
-                self.links.insert(peer, Silence { lasted, counted });
+                self.links.insert(peer, Silence { lasted, worst_lasted, counted });
             }
         }
         self.jitter.record(delay, now);
@@ -164,7 +169,7 @@ impl Detector {
             return MemberSet::default();
         };
         let timeout = if is_changing_view { 2 * timeout } else { timeout };
-        group.ranks_where(|peer| self.links.get(&peer).is_some_and(|link| link.counted >= timeout))
+        group.ranks_where(|peer| self.links.get(&peer).is_some_and(|link| link.lasted >= timeout))
     }
 
     /// The peers that have been quiet for longer than any pause between pings.

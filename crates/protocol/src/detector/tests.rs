@@ -13,12 +13,14 @@ struct Watcher {
     now: Duration,
     heard: [Duration; 4],
     round_trip: Duration,
+    ping_age: Duration,
 }
 
 impl Watcher {
     fn new(group: Option<Group>) -> Self {
-        let (now, heard, round_trip) = Default::default();
-        let mut watcher = Self { detector: Detector::new(TIMEOUT, now), now, heard, round_trip };
+        let (now, heard, round_trip, ping_age) = Default::default();
+        let mut watcher =
+            Self { detector: Detector::new(TIMEOUT, now), now, heard, round_trip, ping_age };
         watcher.detector.enter_view(group, now);
         (1..4).for_each(|rank| watcher.detector.hear_heartbeat(rank, MemberSet::default()));
         watcher.detector.note_commit();
@@ -36,6 +38,8 @@ impl Watcher {
         let samples = [1, 2, 3].map(|rank| LinkSample {
             peer: MEMBERS[rank],
             silent_for: self.now - self.heard[rank],
+            // A second connection carries only pings.
+            worst_silent_for: self.now - self.heard[rank] + self.ping_age,
             round_trip: self.round_trip,
         });
         self.detector.look(&samples, self.now)
@@ -121,6 +125,16 @@ fn the_timeout_grows_with_repeated_delays_and_shrinks_once_they_end() {
     };
     assert_eq!([0, 1, 2].map(|delays| timeout_after(delays, ms(0))), [250, 250, 900].map(ms));
     assert_eq!(timeout_after(2, ms(61_000)), ms(250));
+}
+
+#[test]
+fn a_second_connection_that_carries_only_pings_is_not_taken_for_jitter() {
+    let mut watcher = Watcher::in_group();
+    for ping_age_ms in (0..300).step_by(50).cycle().take(60) {
+        watcher.ping_age = ms(ping_age_ms);
+        watcher.look(&[]);
+    }
+    assert_eq!(watcher.time_until_overdue(), ms(250));
 }
 
 #[test]

@@ -155,7 +155,7 @@ impl<L: Listen> Links<L> {
         });
     }
 
-    /// For each peer, of the open link that has been silent longest, since either may be in use.
+    /// One for each peer that has an open link.
     pub fn samples(&self) -> Vec<LinkSample> {
         // Links that carry chunks see a queue grow, while one with a ping at the back of that
         // queue has yet to learn anything.
@@ -167,12 +167,13 @@ impl<L: Listen> Links<L> {
         let sample = |links: &Vec<Watched>| {
             let open = links.iter().map(|watched| &watched.link).filter(|link| link.is_open());
             let silences = open.map(|link| (link.silent_for(), link));
-            let (silent_for, link) = silences.max_by_key(|&(silent_for, _)| silent_for)?;
-            let round_trip = match silent_for < READ_ROUND_TRIPS_AFTER {
+            let silent_for = silences.clone().map(|(silent_for, _)| silent_for).min()?;
+            let (worst_silent_for, link) = silences.max_by_key(|&(silent_for, _)| silent_for)?;
+            let round_trip = match worst_silent_for < READ_ROUND_TRIPS_AFTER {
                 true => Duration::ZERO,
                 false => link.meter.longest_round_trip().max(*busy_round_trip),
             };
-            Some(LinkSample { peer: link.peer, silent_for, round_trip })
+            Some(LinkSample { peer: link.peer, silent_for, worst_silent_for, round_trip })
         };
         self.peers.values().filter_map(sample).collect()
     }

@@ -150,7 +150,7 @@ impl Env {
             && !self.hosts[theirs].paused.contains(&now)
             && self.network.outage(theirs, host_of(us), now).is_none();
         let silent_for = if is_heard { Duration::ZERO } else { Duration::MAX };
-        LinkSample { peer, silent_for, round_trip: Duration::ZERO }
+        LinkSample { peer, silent_for, worst_silent_for: silent_for, round_trip: Duration::ZERO }
     }
 
     pub fn send(&mut self, from: Incarnation, to: Incarnation, packet: Packet) {

@@ -12,7 +12,6 @@ pub const LEAST_TIMEOUT: Duration = Duration::from_millis(250);
 const MARGIN: u32 = 6;
 /// A delay is remembered for one to two of these.
 const EPOCH: Duration = Duration::from_secs(30);
-const WARM_UP: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Debug, Default)]
 pub struct Jitter {
@@ -20,17 +19,9 @@ pub struct Jitter {
     current: [Duration; 2],
     previous: [Duration; 2],
     epoch_began: Duration,
-    warm_from: Option<Duration>,
 }
 
 impl Jitter {
-    /// Only the first call counts. It forgets the delays of start-up.
-    pub fn start_warming_up(&mut self, now: Duration) {
-        if self.warm_from.is_none() {
-            *self = Self { epoch_began: now, warm_from: Some(now + WARM_UP), ..Self::default() };
-        }
-    }
-
     pub fn record(&mut self, delay: Duration, now: Duration) {
         if now >= self.epoch_began + EPOCH {
             (self.previous, self.epoch_began) = (std::mem::take(&mut self.current), now);
@@ -38,10 +29,9 @@ impl Jitter {
         self.current = with_delay(self.current, delay);
     }
 
-    /// `None` while it is warming up.
-    pub fn timeout(&self, now: Duration) -> Option<Duration> {
+    pub fn timeout(&self) -> Duration {
         let [_, second_longest] = self.previous.into_iter().fold(self.current, with_delay);
-        (now >= self.warm_from?).then(|| LEAST_TIMEOUT.max(MARGIN * second_longest))
+        LEAST_TIMEOUT.max(MARGIN * second_longest)
     }
 }
 

@@ -28,6 +28,7 @@ const LONGEST_PING_INTERVAL: Duration = Duration::from_secs(1);
 const LONG_ROUND_TRIP: Duration = Duration::from_millis(750);
 /// Keeps a bound on recovery, whatever the network does.
 const MOST_STRETCH: f64 = 10.0;
+const WARM_UP: Duration = Duration::from_secs(3);
 
 /// What the driver has measured of its open connections to one peer.
 #[derive(Clone, Copy, Debug)]
@@ -69,7 +70,13 @@ pub struct Detector {
     /// The same for this process, which stood still.
     own_lapse: Option<Duration>,
     group: Option<Group>,
-    jitter: Jitter,
+    /// A view change makes all members gossip, dial and catch up at once, so its jitter is kept
+    /// apart from that of steps. It lasts from when the ring stops until the next commit.
+    is_changing_view: bool,
+    step_jitter: Jitter,
+    change_jitter: Jitter,
+    /// Nobody is overdue until a few seconds of steps have shown what is usual.
+    warm_from: Option<Duration>,
     looked: Duration,
     pinged: Duration,
 }
@@ -82,7 +89,10 @@ impl Detector {
             lapses: BTreeMap::new(),
             own_lapse: None,
             group: None,
-            jitter: Jitter::default(),
+            is_changing_view: true,
+            step_jitter: Jitter::default(),
+            change_jitter: Jitter::default(),
+            warm_from: None,
             looked: now,
             pinged: now,
         }
@@ -94,7 +104,7 @@ impl Detector {
         if self.group.is_none() && group.is_some() {
             self.looked = self.looked.max(now.saturating_sub(HEARTBEAT_INTERVAL));
         }
-        self.group = group;
+        (self.group, self.is_changing_view) = (group, true);
     }
 
     pub fn group(&self) -> Option<&Group> {
@@ -148,7 +158,10 @@ impl Detector {
                 self.links.insert(peer, Silence { lasted, worst_lasted, counted });
             }
         }
-        self.jitter.record(delay, now);
+        match self.is_changing_view {
+            true => self.change_jitter.record(delay, now),
+            false => self.step_jitter.record(delay, now),
+        }
 
         let should_ping = self.next_look() > self.pinged + self.ping_interval();
         if should_ping {
@@ -157,18 +170,29 @@ impl Detector {
         Findings { silent, should_ping, was_paused: own_delay >= jitter::LEAST_TIMEOUT }
     }
 
-    /// Start-up is no guide to what jitter steps will bring, so nobody is overdue until after it.
-    pub fn note_commit(&mut self) {
-        self.jitter.start_warming_up(self.looked);
+    pub fn note_stop(&mut self) {
+        self.is_changing_view = true;
     }
 
-    /// The members of our watch group whose heartbeats we miss. A view change makes every member
-    /// dial and gossip at once, which past jitter does not show, so they then get twice as long.
-    pub fn overdue(&self, is_changing_view: bool) -> MemberSet {
-        let (Some(group), Some(timeout)) = (&self.group, self.jitter.timeout(self.looked)) else {
-            return MemberSet::default();
-        };
-        let timeout = if is_changing_view { 2 * timeout } else { timeout };
+    pub fn note_commit(&mut self) {
+        self.is_changing_view = false;
+        self.warm_from.get_or_insert(self.looked + WARM_UP);
+    }
+
+    fn timeout(&self) -> Duration {
+        let in_steps = self.step_jitter.timeout();
+        if self.is_changing_view {
+            self.change_jitter.timeout().max(2 * in_steps)
+        } else {
+            in_steps
+        }
+    }
+
+    /// The members of our watch group whose heartbeats we miss.
+    pub fn overdue(&self) -> MemberSet {
+        let is_warm = self.warm_from.is_some_and(|from| self.looked >= from);
+        let Some(group) = self.group().filter(|_| is_warm) else { return MemberSet::default() };
+        let timeout = self.timeout();
         group.ranks_where(|peer| self.links.get(&peer).is_some_and(|link| link.lasted >= timeout))
     }
 

@@ -60,14 +60,14 @@ impl Watcher {
 
     fn time_until_overdue(&mut self) -> Duration {
         let began = self.now;
-        while !self.detector.overdue(false).contains(1) {
+        while !self.detector.overdue().contains(1) {
             assert!(self.look(&[1]).silent.is_empty(), "it was never overdue");
         }
         self.now - began
     }
 
     fn confirmed(&self) -> Vec<usize> {
-        self.detector.group().unwrap().confirm(&self.detector.overdue(false)).iter().collect()
+        self.detector.group().unwrap().confirm(&self.detector.overdue()).iter().collect()
     }
 }
 
@@ -95,7 +95,7 @@ fn a_pause_of_our_own_accuses_nobody_and_is_owned_up_to() {
     assert!(has_lapsed(&watcher), "even before its next look");
     let findings = watcher.look(&[1, 2, 3]);
     assert!(findings.was_paused && findings.silent.is_empty() && has_lapsed(&watcher));
-    assert_eq!(watcher.detector.overdue(false).len(), 0);
+    assert_eq!(watcher.detector.overdue().len(), 0);
 
     watcher.run(TIMEOUT, &[]);
     assert!(!has_lapsed(&watcher));
@@ -138,6 +138,22 @@ fn a_second_connection_that_carries_only_pings_is_not_taken_for_jitter() {
 }
 
 #[test]
+fn the_delays_of_a_view_change_lengthen_the_timeout_only_in_view_changes() {
+    let mut watcher = Watcher::in_group();
+    watcher.detector.note_stop();
+    for _ in 0..2 {
+        watcher.run(ms(200), &[2]);
+        watcher.look(&[]);
+    }
+    watcher.detector.note_commit();
+    watcher.run(ms(600_000), &[]);
+    assert_eq!(watcher.time_until_overdue(), ms(250));
+    watcher.look(&[]);
+    watcher.detector.note_stop();
+    assert_eq!(watcher.time_until_overdue(), ms(900));
+}
+
+#[test]
 fn a_member_whose_own_timers_run_late_gives_the_others_longer() {
     let mut watcher = Watcher::in_group();
     for _ in 0..2 {
@@ -161,7 +177,7 @@ fn a_member_is_bypassed_only_once_the_rest_of_its_group_miss_it() {
 fn a_member_that_hears_nobody_bypasses_nobody() {
     let mut watcher = Watcher::in_group();
     watcher.run(ms(1_000), &[1, 2, 3]);
-    assert_eq!((watcher.detector.overdue(false).len(), watcher.confirmed()), (3, vec![]));
+    assert_eq!((watcher.detector.overdue().len(), watcher.confirmed()), (3, vec![]));
 }
 
 #[test]
@@ -169,7 +185,7 @@ fn a_member_that_has_yet_to_enter_the_view_is_not_overdue() {
     let mut watcher = Watcher::in_group();
     watcher.detector.enter_view(Some(Group::new(0, &MEMBERS)), watcher.now);
     watcher.run(ms(1_000), &[1]);
-    assert_eq!(watcher.detector.overdue(false).len(), 0);
+    assert_eq!(watcher.detector.overdue().len(), 0);
 }
 
 #[test]

@@ -105,6 +105,7 @@ impl Worker {
             }
             self.phase = Phase::Stopped(Box::new(change));
             self.lateness = None;
+            self.detector.note_stop();
             self.report_lapse(now);
         }
         match &mut self.phase {

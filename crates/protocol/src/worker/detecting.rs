@@ -43,14 +43,14 @@ impl Worker {
     fn send_heartbeats(&mut self) {
         let Some(group) = self.detector.group() else { return };
         let dead = self.dead();
-        let overdue = self.detector.overdue(self.is_stopped());
+        let overdue = self.detector.overdue();
         for rank in Vec::from_iter(group.ranks().filter(|&rank| !dead.contains(rank))) {
             self.send(rank, Body::Heartbeat { overdue: overdue.clone() });
         }
     }
 
     fn confirmed_overdue(&self) -> MemberSet {
-        let overdue = self.detector.overdue(self.is_stopped());
+        let overdue = self.detector.overdue();
         self.detector.group().map(|group| group.confirm(&overdue)).unwrap_or_default()
     }
 

@@ -117,7 +117,9 @@ impl Worker {
         let skipped = self.close_attendance(now).iter().collect();
         self.outputs.push_back(Output::Commit(Commit { attempt, skipped, summary, keep_history }));
 
-        self.detector.note_commit();
+        if !self.is_stopped() {
+            self.detector.note_commit();
+        }
         self.position = self.position.after(self.view.ring, result);
         self.norms.commit();
         self.progress = Progress::Partial;

@@ -12,7 +12,7 @@ TEST_JOBS ?= $(shell echo $$(( $$(nproc) / 4 )))
 
 .PHONY: build demo test lint bench accuracy bench-codec wheel toolchain everything
 .PHONY: simulate planted-bugs fuzz faults recovery returns
-.PHONY: bench-pytorch speech overload
+.PHONY: rehearsal bench-pytorch speech overload
 
 # A release build, in .venv.
 build: toolchain
@@ -95,6 +95,11 @@ stragglers: build
 
 overload: build
 	$(PYTHON) -m benchmarks.overload
+
+# Needs root, 32 idle cores and 20 minutes. `make rehearsal OPTIONS="--workers 16 --minutes 5"` needs less.
+rehearsal: everything
+	scripts/install-debian $(LAB_PACKAGES)
+	$(PYTHON) -m benchmarks.rehearsal $(OPTIONS)
 
 # One wheel for every supported Python, in dist/. Installing it needs no Rust.
 wheel: toolchain

@@ -1,0 +1,1 @@
+"""The reference job, scaled, from launch to its last checkpoint, with every kind of trouble."""

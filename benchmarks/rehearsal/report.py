@@ -1,0 +1,106 @@
+"""What a rehearsal's record says: goodput, what each event cost, and a timeline."""
+
+import re
+import statistics
+from collections import defaultdict
+from collections.abc import Iterator
+from pathlib import Path
+
+import numpy as np
+from matplotlib.figure import Figure
+from ringsum.lab.check import check
+from ringsum.lab.faults import record
+
+from benchmarks.rehearsal import orders
+from benchmarks.rehearsal.conductor import EVENTS
+
+COMPUTE_S = orders.FORWARD_S + orders.BACKWARD_S
+# What follows an event is charged to it for this long, or until the next.
+CHARGED_FOR_S = 60.0
+# These need every residual, which the workers do not record.
+UNCHECKED = ("conservation", "write-offs are told to all")
+
+
+class Report:
+    def __init__(self, folder: Path) -> None:
+        self.verdict = check(folder)
+        history = self.verdict.history
+        self.workers = len(history.runs)
+        self.began = max(runs[0][0]["time"] for runs in history.runs.values())
+        """When the last worker called `DataParallel`."""
+        steps = history.steps.values()
+        self.times = np.array([statistics.median(step.received.values()) for step in steps])
+        self.counted = np.array([len(step.members) for step in steps])
+        self.periods = np.diff(self.times, prepend=self.began)
+        self.events = list(record.read(folder / EVENTS))
+        self.ends = [entry for _, entry in history.entries("done")]
+        self.log = (folder / record.LOG).read_text()
+
+    @property
+    def goodput(self) -> float:
+        ended = max(entry["time"] for entry in self.ends)
+        return self.counted.sum() * COMPUTE_S / self.workers / (ended - self.began)
+
+    @property
+    def broken(self) -> list[str]:
+        checked = {p: found for p, found in self.verdict.broken.items() if p not in UNCHECKED}
+        return [f"{promise}: {found[0]}" for promise, found in checked.items() if found]
+
+    def costs(self) -> dict[str, list[float]]:
+        """Seconds of the whole job's work, beyond what the median step loses anyway."""
+        lost = self.periods - COMPUTE_S * self.counted / self.workers
+        usual = np.median(lost)
+        costs = defaultdict(list, {"the start": [lost[0] - usual]})
+        starts = [event["time"] for event in self.events]
+        for event, start, end in zip(self.events, starts, [*starts[1:], np.inf], strict=True):
+            during = (self.times > start) & (self.times <= min(end, start + CHARGED_FOR_S))
+            costs[event["kind"]].append((lost[during] - usual).sum())
+        return costs
+
+    def bystanders(self) -> set[str]:
+        """Evictions of workers that no recent event had struck."""
+        found = {}
+        pattern = r"^([\d.]+) \S+ \S+ (.*?)(?: and \d+ more)? evicted (from step .*)"
+        for time, names, rest in re.findall(pattern, self.log, re.MULTILINE):
+            for name in names.split(", "):
+                found.setdefault((name, rest), float(time))
+        return {
+            f"{name} {rest}"
+            for (name, rest), time in found.items()
+            if "closed its ring" not in rest
+            and not any(
+                name in event["victims"] and 0 <= time - event["time"] <= CHARGED_FOR_S
+                for event in self.events
+            )
+        }
+
+    def lines(self) -> Iterator[str]:
+        yield "| event | times | seconds lost, mean | worst |\n|---|--:|--:|--:|"
+        for event, costs in self.costs().items():
+            yield f"| {event} | {len(costs)} | {statistics.mean(costs):.2f} | {max(costs):.2f} |"
+        median, slowest = np.percentile(self.periods[1:] - COMPUTE_S, [50, 99])
+        peak = max(entry["peak_bytes"] for entry in self.ends)
+        yield f"\n{self.workers} workers, {len(self.times)} steps; {len(self.ends)} saw the end"
+        yield f"exposed: median {median:.3f} s, slowest 1% {slowest:.3f} s"
+        yield f"peak memory of a worker: {peak / 1e6:.0f} MB"
+        yield f"healthy workers evicted: {sorted(self.bystanders())[:8] or 'none'}"
+        yield f"promises broken (conservation is not checked): {self.broken or 'none'}"
+        yield f"goodput: {100 * self.goodput:.1f}%"
+
+    def draw(self, path: Path) -> None:
+        figure = Figure(figsize=(10, 4.5), layout="constrained")
+        above, below = figure.subplots(2, sharex=True)
+        minutes = (self.times - self.began) / 60
+        above.step(minutes, self.periods.clip(max=10), linewidth=1)
+        above.set(ylabel="seconds a step, up to 10", ylim=(0, None))
+        below.step(minutes, self.counted, linewidth=1)
+        below.set(ylabel="gradients counted", xlabel="minutes", ylim=(0, 1.05 * self.workers))
+        for event in self.events:
+            at = (event["time"] - self.began) / 60
+            for axes in (above, below):
+                axes.axvline(at, color="0.85", linewidth=0.7, zorder=0)
+                axes.spines[["top", "right"]].set_visible(False)
+            if event["kind"] != "a process freezes":
+                below.text(at, 0, f" {event['kind']}", rotation=90, va="bottom", fontsize=7)
+        above.set_title(f"Goodput {100 * self.goodput:.1f}%. Unlabelled lines are 2 s freezes.")
+        figure.savefig(path, dpi=130)

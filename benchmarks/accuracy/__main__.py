@@ -1,4 +1,4 @@
-"""Runs what a study still lacks, then prints its table and draws its loss curves."""
+"""Runs what a study still lacks, then prints its table and draws its gaps."""
 
 import argparse
 import os
@@ -7,11 +7,11 @@ from pathlib import Path
 
 from rich.console import Console
 from rich.markdown import Markdown
-from rich.progress import MofNCompleteColumn, Progress
+from rich.progress import track
 
 from . import runs
 from .report import Report
-from .studies import DEFAULT, STUDIES
+from .studies import STUDIES
 
 
 def main() -> None:
@@ -30,8 +30,10 @@ def main() -> None:
     )
     options = parser.parse_args()
     study = STUDIES[options.study]
-    study = replace(study, seeds=tuple(options.seeds or study.seeds))
-    wanted = [run for row in study.rows for run in study.runs(row)]
+    if options.seeds:
+        seeded = [replace(row, seeds=tuple(options.seeds)) for row in study.rows]
+        study = replace(study, rows=seeded)
+    wanted = study.runs()
 
     first, stride = options.share
     execute_all(missing(wanted[first::stride], options.results), options.results, options.threads)
@@ -45,8 +47,8 @@ def main() -> None:
     report.plot(table.with_suffix(".png"))
     Console().print(Markdown(f"## {study.title}\n\n{report.table()}"))
     print(f"Wrote {table} and {table.with_suffix('.png')}.")
-    if not all(report.passes(row) for row in study.rows if row.label == DEFAULT.label):
-        raise SystemExit(f"The defaults end more than {study.gate_percent}% above float32.")
+    if failed := [row.label for row in study.rows if row.is_gated and not report.passes(row)]:
+        raise SystemExit(f"The defaults end over {study.gate_percent}% above float32 in: {failed}")
 
 
 def missing(wanted: list[runs.Run], path: Path) -> list[runs.Run]:
@@ -55,18 +57,11 @@ def missing(wanted: list[runs.Run], path: Path) -> list[runs.Run]:
 
 
 def execute_all(wanted: list[runs.Run], path: Path, threads: int) -> None:
-    with Progress(*Progress.get_default_columns(), MofNCompleteColumn()) as progress:
-        bar = progress.add_task("steps")
-
-        def show(step: int, loss: float) -> None:
-            progress.update(bar, completed=step, description=f"{name}: {loss:.4f}")
-
-        for run in progress.track(wanted, description="runs"):
-            name = f"{run.label}, {run.task}, seed {run.seed}"
-            progress.reset(bar, total=run.steps, description=name)
-            result = runs.execute(run, threads, show)
-            runs.append(path, result)
-            progress.print(f"{name}: loss {result.loss:.4f} in {result.seconds} s")
+    for run in track(wanted, description="runs"):
+        result = runs.execute(run, threads)
+        runs.append(path, result)
+        name = f"{run.method}, {run.optimizer}, {run.task}, seed {run.seed}"
+        print(f"{name}: loss {result.loss:.4f} in {result.seconds} s")
 
 
 if __name__ == "__main__":

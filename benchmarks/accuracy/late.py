@@ -24,19 +24,19 @@ class LateWorkers:
     """
 
     def __init__(self, corpus: Corpus, cause: Cause, policy: Policy, seed: int) -> None:
-        self._corpus, self._cause, self._policy = corpus, cause, policy
+        self._cause, self._policy = cause, policy
         self._rarity = -np.log(np.bincount(corpus.targets) + 1)
         self._rng = np.random.default_rng([seed, 1])
         self._resting = np.empty(0, int)
         self._carried: dict[int, tuple[np.ndarray, int]] = {}
 
-    def skip(self, starts: np.ndarray, gradients: np.ndarray) -> int:
+    def skip(self, targets: np.ndarray, gradients: np.ndarray) -> int:
         """Zeroes the rows of the absent workers, and returns how many batches the rest hold."""
         workers = len(gradients)
         if self._cause == "chance":
             slowness = self._rng.random(workers)
         else:
-            slowness = self._rarity[self._corpus.batch(starts)[1]].mean(axis=1)
+            slowness = self._rarity[targets.reshape(workers, -1)].mean(axis=1)
         slowness[self._resting] = -np.inf
         late = np.argsort(slowness)[-round(LATE_SHARE * workers) :]
 

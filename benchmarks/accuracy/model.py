@@ -1,27 +1,29 @@
-"""A causal transformer whose one backward pass gives a separate gradient for each sequence.
+"""A causal transformer and a convolutional net, whose one backward pass serves many workers.
 
-Each sequence stands for one worker. Autograd would add their gradients up, so the backward pass is
-written by hand: every layer returns its output and the function that takes a gradient back through
-it. Tensors have PyTorch's shapes, since the codec cares about rows and columns.
+Each worker has its own run of sequences. Autograd would add their gradients up, so the backward
+pass is written by hand: every layer returns its output and the function that takes a gradient back
+through it. Tensors have PyTorch's shapes, since the codec cares about rows and columns.
 """
 
 import math
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterator, Mapping
 
 import numpy as np
 
 from .corpora import SEQUENCE, Corpus
 
-LAYERS = 2
 HEADS = 4
+KERNEL = 3
 
 Shapes = Mapping[str, tuple[int, ...]]
 Tensors = dict[str, np.ndarray]
 # Takes the gradient of a layer's output, fills in its weights' gradients, returns its input's.
 Backward = Callable[[np.ndarray, Tensors], np.ndarray]
+Activation = Callable[[np.ndarray], tuple[np.ndarray, Backward]]
 
 
-def shapes_for(corpus: Corpus, width: int) -> Shapes:
+def shapes_for(corpus: Corpus, network: str, width: int, layers: int) -> Shapes:
+    """`network` is "transformer" or "convolutional"."""
     shapes: dict[str, tuple[int, ...]] = {}
 
     def add(layer: str, *shape: int) -> None:
@@ -31,17 +33,28 @@ def shapes_for(corpus: Corpus, width: int) -> Shapes:
         shapes["embedding"] = (corpus.classes, width)
     else:
         add("input", width, corpus.inputs.shape[1])
-    shapes["positions"] = (SEQUENCE, width)
-    for layer in range(LAYERS):
-        add(f"{layer}.attention_norm", width)
-        add(f"{layer}.qkv", 3 * width, width)
-        add(f"{layer}.mix", width, width)
-        add(f"{layer}.mlp_norm", width)
-        add(f"{layer}.up", 4 * width, width)
-        add(f"{layer}.down", width, 4 * width)
+    if network == "transformer":
+        shapes["positions"] = (SEQUENCE, width)
+    for layer in range(layers):
+        if network == "transformer":
+            add(f"{layer}.attention_norm", width)
+            add(f"{layer}.qkv", 3 * width, width)
+            add(f"{layer}.mix", width, width)
+            add(f"{layer}.mlp_norm", width)
+            add(f"{layer}.up", 4 * width, width)
+            add(f"{layer}.down", width, 4 * width)
+        else:
+            add(f"{layer}.conv_norm", width)
+            add(f"{layer}.conv_up", 2 * width, width, KERNEL)
+            add(f"{layer}.conv_down", width, 2 * width, KERNEL)
     add("output_norm", width)
     add("output", corpus.classes, width)
     return shapes
+
+
+def hidden_matrices(shapes: Shapes) -> list[str]:
+    """The tensors that Muon is meant for: not the input's, the output's, biases or gains."""
+    return [name for name, shape in shapes.items() if name[0].isdigit() and len(shape) > 1]
 
 
 def value_count(shapes: Shapes) -> int:
@@ -63,33 +76,31 @@ def initial_values(shapes: Shapes, rng: np.random.Generator) -> np.ndarray:
     for name, tensor in views(values, shapes).items():
         if name.endswith("norm.weight"):
             tensor[:] = 1
-        elif tensor.ndim == 2:
-            tensor[:] = rng.normal(0, (3 * tensor.shape[1]) ** -0.5, tensor.shape)
+        elif tensor.ndim > 1:
+            tensor[:] = rng.normal(0, (3 * tensor[0].size) ** -0.5, tensor.shape)
     return values
 
 
 def loss(
     weights: Tensors, inputs: np.ndarray, targets: np.ndarray, gradients: Tensors | None = None
 ) -> float:
-    """The mean cross-entropy. `gradients[name][i]` becomes the gradient of sequence i's loss."""
+    """The mean cross-entropy. The sequences are dealt out to the rows of `gradients` in equal
+    runs, and `gradients[name][i]` becomes the gradient of the mean loss of run i."""
     if "embedding" in weights:
         x, input_back = _embedding(weights, inputs)
     else:
         x, input_back = _linear(weights, "input", inputs)
-    x += weights["positions"]
+    if "positions" in weights:
+        x += weights["positions"]
 
     branches: list[list[Backward]] = []
-    for layer in range(LAYERS):
-        for norm, first, middle, last in (
-            ("attention_norm", "qkv", _attention, "mix"),
-            ("mlp_norm", "up", _relu, "down"),
-        ):
-            y, norm_back = _norm(weights, f"{layer}.{norm}", x)
-            y, first_back = _linear(weights, f"{layer}.{first}", y)
-            y, middle_back = middle(y)
-            y, last_back = _linear(weights, f"{layer}.{last}", y)
-            x = x + y
-            branches.append([last_back, middle_back, first_back, norm_back])
+    for norm, first, middle, last in _branches(weights):
+        y, norm_back = _norm(weights, norm, x)
+        y, first_back = _linear(weights, first, y)
+        y, middle_back = middle(y)
+        y, last_back = _linear(weights, last, y)
+        x = x + y
+        branches.append([last_back, middle_back, first_back, norm_back])
     x, norm_back = _norm(weights, "output_norm", x)
     logits, output_back = _linear(weights, "output", x)
     chances = _softmax(logits)
@@ -98,41 +109,88 @@ def loss(
 
     if gradients is not None:
         chances[right] -= 1
-        chances /= SEQUENCE
+        workers = len(gradients["output.bias"])
+        chances /= targets.size // workers
         dx = norm_back(output_back(chances, gradients), gradients)
         for branch in reversed(branches):
             dy = dx
             for back in branch:
                 dy = back(dy, gradients)
             dx = dx + dy
-        gradients["positions"][:] = dx
+        if "positions" in weights:
+            dx.reshape(workers, -1, *dx.shape[1:]).sum(axis=1, out=gradients["positions"])
         input_back(dx, gradients)
     return mean
+
+
+def _branches(weights: Tensors) -> Iterator[tuple[str, str, Activation, str]]:
+    """Each residual branch in order: its norm, first layer, activation and last layer."""
+    kinds = {
+        "attention_norm": ("qkv", _attention, "mix"),
+        "mlp_norm": ("up", _relu, "down"),
+        "conv_norm": ("conv_up", _relu, "conv_down"),
+    }
+    for name in weights:
+        if name[0].isdigit() and name.endswith("norm.weight"):
+            layer, norm, _ = name.split(".")
+            first, middle, last = kinds[norm]
+            yield f"{layer}.{norm}", f"{layer}.{first}", middle, f"{layer}.{last}"
+
+
+def _by_worker(x: np.ndarray, gradients: Tensors) -> np.ndarray:
+    """By worker, position in any of its sequences, and feature."""
+    return x.reshape(len(gradients["output.bias"]), -1, x.shape[-1])
 
 
 def _embedding(weights: Tensors, words: np.ndarray) -> tuple[np.ndarray, Backward]:
     def back(dy: np.ndarray, gradients: Tensors) -> np.ndarray:
         gradient = gradients["embedding"]
         gradient[:] = 0
-        # One position at a time, since a word can occur twice in a sequence.
-        for position in range(SEQUENCE):
-            gradient[np.arange(len(words)), words[:, position]] += dy[:, position]
+        rows, parts = words.reshape(len(gradient), -1), _by_worker(dy, gradients)
+        # One position at a time, since a worker can see a word twice.
+        for position in range(rows.shape[1]):
+            gradient[np.arange(len(rows)), rows[:, position]] += parts[:, position]
         return dy
 
     return weights["embedding"][words], back
 
 
 def _linear(weights: Tensors, name: str, x: np.ndarray) -> tuple[np.ndarray, Backward]:
+    """A causal convolution, if the weight has a third dimension."""
     weight = weights[f"{name}.weight"]
+    is_convolution = weight.ndim == 3
+    matrix = weight.reshape(len(weight), -1)
+    if is_convolution:
+        x = _unfold(x)
 
     def back(dy: np.ndarray, gradients: Tensors) -> np.ndarray:
-        np.matmul(dy.swapaxes(1, 2), x, out=gradients[f"{name}.weight"])
-        dy.sum(axis=1, out=gradients[f"{name}.bias"])
-        return (dy.reshape(-1, len(weight)) @ weight).reshape(x.shape)
+        parts = _by_worker(dy, gradients)
+        gradient = gradients[f"{name}.weight"].reshape(len(parts), *matrix.shape)
+        np.matmul(parts.swapaxes(1, 2), _by_worker(x, gradients), out=gradient)
+        parts.sum(axis=1, out=gradients[f"{name}.bias"])
+        dx = (dy.reshape(-1, len(matrix)) @ matrix).reshape(x.shape)
+        return _fold(dx) if is_convolution else dx
 
-    y = x.reshape(-1, x.shape[-1]) @ weight.T
+    y = x.reshape(-1, x.shape[-1]) @ matrix.T
     y += weights[f"{name}.bias"]
     return y.reshape(len(x), SEQUENCE, -1), back
+
+
+def _unfold(x: np.ndarray) -> np.ndarray:
+    """Puts each feature's latest KERNEL values side by side."""
+    taps = np.zeros((*x.shape, KERNEL), x.dtype)
+    for delay in range(KERNEL):
+        taps[:, delay:, :, delay] = x[:, : SEQUENCE - delay]
+    return taps.reshape(len(x), SEQUENCE, -1)
+
+
+def _fold(d_taps: np.ndarray) -> np.ndarray:
+    """Takes a gradient back through `_unfold`."""
+    d_taps = d_taps.reshape(len(d_taps), SEQUENCE, -1, KERNEL)
+    dx = d_taps[..., 0].copy()
+    for delay in range(1, KERNEL):
+        dx[:, : SEQUENCE - delay] += d_taps[:, delay:, :, delay]
+    return dx
 
 
 def _norm(weights: Tensors, name: str, x: np.ndarray) -> tuple[np.ndarray, Backward]:
@@ -142,8 +200,8 @@ def _norm(weights: Tensors, name: str, x: np.ndarray) -> tuple[np.ndarray, Backw
     unit = centred * inverse_deviation
 
     def back(dy: np.ndarray, gradients: Tensors) -> np.ndarray:
-        (dy * unit).sum(axis=1, out=gradients[f"{name}.weight"])
-        dy.sum(axis=1, out=gradients[f"{name}.bias"])
+        _by_worker(dy * unit, gradients).sum(axis=1, out=gradients[f"{name}.weight"])
+        _by_worker(dy, gradients).sum(axis=1, out=gradients[f"{name}.bias"])
         d_unit = dy * gain
         return (d_unit - _mean(d_unit) - unit * _mean(d_unit * unit)) * inverse_deviation
 

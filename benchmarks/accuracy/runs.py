@@ -2,17 +2,20 @@
 
 import json
 import time
-from collections.abc import Callable
-from contextlib import AbstractContextManager, nullcontext
-from dataclasses import asdict, dataclass, field
+from concurrent.futures import Executor, ThreadPoolExecutor
+from contextlib import ExitStack
+from dataclasses import asdict, dataclass, field, replace
 from pathlib import Path
 from typing import Any
 
+import numpy as np
+
 from . import corpora, model
 from .baselines import Float16, Float32, PowerSgd
+from .diloco import Diloco
 from .late import LateWorkers
 from .members import Members
-from .training import Summer, train
+from .training import SHARD, DataParallel, Summer, Trainer, train
 
 # What PowerSGD must match: the default settings' compression on a large model.
 POWERSGD_COMPRESSION = 15
@@ -20,18 +23,26 @@ POWERSGD_COMPRESSION = 15
 
 @dataclass(frozen=True)
 class Run:
-    label: str
     task: str = "speech"
-    seed: int = 0
-    method: str = "ringsum"
-    settings: dict[str, Any] = field(default_factory=dict)
-    """For `ringsum.join`."""
-    workers: int = 256
+    network: str = "transformer"
     width: int = 64
+    layers: int = 2
+    optimizer: str = "adamw"
+    batch: int = 256
+    """Sequences a step, over all workers."""
     steps: int = 1000
     rate: float = 0.012
+    seed: int = 0
+    workers: int = 256
+    method: str = "ringsum"
+    settings: dict[str, Any] = field(default_factory=dict)
+    """For `ringsum.join`, or for `Diloco`. `matrix_bits` is for each of the hidden matrices."""
     late: dict[str, Any] = field(default_factory=dict)
     """For `LateWorkers`, if any are."""
+
+    def in_float32(self) -> "Run":
+        """An exact sum does not depend on the number of workers, so this takes the cheapest."""
+        return replace(self, method="float32", settings={}, late={}, workers=self.batch // SHARD)
 
 
 @dataclass(frozen=True)
@@ -39,6 +50,7 @@ class Result:
     run: Run
     curve: list[tuple[int, float]]
     """Validation loss, by steps done."""
+    values: int
     compression: float
     seconds: float
 
@@ -47,38 +59,50 @@ class Result:
         return self.curve[-1][1]
 
 
-def execute(run: Run, threads: int, on_point: Callable[[int, float], None]) -> Result:
+def execute(run: Run, threads: int) -> Result:
     corpus = corpora.load(run.task)
-    shapes = model.shapes_for(corpus, run.width)
+    shapes = model.shapes_for(corpus, run.network, run.width, run.layers)
+    rng = np.random.default_rng(run.seed)
+    values = model.initial_values(shapes, rng)
     started = time.monotonic()
-    curve = []
-    late = LateWorkers(corpus, seed=run.seed, **run.late) if run.late else None
-    with _summer(run, shapes) as summer:
-        for step, loss in train(
-            corpus,
-            shapes,
-            summer,
-            steps=run.steps,
-            rate=run.rate,
-            seed=run.seed,
-            threads=threads,
-            late=late,
-        ):
-            curve.append((step, round(loss, 5)))
-            on_point(step, loss)
-        return Result(run, curve, round(summer.compression(), 3), round(time.monotonic() - started))
+    with ExitStack() as stack:
+        pool = stack.enter_context(ThreadPoolExecutor(threads))
+        trainer = _trainer(run, corpus, shapes, values, pool, stack)
+        points = train(corpus, trainer, pool, rng, batch=run.batch, steps=run.steps, rate=run.rate)
+        curve = [(step, round(loss, 5)) for step, loss in points]
+        compression = round(trainer.compression(), 3)
+    return Result(run, curve, len(values), compression, round(time.monotonic() - started))
 
 
-def _summer(run: Run, shapes: model.Shapes) -> AbstractContextManager[Summer]:
+def _trainer(
+    run: Run,
+    corpus: corpora.Corpus,
+    shapes: model.Shapes,
+    values: np.ndarray,
+    pool: Executor,
+    stack: ExitStack,
+) -> Trainer:
+    summer: Summer
     match run.method:
+        case "diloco":
+            return Diloco(shapes, values, run.workers, pool, **run.settings)
         case "float32":
-            return nullcontext(Float32(shapes, run.workers))
+            summer = Float32(shapes, run.workers)
         case "float16":
-            return nullcontext(Float16(shapes, run.workers))
+            summer = Float16(shapes, run.workers)
         case "powersgd":
-            return nullcontext(PowerSgd(shapes, run.workers, POWERSGD_COMPRESSION, run.seed))
+            summer = PowerSgd(shapes, run.workers, POWERSGD_COMPRESSION, run.seed)
         case _:
-            return Members(shapes, run.workers, **run.settings)
+            summer = stack.enter_context(Members(shapes, run.workers, **_settings(run, shapes)))
+    late = LateWorkers(corpus, seed=run.seed, **run.late) if run.late else None
+    return DataParallel(shapes, values, run.optimizer, summer, pool, late)
+
+
+def _settings(run: Run, shapes: model.Shapes) -> dict[str, Any]:
+    settings = dict(run.settings)
+    if bits := settings.pop("matrix_bits", None):
+        settings["tensor_bits"] = dict.fromkeys(model.hidden_matrices(shapes), bits)
+    return settings
 
 
 def load(path: Path) -> list[Result]:

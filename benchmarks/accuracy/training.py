@@ -1,21 +1,19 @@
-"""One training run: AdamW with clipping, warm-up and cosine decay, on sums from any method."""
+"""The training loop: clipping, warm-up and cosine decay, around any way of sharing the work."""
 
 import math
 from collections.abc import Iterator
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Executor
 from typing import Protocol
 
 import numpy as np
 
-from . import model
-from .corpora import Corpus
+from . import model, optimizers
+from .corpora import Batch, Corpus
 from .late import LateWorkers
 
-BETAS = (0.9, 0.98)
-WEIGHT_DECAY = 0.01
 CLIP_NORM = 1.0
 WARM_UP_SHARE = 0.05
-VALIDATE_EVERY = 50
+VALIDATIONS = 10
 # Sequences in one pass: few enough for the activations to stay in cache.
 SHARD = 32
 
@@ -32,57 +30,70 @@ class Summer(Protocol):
         """A float32 ring's bytes over this method's."""
 
 
-class AdamW:
-    def __init__(self, values: np.ndarray) -> None:
-        self.values = values
-        self.mean = np.zeros_like(values)
-        self.square = np.zeros_like(values)
-        self.steps = 0
+class Trainer(Protocol):
+    """A way for workers to train one model together."""
 
-    def step(self, gradient: np.ndarray, rate: float) -> None:
-        self.steps += 1
-        self.mean += (1 - BETAS[0]) * (gradient - self.mean)
-        self.square += (1 - BETAS[1]) * (gradient * gradient - self.square)
-        mean = self.mean / (1 - BETAS[0] ** self.steps)
-        square = self.square / (1 - BETAS[1] ** self.steps)
-        self.values -= rate * (mean / (np.sqrt(square) + 1e-8) + WEIGHT_DECAY * self.values)
+    weights: model.Tensors
+
+    def step(self, batch: Batch, rate: float) -> None: ...
+
+    def compression(self) -> float: ...
+
+
+class DataParallel:
+    """Every step sums all workers' gradients, and updates one copy of the weights."""
+
+    def __init__(
+        self,
+        shapes: model.Shapes,
+        values: np.ndarray,
+        optimizer: str,
+        summer: Summer,
+        pool: Executor,
+        late: LateWorkers | None,
+    ) -> None:
+        self.shapes, self.summer, self.pool, self.late = shapes, summer, pool, late
+        self.weights = model.views(values, shapes)
+        self.optimizers = optimizers.for_tensors(optimizer, self.weights)
+
+    def step(self, batch: Batch, rate: float) -> None:
+        rows = self.summer.gradients
+        passes = min(len(rows), len(batch[0]) // SHARD)
+        gradients = [model.views(part, self.shapes) for part in np.split(rows, passes)]
+        inputs, targets = (np.split(part, passes) for part in batch)
+        list(self.pool.map(model.loss, [self.weights] * passes, inputs, targets, gradients))
+        batches = self.late.skip(batch[1], rows) if self.late else len(rows)
+        mean = model.views(clipped(self.summer.sum() / batches), self.shapes)
+        list(self.pool.map(lambda name: self.optimizers[name].step(mean[name], rate), mean))
+
+    def compression(self) -> float:
+        return self.summer.compression()
 
 
 def train(
     corpus: Corpus,
-    shapes: model.Shapes,
-    summer: Summer,
+    trainer: Trainer,
+    pool: Executor,
+    rng: np.random.Generator,
     *,
+    batch: int,
     steps: int,
     rate: float,
-    seed: int,
-    threads: int,
-    late: LateWorkers | None = None,
 ) -> Iterator[tuple[int, float]]:
-    """Yields steps done and validation loss. The seed fixes the first weights and the batches."""
-    rng = np.random.default_rng(seed)
-    optimizer = AdamW(model.initial_values(shapes, rng))
-    weights = model.views(optimizer.values, shapes)
-    workers = len(summer.gradients)
+    """Yields steps done and validation loss. The batches depend on nothing but `rng`."""
     starts = corpus.starts(held_out=False)
-    validation = [np.split(part, len(part) // SHARD) for part in corpus.validation()]
-    shards = [slice(first, first + SHARD) for first in range(0, workers, SHARD)]
-    gradients = [model.views(summer.gradients[shard], shapes) for shard in shards]
+    inputs, targets = (np.split(part, len(part) // SHARD) for part in corpus.validation())
+    for step in range(1, steps + 1):
+        trainer.step(corpus.batch(rng.choice(starts, batch)), rate * _schedule(step / steps))
+        if step * VALIDATIONS % steps < VALIDATIONS:
+            losses = pool.map(model.loss, [trainer.weights] * len(inputs), inputs, targets)
+            yield step, float(np.mean(list(losses)))
 
-    def loss(inputs: np.ndarray, targets: np.ndarray, into: model.Tensors | None = None) -> float:
-        return model.loss(weights, inputs, targets, into)
 
-    with ThreadPoolExecutor(threads) as pool:
-        for step in range(1, steps + 1):
-            chosen = rng.choice(starts, workers)
-            inputs, targets = zip(*(corpus.batch(chosen[shard]) for shard in shards), strict=True)
-            list(pool.map(loss, inputs, targets, gradients))
-            batches = late.skip(chosen, summer.gradients) if late else workers
-            gradient = summer.sum() / batches
-            gradient *= CLIP_NORM / max(CLIP_NORM, float(np.linalg.norm(gradient)))
-            optimizer.step(gradient, rate * _schedule(step / steps))
-            if step % VALIDATE_EVERY == 0 or step == steps:
-                yield step, float(np.mean(list(pool.map(loss, *validation))))
+def clipped(gradient: np.ndarray) -> np.ndarray:
+    """Overwrites its argument."""
+    gradient *= CLIP_NORM / max(CLIP_NORM, float(np.linalg.norm(gradient)))
+    return gradient
 
 
 def _schedule(progress: float) -> float:

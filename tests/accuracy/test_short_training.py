@@ -20,6 +20,6 @@ def test_the_defaults_train_like_float32_and_the_textbook_settings_do_not(tmp_pa
         check=True,
     )
     report = Report(STUDIES["short"], runs.load(results))
-    _, defaults, textbook = report.study.rows
+    defaults, textbook = report.study.rows
     assert report.passes(defaults)
     assert not report.passes(textbook)

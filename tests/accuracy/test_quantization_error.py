@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from benchmarks.accuracy.members import Members
-from benchmarks.accuracy.training import AdamW
+from benchmarks.accuracy.optimizers import AdamW
 
 SHAPES = {"weight": (32, 256)}
 SETTLING_STEPS = 12
@@ -89,7 +89,7 @@ def test_a_spike_is_soon_forgotten_and_neither_discarded_nor_hoarded(schedule):
 
         step(300)
         errors = np.array([step(1) for _ in range(100)])
-        assert errors[7:].max() < 2 * usual
+        assert errors[2:].max() < 2 * usual
         assert energy(members.residuals()) < 1.2 * usual_residual
 
         for _ in range(15):

@@ -44,7 +44,7 @@ pub fn join_alone(job: &str, state_dir: &Path) -> Ring {
 pub fn config(job: &str, state_dir: &Path) -> Config {
     let forever = Duration::from_secs(3_600);
     Config {
-        tensors: vec![TensorSpec { name: "weight".into(), shape: vec![4, 8], exact: false }],
+        tensors: vec![TensorSpec::new("weight", [4, 8])],
         codec: Settings::new(2).unwrap(),
         divisor: None,
         schedule: Default::default(),

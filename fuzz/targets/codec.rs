@@ -2,14 +2,14 @@
 #![no_main]
 
 use libfuzzer_sys::fuzz_target;
-use ringsum_codec::{Codec, Encode, Message, Settings, TensorSpec};
+use ringsum_codec::{Codec, Encode, MOST_EXTRA_BITS, Message, Settings, TensorSpec};
 
 fuzz_target!(|input: (u8, u8, &[u8], &[u8])| {
-    let (bits, hop_bits, state, bytes) = input;
+    let (bits, extra_bits, state, bytes) = input;
     let bits = [1, 2, 3, 4, 8, 32][usize::from(bits) % 6];
-    let hop_bits = [1, 2, 3, 4, 5, 6, 7, 8, 32][usize::from(hop_bits) % 9];
+    let extra_bits = extra_bits % (MOST_EXTRA_BITS + 1);
     let shapes = [(vec![9, 33], false), (vec![5], false), (vec![3], true)];
-    let tensors = shapes.map(|(shape, exact)| TensorSpec { name: String::new(), shape, exact });
+    let tensors = shapes.map(|(shape, exact)| TensorSpec { exact, ..TensorSpec::new("", shape) });
     let mut codec = Codec::new(tensors.into(), Settings::new(bits).unwrap(), 0);
 
     // Laid over a true state, so that most inputs get past the check of its length.
@@ -20,11 +20,11 @@ fuzz_target!(|input: (u8, u8, &[u8], &[u8])| {
 
     let layout = codec.layout();
     let blocks = 0..layout.block_count();
-    let fill = |bits| {
+    let fill = |extra_bits| {
         let endless = bytes.iter().chain(&[0]).copied().cycle();
-        Vec::from_iter(endless.take(layout.message_len(blocks.clone(), bits)))
+        Vec::from_iter(endless.take(layout.partial_sum_len(blocks.clone(), extra_bits)))
     };
-    let (child, result) = (fill(hop_bits), fill(bits));
+    let (child, result) = (fill(extra_bits), fill(0));
     let residual = vec![0.0; layout.values(blocks.clone()).len()];
     let (mut staged, mut sums, mut message) = (residual.clone(), residual.clone(), result.clone());
 
@@ -33,10 +33,10 @@ fuzz_target!(|input: (u8, u8, &[u8], &[u8])| {
         step: 0,
         blocks: blocks.clone(),
         gradients: &[None; 3],
-        children: &[Message { bits: hop_bits, bytes: &child }],
+        children: &[Message { extra_bits, bytes: &child }],
         residual: &residual,
         staged: &mut staged,
-        bits,
+        extra_bits: 0,
         message: &mut message,
     });
     if encoded.is_ok() {

@@ -50,7 +50,7 @@ fn worker(job: &str, rank: usize, large: bool, proxy: &Proxy, state_dir: &Path) 
     let shape = vec![if large { 520 } else { 8 }, 256];
     Config {
         name: format!("w{rank}"),
-        tensors: vec![TensorSpec { name: "weight".into(), shape, exact: false }],
+        tensors: vec![TensorSpec::new("weight", shape)],
         // Rounding would take most of the time, and the codec has a target of its own.
         codec: Settings::new(32).unwrap(),
         quorum: Quorum { workers: 2, min_workers: 1 },

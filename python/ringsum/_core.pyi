@@ -32,7 +32,7 @@ class Log:
 class Config:
     def __init__(
         self,
-        tensors: Sequence[tuple[str, Sequence[int], bool]],
+        tensors: Sequence[tuple[str, Sequence[int], bool, int | None]],
         divisor: int | None,
         settings: Settings,
         log: Log,
@@ -56,6 +56,7 @@ class RawStep:
     attempts: int
     measures: NDArray[np.float64]
     summary: tuple[float, float, int, float] | None
+    outlier: tuple[int, float] | None
     tensors: list[tuple[int, list[float]]]
 
 class RawError:

@@ -9,6 +9,7 @@ from collections.abc import Callable, Iterable, Mapping, Sequence
 from ringsum import _core
 from ringsum.ring import Ring
 from ringsum.settings import SettingError, resolve
+from ringsum.widths import WIDTHS
 
 logger = logging.getLogger("ringsum")
 
@@ -22,6 +23,7 @@ def join(
     workers: int | None = None,
     rack: str | None = None,
     bits: int | None = None,
+    tensor_bits: Mapping[str, int] | None = None,
     schedule: str | None = None,
     exact: Iterable[str] = (),
     divisor: str | None = None,
@@ -55,7 +57,8 @@ def join(
         name: This worker's. A worker that restarts under the same name gets its residual back.
         workers: How many the first ring waits for. More may join later.
         rack: Workers of one rack keep most of their traffic inside it.
-        bits: 1, 2 (the default), 3, 4 or 8 for each value, or 32 for no compression.
+        bits: From 1 to 8 for each value, or 32 for no compression. By default 2.
+        tensor_bits: Other widths for some tensors, by name. Give Muon's matrices 4.
         schedule: `auto` (the default), `nested`, `direct`, or the classic `flat` ring.
         exact: Tensors to sum uncompressed, such as a loss or a count of frames.
         divisor: For `ringsum.torch`: the exact tensor of one value that `Ring.divert` divides by.
@@ -116,7 +119,12 @@ def join(
     exact = set(exact)
     if unknown := exact - checked.keys():
         raise SettingError(f"exact names tensors that shapes does not: {sorted(unknown)}")
-    tensors = [(key, checked[key], key in exact) for key in sorted(checked)]
+    widths = dict(tensor_bits or {})
+    if unknown := widths.keys() - checked.keys():
+        raise SettingError(f"tensor_bits names tensors that shapes does not: {sorted(unknown)}")
+    if wrong := {key: width for key, width in widths.items() if width not in WIDTHS}:
+        raise SettingError(f"tensor_bits must be from 1 to 8, or 32, and has {wrong}")
+    tensors = [(key, checked[key], key in exact, widths.get(key)) for key in sorted(checked)]
     if divisor is not None and (divisor not in exact or checked[divisor] != (1,)):
         raise SettingError(f"divisor must name an exact tensor of shape (1,), and not {divisor!r}")
     divisor_index = None if divisor is None else sorted(checked).index(divisor)

@@ -22,6 +22,7 @@ from ringsum import _core
 from ringsum.checkpoint import check_same_step, share
 from ringsum.errors import BadInput, Error, OutcomeUnknown, StaleGradient
 from ringsum.growth import GrowthWatch
+from ringsum.outliers import OutlierWatch
 from ringsum.outputs import BFLOAT16, Outputs
 from ringsum.settings import Settings
 from ringsum.step import Array, Report, Step
@@ -68,6 +69,7 @@ class Ring:
         self._schedule = settings.schedule
         self._measured: dict[str, list[float]] = {}
         self._growth = GrowthWatch(self.name)
+        self._outliers = OutlierWatch(self.name)
         self._wasted_gradients = 0
         self._pending: object | None = None
         self._calling = threading.Lock()
@@ -387,6 +389,7 @@ class Ring:
         self._measured = self._measured | measured
         report = Report(raw, self._measured, time.perf_counter() - began)
         self._growth.note(report)
+        self._outliers.note(raw.number, report)
         return Step(raw.number, raw.members, self._sums.deliver(), report, tuple(raw.skipped))
 
     def _split(self, buffer: Array) -> dict[str, Array]:

@@ -7,6 +7,7 @@ from dataclasses import dataclass
 from typing import Any
 
 from ringsum.errors import JoinError
+from ringsum.widths import DEFAULT_BITS, WIDTHS
 
 # The variables that hold a worker's rank and the number of workers, innermost launcher first.
 _LAUNCHERS = (
@@ -54,8 +55,8 @@ class Settings:
             raise SettingError(
                 f"min_workers is {self.min_workers}, and must be from 1 to workers ({self.workers})"
             )
-        if self.bits not in (1, 2, 3, 4, 8, 32):
-            raise SettingError(f"bits is {self.bits}, and must be 1, 2, 3, 4, 8 or 32")
+        if self.bits not in WIDTHS:
+            raise SettingError(f"bits is {self.bits}, and must be from 1 to 8, or 32")
         for key in (
             "heartbeat_timeout",
             "step_timeout",
@@ -105,7 +106,7 @@ def resolve(
         name=required("name", str, None if rank is None else f"w{rank}"),
         workers=workers,
         rack=setting("rack", str, ""),
-        bits=setting("bits", _whole, 2),
+        bits=setting("bits", _whole, DEFAULT_BITS),
         schedule=setting("schedule", str, "auto"),
         min_workers=setting("min_workers", _whole, workers // 2 + 1),
         heartbeat_timeout=setting("heartbeat_timeout", float, setting("patience", float, 3.0)),

@@ -62,6 +62,14 @@ class Report:
         _, _, place, seconds = self._raw.summary
         return self._raw.members[place], seconds
 
+    @property
+    def outlier(self) -> tuple[str, float] | None:
+        """A member whose gradient's norm was over 8 times the others', and how many times."""
+        if self._raw.outlier is None:
+            return None
+        rank, ratio = self._raw.outlier
+        return self._raw.members[rank], ratio
+
     @cached_property
     def worst(self) -> list[TensorReport]:
         """The tensors with the largest relative error, the worst first.

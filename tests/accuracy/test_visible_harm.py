@@ -50,4 +50,4 @@ def test_a_residual_that_keeps_growing_gives_a_warning_and_a_spike_does_not(
 def test_a_long_flat_ring_at_two_bits_gives_a_warning(job, caplog):
     job.step(job.found(32, schedule="flat"))
     # The line comes from a thread of its own.
-    until(lambda: "the flat schedule rounds each value 32 times" in caplog.text)
+    until(lambda: "the flat schedule quantizes each value 32 times" in caplog.text)

@@ -93,17 +93,17 @@ impl Worker {
             chunks: blocks.clone().step_by(CHUNK_BLOCKS).map(chunk).collect(),
             residual: buffer(bytes),
             staged: buffer(bytes),
-            result: buffer(layout.message_len(blocks, self.codec.settings().bits)),
+            result: buffer(layout.result_len(blocks)),
         }
     }
 
     /// Each chunk of a stripe, with its place in the stripe's buffers and in its result.
     fn places<'a>(&'a self, chunks: &'a [Range<usize>]) -> impl Iterator<Item = [Range<usize>; 3]> {
-        let (layout, bits) = (self.codec.layout(), self.codec.settings().bits);
+        let layout = self.codec.layout();
         chunks.iter().map(move |blocks| {
             let [before, through] = [blocks.start, blocks.end].map(|end| chunks[0].start..end);
             let values = layout.values(before.clone()).len()..layout.values(through.clone()).len();
-            let bytes = layout.message_len(before, bits)..layout.message_len(through, bits);
+            let bytes = layout.result_len(before)..layout.result_len(through);
             [blocks.clone(), values, bytes]
         })
     }
@@ -114,7 +114,6 @@ impl Worker {
 
     /// The children's messages are real ones: the last step's result.
     fn encode(&self, step: u64, stripe: &mut Stripe) {
-        let bits = self.codec.settings().bits;
         let mut received = Vec::new();
         for [blocks, values, bytes] in self.places(&stripe.chunks) {
             let tensors = &self.gradients[self.codec.layout().tensors_in(blocks.clone())];
@@ -125,10 +124,10 @@ impl Worker {
                 step,
                 blocks,
                 gradients: &gradients,
-                children: &vec![Message { bits, bytes: &received }; self.children],
+                children: &vec![Message { extra_bits: 0, bytes: &received }; self.children],
                 residual: &cast_slice(&stripe.residual)[values.clone()],
                 staged: &mut cast_slice_mut(&mut stripe.staged)[values],
-                bits,
+                extra_bits: 0,
                 message: &mut stripe.result[bytes],
             };
             self.codec.encode(job).expect("finite gradients");
@@ -170,6 +169,7 @@ fn main() -> Result<(), Box<dyn Error>> {
         name: "weight".into(),
         shape: vec![TENSOR_LEN / columns, columns],
         exact: false,
+        bits: None,
     };
     let noise = SmallRng::seed_from_u64(0).sample_iter(StandardNormal);
     let gradient: Vec<f32> = noise.take(spec.value_count()).collect();

@@ -2,7 +2,7 @@
 
 use crate::context::Context;
 use crate::grid::{self, Codes, Grid, with_constant_width};
-use crate::header::{self, Header};
+use crate::header::{self, Content, Header};
 use crate::random::Key;
 use crate::rotation::{Rotation, Tables};
 use crate::settings::Scale;
@@ -31,10 +31,9 @@ pub struct Compressor<const N: usize> {
 }
 
 impl<const N: usize> Compressor<N> {
-    /// At 32 bits it goes unused.
     pub fn new(context: Context<'_>, bits: u8) -> Self {
         let gain = context.tables.gain::<N>();
-        let spacing = (gain / (N * LANES) as f32).sqrt() * grid::spacing(bits.min(8));
+        let spacing = (gain / (N * LANES) as f32).sqrt() * grid::spacing(bits);
         Self { bits, scale: context.settings.scale, gain, spacing }
     }
 }
@@ -47,7 +46,7 @@ pub struct Outgoing<'a, const N: usize> {
     pub fraction: f32,
     /// May be above the true energy, but not far below it.
     pub rough_energy: f64,
-    pub stale: bool,
+    pub content: Content,
 }
 
 impl<const N: usize> Outgoing<'_, N> {
@@ -111,12 +110,11 @@ impl<'a, const N: usize> BlockCodec<'a, N> {
         let grid = std::hint::black_box(Grid::new(spacing * energy.sqrt()));
         self.rotation.middle_pass(scratch);
         let packed = &mut message[header::LEN..];
-        let overlap =
-            with_constant_width!(const BITS = bits; self.round::<V, BITS>(scratch, grid, packed));
+        let overlap = with_constant_width!(const BITS = bits; self.quantize::<V, BITS>(scratch, grid, packed));
 
         // A stale block has no signal to be late, and the unbiased scale would let its noise grow
         // from hop to hop: a flat ring would take hundreds of steps to drain.
-        let scale = if outgoing.stale || scale == Scale::LeastError {
+        let scale = if outgoing.content != Content::Fresh || scale == Scale::LeastError {
             rarely();
             let levels = V::call(inlined!(move || with_constant_width!(const BITS = bits; {
                 Codes::<V, N, BITS>::read(packed).energy()
@@ -125,14 +123,14 @@ impl<'a, const N: usize> BlockCodec<'a, N> {
         } else {
             energy / overlap
         };
-        // Drawing by the energy keeps the roundings of a block's hops independent.
+        // Drawing by the energy keeps the errors of a block's hops independent.
         let dither = self.key.draw(energy.to_bits().into());
-        Header::new(f64::from(scale) * unzoom, outgoing.stale, dither).write(message);
+        Header::new(f64::from(scale) * unzoom, outgoing.content, dither).write(message);
     }
 
     /// Ends the rotation, and gives the dot product of the rotated block with its levels.
     #[inline(always)]
-    fn round<V: Vector, const BITS: u32>(
+    fn quantize<V: Vector, const BITS: u32>(
         self,
         block: &[V; N],
         grid: Grid,
@@ -144,7 +142,7 @@ impl<'a, const N: usize> BlockCodec<'a, N> {
         self.rotation.last_pass(
             block,
             inlined!(|i, rotated| {
-                overlap = codes.round(i, rotated, grid).mul_add(rotated, overlap).pin();
+                overlap = codes.quantize(i, rotated, grid).mul_add(rotated, overlap).pin();
             }),
         );
         codes.write(packed);

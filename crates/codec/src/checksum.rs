@@ -68,7 +68,7 @@ impl Kernel for OfBuffer<'_> {
         for run in self.layout.runs(0..self.layout.block_count()) {
             let values = &self.buffer[self.layout.tensor_values(run.tensor)][run.values()];
             for (values, number) in values.chunks(run.block_len).zip(run.first_block..) {
-                let block = &padded::<LANES>(values)[..run.padded_block_len() / LANES];
+                let block = &padded::<LANES>(values)[..run.padded_block_len / LANES];
                 sum = sum.wrapping_add(of_block::<V>(block, number));
             }
         }

@@ -2,7 +2,6 @@
 
 use std::ops::Range;
 
-use crate::balance::{Balance, StateError};
 use crate::checksum;
 use crate::context::Context;
 use crate::decode::{self, Decode};
@@ -15,6 +14,7 @@ use crate::rotation::Tables;
 use crate::settings::Settings;
 use crate::simd::{self, Level, with_standard_floats};
 use crate::sink::Sink;
+use crate::state::{SharedState, StateError};
 use crate::tally::Tallies;
 
 /// An attempt is `begin`, then `encode` and `decode` of every block from any threads, and then
@@ -23,7 +23,7 @@ pub struct Codec {
     layout: Layout,
     settings: Settings,
     tables: Box<Tables>,
-    balance: Balance,
+    state: SharedState,
     tallies: Tallies,
     level: Level,
     key: Key,
@@ -46,7 +46,7 @@ impl Codec {
         let dimensions = Dimensions::of_tensors(&layout, &settings);
         with_standard_floats(|| Self {
             tables: Tables::new(Key(seed).child(0), settings.turns),
-            balance: Balance::new(&dimensions, settings.scales_floor),
+            state: SharedState::new(&dimensions, settings.scales_floor),
             tallies: Tallies::new(&dimensions),
             level,
             key: Key(seed).child(1),
@@ -56,6 +56,7 @@ impl Codec {
         })
     }
 
+    /// Of the next step. Only `commit` and `load_state` change it.
     pub fn layout(&self) -> &Layout {
         &self.layout
     }
@@ -80,9 +81,9 @@ impl Codec {
             assert!(gradient.is_none_or(|gradient| gradient.value_count() == tensor.value_count()));
         }
         for child in job.children {
-            assert_eq!(child.bytes.len(), self.layout.message_len(blocks(), child.bits));
+            assert_eq!(child.bytes.len(), self.layout.partial_sum_len(blocks(), child.extra_bits));
         }
-        assert_eq!(job.message.len(), self.layout.message_len(blocks(), job.bits));
+        assert_eq!(job.message.len(), self.layout.partial_sum_len(blocks(), job.extra_bits));
         assert_eq!(job.residual.len(), self.layout.values(blocks()).len());
         assert_eq!(job.staged.len(), job.residual.len());
         let context = self.context(job.step);
@@ -100,7 +101,7 @@ impl Codec {
         message: &[u8],
         sinks: impl FnMut(usize, Range<usize>) -> Sink<'a>,
     ) {
-        assert_eq!(message.len(), self.layout.message_len(blocks.clone(), self.settings.bits));
+        assert_eq!(message.len(), self.layout.result_len(blocks.clone()));
         let (context, job) = (self.context(step), Decode { blocks, message });
         let sheet = &mut self.tallies.sheet();
         with_standard_floats(|| {
@@ -127,32 +128,35 @@ impl Codec {
     }
 
     /// Of this attempt, by tensor. An exact tensor measures zero: errors are relative to what was
-    /// rounded, and a count of frames can outweigh a whole gradient.
+    /// quantized, and a count of frames can outweigh a whole gradient.
     pub fn measures(&self) -> Vec<Measure> {
         let tensors = self.layout.tensors().iter().enumerate();
         tensors
-            .map(|(i, spec)| if spec.exact { Measure::default() } else { *self.measures.of(i) })
+            .map(|(i, spec)| if spec.exact { Measure::default() } else { self.measures.of(i) })
             .collect()
     }
 
-    /// Folds what `decode` saw into the row and column scales.
+    /// Learns from what `decode` saw: the row and column scales, and what the next step flushes.
     pub fn commit(&mut self) {
-        with_standard_floats(|| self.balance.follow(&mut self.tallies, self.settings.scales_rate));
-        self.tallies.clear();
+        let Self { state, tallies, measures, layout, settings, .. } = self;
+        with_standard_floats(|| state.follow(tallies, measures, layout, settings));
+        tallies.clear();
+        layout.set_flushes(state.flushes());
     }
 
     /// Members with the same digest decode the same bytes to the same sums.
     pub fn state_digest(&self) -> u64 {
-        self.balance.digest
+        self.state.digest
     }
 
     pub fn save_state(&self) -> Vec<u8> {
-        self.balance.save()
+        self.state.save()
     }
 
     /// Changes nothing if it fails.
     pub fn load_state(&mut self, bytes: &[u8]) -> Result<(), StateError> {
-        self.balance = with_standard_floats(|| self.balance.loaded(bytes))?;
+        self.state = with_standard_floats(|| self.state.loaded(bytes))?;
+        self.layout.set_flushes(self.state.flushes());
         Ok(())
     }
 
@@ -164,7 +168,7 @@ impl Codec {
     }
 
     fn context(&self, step: u64) -> Context<'_> {
-        let Self { layout, settings, tables, balance, .. } = self;
-        Context { layout, settings, tables, balance, key: self.key.child(step) }
+        let Self { layout, settings, tables, state, .. } = self;
+        Context { layout, settings, tables, state, key: self.key.child(step) }
     }
 }

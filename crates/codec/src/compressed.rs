@@ -1,22 +1,19 @@
-//! The one pass in which a worker sums, rounds and stages a run of compressed blocks.
+//! The one pass in which a worker sums, quantizes and stages a run of compressed blocks.
 
 use crate::block::{BlockCodec, Compressor, Outgoing};
 use crate::feedback::Feedback;
-use crate::header::Header;
+use crate::header::{Content, Header};
 use crate::hop::{Hop, Outcome};
 use crate::input::Input;
-use crate::message::{self, Message};
-use crate::plain;
-use crate::settings::PLAIN_BITS;
+use crate::message;
 use crate::simd::{Kernel, LANES, Vector, prefetch, rarely};
 use crate::stage::{Ledger, Stage};
-use crate::vectors::{
-    Aligned, ORDINARY_ENERGY, Values, add, blocks, blocks_mut, energy, load, store, stream, zeros,
-};
+use crate::vectors::{Aligned, ORDINARY_ENERGY, Values, blocks, blocks_mut, energy, stream, zeros};
 use crate::weights::Weigher;
 
-/// A message is stale if it has this many times the energy of its fresh input.
-const STALE_ABOVE: f64 = 4.0;
+/// A message is stale if it has this many times the energy of its fresh input. A stale child's
+/// gradients count as stale too, so at 2 one such leaf could mark all that lie above it.
+const STALE_ABOVE: f64 = 3.0;
 const PREFETCH_BLOCKS: usize = 2;
 
 /// A hop over blocks of `N` vectors. It gives `None` if any value is not finite.
@@ -27,11 +24,13 @@ impl<const N: usize> Kernel for Sum<'_, N> {
 
     #[inline(always)]
     fn run<V: Vector>(self) -> Option<Outcome> {
-        let Hop { context, run, gradient, children, offset, residual, staged, bits, message } =
+        let Hop { context, run, gradient, children, offset, residual, staged, extra_bits, message } =
             self.0;
-        let feedback = Feedback::new(context.settings, bits);
+        let bits = run.hop_bits(extra_bits);
+        let feedback =
+            if run.is_flush { Feedback::ALL } else { Feedback::at_width(context.settings, bits) };
         let compressor = Compressor::new(context, bits);
-        let mut weigher = Weigher::new(context.balance.matrix(run.tensor), run);
+        let mut weigher = Weigher::new(context.state.matrix(run.tensor), run);
         let mut ledger = Ledger::<V>::new();
         let (mut scratch, mut sum) = (zeros::<V, N>(), Aligned([[0.0; LANES]; N]));
 
@@ -45,26 +44,18 @@ impl<const N: usize> Kernel for Sum<'_, N> {
 
             prefetch_ahead(residual);
             let input = if children.is_empty() {
-                Input::alone::<V>(gradient.block::<V, N>(index, &mut sum.0))
+                let input = Input::alone::<V>(gradient.block::<V, N>(index, &mut sum.0));
+                ledger.count_gradient(input.energy);
+                input
             } else {
                 gradient.read::<V, N>(index, &mut sum.0);
-                Input::sum(&mut sum.0, children, &offset, index, coder, &mut scratch)
+                ledger.count_gradient(energy::<V, N>(&sum.0));
+                Input::sum(&mut sum.0, children, (&run, &offset), index, coder, &mut scratch)
             };
             let residual_energy = energy::<V, N>(residual);
             // Loading the block again is cheaper than the copy that the compiler would keep.
             let residual = std::hint::black_box(residual);
 
-            if bits == PLAIN_BITS {
-                rarely();
-                let sum = add(load::<V, N>(input.values), &load(residual));
-                plain::write(&sum, message);
-                stream(&zeros::<V, N>(), staged);
-                ledger.deliver(residual_energy);
-                if !energy::<V, N>(&store(&sum)).is_finite() {
-                    return None;
-                }
-                continue;
-            }
             if input.energy + residual_energy == 0.0 {
                 gradient.prefetch::<N>(index + PREFETCH_BLOCKS);
                 message.fill(0);
@@ -74,17 +65,20 @@ impl<const N: usize> Kernel for Sum<'_, N> {
 
             let fraction = feedback.fraction(input.fresh_energy, residual_energy);
             let rough_energy = input.energy + f64::from(fraction * fraction) * residual_energy;
-            let stale = rough_energy > STALE_ABOVE * input.fresh_energy;
+            let content = match input.fresh_energy {
+                0.0 => Content::Idle,
+                fresh if rough_energy > STALE_ABOVE * fresh && !run.is_flush => Content::Drowned,
+                _ => Content::Fresh,
+            };
             let outgoing =
-                Outgoing { input: input.values, residual, fraction, rough_energy, stale };
+                Outgoing { input: input.values, residual, fraction, rough_energy, content };
             coder.compress(&compressor, outgoing, message, &mut scratch);
 
             gradient.prefetch::<N>(index + PREFETCH_BLOCKS);
             let stage = Stage { input: input.values, residual, staged, number };
             match Header::read(message).ordinary_scale() {
                 Some(scale) if ORDINARY_ENERGY.contains(&(input.energy + residual_energy)) => {
-                    let sent = Message { bits, bytes: message };
-                    ledger.stage(stage, coder, sent, scale, &mut scratch);
+                    ledger.stage(stage, coder, message, bits, scale, &mut scratch);
                 }
                 _ => {
                     rarely();

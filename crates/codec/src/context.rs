@@ -1,10 +1,10 @@
 //! All that a kernel reads besides its blocks. It is the same on every member.
 
-use crate::balance::Balance;
 use crate::layout::Layout;
 use crate::random::Key;
 use crate::rotation::Tables;
 use crate::settings::Settings;
+use crate::state::SharedState;
 
 /// Of one step.
 #[derive(Clone, Copy)]
@@ -12,7 +12,7 @@ pub struct Context<'a> {
     pub layout: &'a Layout,
     pub settings: &'a Settings,
     pub tables: &'a Tables,
-    pub balance: &'a Balance,
+    pub state: &'a SharedState,
     /// Its children are the keys of the blocks, by their numbers.
     pub key: Key,
 }

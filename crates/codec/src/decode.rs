@@ -9,6 +9,7 @@ use crate::layout::{Form, Offset, Run};
 use crate::measure::{Measure, Measures};
 use crate::simd::{self, Kernel, LANES, Level, Vector, inlined, rarely};
 use crate::sink::Sink;
+use crate::spikes::Energies;
 use crate::tally::{MatrixTally, Shape, Sheet};
 use crate::vectors::{Aligned, store, zeros};
 use crate::weights::Weigher;
@@ -30,19 +31,22 @@ pub fn decode<'a>(
 ) {
     let mut offset = Offset::default();
     for run in context.layout.runs(job.blocks) {
-        let message = &job.message[offset.bytes_of(&run, context.settings.bits)];
+        let message = &job.message[offset.bytes_of(&run, 0)];
         let sink = sinks(run.tensor, run.values());
         assert!([0, run.values().len() * sink.dtype.size()].contains(&sink.bytes.len()));
         let tally = sheet[run.tensor].as_mut();
         let sum_energy = match run.form {
             Form::Plain => simd::run(level, plain::Deliver { run, message, sink }),
             Form::Compressed { vectors } => {
-                let delivery = Delivery { context, run, tally, message, sink };
-                match vectors {
+                let energies = &mut Energies::default();
+                let delivery = Delivery { context, run, tally, energies, message, sink };
+                let sum_energy = match vectors {
                     4 => simd::run(level, Compressed::<4>(delivery)),
                     8 => simd::run(level, Compressed::<8>(delivery)),
                     _ => simd::run(level, Compressed::<16>(delivery)),
-                }
+                };
+                measures.add_energies(run.tensor, energies);
+                sum_energy
             }
         };
         measures.add(run.tensor, Measure { sum_energy, ..Measure::default() });
@@ -55,6 +59,7 @@ struct Delivery<'a, 'b> {
     context: Context<'a>,
     run: Run,
     tally: Option<&'a mut MatrixTally>,
+    energies: &'a mut Energies,
     message: &'a [u8],
     sink: Sink<'b>,
 }
@@ -67,9 +72,9 @@ impl<const N: usize> Kernel for Compressed<'_, '_, N> {
 
     #[inline(always)]
     fn run<V: Vector>(self) -> f64 {
-        let Delivery { context, run, mut tally, message, mut sink } = self.0;
-        let bits = context.settings.bits;
-        let matrix = context.balance.matrix(run.tensor);
+        let Delivery { context, run, mut tally, energies, message, mut sink } = self.0;
+        let bits = run.bits;
+        let matrix = context.state.matrix(run.tensor);
         let mut weigher = Weigher::new(matrix, run);
         let mut sum_energy = 0.0;
         let (mut scratch, mut squares) = (zeros::<V, N>(), Aligned([[0.0; LANES]; _]));
@@ -109,6 +114,7 @@ impl<const N: usize> Kernel for Compressed<'_, '_, N> {
 
             let shape = Shape { squares: &squares.0, energy: energy.sum(), scale: header.scale() };
             sum_energy += shape.block_energy();
+            energies.add(header.content(), shape.block_energy());
             if let (Some(tally), Some(matrix), Some(segments)) = (&mut tally, matrix, segments) {
                 tally.add::<V>(matrix.peak_energy, segments, key, &shape);
             }

@@ -127,7 +127,7 @@ mod tests {
     fn each_case(mut test: impl FnMut(&Codec, Dtype, f32, usize)) {
         for (level, bits) in Level::available().into_iter().flat_map(|l| [(l, 2), (l, 32)]) {
             for len in LENGTHS {
-                let spec = TensorSpec { name: String::new(), shape: vec![len], exact: false };
+                let spec = TensorSpec::new("", [len]);
                 let codec = Codec::at_level(level, vec![spec], Settings::new(bits).unwrap(), 1);
                 for dtype in [Float32, Bfloat16, Float16] {
                     [1.0, 3.3].into_iter().for_each(|factor| test(&codec, dtype, factor, len));
@@ -138,9 +138,9 @@ mod tests {
 
     /// The message and the staged residual.
     fn encode(codec: &Codec, gradient: Source<'_>) -> Result<(Vec<u8>, Vec<f32>), BadValue> {
-        let (layout, bits) = (codec.layout(), codec.settings().bits);
+        let layout = codec.layout();
         let blocks = 0..layout.block_count();
-        let mut message = vec![0; layout.message_len(blocks.clone(), bits)];
+        let mut message = vec![0; layout.result_len(blocks.clone())];
         let mut staged = vec![0.0; layout.buffer_len()];
         codec.encode(Encode {
             step: 0,
@@ -149,7 +149,7 @@ mod tests {
             children: &[],
             residual: &staged.clone(),
             staged: &mut staged,
-            bits,
+            extra_bits: 0,
             message: &mut message,
         })?;
         Ok((message, staged))

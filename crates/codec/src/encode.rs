@@ -23,8 +23,9 @@ pub struct Encode<'a> {
     pub residual: &'a [f32],
     /// The residual to keep if the step commits. Written in full, and fenced.
     pub staged: &'a mut [f32],
-    pub bits: u8,
-    /// `message_len(blocks, bits)` long.
+    /// How many more bits a value our message has than the result. Zero for the owner.
+    pub extra_bits: u8,
+    /// `partial_sum_len(blocks, extra_bits)` long.
     pub message: &'a mut [u8],
 }
 
@@ -38,7 +39,7 @@ pub struct BadValue {
 pub enum Cause {
     /// Our own gradient holds a NaN or an infinity.
     NotFinite,
-    /// The sum so far, with its rounding noise, does not fit in float32.
+    /// The sum so far, with its quantization error, does not fit in float32.
     Overflow,
 }
 
@@ -62,8 +63,8 @@ pub(crate) fn encode(
             offset,
             residual: &job.residual[offset.values_of(&run)],
             staged: &mut job.staged[offset.values_of(&run)],
-            bits: job.bits,
-            message: &mut job.message[offset.bytes_of(&run, job.bits)],
+            extra_bits: job.extra_bits,
+            message: &mut job.message[offset.bytes_of(&run, job.extra_bits)],
         };
         let outcome = match run.form {
             Form::Plain => simd::run(level, plain::Sum(hop)),

@@ -1,41 +1,44 @@
 //! Decides how much of its residual a block feeds back.
 //!
-//! Ordinarily a fifth. But after a spike the residual is hundreds of times its usual size, and a
-//! fifth of it would swamp the next 20 steps. So the residual is compared with the rounding noise
-//! that this step's input will cause anyway:
+//! Ordinarily a fifth. But a residual may be large beside this step's input: after a spike, or
+//! after a view change has made an owner into a leaf. So it is compared with the quantization error
+//! that the input will cause anyway:
 //!
-//! - What is fed back is capped near that noise, so that it can at most double the step's error.
-//! - Whatever is too much to leave under the cap in good time is flushed at once. This also drains
-//!   the residual when the input is zero.
+//! - What is fed back is capped near that error, but never falls far below the usual fraction.
+//! - A block with no input feeds back everything, so that the residual drains.
 //!
-//! Only the excess is flushed. If a residual over the limit went whole, those just under it would
-//! go one by one, as inputs waver, and disturb many later steps.
+//! A residual too large for this to hide is delivered by a flush: see `spikes`.
 
 use crate::grid;
 use crate::settings::Settings;
 use crate::simd::rarely;
 
+/// Of the usual fraction. At 0.5, a residual just short of a flush would double the error.
+const LEAST_SHARE: f64 = 0.4;
+
 /// The rule at one hop's width.
 #[derive(Clone, Copy, Debug)]
 pub struct Feedback {
     fraction: f32,
-    /// Both are energies of the residual, relative to the input's.
+    /// An energy of the residual, relative to the input's.
     cap_above: f64,
-    flush_above: f64,
 }
 
 impl Feedback {
-    pub fn new(settings: &Settings, bits: u8) -> Self {
+    /// Of a step that flushes the tensor.
+    pub const ALL: Self = Self { fraction: 1.0, cap_above: f64::INFINITY };
+
+    pub fn at_width(settings: &Settings, bits: u8) -> Self {
+        Self::new(settings, grid::noise(bits))
+    }
+
+    /// `noise` is the energy of the quantization error, relative to the input's.
+    pub fn new(settings: &Settings, noise: f64) -> Self {
         let fraction = settings.feedback;
-        if fraction == 0.0 || fraction == 1.0 || bits > 8 {
-            return Self { fraction, cap_above: f64::INFINITY, flush_above: f64::INFINITY };
-        }
-        let energy = |multiple: f32| f64::from(multiple) * f64::from(multiple) * grid::noise(bits);
-        Self {
-            fraction,
-            cap_above: energy(settings.feedback_cap / fraction),
-            flush_above: energy(settings.flush_above),
-        }
+        let cap = f64::from(settings.feedback_cap / fraction);
+        let cap_above =
+            if settings.feedback_is_fixed() { f64::INFINITY } else { cap * cap * noise };
+        Self { fraction, cap_above }
     }
 
     #[inline(always)]
@@ -43,9 +46,10 @@ impl Feedback {
         let capped_energy = self.cap_above * input_energy;
         if residual_energy > capped_energy {
             rarely();
-            let capped = f64::from(self.fraction) * (capped_energy / residual_energy).sqrt();
-            let excess = 1.0 - (self.flush_above * input_energy / residual_energy).sqrt();
-            capped.max(excess) as f32
+            if input_energy == 0.0 {
+                return 1.0;
+            }
+            self.fraction * (capped_energy / residual_energy).sqrt().max(LEAST_SHARE) as f32
         } else {
             self.fraction
         }

@@ -1,4 +1,4 @@
-//! Rounds Gaussian values to a uniform grid of `2^bits` levels, and packs the levels into bytes.
+//! Quantizes Gaussian values to a uniform grid of `2^bits` levels, and packs the levels into bytes.
 //!
 //! The levels are ±0.5, ±1.5 and so on, and a level's *code* is its rank from the lowest. Each
 //! lane strings its codes together, first vector lowest. The strings go out a 32-bit word of every
@@ -20,7 +20,7 @@ pub fn spacing(bits: u8) -> f32 {
     SPACING[usize::from(bits) - 1]
 }
 
-/// The energy of an unbiased rounding's error, relative to that of the block.
+/// The energy of an unbiased quantizer's error, relative to that of the block.
 pub fn noise(bits: u8) -> f64 {
     let least = LEAST_ERROR[usize::from(bits) - 1];
     least / (1.0 - least)
@@ -74,17 +74,17 @@ pub struct Codes<V, const N: usize, const BITS: u32> {
 }
 
 impl<V: Vector, const N: usize, const BITS: u32> Codes<V, N, BITS> {
-    /// Each vector must then be rounded once, in any order.
+    /// Each vector must then be quantized once, in any order.
     #[inline(always)]
     pub fn new() -> Self {
-        // `round` leaves the anchor's bits on each code. Starting from these cancels them.
+        // `quantize` leaves the anchor's bits on each code. Starting from these cancels them.
         let [a, b, c, d] = const { anchors(N, BITS) };
         Self { words: [V::splat_bits(a), V::splat_bits(b), V::splat_bits(c), V::splat_bits(d)] }
     }
 
-    /// Rounds `values` as the block's vector `i`, and returns the levels.
+    /// Quantizes `values` as the block's vector `i`, and returns the levels.
     #[inline(always)]
-    pub fn round(&mut self, i: usize, values: V, grid: Grid) -> V {
+    pub fn quantize(&mut self, i: usize, values: V, grid: Grid) -> V {
         let middle = ANCHOR + (1 << (BITS - 1)) as f32;
         let outermost = grid.spacing * (middle - ANCHOR - 0.5);
         let clamped = values.clamp(V::splat(-outermost), V::splat(outermost));
@@ -99,7 +99,7 @@ impl<V: Vector, const N: usize, const BITS: u32> Codes<V, N, BITS> {
         anchored.sub(V::splat(middle - 0.5))
     }
 
-    /// The levels that `round` returned for vector `i`.
+    /// The levels that `quantize` returned for vector `i`.
     ///
     /// Several codes are moved into a float's fraction at once. One mask then picks a code, and
     /// with it the exponent at which that code counts in ones.
@@ -164,7 +164,7 @@ const fn place(i: usize, bits: u32) -> (usize, u32) {
     (i * bits as usize / 32, i as u32 * bits % 32)
 }
 
-/// What `Codes::round` makes of words of zeros, if every code is zero.
+/// What `Codes::quantize` makes of words of zeros, if every code is zero.
 const fn anchors(vectors: usize, bits: u32) -> [u32; 4] {
     let (mut words, mut i) = ([0; 4], 0);
     while i < vectors {

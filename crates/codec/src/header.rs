@@ -1,4 +1,4 @@
-//! The two bytes before each compressed block: its scale, and one flag.
+//! The two bytes before each compressed block: its scale, and what it holds.
 //!
 //! The scale is a float with 9 bits of exponent and 6 of fraction. That reaches from 2^-256 to
 //! 2^256, well past float32 at both ends, as the scales of subnormal and of huge blocks must.
@@ -8,10 +8,23 @@ use crate::vectors::ORDINARY_FACTOR;
 pub const LEN: usize = 2;
 
 const STALE: u16 = 1 << 15;
+/// A stale block's scale need not be precise, so its last bit tells the two kinds apart.
+const IDLE: u16 = 1;
 /// The bits of a float64's fraction that a scale lacks.
 const DROPPED_BITS: u32 = 52 - 6;
 /// The leading bits of 2^-256.
 const ORIGIN: u64 = (1023 - 256) << 6;
+
+/// What a block mostly holds. All but `Fresh` are *stale*: they hold old residual.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Content {
+    /// This step's gradients.
+    Fresh,
+    /// More residual than gradients.
+    Drowned,
+    /// Residual, and no gradients at all.
+    Idle,
+}
 
 #[derive(Clone, Copy, Debug)]
 pub struct Header(u16);
@@ -19,11 +32,15 @@ pub struct Header(u16);
 impl Header {
     /// Rounds `scale` up or down at random, so that it stays right on average.
     #[inline(always)]
-    pub fn new(scale: f64, stale: bool, dither: u64) -> Self {
+    pub fn new(scale: f64, content: Content, dither: u64) -> Self {
         let dither = dither >> (64 - DROPPED_BITS);
         let code = ((scale.to_bits() + dither) >> DROPPED_BITS) - ORIGIN;
         debug_assert!((1..STALE.into()).contains(&code), "no block has the scale {scale}");
-        Self(code as u16 | if stale { STALE } else { 0 })
+        Self(match content {
+            Content::Fresh => code as u16,
+            Content::Drowned => code as u16 & !IDLE | STALE,
+            Content::Idle => code as u16 | IDLE | STALE,
+        })
     }
 
     #[inline(always)]
@@ -42,10 +59,13 @@ impl Header {
         self.0 == 0
     }
 
-    /// Whether the block is mostly old residual, and so says little about this step's gradients.
     #[inline(always)]
-    pub fn is_stale(self) -> bool {
-        self.0 & STALE != 0
+    pub fn content(self) -> Content {
+        match (self.0 & STALE, self.0 & IDLE) {
+            (0, _) => Content::Fresh,
+            (_, 0) => Content::Drowned,
+            _ => Content::Idle,
+        }
     }
 
     /// The scale, unless the block is zero or float32 cannot hold it.

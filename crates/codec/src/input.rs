@@ -1,11 +1,9 @@
 //! Adds the children's messages to a block of the gradient.
 
 use crate::block::BlockCodec;
-use crate::header::Header;
-use crate::layout::Offset;
+use crate::header::{Content, Header};
+use crate::layout::{Offset, Run};
 use crate::message::{self, Message};
-use crate::plain;
-use crate::settings::PLAIN_BITS;
 use crate::simd::{Vector, inlined, rarely};
 use crate::vectors::{Values, add, energy, load, store};
 
@@ -24,13 +22,13 @@ impl<'a, const N: usize> Input<'a, N> {
         Self { values, energy, fresh_energy: energy }
     }
 
-    /// Adds the fresh children to `values`, and then the stale ones. A child that is flushing its
-    /// residual must not pass for a large input, or its parent would wait to flush its own.
+    /// Adds the fresh children to `values`, and then the stale ones. A child's old residual
+    /// must not pass for a large input, or its parent would hold back its own.
     #[inline(always)]
     pub fn sum<V: Vector>(
         values: &'a mut Values<N>,
         children: &[Message<'_>],
-        offset: &Offset,
+        (run, offset): (&Run, &Offset),
         index: usize,
         coder: BlockCodec<'_, N>,
         scratch: &mut [V; N],
@@ -38,11 +36,13 @@ impl<'a, const N: usize> Input<'a, N> {
         let mut fresh_energy = None;
         loop {
             let mut any_left = false;
-            for &Message { bits, bytes } in children {
-                let bytes = &bytes[offset.bytes(bits) + index * message::block_len(N, bits)..];
-                let stale = bits != PLAIN_BITS && Header::read(bytes).is_stale();
+            for &Message { extra_bits, bytes } in children {
+                let bits = run.hop_bits(extra_bits);
+                let bytes =
+                    &bytes[offset.bytes(extra_bits) + index * message::block_len(N, bits)..];
+                let stale = Header::read(bytes).content() != Content::Fresh;
                 if stale == fresh_energy.is_some() {
-                    add_child(values, Message { bits, bytes }, coder, scratch);
+                    add_child(values, bytes, bits, coder, scratch);
                 } else {
                     any_left |= stale;
                 }
@@ -59,15 +59,13 @@ impl<'a, const N: usize> Input<'a, N> {
 #[inline(always)]
 fn add_child<V: Vector, const N: usize>(
     values: &mut Values<N>,
-    Message { bits, bytes }: Message<'_>,
+    bytes: &[u8],
+    bits: u8,
     coder: BlockCodec<'_, N>,
     scratch: &mut [V; N],
 ) {
     let header = Header::read(bytes);
-    if bits == PLAIN_BITS {
-        rarely();
-        *values = store(&add(load::<V, N>(values), &plain::read(bytes)));
-    } else if let Some(scale) = header.ordinary_scale() {
+    if let Some(scale) = header.ordinary_scale() {
         coder.expand(
             bytes,
             bits,

@@ -1,6 +1,7 @@
 //! Where each block lies: in its tensor, in a model-shaped buffer and in a message.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
@@ -15,17 +16,25 @@ pub const BLOCK_LEN: usize = 256;
 const PLAIN_TAIL_LEN: usize = 8;
 const SHORTEST_ROTATION: usize = 64;
 
-const WIDTHS: [u8; 9] = [1, 2, 3, 4, 5, 6, 7, 8, PLAIN_BITS];
+/// The most bits that a hop may carry beyond the result's width.
+pub const MOST_EXTRA_BITS: u8 = 4;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TensorSpec {
     pub name: String,
     pub shape: Vec<usize>,
-    /// Summed as float32, whatever the job's width.
+    /// Not a gradient, but a loss or a count: summed as float32, and left out of reports.
     pub exact: bool,
+    /// Its own width, in place of the job's.
+    pub bits: Option<u8>,
 }
 
 impl TensorSpec {
+    /// A gradient at the job's width.
+    pub fn new(name: impl Into<String>, shape: impl Into<Vec<usize>>) -> Self {
+        Self { name: name.into(), shape: shape.into(), exact: false, bits: None }
+    }
+
     pub fn value_count(&self) -> usize {
         self.shape.iter().product()
     }
@@ -52,6 +61,11 @@ pub(crate) struct Run {
     pub start: usize,
     pub block_len: usize,
     pub form: Form,
+    /// The length of each block in a buffer: a whole number of cache lines.
+    pub padded_block_len: usize,
+    /// The width of this step's result.
+    pub bits: u8,
+    pub is_flush: bool,
 }
 
 impl Run {
@@ -60,18 +74,16 @@ impl Run {
         self.start..self.start + self.blocks * self.block_len
     }
 
-    /// The length of each block in a buffer: a whole number of cache lines.
-    pub fn padded_block_len(&self) -> usize {
-        match self.form {
-            Form::Plain => self.block_len.next_multiple_of(LANES),
-            Form::Compressed { vectors } => vectors * LANES,
-        }
+    /// The width of a compressed block on its way to the owner.
+    #[inline(always)]
+    pub fn hop_bits(&self, extra_bits: u8) -> u8 {
+        (self.bits + extra_bits).min(8)
     }
 
-    pub fn block_message_len(&self, bits: u8) -> usize {
+    pub fn block_message_len(&self, extra_bits: u8) -> usize {
         match self.form {
             Form::Plain => self.block_len * size_of::<f32>(),
-            Form::Compressed { vectors } => message::block_len(vectors, bits),
+            Form::Compressed { vectors } => message::block_len(vectors, self.hop_bits(extra_bits)),
         }
     }
 }
@@ -81,56 +93,89 @@ impl Run {
 pub(crate) struct Offset {
     blocks: usize,
     values: usize,
-    /// For each of `WIDTHS`.
-    bytes: [usize; WIDTHS.len()],
+    /// For each number of extra bits.
+    bytes: [usize; MOST_EXTRA_BITS as usize + 1],
 }
 
 impl Offset {
-    /// In a message of this width.
+    /// In a message with this many extra bits.
     #[inline(always)]
-    pub fn bytes(&self, bits: u8) -> usize {
-        assert!(matches!(bits, 1..=8 | PLAIN_BITS), "a hop carries 1 to 8 bits a value, or 32");
-        self.bytes[usize::from(bits).min(WIDTHS.len()) - 1]
+    pub fn bytes(&self, extra_bits: u8) -> usize {
+        self.bytes[usize::from(extra_bits)]
     }
 
     /// Where `run` lies in a message, if it starts here.
-    pub fn bytes_of(&self, run: &Run, bits: u8) -> Range<usize> {
-        self.bytes(bits)..self.bytes(bits) + run.blocks * run.block_message_len(bits)
+    pub fn bytes_of(&self, run: &Run, extra_bits: u8) -> Range<usize> {
+        let start = self.bytes(extra_bits);
+        start..start + run.blocks * run.block_message_len(extra_bits)
     }
 
     /// Where `run` lies in a buffer, if it starts here.
     pub fn values_of(&self, run: &Run) -> Range<usize> {
-        self.values..self.values + run.blocks * run.padded_block_len()
+        self.values..self.values + run.blocks * run.padded_block_len
     }
 
     pub fn after(self, run: Run) -> Self {
         Self {
             blocks: self.blocks + run.blocks,
             values: self.values_of(&run).end,
-            bytes: WIDTHS.map(|bits| self.bytes_of(&run, bits).end),
+            bytes: std::array::from_fn(|extra_bits| self.bytes_of(&run, extra_bits as u8).end),
         }
     }
 }
 
 /// Blocks are numbered through the tensors in order. Nothing here depends on the ring.
+///
+/// Blocks and buffers are the same in every step. Messages are longer in one that flushes a tensor.
 #[derive(Clone, Debug)]
 pub struct Layout {
-    tensors: Vec<TensorSpec>,
-    bits: u8,
+    tensors: Arc<[TensorSpec]>,
+    job_bits: u8,
+    /// For each tensor, the width at which this step flushes it, if it does.
+    flushes: Vec<Option<u8>>,
     /// Where each tensor starts, and then where the last one ends.
     offsets: Vec<Offset>,
 }
 
 impl Layout {
-    pub(crate) fn new(tensors: Vec<TensorSpec>, bits: u8) -> Self {
-        let mut layout = Self { tensors, bits, offsets: vec![Offset::default()] };
-        for tensor in 0..layout.tensors.len() {
-            let blocks = layout.tensors[tensor].value_count().div_ceil(BLOCK_LEN);
-            let end =
-                layout.tensor_runs(tensor, 0..blocks).fold(layout.offsets[tensor], Offset::after);
-            layout.offsets.push(end);
-        }
+    /// Of an ordinary step.
+    pub fn new(tensors: Vec<TensorSpec>, job_bits: u8) -> Self {
+        let (flushes, offsets) = (vec![None; tensors.len()], vec![Offset::default()]);
+        let mut layout = Self { tensors: tensors.into(), job_bits, flushes, offsets };
+        layout.place_tensors();
         layout
+    }
+
+    pub(crate) fn set_flushes(&mut self, flushes: impl Iterator<Item = Option<u8>> + Clone) {
+        if !flushes.clone().eq(self.flushes.iter().copied()) {
+            self.flushes = flushes.collect();
+            self.place_tensors();
+        }
+    }
+
+    fn place_tensors(&mut self) {
+        self.offsets.truncate(1);
+        for tensor in 0..self.tensors.len() {
+            let blocks = self.tensors[tensor].value_count().div_ceil(BLOCK_LEN);
+            let end = self.tensor_runs(tensor, 0..blocks).fold(self.offsets[tensor], Offset::after);
+            self.offsets.push(end);
+        }
+    }
+
+    /// Whether this step flushes any tensor, and so has longer messages than an ordinary one.
+    pub fn is_flush(&self) -> bool {
+        self.flushes.iter().any(Option::is_some)
+    }
+
+    /// The width of a tensor's result in an ordinary step.
+    pub fn usual_bits(&self, tensor: usize) -> u8 {
+        let spec = &self.tensors[tensor];
+        if spec.exact { PLAIN_BITS } else { spec.bits.unwrap_or(self.job_bits) }
+    }
+
+    /// The least of all tensors' usual widths.
+    pub fn least_bits(&self) -> u8 {
+        (0..self.tensors.len()).map(|tensor| self.usual_bits(tensor)).min().unwrap_or(PLAIN_BITS)
     }
 
     pub fn tensors(&self) -> &[TensorSpec] {
@@ -169,9 +214,14 @@ impl Layout {
         self.offset(blocks.start).values..self.offset(blocks.end).values
     }
 
-    /// Bytes in the blocks' message. The messages of adjacent ranges concatenate.
-    pub fn message_len(&self, blocks: Range<usize>, bits: u8) -> usize {
-        self.offset(blocks.end).bytes(bits) - self.offset(blocks.start).bytes(bits)
+    /// Bytes in the blocks' result. The results of adjacent ranges concatenate.
+    pub fn result_len(&self, blocks: Range<usize>) -> usize {
+        self.partial_sum_len(blocks, 0)
+    }
+
+    /// Bytes in the blocks' message on a hop towards their owner.
+    pub fn partial_sum_len(&self, blocks: Range<usize>, extra_bits: u8) -> usize {
+        self.offset(blocks.end).bytes(extra_bits) - self.offset(blocks.start).bytes(extra_bits)
     }
 
     pub(crate) fn runs(&self, blocks: Range<usize>) -> impl Iterator<Item = Run> {
@@ -187,18 +237,30 @@ impl Layout {
         let spec = &self.tensors[tensor];
         let (full_blocks, tail_len) =
             (spec.value_count() / BLOCK_LEN, spec.value_count() % BLOCK_LEN);
-        let run = |indices: Range<usize>, block_len: usize| Run {
-            tensor,
-            first_block: self.offsets[tensor].blocks + indices.start,
-            blocks: indices.len(),
-            start: indices.start * BLOCK_LEN,
-            block_len,
-            form: if spec.exact || self.bits == PLAIN_BITS || block_len <= PLAIN_TAIL_LEN {
-                Form::Plain
+        let (usual_bits, flush) = (self.usual_bits(tensor), self.flushes[tensor]);
+        let bits = flush.unwrap_or(usual_bits).max(usual_bits);
+        let run = |indices: Range<usize>, block_len: usize| {
+            let is_always_plain = usual_bits == PLAIN_BITS || block_len <= PLAIN_TAIL_LEN;
+            let padded_block_len = if is_always_plain {
+                block_len.next_multiple_of(LANES)
             } else {
-                let padded_len = block_len.next_power_of_two().max(SHORTEST_ROTATION);
-                Form::Compressed { vectors: padded_len / LANES }
-            },
+                block_len.next_power_of_two().max(SHORTEST_ROTATION)
+            };
+            Run {
+                tensor,
+                first_block: self.offsets[tensor].blocks + indices.start,
+                blocks: indices.len(),
+                start: indices.start * BLOCK_LEN,
+                block_len,
+                form: if is_always_plain || bits == PLAIN_BITS {
+                    Form::Plain
+                } else {
+                    Form::Compressed { vectors: padded_block_len / LANES }
+                },
+                padded_block_len,
+                bits,
+                is_flush: flush.is_some(),
+            }
         };
         let full = run(indices.start..indices.end.min(full_blocks), BLOCK_LEN);
         let tail = run(indices.start.max(full_blocks)..indices.end, tail_len);

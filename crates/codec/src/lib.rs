@@ -13,16 +13,18 @@
 //! decode a message to the very same bits (`docs/conservation.md`).
 //!
 //! To compress a block is to divide it by its row and column scales (`weights`, which `tally` and
-//! `balance` learn from past sums), rotate it until it looks Gaussian (`rotation`), round it to a
+//! `scales` learn from past sums), rotate it until it looks Gaussian (`rotation`), quantize it to a
 //! uniform grid (`grid`), and send one scale with it that makes the result unbiased (`block`,
 //! `header`). All of that is written once, over the vectors of `simd`, and gives the same bits on
 //! every processor.
+//!
+//! `feedback` says how much of the residual is fed back, and `spikes` when a step must carry more
+//! bits to deliver all of it.
 
 // A closure or an iterator adaptor that is not inlined loses its caller's instruction set. The
 // kernels therefore walk their vectors with plain indices, and their closures are `inlined!`.
 #![allow(clippy::needless_range_loop)]
 
-mod balance;
 mod block;
 mod checksum;
 mod codec;
@@ -45,23 +47,26 @@ mod random;
 mod rotation;
 #[cfg(test)]
 mod same_bits;
+mod scales;
 mod settings;
 mod simd;
 mod sink;
 mod source;
+mod spikes;
 mod stage;
+mod state;
 mod tally;
 mod vectors;
 mod weights;
 
-pub use balance::StateError;
 pub use codec::Codec;
 pub use dtype::Dtype;
 pub use encode::{BadValue, Cause, Encode};
-pub use layout::{BLOCK_LEN, Layout, TensorSpec};
+pub use layout::{BLOCK_LEN, Layout, MOST_EXTRA_BITS, TensorSpec};
 pub use measure::Measure;
 pub use message::Message;
 pub use settings::{Scale, Settings, SettingsError};
 pub use simd::simd_level;
 pub use sink::Sink;
 pub use source::Source;
+pub use state::StateError;

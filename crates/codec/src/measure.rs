@@ -1,6 +1,8 @@
-//! The energies by which a step's error is reported.
+//! The energies that an attempt adds up: for reports, and for the watch on spikes.
 
 use std::sync::{Mutex, MutexGuard, PoisonError};
+
+use crate::spikes::Energies;
 
 /// What one attempt did to one tensor. For reports only: the last bits depend on thread timing.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -10,10 +12,12 @@ pub struct Measure {
     /// `|staged|²`
     pub residual_energy: f64,
     pub sum_energy: f64,
+    /// Of this member's own gradient.
+    pub gradient_energy: f64,
 }
 
 /// By tensor. Any thread may add to them.
-pub(crate) struct Measures(Vec<Mutex<Measure>>);
+pub(crate) struct Measures(Vec<Mutex<(Measure, Energies)>>);
 
 impl Measures {
     pub fn new(tensors: usize) -> Self {
@@ -21,17 +25,31 @@ impl Measures {
     }
 
     pub fn add(&self, tensor: usize, part: Measure) {
-        let mut measure = self.of(tensor);
+        let measure = &mut self.lock(tensor).0;
         measure.error_energy += part.error_energy;
         measure.residual_energy += part.residual_energy;
         measure.sum_energy += part.sum_energy;
+        measure.gradient_energy += part.gradient_energy;
     }
 
-    pub fn of(&self, tensor: usize) -> MutexGuard<'_, Measure> {
-        self.0[tensor].lock().unwrap_or_else(PoisonError::into_inner)
+    pub fn add_energies(&self, tensor: usize, part: &Energies) {
+        self.lock(tensor).1.absorb(part);
+    }
+
+    pub fn of(&self, tensor: usize) -> Measure {
+        self.lock(tensor).0
+    }
+
+    /// Unlike a `Measure`, these are the same on every member.
+    pub fn energies(&self, tensor: usize) -> Energies {
+        self.lock(tensor).1
     }
 
     pub fn clear(&mut self) {
         self.0.fill_with(Mutex::default);
+    }
+
+    fn lock(&self, tensor: usize) -> MutexGuard<'_, (Measure, Energies)> {
+        self.0[tensor].lock().unwrap_or_else(PoisonError::into_inner)
     }
 }

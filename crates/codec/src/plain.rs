@@ -4,14 +4,13 @@ use std::ops::Range;
 
 use crate::hop::{Hop, Outcome};
 use crate::layout::{BLOCK_LEN, Run};
-use crate::settings::PLAIN_BITS;
 use crate::simd::{Kernel, LANES, Vector, inlined};
 use crate::sink::Sink;
 use crate::vectors::{self, add, blocks_mut, energy, load, store, zeros};
 
 /// Fills up with zeros if `bytes` is short.
 #[inline(always)]
-pub fn read<V: Vector, const N: usize>(bytes: &[u8]) -> [V; N] {
+fn read<V: Vector, const N: usize>(bytes: &[u8]) -> [V; N] {
     let mut padded;
     let words = match bytes.as_chunks().0.first_chunk::<N>() {
         Some(words) => words,
@@ -30,7 +29,7 @@ pub fn read<V: Vector, const N: usize>(bytes: &[u8]) -> [V; N] {
 
 /// As much as `bytes` holds.
 #[inline(always)]
-pub fn write<V: Vector, const N: usize>(block: &[V; N], bytes: &mut [u8]) {
+fn write<V: Vector, const N: usize>(block: &[V; N], bytes: &mut [u8]) {
     bytes.copy_from_slice(&bytemuck::cast_slice(store(block).as_flattened())[..bytes.len()]);
 }
 
@@ -46,7 +45,7 @@ fn stream<V: Vector>(block: &[V; LANES], values: &mut [f32]) {
 /// Where the run's block number `index` lies among the run's bytes.
 #[inline(always)]
 fn bytes_of(run: &Run, index: usize) -> Range<usize> {
-    let len = run.block_message_len(PLAIN_BITS);
+    let len = run.block_message_len(0);
     index * len..(index + 1) * len
 }
 
@@ -64,8 +63,9 @@ impl Kernel for Sum<'_> {
         for (index, staged) in staged.chunks_mut(BLOCK_LEN).enumerate() {
             let bytes = || bytes_of(&run, index);
             let mut sum = load::<V, LANES>(gradient.block::<V, _>(index, &mut buffer));
+            outcome.measure.gradient_energy += energy::<V, LANES>(&store(&sum));
             for child in children {
-                sum = add(sum, &read(&child.bytes[offset.bytes(child.bits)..][bytes()]));
+                sum = add(sum, &read(&child.bytes[offset.bytes(child.extra_bits)..][bytes()]));
             }
             let residual = read::<V, LANES>(&bytemuck::cast_slice(residual)[bytes()]);
             sum = add(sum, &residual);

@@ -9,16 +9,16 @@ use crate::random::Key;
 use crate::simd::{LANES, Level, Line};
 use crate::{Codec, Encode, Message, Settings, TensorSpec};
 
-/// The widths of a chain of hops. The job's own width follows them.
-const HOP_BITS: [u8; 9] = [1, 2, 3, 32, 4, 5, 6, 7, 8];
-/// The size of each step's gradients.
-const SIZES: [f32; 9] = [1.0, 1.0, 300.0, 0.0, 1.0, 1e-41, 1e30, 1e-20, 1.0];
+/// The extra bits of a chain of hops, of which the last is the owner's.
+const EXTRA_BITS: [u8; 6] = [0, 1, 2, 3, 4, 0];
+/// The size of each step's gradients. The step after a jump is a flush, at 8 bits or at 32.
+const SIZES: [f32; 14] =
+    [1.0, 1.0, 30.0, 1.0, 300.0, 1.0, 1.0, 0.0, 1e-41, 1e-41, 1e-41, 1e30, 1e-20, 1.0];
 
 fn tensors() -> Vec<TensorSpec> {
     let shapes: [&[usize]; 9] =
         [&[], &[40], &[0], &[100], &[261], &[9, 31], &[8, 512], &[9, 300], &[600, 8]];
-    let spec =
-        |shape: &[usize], exact| TensorSpec { name: String::new(), shape: shape.into(), exact };
+    let spec = |shape: &[usize], exact| TensorSpec { exact, ..TensorSpec::new("", shape) };
     shapes.into_iter().map(|shape| spec(shape, false)).chain([spec(&[300], true)]).collect()
 }
 
@@ -46,13 +46,14 @@ fn skewed_transcript(level: Level, bits: u8, chunk_blocks: usize, skew: usize) -
     let layout = codec.layout().clone();
     let chunk = |start: usize| start..layout.block_count().min(start + chunk_blocks);
     let chunks: Vec<_> = (0..layout.block_count()).step_by(chunk_blocks).map(chunk).collect();
-    let mut residuals = vec![vec![0.0; layout.buffer_len()]; HOP_BITS.len() + 1];
+    let mut residuals = vec![vec![0.0; layout.buffer_len()]; EXTRA_BITS.len()];
     let (mut transcript, mut room) = (Vec::new(), Vec::new());
 
     for (step, size) in (0..).zip(SIZES) {
         codec.begin();
+        let layout = codec.layout().clone();
         let mut received: Option<(u8, Vec<Vec<u8>>)> = None;
-        for (worker, bits) in HOP_BITS.into_iter().chain([bits]).enumerate() {
+        for (worker, extra_bits) in EXTRA_BITS.into_iter().enumerate() {
             let gradient = gradient(Key(step).child(worker as u64), size, layout.buffer_len());
             let staged = skewed(&mut room, layout.buffer_len(), skew);
             let mut checksum = 0_u64;
@@ -62,8 +63,9 @@ fn skewed_transcript(level: Level, bits: u8, chunk_blocks: usize, skew: usize) -
                     tensors.map(|tensor| Some(gradient[layout.tensor_values(tensor)].into()));
                 let child = received
                     .as_ref()
-                    .map(|(bits, all)| Message { bits: *bits, bytes: &all[chunk] });
-                let mut message = vec![chunk as u8; layout.message_len(blocks.clone(), bits)];
+                    .map(|(bits, all)| Message { extra_bits: *bits, bytes: &all[chunk] });
+                let mut message =
+                    vec![chunk as u8; layout.partial_sum_len(blocks.clone(), extra_bits)];
                 let job = Encode {
                     step,
                     blocks: blocks.clone(),
@@ -71,7 +73,7 @@ fn skewed_transcript(level: Level, bits: u8, chunk_blocks: usize, skew: usize) -
                     children: child.as_slice(),
                     residual: &residuals[worker][layout.values(blocks.clone())],
                     staged: &mut staged[layout.values(blocks.clone())],
-                    bits,
+                    extra_bits,
                     message: &mut message,
                 };
                 checksum = checksum.wrapping_add(codec.encode(job).unwrap());
@@ -82,7 +84,7 @@ fn skewed_transcript(level: Level, bits: u8, chunk_blocks: usize, skew: usize) -
             transcript.extend(messages.concat());
             transcript.extend(checksum.to_le_bytes());
             transcript.extend(bytemuck::cast_slice::<f32, u8>(staged));
-            (residuals[worker], received) = (staged.to_vec(), Some((bits, messages)));
+            (residuals[worker], received) = (staged.to_vec(), Some((extra_bits, messages)));
         }
 
         let sums = skewed(&mut room, layout.buffer_len(), skew);
@@ -109,12 +111,12 @@ const WHOLE: usize = 1000;
 #[test]
 fn every_build_gives_the_same_bits() {
     let expected = [
-        (1, 0x32ce_a6ef_4064_e42a),
-        (2, 0x640a_9de9_2387_f3a7),
-        (3, 0xa21c_e9a6_e962_91fb),
-        (4, 0x80c9_d40a_e581_f099),
-        (8, 0xa69a_a9e5_8754_83dd),
-        (32, 0xd5b1_6d62_070b_d5d3),
+        (1, 0x1210_bfcf_df50_cf28),
+        (2, 0xf950_cd8b_8aa6_3dd2),
+        (3, 0xfbda_d0c2_1aca_9bf3),
+        (4, 0x9220_0451_d04b_fa26),
+        (8, 0xd516_f80c_6386_7c77),
+        (32, 0x10cc_da96_84d3_7372),
     ];
     for (bits, digest) in expected {
         assert_eq!(xxh3_64(&transcript(Level::chosen(), bits, WHOLE)), digest, "at {bits} bits");

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 /// The width at which values travel as plain float32.
 pub(crate) const PLAIN_BITS: u8 = 32;
 
-/// How a block's scale is chosen, for values `x` that were rounded to the levels `q`.
+/// How a block's scale is chosen, for values `x` that were quantized to the levels `q`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Scale {
     /// `|x|² / <x, q>`: right on average, so that the residual holds only noise.
@@ -18,14 +18,14 @@ pub enum Scale {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Settings {
-    /// Bits a value in a step's result: 1, 2, 3, 4, 8, or 32 for no compression.
+    /// Bits a value in a step's result, for tensors that give no width of their own.
     pub bits: u8,
     pub scale: Scale,
     /// The fraction of the residual that an ordinary step feeds back.
     pub feedback: f32,
-    /// The most that is fed back, as a multiple of the rounding noise of the block's input.
+    /// The most that is fed back, as a multiple of the quantization error of the block's input.
     pub feedback_cap: f32,
-    /// What a residual holds beyond this many times that noise is fed back at once.
+    /// A tensor is flushed when its residuals reach about this many times the noise of one step.
     pub flush_above: f32,
     /// Whether matrices are divided by row and column scales before they are rotated.
     pub row_column_scales: bool,
@@ -40,7 +40,7 @@ pub struct Settings {
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum SettingsError {
-    #[error("bits must be 1, 2, 3, 4, 8 or 32, not {0}")]
+    #[error("bits must be from 1 to 8, or 32 for no compression, not {0}")]
     Bits(u8),
     #[error(
         "there is no codec setting {0:?}; there are scale, feedback, feedback_cap, flush_above, \
@@ -54,15 +54,12 @@ pub enum SettingsError {
 impl Settings {
     /// The defaults at this width.
     pub fn new(bits: u8) -> Result<Self, SettingsError> {
-        if !matches!(bits, 1..=4 | 8 | PLAIN_BITS) {
-            return Err(SettingsError::Bits(bits));
-        }
         Ok(Self {
-            bits,
+            bits: Self::check_bits(bits)?,
             scale: Scale::Unbiased,
             feedback: 0.2,
             feedback_cap: 0.6,
-            flush_above: 32.0,
+            flush_above: 8.0,
             row_column_scales: true,
             scales_rate: 0.02,
             scales_floor: 0.001,
@@ -70,9 +67,16 @@ impl Settings {
         })
     }
 
-    /// Sets the field named `key`, for experiments.
-    ///
+    pub fn check_bits(bits: u8) -> Result<u8, SettingsError> {
+        if matches!(bits, 1..=8 | PLAIN_BITS) { Ok(bits) } else { Err(SettingsError::Bits(bits)) }
+    }
+
     /// A `feedback` of 0 or 1 means just that, for every block: no cap or flush applies.
+    pub(crate) fn feedback_is_fixed(&self) -> bool {
+        self.feedback == 0.0 || self.feedback == 1.0
+    }
+
+    /// Sets the field named `key`, for experiments.
     pub fn tune(&mut self, key: &str, value: &str) -> Result<(), SettingsError> {
         let bad = |expected| SettingsError::BadValue {
             key: key.to_owned(),

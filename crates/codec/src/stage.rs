@@ -3,7 +3,6 @@
 use crate::block::BlockCodec;
 use crate::checksum::{self, Checksum};
 use crate::hop::Outcome;
-use crate::message::Message;
 use crate::simd::{Vector, inlined};
 use crate::vectors::{Values, add, energy, load, store, stream, sub, with_lines};
 
@@ -35,7 +34,8 @@ impl<V: Vector> Ledger<V> {
         &mut self,
         Stage { input, residual, staged, number }: Stage<'_, N>,
         coder: BlockCodec<'_, N>,
-        sent: Message<'_>,
+        sent: &[u8],
+        bits: u8,
         scale: f32,
         scratch: &mut [V; N],
     ) {
@@ -45,8 +45,8 @@ impl<V: Vector> Ledger<V> {
             staged,
             inlined!(|staged| {
                 coder.expand(
-                    sent.bytes,
-                    sent.bits,
+                    sent,
+                    bits,
                     scratch,
                     inlined!(|i, shape, signs| {
                         let error = shape.mul(scale).neg_mul_add(signs, V::load(&input[i]));
@@ -77,10 +77,9 @@ impl<V: Vector> Ledger<V> {
         }));
     }
 
-    /// For a block that went as float32, with all of its residual.
     #[inline(always)]
-    pub fn deliver(&mut self, residual_energy: f64) {
-        self.outcome.measure.error_energy += residual_energy;
+    pub fn count_gradient(&mut self, energy: f64) {
+        self.outcome.measure.gradient_energy += energy;
     }
 
     /// `None` if any value is not finite.

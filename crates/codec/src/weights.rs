@@ -1,8 +1,8 @@
 //! Spreads row and column scales out over the values of one block.
 
-use crate::balance::Matrix;
 use crate::layout::{BLOCK_LEN, Run};
 use crate::matrix::{Segment, Segments};
+use crate::scales::Matrix;
 use crate::simd::{LANES, Line, Vector};
 use crate::vectors::{Values, blocks};
 

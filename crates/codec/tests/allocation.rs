@@ -4,13 +4,13 @@ use ringsum_codec::{Codec, Encode, Message, Settings, TensorSpec};
 
 #[test]
 fn a_step_allocates_nothing() {
-    let tensor = |exact| TensorSpec { name: "weight".into(), shape: vec![30, 100], exact };
+    let tensor = |exact| TensorSpec { exact, ..TensorSpec::new("weight", [30, 100]) };
     let mut codec = Codec::new(vec![tensor(false), tensor(true)], Settings::new(2).unwrap(), 0);
     let blocks = 0..codec.layout().block_count();
     let gradient = vec![1.0; 3000];
     let [residual, mut staged] = [(); 2].map(|()| vec![0.0; codec.layout().buffer_len()]);
     let [child, mut message] =
-        [(); 2].map(|()| vec![0x40; codec.layout().message_len(blocks.clone(), 2)]);
+        [(); 2].map(|()| vec![0x40; codec.layout().result_len(blocks.clone())]);
 
     let allocations = allocation_counter::measure(|| {
         codec.begin();
@@ -18,10 +18,10 @@ fn a_step_allocates_nothing() {
             step: 0,
             blocks: blocks.clone(),
             gradients: &[Some(gradient[..].into()), None],
-            children: &[Message { bits: 2, bytes: &child }],
+            children: &[Message { extra_bits: 0, bytes: &child }],
             residual: &residual,
             staged: &mut staged,
-            bits: 2,
+            extra_bits: 0,
             message: &mut message,
         };
         codec.encode(job).unwrap();

@@ -1,6 +1,6 @@
 //! A compressed block spelled out one value at a time, sharing no code with the kernels.
 
-use ringsum_codec::{Codec, Encode, Message, Settings, TensorSpec};
+use ringsum_codec::{Codec, Encode, Settings, TensorSpec};
 
 const SEED: u64 = 11;
 const STEP: u64 = 3;
@@ -80,17 +80,17 @@ fn dot(a: &[f64], b: &[f64]) -> f64 {
 }
 
 /// One worker's message, with no residual.
-fn encode(codec: &Codec, gradient: Option<&[f32]>, children: &[Message], bits: u8) -> Vec<u8> {
+fn encode(codec: &Codec, gradient: &[f32]) -> Vec<u8> {
     let residual = vec![0.0; codec.layout().buffer_len()];
-    let mut message = vec![0; codec.layout().message_len(0..1, bits)];
+    let mut message = vec![0; codec.layout().result_len(0..1)];
     let job = Encode {
         step: STEP,
         blocks: 0..1,
-        gradients: &[gradient.map(Into::into)],
-        children,
+        gradients: &[Some(gradient.into())],
+        children: &[],
         residual: &residual,
         staged: &mut residual.clone(),
-        bits,
+        extra_bits: 0,
         message: &mut message,
     };
     codec.encode(job).unwrap();
@@ -102,11 +102,11 @@ fn kernels_match_the_plain_definition_at_every_width_and_length() {
     for (len, bits) in
         [64, 128, 256].into_iter().flat_map(|len| (1..=8).map(move |bits| (len, bits)))
     {
-        let tensor = TensorSpec { name: "bias".into(), shape: vec![len], exact: false };
-        let codec = Codec::new(vec![tensor], Settings::new(2).unwrap(), SEED);
+        let tensor = TensorSpec::new("bias", [len]);
+        let codec = Codec::new(vec![tensor], Settings::new(bits).unwrap(), SEED);
         let gradient: Vec<_> = (0..len as u64).map(|i| draw(0, i) as i8 as f32).collect();
         let values: Vec<_> = gradient.iter().map(|&value| f64::from(value)).collect();
-        let message = encode(&codec, Some(&gradient), &[], bits);
+        let message = encode(&codec, &gradient);
         let (scale, levels) = parse(&message, len, bits.into());
 
         // Each level is the nearest. The kernels move the thresholds by 1/512 of the spacing.
@@ -121,12 +121,12 @@ fn kernels_match_the_plain_definition_at_every_width_and_length() {
         let unbiased_scale = dot(&values, &values) / dot(&rotated, &levels);
         assert!((scale / unbiased_scale - 1.0).abs() < 1.0 / 64.0);
 
-        // A 32-bit hop passes on exactly what it decoded.
-        let passed_on = encode(&codec, None, &[Message { bits, bytes: &message }], 32);
-        for (i, &decoded) in passed_on.as_chunks().0.iter().enumerate() {
+        let mut sums = vec![0.0; len];
+        codec.decode(STEP, 0..1, &message, &mut sums);
+        for (i, &decoded) in sums.iter().enumerate() {
             let unit: Vec<_> = (0..len).map(|j| f64::from(u8::from(i == j))).collect();
             let expected = scale * dot(&rotate(&unit), &levels);
-            assert!((f64::from(f32::from_le_bytes(decoded)) - expected).abs() < 1e-3);
+            assert!((f64::from(decoded) - expected).abs() < 1e-3);
         }
     }
 }

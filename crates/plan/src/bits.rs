@@ -3,24 +3,23 @@
 use crate::Schedule;
 
 /// Up to this many members, extra bits would cost the ring its 15x compression.
-const SMALL_RING: usize = 16;
+pub(crate) const SMALL_RING: usize = 16;
 
-/// Bits a value for a member that sends only one chunk in `one_in` at this level of the tree.
+/// Extra bits a value for a member that sends only one chunk in `one_in` at this level of the tree.
 ///
-/// Every level adds about as much rounding noise as the first, yet carries a fraction of its bytes,
+/// Every level adds about as much quantization error as the first, yet carries a fraction of its bytes,
 /// so bits are cheap there. They follow the sender's share rather than the level's height: a member
 /// of a small rack stands for it often, and its link could not carry as many.
-pub(crate) fn hop_bits(bits: u8, one_in: usize, members: usize) -> u8 {
-    if bits >= 8 || members <= SMALL_RING {
-        return bits;
+pub(crate) fn extra_bits(one_in: usize, members: usize) -> u8 {
+    if members <= SMALL_RING {
+        return 0;
     }
-    let extra = match one_in {
+    match one_in {
         ..3 => 0,
         3..12 => 1,
         12..48 => 2,
         48.. => 4,
-    };
-    (bits + extra).min(8)
+    }
 }
 
 pub(crate) fn warning(schedule: Schedule, bits: u8, members: usize) -> Option<String> {
@@ -28,7 +27,7 @@ pub(crate) fn warning(schedule: Schedule, bits: u8, members: usize) -> Option<St
     let too_long = bits < 8 && members > 4_usize.pow(bits.into()) / 2;
     if schedule == Schedule::Flat && too_long {
         Some(format!(
-            "the flat schedule rounds each value {members} times in a row, which hurts training at \
+            "the flat schedule quantizes each value {members} times in a row, which hurts training at \
              bits={bits}: use schedule=\"auto\", or more bits"
         ))
     } else if bits == 1 {

@@ -8,7 +8,7 @@ use crate::{Hop, Plan, Route};
 /// Splits a ring into its leaves, and the carriers that a [`Plan`] is made for.
 #[derive(Debug)]
 pub struct Leaves {
-    /// Places in the ring, by place in the plan.
+    /// Ranks in the ring, by rank in the plan.
     carriers: Vec<usize>,
     leaves: Vec<Leaf>,
 }
@@ -28,7 +28,7 @@ impl Leaves {
         let (slow, carriers): (Vec<_>, Vec<_>) =
             (0..slow.len()).partition(|&m| slow[m] && !all_slow);
         // Carriers next to a leaf are likely to share its rack. Adjacent leaves get different ones.
-        let carrier = |place: usize| carriers[place % carriers.len()];
+        let carrier = |rank: usize| carriers[rank % carriers.len()];
         let leaves = slow.into_iter().map(|member| Leaf {
             member,
             parent: carrier(member),
@@ -44,7 +44,7 @@ impl Leaves {
 
     /// As [`Plan::routes`], for any member of the ring.
     pub fn routes(&self, plan: &Plan, member: usize) -> Vec<Route> {
-        let hop = |member| Hop { member, bits: plan.bits };
+        let hop = |member| Hop { member, extra_bits: 0 };
         if let Some(leaf) = self.leaves.iter().find(|leaf| leaf.member == member) {
             let (parent, result_from) = (Some(hop(leaf.parent)), Some(leaf.result_from));
             return vec![Route { parent, result_from, ..Route::default() }; plan.chunk_count()];
@@ -52,8 +52,8 @@ impl Leaves {
         let mut routes = plan.routes(self.carriers.partition_point(|&other| other < member));
         for route in &mut routes {
             let hops = route.children.iter_mut().chain(&mut route.parent).map(|h| &mut h.member);
-            for place in hops.chain(&mut route.result_from).chain(&mut route.result_to) {
-                *place = self.carriers[*place];
+            for rank in hops.chain(&mut route.result_from).chain(&mut route.result_to) {
+                *rank = self.carriers[*rank];
             }
             for leaf in &self.leaves {
                 route.children.extend((leaf.parent == member).then(|| hop(leaf.member)));

@@ -28,10 +28,10 @@ use tree::{Group, Tree};
 /// One end of a message on its way to a chunk's owner.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Hop {
-    /// The member at the other end, by its place in the ring.
+    /// The member at the other end, by its rank.
     pub member: usize,
-    /// Bits a value in that message.
-    pub bits: u8,
+    /// How many more bits a value that message has than the result. The codec stops at 8 in all.
+    pub extra_bits: u8,
 }
 
 /// What one member does with one chunk.
@@ -52,7 +52,7 @@ pub struct Route {
 enum Path {
     /// From each part to the next, always in the same direction.
     Ring,
-    /// From each part to a neighbour, the shorter way round. Every hop rounds all that came before
+    /// From each part to a neighbour, the shorter way round. Every hop quantizes all that came before
     /// it, so two short chains make less noise than one long one, from the same bytes. They also
     /// take fewer hops.
     BothWays,
@@ -61,20 +61,20 @@ enum Path {
 }
 
 impl Path {
-    /// The seat that a sum goes to next, on its way to seat 0.
-    fn next(self, seat: usize, size: usize) -> usize {
+    /// The position that a sum goes to next, on its way to position 0.
+    fn next(self, position: usize, size: usize) -> usize {
         match self {
-            Self::BothWays if 2 * seat < size => seat - 1,
-            Self::BothWays | Self::Ring => (seat + 1) % size,
+            Self::BothWays if 2 * position < size => position - 1,
+            Self::BothWays | Self::Ring => (position + 1) % size,
             Self::Star => 0,
         }
     }
 
-    /// The seat that a result comes from, on its way from seat 0.
-    fn before(self, seat: usize, size: usize) -> usize {
+    /// The position that a result comes from, on its way from position 0.
+    fn before(self, position: usize, size: usize) -> usize {
         match self {
-            Self::Ring => seat - 1,
-            Self::BothWays | Self::Star => self.next(seat, size),
+            Self::Ring => position - 1,
+            Self::BothWays | Self::Star => self.next(position, size),
         }
     }
 }
@@ -95,7 +95,7 @@ pub struct Plan {
 impl Plan {
     /// Plans a step for one member per entry of `sites`, which is sorted by rack and machine.
     ///
-    /// `bits` is the width of the result, and `result_len` its bytes for a range of blocks.
+    /// `bits` is the least width in the result, and `result_len` its bytes for a range of blocks.
     ///
     /// # Panics
     /// If there are no members.
@@ -111,7 +111,8 @@ impl Plan {
         // A tiny step costs the latency of its hops, not the time of its bytes.
         let tiny = chunks::is_tiny(result_len(0..block_count));
         let schedule = match schedule {
-            Schedule::Auto if tiny => Schedule::Direct,
+            // A small ring's hops get no extra bits, so the fewest hops make the least error.
+            Schedule::Auto if tiny || sites.len() <= bits::SMALL_RING => Schedule::Direct,
             Schedule::Auto => Schedule::Nested,
             chosen => chosen,
         };
@@ -189,18 +190,20 @@ impl Plan {
         for (group, place) in self.tree.groups_above(member) {
             let size = group.parts.len();
             let picked = self.picks.pick(group, chunk);
-            // Seats count round the ring from the picked part, which has seat 0.
-            let seat = group.distance(picked, place);
-            let at = |seat: usize| self.representative(group.parts[(picked + seat) % size], chunk);
+            // Positions count round the ring from the picked part, which has position 0.
+            let position = group.distance(picked, place);
+            let at = |position: usize| {
+                self.representative(group.parts[(picked + position) % size], chunk)
+            };
 
-            let sinks = (1..size).rev().filter(|&sink| self.gather.before(sink, size) == seat);
-            let senders = (1..size).filter(|&sender| self.reduce.next(sender, size) == seat);
+            let sinks = (1..size).rev().filter(|&sink| self.gather.before(sink, size) == position);
+            let senders = (1..size).filter(|&sender| self.reduce.next(sender, size) == position);
             route.children.extend(senders.map(at));
-            route.result_to.splice(0..0, sinks.map(|seat| at(seat).member));
-            if seat != 0 {
-                let receiver = self.reduce.next(seat, size);
-                route.parent = Some(Hop { member: at(receiver).member, bits: at(seat).bits });
-                route.result_from = Some(at(self.gather.before(seat, size)).member);
+            route.result_to.splice(0..0, sinks.map(|position| at(position).member));
+            if position != 0 {
+                let receiver = self.reduce.next(position, size);
+                route.parent = Some(Hop { member: at(receiver).member, ..at(position) });
+                route.result_from = Some(at(self.gather.before(position, size)).member);
                 break;
             }
         }
@@ -214,6 +217,6 @@ impl Plan {
             one_in *= parts.len();
             node = parts[self.picks.pick(group, chunk)];
         }
-        Hop { member: node, bits: bits::hop_bits(self.bits, one_in, self.tree.member_count()) }
+        Hop { member: node, extra_bits: bits::extra_bits(one_in, self.tree.member_count()) }
     }
 }

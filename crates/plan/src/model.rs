@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use crate::{Plan, Route, Schedule};
+use crate::{Hop, Plan, Route, Schedule};
 
 const BLOCK_VALUES: usize = 256;
 const SCALE_BYTES: usize = 2;
@@ -93,13 +93,20 @@ impl Step {
         }
     }
 
+    /// Of a hop's message, or of the result.
+    fn width(&self, hop: Option<Hop>) -> u8 {
+        (self.bits + hop.map_or(0, |hop| hop.extra_bits)).min(self.bits.max(8))
+    }
+
     /// The sender, receiver and bytes of every message.
     fn messages(&self) -> Vec<(usize, usize, usize)> {
         let mut messages = Vec::new();
         for (from, routes) in self.routes.iter().enumerate() {
             for (chunk, route) in routes.iter().enumerate() {
                 let bytes = |bits| message_len(self.plan.blocks(chunk), bits) + FRAMING_BYTES;
-                messages.extend(route.parent.map(|hop| (from, hop.member, bytes(hop.bits))));
+                messages.extend(
+                    route.parent.map(|hop| (from, hop.member, bytes(self.width(Some(hop))))),
+                );
                 messages.extend(route.result_to.iter().map(|&to| (from, to, bytes(self.bits))));
             }
         }
@@ -122,7 +129,7 @@ impl Step {
         const LEAST_ERROR: [f64; 8] = [0.3634, 0.1188, 0.0374, 0.0115, 3.5e-3, 1e-3, 3e-4, 9e-5];
         let route = &self.routes[member][chunk];
         let sum: f64 = route.children.iter().map(|child| self.energy(child.member, chunk)).sum();
-        let bits = route.parent.map_or(self.bits, |hop| hop.bits);
+        let bits = self.width(route.parent);
         // Stretching that grid until it is unbiased adds the error on top of the signal.
         (1.0 + sum) / (1.0 - LEAST_ERROR.get(usize::from(bits) - 1).unwrap_or(&0.0))
     }

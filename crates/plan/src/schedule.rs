@@ -9,10 +9,11 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Schedule {
-    /// `Nested`, or `Direct` for a step so small that only the number of hops matters.
+    /// `Direct` for up to 16 members, or for a step so small that only its hops matter.
+    /// Otherwise `Nested`.
     #[default]
     Auto,
-    /// One ring of all members: the classic, which rounds a value once for each member.
+    /// One ring of all members: the classic, which quantizes a value once for each member.
     Flat,
     /// Rings of about 4 inside rings of about 4, with more bits where less data flows.
     Nested,

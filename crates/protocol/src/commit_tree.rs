@@ -6,6 +6,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
+use crate::outlier::Gradients;
 use crate::traffic::{Flow, Traffic};
 use crate::view::ResultDigest;
 
@@ -43,6 +44,7 @@ pub struct Summary {
     pub traffic: Traffic,
     /// How many members' own gradients held a NaN or an infinity.
     pub non_finite: usize,
+    pub gradients: Gradients,
 }
 
 impl Summary {
@@ -61,6 +63,7 @@ impl Summary {
             total_wait_s: self.total_wait_s + other.total_wait_s,
             traffic: self.traffic.add(other.traffic),
             non_finite: self.non_finite.saturating_add(other.non_finite),
+            gradients: self.gradients.add(other.gradients),
             ..last
         }
     }

@@ -48,12 +48,15 @@ pub struct Config(pub ringsum::Config);
 impl Config {
     #[new]
     fn new(
-        tensors: Vec<(String, Vec<usize>, bool)>,
+        tensors: Vec<(String, Vec<usize>, bool, Option<u8>)>,
         divisor: Option<usize>,
         settings: Settings,
         log: &Log,
     ) -> PyResult<Self> {
         let mut codec = ringsum_codec::Settings::new(settings.bits).map_err(invalid)?;
+        for bits in tensors.iter().filter_map(|tensor| tensor.3) {
+            ringsum_codec::Settings::check_bits(bits).map_err(invalid)?;
+        }
         for (key, value) in &settings.tuning {
             codec.tune(key, value).map_err(invalid)?;
         }
@@ -66,7 +69,7 @@ impl Config {
         Ok(Self(ringsum::Config {
             tensors: tensors
                 .into_iter()
-                .map(|(name, shape, exact)| TensorSpec { name, shape, exact })
+                .map(|(name, shape, exact, bits)| TensorSpec { name, shape, exact, bits })
                 .collect(),
             codec,
             divisor,

@@ -30,6 +30,8 @@ struct RawStep {
     measures: Py<PyArray1<f64>>,
     /// All members' error and residual energies, who was last to hand in, and by how many seconds.
     summary: Option<(f64, f64, usize, f32)>,
+    /// The member whose gradient was far out of line, and its norm over the others'.
+    outlier: Option<(usize, f64)>,
     /// A few tensors' numbers, with their relative error and residual.
     tensors: Vec<(usize, [f32; 2])>,
 }
@@ -320,9 +322,19 @@ impl Ring {
         let measures =
             measures.iter().flat_map(|m| [m.error_energy, m.residual_energy, m.sum_energy]);
         let measures = PyArray1::from_iter(py, measures).unbind();
+        let outlier = summary.and_then(|summary| summary.gradients.outlier());
         let summary = summary.map(|s| {
             (s.error_energy, s.residual_energy, s.last_in, s.longest_wait_s - s.shortest_wait_s)
         });
-        Ok(RawStep { number, members: tuple, skipped, attempts, measures, summary, tensors })
+        Ok(RawStep {
+            number,
+            members: tuple,
+            skipped,
+            attempts,
+            measures,
+            summary,
+            outlier,
+            tensors,
+        })
     }
 }

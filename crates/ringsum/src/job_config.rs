@@ -70,9 +70,10 @@ impl JobConfig {
             ("save_state", if self.shares_model { "given" } else { "not given" }.to_owned()),
             ("same_start", self.same_start.to_string()),
         ];
-        let tensors = self.tensors.iter().map(|TensorSpec { name, shape, exact }| {
+        let tensors = self.tensors.iter().map(|TensorSpec { name, shape, exact, bits }| {
             let exact = if *exact { ", exact" } else { "" };
-            (format!("the shape of tensor '{name}'"), format!("{shape:?}{exact}"))
+            let bits = bits.map_or(String::new(), |bits| format!(", {bits} bits"));
+            (format!("the shape of tensor '{name}'"), format!("{shape:?}{exact}{bits}"))
         });
         settings.into_iter().map(|(key, value)| (key.to_owned(), value)).chain(tensors).collect()
     }

@@ -4,7 +4,7 @@
 //! Yet every tensor in every vote would slow the commit. So a few tensors are counted each step.
 
 use ringsum_codec::Measure;
-use ringsum_protocol::Summary;
+use ringsum_protocol::{Gradients, Summary};
 
 pub struct Report {
     /// This worker's own part, by tensor. Only the sums are measured in a step that was replayed.
@@ -35,12 +35,13 @@ pub(crate) fn summarize(measures: &[Measure], step: u64) -> Summary {
     let mut summary = Summary {
         error_energy: measures.iter().map(|measure| measure.error_energy).sum(),
         residual_energy: measures.iter().map(|measure| measure.residual_energy).sum(),
+        gradients: Gradients::of_member(measures.iter().map(|m| m.gradient_energy).sum()),
         ..Summary::default()
     };
     for (tensor, slot) in
         in_turn(step, summary.tensors.len(), measures.len()).zip(&mut summary.tensors)
     {
-        let Measure { error_energy, residual_energy, sum_energy } = measures[tensor];
+        let Measure { error_energy, residual_energy, sum_energy, .. } = measures[tensor];
         // All members decode the same sums, so their ratios add up. Energies would overflow an f32.
         let relative = |energy| if energy == 0.0 { 0.0 } else { (energy / sum_energy) as f32 };
         *slot = [error_energy, residual_energy].map(relative);

@@ -49,7 +49,7 @@ def bench(
         Device,
         typer.Option(help="The model's, for `torch`. The simulated one copies 12 GB/s each way."),
     ] = BenchJob.device,
-    bits: Annotated[int, typer.Option(help="1, 2, 3, 4, 8, or 32 for none.")] = BenchJob.bits,
+    bits: Annotated[int, typer.Option(help="1 to 8, or 32 for none.")] = BenchJob.bits,
     schedule: Annotated[
         str, typer.Option(help="auto, flat, nested or direct.")
     ] = BenchJob.schedule,

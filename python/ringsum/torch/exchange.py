@@ -75,8 +75,14 @@ class Exchange:
         if unknown := exact - parameters.keys():
             raise Unsupported(f"exact names what is not a trained parameter: {sorted(unknown)}")
         exact = {*metadata, *(self._names[parameters[name]] for name in exact)}
+        widths = settings.get("tensor_bits") or {}
+        if unknown := widths.keys() - parameters.keys():
+            raise Unsupported(f"tensor_bits names what is not trained: {sorted(unknown)}")
+        widths = {self._names[parameters[name]]: bits for name, bits in widths.items()}
         self.ring = join(
-            self._shapes | metadata, **{**settings, "exact": exact}, divisor="(weight)"
+            self._shapes | metadata,
+            **{**settings, "exact": exact, "tensor_bits": widths},
+            divisor="(weight)",
         )
         self._outputs = self.ring.divert(self._shapes.keys())
 

@@ -2,7 +2,8 @@
 
 import math
 import os
-from collections.abc import Mapping
+import weakref
+from collections.abc import Mapping, Sequence
 from functools import cached_property
 from typing import Any
 
@@ -13,14 +14,16 @@ from torch._C._distributed_c10d import GradBucket
 from torch.amp.grad_scaler import GradScaler
 from torch.futures import Future
 from torch.nn.parallel import DistributedDataParallel
+from torch.optim import Optimizer
 
 from ringsum.step import Step
 from ringsum.torch.checkpoint import RingsumState
-from ringsum.torch.discovery import find_scaler
+from ringsum.torch.discovery import find_scaler, unwrap
 from ringsum.torch.exchange import Exchange
 from ringsum.torch.memory import allocate
 from ringsum.torch.overflows import note_overflow
 from ringsum.torch.support import Unsupported
+from ringsum.torch.widths import choose_widths, watch_optimizers
 
 
 class HookState:
@@ -28,12 +31,14 @@ class HookState:
 
     DDP cannot go on without a rank, so neither does this ring. `scaler`, `quorum_timeout` and the
     settings for `ringsum.join` are as for `DataParallel`, and so are the attributes.
+    Give `optimizer` if it is Muon or the like, whose matrices need more bits.
     """
 
     def __init__(
         self,
         model: DistributedDataParallel,
         *,
+        optimizer: Optimizer | Sequence[Optimizer] = (),
         scaler: GradScaler | None = None,
         quorum_timeout: float = 300.0,
         **settings: Any,
@@ -57,7 +62,13 @@ class HookState:
             for name, parameter in model.module.named_parameters()
             if parameter.requires_grad and name not in model.parameters_to_ignore
         }
+        optimizers = [*map(unwrap, optimizer if isinstance(optimizer, Sequence) else [optimizer])]
+        chosen = settings["tensor_bits"] = choose_widths(parameters, optimizers, settings)
         self._exchange = Exchange(model.module, parameters, {}, quorum_timeout, settings)
+        if not optimizers:
+            bits = self._exchange.ring.bits
+            widths = {parameter: chosen.get(name, bits) for name, parameter in parameters.items()}
+            weakref.finalize(self, watch_optimizers(widths, bits).remove)
         self._given_scaler = scaler
         self._loss_scale = 1.0
         self._results: dict[int, Tensor] = {}

@@ -28,6 +28,7 @@ from ringsum.torch.exchange import Exchange, Metadata, Outcome
 from ringsum.torch.overflows import note_overflow
 from ringsum.torch.replica import FINGERPRINT_BITS, Replica, Stateful
 from ringsum.torch.support import Unsupported, check_layers, check_optimizers, check_parameters
+from ringsum.torch.widths import choose_widths
 
 _NOT_SUMMED = "the last backward pass raised, and so was not summed"
 
@@ -47,7 +48,7 @@ class DataParallel(nn.Module):
         shared_buffers: Buffers that the forward pass changes, besides running statistics.
         check_replicas: Raise `Diverged` on a worker whose weights differ from the majority's.
         quorum_timeout: Seconds for which a step waits while too few workers are within reach.
-        settings: For `ringsum.join`. `exact` takes the names of parameters.
+        settings: For `ringsum.join`. Unless `bits` is given, Muon's matrices get 4 bits. `exact` takes the names of parameters.
 
     Attributes:
         module: The model that was wrapped.
@@ -109,6 +110,7 @@ class DataParallel(nn.Module):
             "(fingerprint)": FINGERPRINT_BITS,
         }
         settings |= {"save_state": self._replica.save, "load_state": self._load, "same_start": True}
+        settings["tensor_bits"] = choose_widths(parameters, optimizers, settings)
         self._exchange = Exchange(module, parameters, metadata, quorum_timeout, settings)
         self.ring = self._exchange.ring
         self._delivery = Delivery(self.ring, self._replica)

@@ -8,7 +8,7 @@ use crate::simulation::{Ring, Tree, awkward_tensors, tensor, tuned};
 
 #[test]
 fn a_nan_or_infinity_is_traced_to_its_tensor() {
-    for (bits, hop_bits) in [(2, 2), (2, 32), (32, 32)] {
+    for (bits, hop_bits) in [(2, 2), (2, 6), (32, 32)] {
         let mut ring = Ring::new(Tree::flat(2, hop_bits), awkward_tensors(), tuned(bits, &[]));
         for tensor in 0..awkward_tensors().len() {
             let Some(place) = ring.codec.layout().tensor_values(tensor).last() else { continue };
@@ -43,9 +43,9 @@ fn any_bytes_decode_and_leave_a_state_that_loads() {
     for bits in [1, 2, 3, 4, 8, 32] {
         let mut codec = Ring::new(Tree::flat(1, bits), awkward_tensors(), tuned(bits, &[])).codec;
         let blocks = 0..codec.layout().block_count();
-        let mut message = vec![0; codec.layout().message_len(blocks.clone(), bits)];
         let mut sums = vec![0.0; codec.layout().buffer_len()];
         for step in 0..500 {
+            let mut message = vec![0; codec.layout().result_len(blocks.clone())];
             random.fill_bytes(&mut message);
             codec.begin();
             codec.decode(step, blocks.clone(), &message, &mut sums);

@@ -5,7 +5,7 @@ use crate::simulation::{Ring, Tree, energy, tensor, tuned};
 const BLOCKS: usize = 64;
 const STEPS: usize = 150;
 
-/// How far the mean of many roundings of `block` lies from it, relative to its norm. Chance alone
+/// How far the mean of many quantizations of `block` lies from it, relative to its norm. Chance alone
 /// gives 0.004 at 2 bits and 0.008 at 1.
 fn bias(block: &[f32], bits: u8, tuning: &[(&str, &str)]) -> f64 {
     let settings = tuned(bits, &[tuning, &[("feedback", "0")]].concat());

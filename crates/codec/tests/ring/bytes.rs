@@ -1,6 +1,6 @@
 //! What tensors cost on the wire.
 
-use ringsum_codec::{Codec, TensorSpec};
+use ringsum_codec::{Codec, MOST_EXTRA_BITS, TensorSpec};
 
 use crate::simulation::{awkward_tensors, tensor, tuned};
 
@@ -10,15 +10,23 @@ fn short_tensors_and_tails_cost_few_bytes() {
         [(0, 0), (1, 4), (8, 32), (9, 18), (64, 18), (128, 34), (256, 66), (257, 70), (300, 84)]
     {
         let codec = Codec::new(vec![tensor(&[values])], tuned(2, &[]), 0);
-        assert_eq!(codec.layout().message_len(0..codec.layout().block_count(), 2), bytes);
+        assert_eq!(codec.layout().result_len(0..codec.layout().block_count()), bytes);
     }
+}
+
+#[test]
+fn a_tensor_travels_at_its_own_width_and_no_hop_carries_more_than_8_bits() {
+    let tensors = [None, Some(6), Some(32)].map(|bits| TensorSpec { bits, ..tensor(&[256]) });
+    let codec = Codec::new(tensors.into(), tuned(2, &[]), 0);
+    let lens = |extra_bits| [0, 1, 2].map(|t| codec.layout().partial_sum_len(t..t + 1, extra_bits));
+    assert_eq!([0, 1, 4].map(lens), [[66, 194, 1024], [98, 226, 1024], [194, 258, 1024]]);
 }
 
 #[test]
 fn a_tensor_above_4_gib_is_laid_out_whole() {
     let codec = Codec::new(vec![tensor(&[3, 1 << 31]), tensor(&[])], tuned(2, &[]), 0);
     let (layout, blocks) = (codec.layout(), 3 << 23);
-    assert_eq!(layout.message_len(0..blocks + 1, 2), blocks * 66 + 4);
+    assert_eq!(layout.result_len(0..blocks + 1), blocks * 66 + 4);
     assert_eq!(layout.tensor_values(1), 3 << 31..(3 << 31) + 1);
     assert_eq!(layout.tensors_in(blocks - 1..blocks + 1), 0..2);
 }
@@ -33,9 +41,10 @@ fn any_cut_divides_buffers_and_messages_in_two() {
             let middle = layout.values(cut..cut).start;
             assert_eq!(layout.values(0..cut), 0..middle);
             assert_eq!(layout.values(cut..end), middle..layout.buffer_len());
-            for bits in [1, 2, 3, 4, 5, 6, 7, 8, 32] {
-                let halves = layout.message_len(0..cut, bits) + layout.message_len(cut..end, bits);
-                assert_eq!(halves, layout.message_len(0..end, bits));
+            for bits in 0..=MOST_EXTRA_BITS {
+                let halves =
+                    layout.partial_sum_len(0..cut, bits) + layout.partial_sum_len(cut..end, bits);
+                assert_eq!(halves, layout.partial_sum_len(0..end, bits));
             }
         }
     }

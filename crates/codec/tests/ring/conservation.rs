@@ -20,8 +20,8 @@ fn assert_step_conserves(ring: &mut Ring, gradients: &[Vec<f32>]) {
 
 #[test]
 fn every_value_is_conserved_at_every_width() {
-    for bits in [1, 2, 3, 4, 8, 32] {
-        let every_hop_width = Tree::rings(&[(2, 1), (2, 5), (2, 32), (2, 7), (2, 6)]);
+    for bits in [1, 2, 3, 4, 5, 6, 7, 8, 32] {
+        let every_hop_width = Tree::rings(&[0, 3, 1, 4, 2].map(|extra| (2, bits + extra)));
         for tree in
             [Tree::flat(1, bits), Tree::flat(2, bits), Tree::flat(13, bits), every_hop_width]
         {

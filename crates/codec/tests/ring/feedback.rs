@@ -1,9 +1,9 @@
-//! Residuals stay bounded, drain, and get over a spike.
+//! Residuals stay bounded, and drain.
 
 use crate::simulation::{Ring, Tree, tensor, tuned};
 
 /// A ring in its steady state, and its usual error.
-fn settled(tree: Tree, bits: u8) -> (Ring, f64) {
+pub fn settled(tree: Tree, bits: u8) -> (Ring, f64) {
     let mut ring = Ring::new(tree, vec![tensor(&[8, 128])], tuned(bits, &[]));
     let errors: Vec<_> = (0..100).map(|_| ring.gaussian_step(1.0)).collect();
     (ring, errors[50..].iter().sum::<f64>() / 50.0)
@@ -47,20 +47,6 @@ fn idle_residuals_end_as_zeros_and_not_as_slow_subnormals() {
     let (mut ring, _) = settled(Tree::flat(4, 2), 2);
     (0..1500).for_each(|_| _ = ring.gaussian_step(0.0));
     assert_eq!(ring.residual_energy(), 0.0);
-}
-
-#[test]
-fn a_spike_is_over_in_8_steps_and_its_residual_gone_in_300() {
-    for tree in [Tree::flat(1, 2), Tree::flat(4, 2), Tree::nested(), Tree::direct()] {
-        let (mut ring, usual_error) = settled(tree, 2);
-        let usual_residual = ring.residual_energy();
-        ring.gaussian_step(300.0);
-        for step in 1..=300 {
-            let error = ring.gaussian_step(1.0) / usual_error;
-            assert!(step < 8 || error < 2.0, "{error} times the usual error, {step} steps later");
-        }
-        assert!(ring.residual_energy() < 1.3 * usual_residual);
-    }
 }
 
 #[test]

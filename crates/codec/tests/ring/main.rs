@@ -8,3 +8,4 @@ mod error;
 mod feedback;
 mod scales;
 mod simulation;
+mod spikes;

@@ -57,7 +57,7 @@ fn a_joiner_that_loads_the_state_decodes_and_learns_the_same() {
     // Whatever an aborted attempt decoded is forgotten.
     let layout = member.codec.layout().clone();
     let blocks = 0..layout.block_count();
-    let result = |byte| vec![byte; layout.message_len(blocks.clone(), 2)];
+    let result = |byte| vec![byte; layout.result_len(blocks.clone())];
     member.codec.decode(5, blocks.clone(), &result(0x41), &mut vec![0.0; layout.buffer_len()]);
 
     let [first, second] = [member.codec, joiner.codec].map(|mut codec| {

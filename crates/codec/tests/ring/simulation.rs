@@ -6,6 +6,7 @@ use rand_distr::StandardNormal;
 use ringsum_codec::{BadValue, Codec, Encode, Message, Settings, TensorSpec};
 
 /// For each worker but the last, which is the owner, a later worker and the width sent to it.
+/// That is at most four more than the job's.
 #[derive(Clone, Debug)]
 pub struct Tree(Vec<(usize, u8)>);
 
@@ -22,6 +23,12 @@ impl Tree {
     /// Levels in which all send to the last.
     pub fn stars(levels: &[(usize, u8)]) -> Self {
         Self::levels(levels, |_, size| size - 1)
+    }
+
+    /// Rings of 4 at these widths, in which sums take the shorter way, as `nested` sends them.
+    pub fn both_ways(widths: &[u8]) -> Self {
+        let levels = Vec::from_iter(widths.iter().map(|&bits| (4, bits)));
+        Self::levels(&levels, |place, _| if place == 0 { 1 } else { 3 })
     }
 
     pub fn nested() -> Self {
@@ -53,14 +60,19 @@ impl Tree {
 }
 
 pub fn tensor(shape: &[usize]) -> TensorSpec {
-    TensorSpec { name: format!("{shape:?}"), shape: shape.to_vec(), exact: false }
+    TensorSpec::new(format!("{shape:?}"), shape)
 }
 
 pub fn awkward_tensors() -> Vec<TensorSpec> {
     let shapes: [&[usize]; 10] =
         [&[], &[0], &[3], &[40], &[100], &[257], &[9, 31], &[8, 300], &[0, 4], &[12, 8, 8]];
     let exact = TensorSpec { exact: true, ..tensor(&[300]) };
-    shapes.into_iter().map(tensor).chain([exact]).collect()
+    let own_width = |bits| TensorSpec { bits: Some(bits), ..tensor(&[9, 40]) };
+    shapes
+        .into_iter()
+        .map(tensor)
+        .chain([exact, own_width(1), own_width(5), own_width(32)])
+        .collect()
 }
 
 pub fn tuned(bits: u8, tuning: &[(&str, &str)]) -> Settings {
@@ -102,6 +114,11 @@ impl Ring {
         gradients
     }
 
+    /// As after a view change: each residual is now that of another position in the tree.
+    pub fn change_roles(&mut self) {
+        self.residuals.reverse();
+    }
+
     /// Commits a step, and returns its sums.
     pub fn step(&mut self, gradients: &[Vec<f32>]) -> Result<Vec<f32>, BadValue> {
         self.codec.begin();
@@ -113,11 +130,12 @@ impl Ring {
         for worker in 0..=owner {
             let result = (owner + 1, self.codec.settings().bits);
             let (parent, bits) = self.tree.0.get(worker).copied().unwrap_or(result);
+            let extra_bits = bits - result.1;
             let tensors = layout.tensors_in(blocks.clone());
             let tensors = tensors.map(|t| Some(gradients[worker][layout.tensor_values(t)].into()));
             let children =
-                inboxes[worker].iter().map(|(bits, bytes)| Message { bits: *bits, bytes });
-            let mut message = vec![0xaa; layout.message_len(blocks.clone(), bits)];
+                inboxes[worker].iter().map(|(bits, bytes)| Message { extra_bits: *bits, bytes });
+            let mut message = vec![0xaa; layout.partial_sum_len(blocks.clone(), extra_bits)];
             self.codec.encode(Encode {
                 step: self.step,
                 blocks: blocks.clone(),
@@ -125,10 +143,10 @@ impl Ring {
                 children: &children.collect::<Vec<_>>(),
                 residual: &self.residuals[worker],
                 staged: &mut staged[worker],
-                bits,
+                extra_bits,
                 message: &mut message,
             })?;
-            inboxes[parent].push((bits, message));
+            inboxes[parent].push((extra_bits, message));
         }
         let mut sums = vec![f32::NAN; layout.buffer_len()];
         self.codec.decode(self.step, blocks, &inboxes[owner + 1][0].1, &mut sums);

@@ -85,6 +85,15 @@ fn error_is_small_at_256_members_and_grows_by_less_than_a_fifth_up_to_1000() {
 }
 
 #[test]
+fn a_small_ring_gets_the_schedule_with_the_least_error_for_the_same_bytes() {
+    for members in 2..=16 {
+        let [auto, nested] = [Auto, Nested].map(|schedule| cost(&[members], schedule, VALUES));
+        assert!(auto.error < 0.29 && auto.error <= nested.error + 1e-9, "{members}");
+        assert!(auto.compression > 0.999 * nested.compression && auto.imbalance < 1.01);
+    }
+}
+
+#[test]
 fn a_tiny_step_takes_one_hop_each_way_for_each_level() {
     assert_eq!(cost(&[16], Auto, 1024).depth, 2);
     assert_eq!(cost(&[16; 16], Auto, 1024).depth, 4);
@@ -98,7 +107,10 @@ fn eight_members_of_a_machine_load_its_link_little_more_than_one_would() {
     let plan = Plan::new(&sites, Auto, 2, 50_000, &|blocks| message_len(blocks, 2));
     let mut bits = 0;
     for route in (0..8).flat_map(|member| plan.routes(member)) {
-        bits += route.parent.filter(|hop| hop.member >= 8).map_or(0, |hop| hop.bits.into());
+        bits += route
+            .parent
+            .filter(|hop| hop.member >= 8)
+            .map_or(0, |hop| 2 + usize::from(hop.extra_bits));
         bits += 2 * route.result_to.iter().filter(|&&to| to >= 8).count();
     }
     let alone = 2.0 * 2.0 * 12.0 / 13.0;

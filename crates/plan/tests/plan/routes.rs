@@ -34,7 +34,7 @@ fn contributors(step: &Step, chunk: usize) -> Vec<usize> {
         let Some(&member) = found.get(next) else { break };
         for child in &step.routes[member][chunk].children {
             let sent = step.routes[child.member][chunk].parent;
-            assert_eq!(sent, Some(Hop { member, bits: child.bits }));
+            assert_eq!(sent, Some(Hop { member, ..*child }));
             found.push(child.member);
         }
     }
@@ -69,7 +69,7 @@ proptest! {
             prop_assert_eq!(&recipients(&step, chunk), &everyone);
         }
         let mut hops = step.routes.iter().flatten().filter_map(|route| route.parent);
-        prop_assert!(hops.all(|hop| (bits..=bits.max(8)).contains(&hop.bits)));
+        prop_assert!(hops.all(|hop| hop.extra_bits <= 4));
     }
 
     #[test]
@@ -89,7 +89,7 @@ proptest! {
         prop_assume!(slow.contains(&false));
         for route in everyone.iter().filter(|&&m| slow[m]).flat_map(|&m| &step.routes[m]) {
             prop_assert!(route.children.is_empty() && route.result_to.is_empty());
-            prop_assert_eq!(route.parent.map(|hop| hop.bits), Some(bits));
+            prop_assert_eq!(route.parent.map(|hop| hop.extra_bits), Some(0));
         }
     }
 

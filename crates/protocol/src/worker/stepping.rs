@@ -52,7 +52,8 @@ impl Worker {
             let norm = Norm::after(self.position.round, vote.summary.residual_energy.sqrt());
             self.norms.stage(self.me.incarnation, norm);
         }
-        let summary = Summary { last_in: self.rank, ..vote.summary };
+        let mut summary = Summary { last_in: self.rank, ..vote.summary };
+        summary.gradients.rank = self.rank;
         self.count(self.rank, Vote { summary, ..vote }, now);
     }
 

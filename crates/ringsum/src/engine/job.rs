@@ -96,14 +96,14 @@ impl Job {
         pool: &Arc<Pool>,
     ) -> Result<Made, Refusal> {
         let (codec, chunk) = (&workspace.codec, &self.routing.chunks[self.chunk]);
-        let bits = chunk.route.parent.map_or(codec.settings().bits, |parent| parent.bits);
+        let extra_bits = chunk.route.parent.map_or(0, |parent| parent.extra_bits);
         let values = codec.layout().values(chunk.blocks.clone());
-        let len = codec.layout().message_len(chunk.blocks.clone(), bits);
+        let len = codec.layout().partial_sum_len(chunk.blocks.clone(), extra_bits);
         let mut frame = pool.frame(self.label(false), len);
 
         let messages = chunk.route.children.iter().zip(children);
-        let messages =
-            messages.map(|(hop, child)| Message { bits: hop.bits, bytes: child.payload() });
+        let messages = messages
+            .map(|(hop, child)| Message { extra_bits: hop.extra_bits, bytes: child.payload() });
         let gradients = gradients.iter().map(|gradient| gradient.as_deref().map(Readable::source));
         let residual = workspace.residual.values().expect("a member's residual is settled");
         let encoded = codec.encode(Encode {
@@ -114,7 +114,7 @@ impl Job {
             residual: &residual[values.clone()],
             // SAFETY: chunks are disjoint, and this is the only job that encodes this one.
             staged: unsafe { workspace.residual.staged().slice_mut(values) },
-            bits,
+            extra_bits,
             message: frame.payload_mut(),
         });
         encoded.map(|checksum| Made::Message { frame, checksum }).map_err(

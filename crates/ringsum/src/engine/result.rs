@@ -64,10 +64,9 @@ pub(super) unsafe fn decode_all(
     codec.begin();
     outputs.begin();
     let (codec, result) = (&*codec, Concatenated::new(frames));
-    let (layout, bits) = (codec.layout(), codec.settings().bits);
+    let layout = codec.layout();
     let decode = |blocks: &Range<usize>| {
-        let bytes =
-            layout.message_len(0..blocks.start, bits)..layout.message_len(0..blocks.end, bits);
+        let bytes = layout.result_len(0..blocks.start)..layout.result_len(0..blocks.end);
         let room = outputs.reserve(layout.values(blocks.clone()).len());
         // SAFETY: the parts are disjoint, and the divisor's is done before any other begins.
         unsafe { outputs.decode(codec, step, blocks.clone(), &result.get(bytes), room) };

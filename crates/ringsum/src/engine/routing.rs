@@ -11,6 +11,7 @@ use ringsum_protocol::{Incarnation, View};
 
 use super::result::isolate;
 
+#[derive(Clone)]
 pub struct Chunk {
     pub route: Route,
     pub blocks: Range<usize>,
@@ -27,6 +28,17 @@ pub struct Chunk {
     pub priority: usize,
 }
 
+impl Chunk {
+    fn size(&mut self, layout: &Layout) {
+        let Range { start, end } = self.blocks;
+        self.result_bytes = layout.result_len(0..start)..layout.result_len(0..end);
+        let children = self.route.children.iter();
+        self.child_bytes =
+            children.map(|hop| layout.partial_sum_len(start..end, hop.extra_bits)).collect();
+    }
+}
+
+#[derive(Clone)]
 pub struct Routing {
     pub view: Arc<View>,
     pub rank: usize,
@@ -48,7 +60,6 @@ impl Routing {
         view: Arc<View>,
         rank: usize,
         schedule: Schedule,
-        bits: u8,
         layout: &Layout,
         divisor_block: Option<usize>,
     ) -> Self {
@@ -57,7 +68,8 @@ impl Routing {
             Vec::from_iter(workers.map(|w| Site { rack: &w.rack, machine: Some(w.address.ip()) }));
         let leaves = Leaves::new(&Vec::from_iter(view.members.iter().map(|member| member.slow)));
         let sites = leaves.of_carriers(&sites);
-        let result_len = |blocks| layout.message_len(blocks, bits);
+        let result_len = |blocks| layout.result_len(blocks);
+        let bits = layout.least_bits();
         let plan = Plan::new(&sites, schedule, bits, layout.block_count(), &result_len);
 
         let mut chunks: Vec<Chunk> = Vec::new();
@@ -73,9 +85,6 @@ impl Routing {
         for (index, (route, priority, blocks)) in parts.enumerate() {
             let tensors = layout.tensors_in(blocks.clone());
             chunks_of[tensors.clone()].iter_mut().for_each(|chunks| chunks.push(index));
-            let child_len = |bits| layout.message_len(blocks.clone(), bits);
-            let child_bytes = route.children.iter().map(|child| child_len(child.bits)).collect();
-            let result_bytes = result_len(0..blocks.start)..result_len(0..blocks.end);
             let first_child = chunks.last().map_or(0, |last| last.children.end);
             let children = first_child..first_child + route.children.len();
             chunks.push(Chunk {
@@ -83,9 +92,9 @@ impl Routing {
                 values: layout.values(blocks.clone()).len(),
                 blocks,
                 tensors,
-                result_bytes,
+                result_bytes: 0..0,
                 children,
-                child_bytes,
+                child_bytes: Vec::new(),
                 priority,
             });
         }
@@ -96,6 +105,7 @@ impl Routing {
         for (priority, chunk) in order.into_iter().enumerate() {
             chunks[chunk].priority = priority;
         }
+        chunks.iter_mut().for_each(|chunk| chunk.size(layout));
         let names =
             Arc::new(view.members.iter().map(|member| member.worker.name.clone()).collect());
         Self {
@@ -109,6 +119,15 @@ impl Routing {
             chunks_of,
             divisor,
         }
+    }
+
+    /// The same routes, with the longer messages of a step that flushes some tensors.
+    pub fn for_step(self: &Arc<Self>, layout: &Layout) -> Arc<Self> {
+        let mut routing = self.clone();
+        if layout.is_flush() {
+            Arc::make_mut(&mut routing).chunks.iter_mut().for_each(|chunk| chunk.size(layout));
+        }
+        routing
     }
 
     pub fn incarnation(&self, rank: usize) -> Incarnation {

@@ -27,7 +27,7 @@ fn first_view() -> View {
 fn member(view: &Arc<View>, rank: usize, dir: &std::path::Path) -> (Arc<Routing>, Workspace) {
     let never = Duration::MAX;
     let config = Config {
-        tensors: vec![TensorSpec { name: "weight".into(), shape: vec![VALUES], exact: false }],
+        tensors: vec![TensorSpec::new("weight", [VALUES])],
         codec: Settings::new(32).unwrap(),
         divisor: None,
         schedule: Schedule::Nested,
@@ -56,7 +56,7 @@ fn member(view: &Arc<View>, rank: usize, dir: &std::path::Path) -> (Arc<Routing>
     let mut workspace = Workspace::open(&config).unwrap();
     let Workspace { residual, codec, .. } = &mut workspace;
     residual.settle(residual.holdings().settle(view.run, Some(Default::default()), true), codec);
-    let routing = Routing::new(view.clone(), rank, config.schedule, 32, codec.layout(), None);
+    let routing = Routing::new(view.clone(), rank, config.schedule, codec.layout(), None);
     (Arc::new(routing), workspace)
 }
 

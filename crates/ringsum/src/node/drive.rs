@@ -136,14 +136,12 @@ impl Node {
         state.early.retain(|(_, frame)| frame.label.ring.number >= view.ring.number);
         state.early_bytes = state.early.iter().map(|(_, frame)| frame.footprint()).sum();
 
-        let (schedule, bits) = (self.config.schedule, self.config.codec.bits);
         let rank = view.rank_of(me.incarnation);
         state.routing = rank.map(|rank| {
             Arc::new(Routing::new(
                 view.clone(),
                 rank,
-                schedule,
-                bits,
+                self.config.schedule,
                 &self.layout,
                 self.outputs.divisor_block(),
             ))
@@ -183,10 +181,11 @@ impl Node {
         }
         workspace.codec.begin();
         workspace.residual.begin_staging();
+        let routing = routing.for_step(workspace.codec.layout());
         drop(workspace);
 
         submission.attempts += u32::from(outputs.is_some());
-        state.run = Some(Run::new(attempt, routing.clone(), submission, outputs));
+        state.run = Some(Run::new(attempt, routing, submission, outputs));
         state.early_bytes = 0;
         for (from, frame) in std::mem::take(&mut state.early) {
             self.take_chunk(state, from, frame, now);
@@ -207,9 +206,8 @@ impl Node {
                 true
             }
             _ => {
-                // Our children cannot be more than an attempt or two ahead, at four times the
-                // width.
-                let limit = 16 * state.catch_up.history.sharding().round_bytes() + (16 << 20);
+                // Our children cannot be more than an attempt or two ahead, even in a flush.
+                let limit = 4 * size_of::<f32>() * self.layout.buffer_len() + (16 << 20);
                 let fits = state.early_bytes < limit;
                 if fits {
                     state.early_bytes += frame.footprint();

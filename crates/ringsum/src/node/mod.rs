@@ -185,7 +185,7 @@ impl Node {
         if worker.rank().is_some() {
             worker.caught_up(view.start);
         }
-        let result_bytes = layout.message_len(0..layout.block_count(), config.codec.bits);
+        let result_bytes = layout.result_len(0..layout.block_count());
         let retention = Retention::new(size_of::<f32>() * layout.buffer_len(), config.history);
         let history = History::new(Sharding::new(result_bytes), retention);
         let mut catch_up = CatchUp::new(&worker, config.shares_model, history);

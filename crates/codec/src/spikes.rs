@@ -1,0 +1,169 @@
+//! Decides which tensors the next step flushes, from the results that all members have seen.
+//!
+//! A spike leaves residuals of its own size. At 2 bits a step can deliver only three quarters of
+//! their energy, so the error of one spike would swamp up to 20 steps. A *flush* is one step in
+//! which a tensor travels at 8 or 32 bits, and every member feeds back all of its residual.
+//!
+//! No member can see the others' residuals, but each step adds to them in proportion to its sum.
+//! So all members keep the same estimate of them, and flush when that is far above the gradient.
+
+use crate::feedback::Feedback;
+use crate::grid;
+use crate::header::Content;
+use crate::settings::{PLAIN_BITS, Settings};
+use crate::state::{StateError, take};
+
+/// The width of a flush, unless that would leave too much behind.
+const CHEAP_FLUSH_BITS: u8 = 8;
+/// What is left of an estimate's energy after a step with no input, which feeds all of it back.
+const LEFT_WHEN_IDLE: f64 = 0.25;
+/// How fast the usual energy may rise. Slowly, so that a spike of a few steps is not usual.
+const USUAL_RISE: f64 = 2.0;
+
+/// A sum of energies, good to one part in 256, that does not depend on the order of its terms.
+/// Each term goes to an integer total with those of like exponent.
+#[derive(Clone, Copy, Debug, Default)]
+struct EnergySum([u64; 32]);
+
+impl EnergySum {
+    const LEAST_EXPONENT: u64 = 1023 - 512;
+    const FRACTION_BITS: u64 = 8;
+
+    #[inline(always)]
+    fn add(&mut self, energy: f64) {
+        let leading = energy.to_bits() >> (52 - Self::FRACTION_BITS);
+        let Some(exponent) = (leading >> Self::FRACTION_BITS).checked_sub(Self::LEAST_EXPONENT)
+        else {
+            return;
+        };
+        let exponent = exponent.min(32 * 32 - 1);
+        let significand = leading % (1 << Self::FRACTION_BITS) + (1 << Self::FRACTION_BITS);
+        let total = &mut self.0[exponent as usize / 32];
+        *total = total.saturating_add(significand << (exponent % 32));
+    }
+
+    fn absorb(&mut self, other: &Self) {
+        for (total, other) in self.0.iter_mut().zip(other.0) {
+            *total = total.saturating_add(other);
+        }
+    }
+
+    fn total(&self) -> f64 {
+        let unit = |index: u64| {
+            f64::from_bits((Self::LEAST_EXPONENT + 32 * index - Self::FRACTION_BITS) << 52)
+        };
+        (0..).zip(self.0).map(|(index, total)| total as f64 * unit(index)).sum()
+    }
+}
+
+/// The energy of a tensor's sums in one step, by what the blocks held.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Energies {
+    fresh: EnergySum,
+    drowned: EnergySum,
+}
+
+impl Energies {
+    #[inline(always)]
+    pub fn add(&mut self, content: Content, energy: f64) {
+        match content {
+            Content::Fresh => self.fresh.add(energy),
+            Content::Drowned => self.drowned.add(energy),
+            Content::Idle => {}
+        }
+    }
+
+    pub fn absorb(&mut self, other: &Self) {
+        self.fresh.absorb(&other.fresh);
+        self.drowned.absorb(&other.drowned);
+    }
+}
+
+/// What all members know of one tensor's residuals.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct SpikeWatch {
+    /// The energy of all residuals, as that of the sum whose quantization error would equal it.
+    residual: f64,
+    /// The energy of the latest sum that was not a flush. Zero until there is one.
+    latest: f64,
+    /// Follows `latest` down at once, and up slowly.
+    usual: f64,
+    /// Set if the next step is a flush.
+    flush_bits: Option<u8>,
+}
+
+impl SpikeWatch {
+    pub fn flush_bits(&self) -> Option<u8> {
+        self.flush_bits
+    }
+
+    /// Takes in a committed step of a tensor whose usual width is `bits`.
+    pub fn follow(&mut self, energies: &Energies, bits: u8, settings: &Settings) {
+        if bits == PLAIN_BITS || settings.feedback_is_fixed() {
+            return;
+        }
+        let (fresh, drowned) = (energies.fresh.total(), energies.drowned.total());
+        let cheap_share = grid::noise(CHEAP_FLUSH_BITS) / grid::noise(bits);
+        // The gradient's energy. A rise is measured from before it, and a fall from after it.
+        let mut gradient = self.latest;
+        match self.flush_bits.take() {
+            Some(PLAIN_BITS) => return self.residual = 0.0,
+            Some(_) => self.residual = cheap_share * (fresh + drowned),
+            None if fresh + drowned == 0.0 => return self.residual *= LEFT_WHEN_IDLE,
+            None => {
+                let fed = Feedback::new(settings, 1.0).fraction(fresh, self.residual);
+                let kept = 1.0 - f64::from(fed);
+                self.residual = kept * kept * self.residual + fresh + drowned;
+                gradient = least_known(self.latest, fresh);
+                (self.latest, self.usual) = (fresh, least_known(USUAL_RISE * self.usual, fresh));
+            }
+        }
+
+        // With few bits, what is fed back makes up much of a sum, and so hides much of a fall.
+        let above = f64::from(settings.flush_above);
+        let limit = above * above * (1.0 - grid::noise(bits));
+        // A residual that came by handoff, or with a returning worker, is not in the estimate.
+        let is_drowned = drowned > fresh && limit.is_finite();
+        if is_drowned || self.residual > limit * gradient {
+            let is_cheap = !is_drowned && cheap_share * self.residual < limit / 2.0 * self.usual;
+            self.flush_bits = Some(if is_cheap { CHEAP_FLUSH_BITS } else { PLAIN_BITS });
+        }
+    }
+
+    pub fn write(&self, write: &mut impl FnMut(&[u8])) {
+        write(bytemuck::bytes_of(&[self.residual, self.latest, self.usual]));
+        write(&[self.flush_bits.unwrap_or(0)]);
+    }
+
+    /// `bytes` must be long enough.
+    pub fn read(bytes: &mut &[u8]) -> Result<Self, StateError> {
+        let energies @ [residual, latest, usual]: [f64; 3] = take(bytes);
+        let flush_bits = Some(take::<u8>(bytes)).filter(|&bits| bits != 0);
+        let is_possible = energies.iter().all(|energy| (0.0..f64::INFINITY).contains(energy))
+            && matches!(flush_bits, None | Some(CHEAP_FLUSH_BITS | PLAIN_BITS));
+        let watch = Self { residual, latest, usual, flush_bits };
+        is_possible.then_some(watch).ok_or(StateError::Damaged)
+    }
+}
+
+/// The lesser, unless `earlier` is zero, which stands for unknown.
+fn least_known(earlier: f64, now: f64) -> f64 {
+    if earlier == 0.0 { now } else { earlier.min(now) }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn energies_of_any_size_add_up_alike_in_any_order() {
+        for size in [1e-100, 1.0, 1e80] {
+            let terms = Vec::from_iter((1..2000).map(|i| size * f64::from(i).powi(4)));
+            let (mut forwards, mut backwards) = (EnergySum::default(), EnergySum::default());
+            terms.iter().for_each(|&term| forwards.add(term));
+            terms.iter().rev().for_each(|&term| backwards.add(term));
+            assert_eq!(forwards.total(), backwards.total());
+            assert!((forwards.total() / terms.iter().sum::<f64>() - 1.0).abs() < 1.0 / 256.0);
+        }
+    }
+}

@@ -1,0 +1,112 @@
+//! All that members learn from past sums, and must share to decode the next one alike.
+
+use xxhash_rust::xxh3::Xxh3Default;
+
+use crate::layout::Layout;
+use crate::matrix::Dimensions;
+use crate::measure::Measures;
+use crate::scales::Matrix;
+use crate::settings::Settings;
+use crate::spikes::SpikeWatch;
+use crate::tally::Tallies;
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum StateError {
+    #[error(
+        "the codec's saved state has {found} bytes, not {expected}: \
+         it comes from a job with other tensors or settings"
+    )]
+    Length { found: usize, expected: usize },
+    #[error("the codec's saved state is damaged: it holds an impossible scale or energy")]
+    Damaged,
+}
+
+/// Both lists are by tensor.
+#[derive(Clone, Debug)]
+pub struct SharedState {
+    matrices: Vec<Option<Matrix>>,
+    watches: Vec<SpikeWatch>,
+    pub digest: u64,
+}
+
+impl SharedState {
+    pub fn new(dimensions: &[Option<Dimensions>], floor: f32) -> Self {
+        let matrices = dimensions
+            .iter()
+            .map(|dimensions| dimensions.map(|dimensions| Matrix::new(dimensions, floor)));
+        let watches = vec![SpikeWatch::default(); dimensions.len()];
+        let mut state = Self { matrices: matrices.collect(), watches, digest: 0 };
+        state.update_digest();
+        state
+    }
+
+    /// A tensor's row and column scales, if it has any.
+    pub fn matrix(&self, tensor: usize) -> Option<&Matrix> {
+        self.matrices[tensor].as_ref()
+    }
+
+    /// For each tensor, the width at which the next step flushes it, if it does.
+    pub fn flushes(&self) -> impl Iterator<Item = Option<u8>> + Clone {
+        self.watches.iter().map(SpikeWatch::flush_bits)
+    }
+
+    /// Takes in what was seen while a committed step was decoded.
+    pub fn follow(
+        &mut self,
+        tallies: &mut Tallies,
+        measures: &Measures,
+        layout: &Layout,
+        settings: &Settings,
+    ) {
+        for (tensor, (matrix, watch)) in self.matrices.iter_mut().zip(&mut self.watches).enumerate()
+        {
+            if let (Some(matrix), Some(tally)) = (matrix, tallies.merged(tensor)) {
+                matrix.follow(tally, settings.scales_rate);
+            }
+            watch.follow(&measures.energies(tensor), layout.usual_bits(tensor), settings);
+        }
+        self.update_digest();
+    }
+
+    pub fn save(&self) -> Vec<u8> {
+        let mut bytes = Vec::new();
+        self.write(|piece| bytes.extend_from_slice(piece));
+        bytes
+    }
+
+    pub fn loaded(&self, mut bytes: &[u8]) -> Result<Self, StateError> {
+        let mut expected = 0;
+        self.write(|piece| expected += piece.len());
+        if bytes.len() != expected {
+            return Err(StateError::Length { found: bytes.len(), expected });
+        }
+
+        let mut loaded = self.clone();
+        for matrix in loaded.matrices.iter_mut().flatten() {
+            matrix.read(&mut bytes)?;
+        }
+        for watch in &mut loaded.watches {
+            *watch = SpikeWatch::read(&mut bytes)?;
+        }
+        loaded.update_digest();
+        Ok(loaded)
+    }
+
+    fn write(&self, mut write: impl FnMut(&[u8])) {
+        self.matrices.iter().flatten().for_each(|matrix| matrix.write(&mut write));
+        self.watches.iter().for_each(|watch| watch.write(&mut write));
+    }
+
+    fn update_digest(&mut self) {
+        let mut hasher = Xxh3Default::new();
+        self.write(|piece| hasher.update(piece));
+        self.digest = hasher.digest();
+    }
+}
+
+/// Reads a value off the front of a saved state.
+pub fn take<T: bytemuck::Pod>(bytes: &mut &[u8]) -> T {
+    let (taken, rest) = bytes.split_at(size_of::<T>());
+    *bytes = rest;
+    bytemuck::pod_read_unaligned(taken)
+}

@@ -1,0 +1,11 @@
+"""The widths that optimizers need, as the accuracy gate found them. See docs/accuracy.md."""
+
+WIDTHS = (1, 2, 3, 4, 5, 6, 7, 8, 32)
+"""Bits a value. 32 means no compression."""
+
+DEFAULT_BITS = 2
+"""Passes with AdamW, and with SGD with momentum."""
+
+MUON_BITS = 4
+"""For the matrices that Muon updates. It raises a matrix's weak directions to full strength, and at
+2 bits those hold more quantization error than gradient."""

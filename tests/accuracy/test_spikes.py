@@ -1,0 +1,103 @@
+"""A spike's error ends with the spike, on real rings and through faults, and its cause is named."""
+
+import numpy as np
+import pytest
+from threaded_job import bits_of, crash, total
+
+SHAPES = {"weight": (96, 256), "tail": (3, 100), "bias": (5,)}
+WORKERS = 8
+
+
+class Training:
+    """Every step is checked for agreement and conservation."""
+
+    def __init__(self, job, **settings):
+        self.job, self.rng = job, np.random.default_rng(0)
+        self.rings = job.found(WORKERS, SHAPES, **settings)
+        self.usual_error = np.mean([self.step() for _ in range(20)][10:])
+
+    def step(self, size=1.0, only=None):
+        """Returns the squared error, relative to the energy of an ordinary sum."""
+        gradients = [
+            {
+                name: self.rng.standard_normal(shape, "f4") * (size if only in (None, ring) else 1)
+                for name, shape in SHAPES.items()
+            }
+            for ring in self.rings
+        ]
+        self.sums = self.job.step(self.rings, gradients)
+        return np.mean((total([self.sums]) - total(gradients)) ** 2) / len(self.rings)
+
+    def assert_recovers(self, steps_taken=0):
+        errors = [self.step() / self.usual_error for _ in range(12)]
+        assert max(errors[max(0, 2 - steps_taken) :]) < 2, errors
+
+
+@pytest.mark.parametrize("schedule", ["nested", "direct"])
+def test_the_error_is_usual_in_the_third_step_after_a_sudden_or_decaying_spike(job, schedule):
+    training = Training(job, schedule=schedule)
+    for size in (7, 300, 1e6):
+        training.step(size, only=training.rings[3])
+        training.assert_recovers()
+        for step in range(6):
+            training.step(size ** (1 - step / 6))
+        training.assert_recovers()
+
+
+@pytest.mark.parametrize("size", [7, 300, 1e6])
+@pytest.mark.parametrize("steps_between", [0, 4])
+def test_a_view_change_after_a_spike_causes_no_second_burst(job, size, steps_between):
+    training = Training(job)
+    training.step(size)
+    for _ in range(steps_between):
+        training.step()
+    crash(training.rings.pop(2))
+    training.assert_recovers(steps_between)
+
+
+@pytest.mark.parametrize("size", [10, 1e4])
+def test_a_worker_with_large_gradients_leaves_no_lasting_error(job, size):
+    training = Training(job)
+    for _ in range(10):
+        training.step(size, only=training.rings[5])
+    training.rings.pop(5).leave()
+    training.assert_recovers()
+
+
+@pytest.mark.parametrize("size", [30, 1e6])
+def test_an_evicted_worker_replays_a_flush_to_the_same_bits(job, size):
+    training = Training(job, step_timeout=1)
+    late, missed = training.rings.pop(), []
+    for each in (1, size, 1, 1):
+        training.step(each)
+        missed.append(bits_of(training.sums))
+    assert [bits_of(step.sums) for step in late.catch_up()] == missed
+
+
+def test_only_the_step_after_a_spike_carries_more_bytes(job):
+    training = Training(job)
+    sent = []
+    for size in (1, 1e6, 1, 1, 1):
+        before = sum(ring.bytes_sent for ring in training.rings)
+        training.step(size)
+        sent.append(sum(ring.bytes_sent for ring in training.rings) - before)
+    assert [each > 3 * sent[0] for each in sent] == [False, False, True, False, False]
+
+
+@pytest.mark.parametrize("bits", [2, 32])
+def test_every_member_names_a_worker_whose_gradient_is_far_out_of_line(job, caplog, bits):
+    rings = job.found(20, SHAPES, bits=bits)
+
+    def outliers(size):
+        def allreduce(ring):
+            values = np.full(SHAPES["weight"], size if ring.name == "w17" else 1, np.float32)
+            others = {name: np.zeros(shape, np.float32) for name, shape in SHAPES.items()}
+            return ring.allreduce(others | {"weight": values}).report.outlier
+
+        return set(job.each(rings, allreduce))
+
+    assert outliers(3) == {None}
+    assert "the gradient of" not in caplog.text
+    [(name, ratio)] = outliers(1e6)
+    assert (name, ratio) == ("w17", pytest.approx(1e6, rel=1e-3))
+    assert "w0: in step 1 the gradient of w17 was 1e+06 times" in caplog.text

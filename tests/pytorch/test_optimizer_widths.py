@@ -1,0 +1,80 @@
+"""The wrapper gives each parameter the bits that its optimizer needs, and says so."""
+
+import pytest
+import torch
+from ringsum.torch import DataParallel
+from ringsum.torch.widths import watch_optimizers
+from torch import nn
+
+
+def muon_and_adamw(module):
+    others = [p for p in module.parameters() if p is not module[0].weight]
+    return [torch.optim.Muon([module[0].weight]), torch.optim.AdamW(others)]
+
+
+@pytest.fixture
+def errors(job):
+    """Wraps two layers on one worker, and gives the relative error of each weight's gradient."""
+
+    def errors(make_optimizers, **settings):
+        torch.manual_seed(0)
+        module, x = nn.Sequential(nn.Linear(64, 64), nn.Linear(64, 64)), torch.randn(64, 64)
+        weights = [layer.weight for layer in module]
+        truth = torch.autograd.grad(module(x).square().sum(), weights)
+        place = {"coordinator": job.coordinator.url, "state_dir": job.state_dir}
+        model = DataParallel(
+            module, make_optimizers(module), name="w0", workers=1, **place, **settings
+        )
+        model(x).square().sum().backward()
+        pairs = zip(weights, truth, strict=True)
+        found = [float((w.grad - t).square().sum() / t.square().sum()) for w, t in pairs]
+        model.close()
+        return found
+
+    return errors
+
+
+def test_muons_matrices_get_4_bits_and_the_rest_2(errors, caplog):
+    muon, adamw = errors(muon_and_adamw)
+    assert muon < 0.02 and adamw > 0.1
+    assert "the 1 matrices that Muon updates will travel at 4 bits" in caplog.text
+    assert "ringsum compare" not in caplog.text
+
+
+def test_one_optimizer_may_keep_some_groups_from_muon(errors):
+    class MuonWithAuxAdam(torch.optim.SGD):
+        pass
+
+    def make(module):
+        groups = [{"params": module[i].parameters(), "use_muon": i == 1} for i in range(2)]
+        return MuonWithAuxAdam(groups)
+
+    adam, muon = errors(make)
+    assert muon < 0.02 and adam > 0.1
+
+
+@pytest.mark.parametrize("settings", [{"bits": 2}, {"tensor_bits": {"0.weight": 2}}])
+def test_the_callers_widths_are_kept_with_a_warning_if_muon_will_suffer(errors, caplog, settings):
+    assert min(errors(muon_and_adamw, **settings)) > 0.1
+    assert "Muon updates matrices that travel at 2 bits" in caplog.text
+
+
+@pytest.mark.parametrize(
+    ("kind", "bits", "warnings"),
+    [(torch.optim.RMSprop, None, 1), (torch.optim.RMSprop, 32, 0), (torch.optim.AdamW, None, 0)],
+)
+def test_an_optimizer_that_the_gate_has_not_seen_gives_one_warning(
+    errors, caplog, kind, bits, warnings
+):
+    errors(lambda module: kind(module.parameters()), bits=bits)
+    assert caplog.text.count("ringsum compare") == warnings
+
+
+def test_a_ring_that_was_not_told_of_muon_warns_when_it_first_steps(caplog):
+    weight = nn.Parameter(torch.ones(8, 8))
+    weight.grad = torch.ones(8, 8)
+    optimizer = torch.optim.Muon([weight])
+    with watch_optimizers({weight: 2}, 2):
+        optimizer.step()
+        optimizer.step()
+    assert caplog.text.count("Muon updates matrices that travel at 2 bits") == 1

@@ -1,5 +1,6 @@
 """One training run: its description, how to carry it out, and the file that keeps results."""
 
+import fnmatch
 import json
 import time
 from concurrent.futures import Executor, ThreadPoolExecutor
@@ -36,7 +37,8 @@ class Run:
     workers: int = 256
     method: str = "ringsum"
     settings: dict[str, Any] = field(default_factory=dict)
-    """For `ringsum.join`, or for `Diloco`. `matrix_bits` is for each of the hidden matrices."""
+    """For `ringsum.join`, or for `Diloco`. `matrix_bits` is for each of the hidden matrices, and
+    `tensor_bits` takes patterns, such as `*.bias`."""
     late: dict[str, Any] = field(default_factory=dict)
     """For `LateWorkers`, if any are."""
 
@@ -100,9 +102,12 @@ def _trainer(
 
 def _settings(run: Run, shapes: model.Shapes) -> dict[str, Any]:
     settings = dict(run.settings)
+    widths = {}
     if bits := settings.pop("matrix_bits", None):
-        settings["tensor_bits"] = dict.fromkeys(model.hidden_matrices(shapes), bits)
-    return settings
+        widths = dict.fromkeys(model.hidden_matrices(shapes), bits)
+    for pattern, bits in settings.get("tensor_bits", {}).items():
+        widths |= dict.fromkeys(fnmatch.filter(shapes, pattern), bits)
+    return settings | {"tensor_bits": widths}
 
 
 def load(path: Path) -> list[Result]:

@@ -9,7 +9,7 @@ from collections.abc import Callable, Iterable, Mapping, Sequence
 from ringsum import _core
 from ringsum.ring import Ring
 from ringsum.settings import SettingError, resolve
-from ringsum.widths import WIDTHS
+from ringsum.widths import WIDTHS, is_compression_off
 
 logger = logging.getLogger("ringsum")
 
@@ -90,6 +90,9 @@ def join(
     """
     if (save_state is None) != (load_state is None):
         raise SettingError("give both save_state and load_state, or neither")
+    if is_compression_off():
+        logger.warning("RINGSUM_UNCOMPRESSED is set, so every tensor travels as float32")
+        bits, tensor_bits = 32, None
     settings = resolve(
         coordinator=coordinator,
         job=job,

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use crate::layout::{BLOCK_LEN, Form, Layout, Run};
+use crate::layout::{BLOCK_LEN, Layout, Run};
 use crate::settings::Settings;
 
 /// Shorter rows or columns say too little about their own size.
@@ -15,13 +15,14 @@ pub struct Dimensions {
 }
 
 impl Dimensions {
-    /// Of each tensor that has row and column scales.
+    /// Of each tensor that has row and column scales. Its width plays no part, so that a saved
+    /// state loads into a job with other widths.
     pub fn of_tensors(layout: &Layout, settings: &Settings) -> Vec<Option<Self>> {
         let dimensions = |tensor: usize| {
             let (&rows, rest) = layout.tensors()[tensor].shape.split_first()?;
             let columns = rest.iter().product();
-            let compressed = layout.runs(layout.tensor_blocks(tensor)).next()?.form != Form::Plain;
-            (settings.row_column_scales && compressed && rows.min(columns) >= LEAST_SIDE)
+            let is_gradient = !layout.tensors()[tensor].exact;
+            (settings.row_column_scales && is_gradient && rows.min(columns) >= LEAST_SIDE)
                 .then_some(Self { rows, columns })
         };
         (0..layout.tensors().len()).map(dimensions).collect()

@@ -116,7 +116,7 @@ fn every_build_gives_the_same_bits() {
         (3, 0xfbda_d0c2_1aca_9bf3),
         (4, 0x9220_0451_d04b_fa26),
         (8, 0xd516_f80c_6386_7c77),
-        (32, 0x10cc_da96_84d3_7372),
+        (32, 0x52bb_7479_8a69_fbbf),
     ];
     for (bits, digest) in expected {
         assert_eq!(xxh3_64(&transcript(Level::chosen(), bits, WHOLE)), digest, "at {bits} bits");

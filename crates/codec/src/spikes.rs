@@ -100,7 +100,7 @@ impl SpikeWatch {
     /// Takes in a committed step of a tensor whose usual width is `bits`.
     pub fn follow(&mut self, energies: &Energies, bits: u8, settings: &Settings) {
         if bits == PLAIN_BITS || settings.feedback_is_fixed() {
-            return;
+            return *self = Self::default();
         }
         let (fresh, drowned) = (energies.fresh.total(), energies.drowned.total());
         let cheap_share = grid::noise(CHEAP_FLUSH_BITS) / grid::noise(bits);

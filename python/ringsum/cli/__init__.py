@@ -8,7 +8,7 @@ from typing import Annotated
 import typer
 
 from ringsum import _core
-from ringsum.cli import bench, check, coordinator, doctor, lab, plan, run, status
+from ringsum.cli import bench, check, compare, coordinator, doctor, lab, plan, run, status
 from ringsum.errors import Error
 
 # Options after the first word of a worker's command belong to that command.
@@ -22,6 +22,7 @@ app = typer.Typer(
 )
 app.command(context_settings=_TAKES_A_COMMAND)(run.run)
 app.command(context_settings=_TAKES_A_COMMAND)(lab.lab)
+app.command(context_settings=_TAKES_A_COMMAND)(compare.compare)
 app.command()(coordinator.coordinator)
 app.command()(status.status)
 app.command()(doctor.doctor)

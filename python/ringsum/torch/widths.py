@@ -11,7 +11,7 @@ from torch.optim import Optimizer
 from torch.optim.optimizer import register_optimizer_step_pre_hook
 from torch.utils.hooks import RemovableHandle
 
-from ringsum.widths import DEFAULT_BITS, MUON_BITS
+from ringsum.widths import DEFAULT_BITS, MUON_BITS, is_compression_off
 
 logger = logging.getLogger("ringsum")
 
@@ -33,6 +33,8 @@ def choose_widths(
     parameters: Mapping[str, Tensor], optimizers: Iterable[Optimizer], settings: Mapping[str, Any]
 ) -> dict[str, int]:
     """`tensor_bits` by parameter name. The caller's own `bits` and `tensor_bits` come first."""
+    if is_compression_off():
+        return {}
     given = dict(settings.get("tensor_bits") or {})
     job_bits = _number(settings.get("bits") or os.environ.get("RINGSUM_BITS"))
     chosen: dict[str, int] = {}

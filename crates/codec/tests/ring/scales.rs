@@ -71,6 +71,18 @@ fn a_joiner_that_loads_the_state_decodes_and_learns_the_same() {
 }
 
 #[test]
+fn a_state_loads_into_a_job_with_other_widths() {
+    let mut saved = ring(64, "on");
+    relative_error_after(&mut saved, 64, &[1.0, 1.0, 1e3]);
+    for bits in [1, 32] {
+        let mut other = Ring::new(Tree::flat(1, bits), vec![tensor(&[512, 64])], tuned(bits, &[]));
+        other.codec.load_state(&saved.codec.save_state()).unwrap();
+        other.gaussian_step(1.0);
+        assert!(!other.codec.layout().is_flush());
+    }
+}
+
+#[test]
 fn a_foreign_or_damaged_state_is_refused_and_changes_nothing() {
     let mut codec = ring(64, "on").codec;
     let state = codec.save_state();

@@ -16,7 +16,7 @@ from ringsum.errors import Error
 
 _LOSS = r"(?i)loss[\"']?\s*[=:]?\s*([-+]?(?:\d*\.?\d+(?:e[-+]?\d+)?|nan|inf))"
 _GATE_PERCENT = 0.4
-# Student's t for 95%, with 1, 2, 3... degrees of freedom. Beyond these it is near enough to the last.
+# Student's t for 95%, with 1, 2, 3... degrees of freedom. The last serves for any more.
 _STUDENT = (12.71, 4.30, 3.18, 2.78, 2.57, 2.45, 2.36, 2.31, 2.26, 2.23, 2.20, 2.18, 2.16, 2.14)
 
 

@@ -48,7 +48,8 @@ class DataParallel(nn.Module):
         shared_buffers: Buffers that the forward pass changes, besides running statistics.
         check_replicas: Raise `Diverged` on a worker whose weights differ from the majority's.
         quorum_timeout: Seconds for which a step waits while too few workers are within reach.
-        settings: For `ringsum.join`. Unless `bits` is given, Muon's matrices get 4 bits. `exact` takes the names of parameters.
+        settings: For `ringsum.join`. `exact` takes the names of parameters.
+            Unless `bits` is given, Muon's matrices get 4 bits.
 
     Attributes:
         module: The model that was wrapped.

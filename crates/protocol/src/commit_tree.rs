@@ -76,6 +76,7 @@ pub struct Vote {
     pub summary: Summary,
 }
 
+#[expect(clippy::large_enum_variant, reason = "it is returned, and never stored")]
 pub enum Count {
     Waiting,
     Unanimous(Vote),

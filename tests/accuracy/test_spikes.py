@@ -2,7 +2,7 @@
 
 import numpy as np
 import pytest
-from threaded_job import bits_of, crash, total
+from threaded_job import bits_of, crash, gradient, total
 
 SHAPES = {"weight": (96, 256), "tail": (3, 100), "bias": (5,)}
 WORKERS = 8
@@ -101,3 +101,21 @@ def test_every_member_names_a_worker_whose_gradient_is_far_out_of_line(job, capl
     [(name, ratio)] = outliers(1e6)
     assert (name, ratio) == ("w17", pytest.approx(1e6, rel=1e-3))
     assert "w0: in step 1 the gradient of w17 was 1e+06 times" in caplog.text
+
+
+def test_a_skipped_worker_relays_a_flush_and_does_not_shift_the_blame(job):
+    rings = job.found(WORKERS, SHAPES, straggler_wait=0.2)
+    job.step(rings)
+    late, missed = rings.pop(1), []
+    for size in (1, 1e6, 1, 1):
+
+        def allreduce(ring, size=size):
+            factor = size if ring.name == "w5" else 1
+            values = gradient(SHAPES, ring.next_step, rings.index(ring))
+            return ring.allreduce({name: factor * each for name, each in values.items()})
+
+        step = job.each(rings, allreduce)[0]
+        assert step.skipped == ("w1",)
+        assert size == 1 or step.report.outlier[0] == "w5"
+        missed.append(bits_of(step.sums))
+    assert [bits_of(step.sums) for step in late.catch_up()] == missed

@@ -324,8 +324,10 @@ impl Node {
         let mut outcome = Outcome { round, measures, summary, result };
         state.recent_steps.note(attempt.step, &outcome, &finished.routing.names, self.now());
         // The caller knows only those that counted.
-        if let Some(Summary { last_in, .. }) = &mut outcome.summary {
-            *last_in -= skipped.partition_point(|&rank| rank < *last_in);
+        if let Some(Summary { last_in, gradients, .. }) = &mut outcome.summary {
+            for named in [last_in, &mut gradients.rank] {
+                *named -= skipped.partition_point(|rank| rank < named);
+            }
         }
         if abstained {
             state.backlog.push(outcome);

@@ -13,6 +13,7 @@ use crate::tokens::Shard;
 
 const MOST_PENDING: usize = 1 << 20;
 
+#[expect(clippy::large_enum_variant, reason = "most events are of the large kind")]
 pub enum Event {
     Process(Incarnation, Input),
     Store(Incarnation, Call),

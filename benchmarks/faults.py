@@ -23,7 +23,7 @@ SIZES = [
 # The labs share one machine.
 ALLOWANCE_S = 2.0
 JOBS = [
-    RecordedJob(store=store, schedule=schedule, bad_input=0.05, **size)
+    RecordedJob(store=store, schedule=schedule, bad_input=0.05, signals=2, forks=0.2, **size)
     for size, schedule, store in itertools.product(SIZES, ["flat", "nested", "direct"], StoreKind)
 ]
 

@@ -21,7 +21,7 @@ from ringsum.lab.faults.scene import RecordedJob
 def true_record(tmp_path_factory: pytest.TempPathFactory) -> Path:
     folder = tmp_path_factory.mktemp("record")
     job = RecordedJob(workers=3, topology=None, values=4000, bad_input=0.3)
-    nemesis.run(job, ["intruder", "leave", "kill", "lost-state"], folder)
+    nemesis.run(job, ["intruder", "leave", "kill", "lost-state", "resume"], folder)
     return folder
 
 
@@ -111,6 +111,18 @@ def a_residual_appears_though_nobody_left(forgery: Forgery) -> None:
     forgery.remove(forgery.all("leaving") + forgery.all("left"))
 
 
+def a_resumed_worker_takes_anothers_share(forgery: Forgery) -> None:
+    first, last = sorted(forgery.all("restored"), key=lambda entry: entry["time"])[:2]
+    first["values"] = last["values"]
+
+
+def a_new_launch_keeps_the_last_ones_residual(forgery: Forgery) -> None:
+    step = max(entry["step"] for entry in forgery.all("restored"))
+    run, _ = forgery.find(forgery.all("restored", "w1", step=step)[0])
+    earlier = forgery.all("residual", "w1")[5]
+    next(entry for entry in run if entry["kind"] == "residual").update(earlier)
+
+
 def a_harmless_fault_removes_a_worker(forgery: Forgery) -> None:
     forgery.all("begin", fault="kill")[0]["promise"] = "removes nobody"
 
@@ -142,6 +154,8 @@ def the_job_never_recovers(forgery: Forgery) -> None:
         (a_refusal_changes_a_residual, "conservation"),
         (a_residual_is_lost_in_silence, "conservation"),
         (a_residual_appears_though_nobody_left, "conservation"),
+        (a_new_launch_keeps_the_last_ones_residual, "conservation"),
+        (a_resumed_worker_takes_anothers_share, "checkpoints conserve"),
         (one_member_is_not_told_of_a_write_off, "write-offs are told to all"),
         (a_harmless_fault_removes_a_worker, "recovery"),
         (the_job_never_recovers, "recovery"),

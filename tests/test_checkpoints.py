@@ -59,6 +59,23 @@ def test_a_loaded_residual_that_is_lost_before_the_first_step_is_written_off(
     assert norm_of(job.join("w2", workers=3)) == 0
 
 
+def test_a_first_worker_that_restarts_before_it_has_loaded_still_takes_its_share(job: Job) -> None:
+    states = saved_by(job, 5)
+    *others, victim = job.found(3, **CALLBACKS)
+    crash(victim)
+    for path in job.state_dir.glob("*.w2.*"):
+        path.unlink()
+    until(lambda: len(others[0].members) == 2)
+    joining = job.start(job.join, "w2", workers=3, **CALLBACKS)
+    until(lambda: [*others[0].catch_up()] or joining.done())
+    rings = [*others, joining.result()]
+    job.each(rings, lambda ring: ring.load_state_dict(states))
+    saved = total(state["residuals"] for state in states)
+    np.testing.assert_allclose(total(r.residuals() for r in rings), saved, rtol=1e-5, atol=1e-4)
+    assert list(rings[2].catch_up()) == []
+    job.step(rings)
+
+
 def test_a_restarted_worker_keeps_its_residual_over_the_checkpoint_that_its_script_loads(
     job: Job,
 ) -> None:

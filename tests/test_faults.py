@@ -52,6 +52,19 @@ def test_a_kill_during_a_hand_over_neither_loses_nor_doubles_the_residual(tmp_pa
     assert survive(LOOPBACK, ["kill-in-handoff"] * 6, tmp_path).history.write_offs == {}
 
 
+def test_signals_and_forks_at_any_moment_break_no_promise(tmp_path: Path) -> None:
+    job = replace(LOOPBACK, signals=10, forks=1)
+    history = survive(job, ["kill", "leave", "pause", "slow-compute", "resume"], tmp_path).history
+    assert len(history.entries("interrupted")) > 50 and history.entries("forked")
+
+
+def test_a_job_that_is_run_again_or_resumed_on_other_workers_breaks_no_promise(
+    tmp_path: Path,
+) -> None:
+    history = survive(LOOPBACK, ["rerun", "resume", "kill", "rerun"], tmp_path).history
+    assert len({entry["workers"] for _, entry in history.entries("restored")}) == 2
+
+
 def test_a_brief_pause_or_slow_compute_removes_nobody(tmp_path: Path) -> None:
     survive(LOOPBACK, ["brief-pause", "slow-compute"], tmp_path)
 

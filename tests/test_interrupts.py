@@ -115,6 +115,18 @@ def test_an_exception_at_any_point_of_catching_up_loses_no_step(job: Job) -> Non
     assert replayed == [(number, [[2 * number] * 4] * 2) for number in range(100)]
 
 
+def test_leaving_can_be_tried_again_after_an_exception(job: Job) -> None:
+    (stayer,) = job.found(1, SHAPES)
+    for point in itertools.count():
+        leaver = job.join("w1", SHAPES, workers=1)
+        with (interruption := Interruption(point)):
+            leaver.leave()
+        leaver.leave()
+        if not interruption.has_struck:
+            break
+    assert point > 3 and stayer.write_offs == []
+
+
 def test_a_signal_just_before_the_commit_loses_no_step(job: Job, alarm: list[bool]) -> None:
     ring, peer = job.found(2, SHAPES, bits=32)
 

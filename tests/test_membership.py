@@ -108,6 +108,18 @@ def test_a_job_that_is_run_again_starts_afresh_and_writes_off_the_last_runs_resi
     job.step(rings)
 
 
+def test_a_run_that_is_abandoned_before_its_first_step_leaves_the_write_offs_to_the_next(
+    job: Job,
+) -> None:
+    rings = job.found(2, min_workers=2)
+    job.step(rings)
+    for _ in range(2):
+        job.each(rings, crash)
+        rings = job.found(2, min_workers=2)
+        assert [lost.worker for lost in rings[0].write_offs] == ["w0", "w1"]
+    job.step(rings)
+
+
 def test_a_worker_that_brings_an_earlier_runs_residual_to_a_running_job_writes_it_off(
     job: Job,
 ) -> None:

@@ -36,7 +36,7 @@ pub enum Settlement {
     Use(usize),
     /// Write this slot plus the handoff to the other slot, which then counts.
     AddHandoff(usize, Stamp),
-    /// Nothing here counts. Erase both slots, and write zeros to one.
+    /// Nothing here counts. Write zeros, which then count.
     StartFromZero(Stamp),
     /// Nothing here counts, but erase nothing: an outsider's view may be out of date, and zeros
     /// under the right stamp would save a lost residual from being written off.

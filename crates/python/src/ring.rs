@@ -1,6 +1,6 @@
 //! One worker, with tensors known by number and passed as NumPy arrays, read in place.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use numpy::ndarray::ArrayView1;
 use numpy::{PyArray1, PyReadonlyArrayDyn, PyUntypedArray};
@@ -56,6 +56,8 @@ pub struct Ring {
     /// The last outcome, until Python has handed it to the caller: a [`RawStep`], or a [`RawError`].
     /// A signal handler may raise as soon as a call returns, and its result is then lost.
     unclaimed: Mutex<Option<Py<PyAny>>>,
+    /// For the same reason, `leave` may be called again after it has succeeded.
+    has_left: OnceLock<()>,
 }
 
 #[pymethods]
@@ -68,6 +70,7 @@ impl Ring {
             callbacks,
             names: Mutex::new(None),
             unclaimed: Mutex::new(None),
+            has_left: OnceLock::new(),
         })
     }
 
@@ -249,7 +252,11 @@ impl Ring {
     }
 
     fn leave(&self, py: Python<'_>) -> PyResult<()> {
-        self.callbacks.block(py, |caller| self.ring.leave(caller))
+        if self.has_left.get().is_none() {
+            self.callbacks.block(py, |caller| self.ring.leave(caller))?;
+            _ = self.has_left.set(());
+        }
+        Ok(())
     }
 
     fn close(&self, py: Python<'_>) {

@@ -1,5 +1,6 @@
 """`ringsum lab`: a whole job on a shaped network of namespaces, with faults if asked."""
 
+from dataclasses import replace
 from pathlib import Path
 from typing import Annotated
 
@@ -46,6 +47,12 @@ def lab(
     compute: Annotated[
         float, typer.Option(min=0, help="Mean seconds between steps.", rich_help_panel=_FAULTS)
     ] = 0.02,
+    signals: Annotated[
+        float, typer.Option(min=0, help="A second, that interrupt calls.", rich_help_panel=_FAULTS)
+    ] = 0.0,
+    forks: Annotated[
+        float, typer.Option(min=0, help="A second, by each worker.", rich_help_panel=_FAULTS)
+    ] = 0.0,
     allowance: options.Allowance = 0.0,
 ) -> None:
     """Like `run`, with each worker on a host of its own, in racks, on shaped links. Needs root."""
@@ -55,6 +62,7 @@ def lab(
         from ringsum.lab.faults.scene import RecordedJob
 
         job = RecordedJob(workers, store, topology, schedule, int(values), compute)
+        job = replace(job, signals=signals, forks=forks)
         kinds = [*filter(None, faults.split(",")), *nemesis.draw(job, random_faults, seed)]
         nemesis.run(job, kinds, record, seed, lambda line: typer.echo(line, err=True))
         return check(record, allowance)

@@ -81,11 +81,15 @@ impl Residual {
     /// The norm of the last residual known to have counted, among those that an earlier life left
     /// here and whose stamp `matches`. Zero if there is none.
     pub fn leftover(&mut self, matches: impl Fn(Stamp) -> bool) -> f64 {
-        let counted = self.slots.iter_mut().filter_map(|slot| {
+        self.latest(matches).map_or(0.0, |slot| self.slots[slot].norm().unwrap_or(f64::NAN))
+    }
+
+    fn latest(&mut self, matches: impl Fn(Stamp) -> bool) -> Option<usize> {
+        let counted = self.slots.iter_mut().enumerate().filter_map(|(index, slot)| {
             let stamp = slot.stamp().filter(|&stamp| matches(stamp) && slot.is_committed())?;
-            Some((stamp.version.counted, slot.norm().unwrap_or(f64::NAN)))
+            Some((stamp.version.counted, index))
         });
-        counted.max_by_key(|&(sum, _)| sum).map_or(0.0, |(_, norm)| norm)
+        counted.max().map(|(_, index)| index)
     }
 
     /// Takes the files' names over, if an earlier life still held them when we started.
@@ -110,8 +114,13 @@ impl Residual {
                 handoff.remove();
             }
             Settlement::StartFromZero(stamp) => {
-                self.slots.iter_mut().for_each(Slot::unseal);
-                self.current = None;
+                // Another run's residual stays until its slot is needed. If this run is abandoned
+                // before its first step, the next one can then announce the loss.
+                let kept = self.latest(|old| old.run != stamp.run);
+                if kept.is_none() {
+                    self.slots.iter_mut().for_each(Slot::unseal);
+                }
+                self.current = kept;
                 self.rewrite(stamp, codec, |new, _| new.fill(0.0));
             }
             Settlement::Wait => self.current = None,
@@ -130,10 +139,17 @@ impl Residual {
         }
     }
 
-    /// Replaces the values, and keeps the version. The job has loaded `checkpoint`.
-    pub fn replace(&mut self, checkpoint: u64, codec: &Codec, fill: impl FnOnce(&mut [f32])) {
+    /// Replaces the values with those of a checkpoint. Without a `stamp`, the job lists no residual
+    /// of ours, and only the `checkpoint` is noted.
+    pub fn replace(
+        &mut self,
+        stamp: Option<Stamp>,
+        checkpoint: u64,
+        codec: &Codec,
+        fill: impl FnOnce(&mut [f32]),
+    ) {
         self.checkpoint = checkpoint;
-        let Some(stamp) = self.stamp() else { return };
+        let Some(stamp) = stamp else { return };
         self.rewrite(Stamp { checkpoint, ..stamp }, codec, |new, _| fill(new));
         let replaced = self.spare();
         self.slots[replaced].unseal();

@@ -83,26 +83,31 @@ impl Ring {
                 return Some(Err(error));
             }
             let (fill, position) = (fill.take_if(|_| state.is_settled())?, state.seen);
+            // An absent worker may have lost its files, which matters little if it is to load.
+            let view = state.worker.view();
+            let listed = view.find(&self.node.config.name);
+            let listed = listed.map(|(_, version)| Stamp { run: view.run, checkpoint: 0, version });
             let restored = self.node.rewrite_residual(state, |workspace| {
-                if fill.is_some() && workspace.residual.stamp().is_none() {
-                    let why = "this worker is not a member, so it can hold no residual; call \
-                               catch_up() first";
-                    return Err(Error::StepAborted(why.to_owned()));
-                }
+                let stamp = workspace.residual.stamp().or(listed);
+                let is_lost = fill.is_some() && stamp.is_none();
                 let mut checkpoint = workspace.residual.checkpoint();
                 if let Some(codec) = codec {
                     workspace.load_codec(position.step, codec).map_err(Error::Failed)?;
                     checkpoint = position.round + 1;
                 }
                 let Workspace { residual, codec, .. } = workspace;
-                residual.replace(checkpoint, codec, |values| match fill {
+                residual.replace(stamp, checkpoint, codec, |values| match fill {
                     Some(fill) => fill(values),
                     None => values.fill(0.0),
                 });
-                Ok(())
+                Ok(is_lost)
             });
+            if let Ok(true) = restored {
+                let why = "a checkpoint was loaded while this worker was out of the job";
+                self.node.write_off(state, self.node.config.name.clone(), f64::NAN, why);
+            }
             self.node.follow_up(state);
-            Some(restored)
+            Some(restored.map(drop))
         })
     }
 

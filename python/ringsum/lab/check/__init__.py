@@ -6,7 +6,7 @@ It knows only what callers submitted and got back, and nothing of how ringsum wo
 from dataclasses import dataclass
 from pathlib import Path
 
-from ringsum.lab.check import conservation, recovery, steps
+from ringsum.lab.check import checkpoints, conservation, recovery, steps
 from ringsum.lab.check.history import History
 
 
@@ -34,6 +34,7 @@ def check(folder: Path, allowance_s: float = recovery.BUSY_MACHINE_ALLOWANCE_S) 
         "nothing stale or refused counts": steps.only_sound_gradients(history),
         "at most one side commits": steps.quorum(history),
         "conservation": ledger.violations,
+        "checkpoints conserve": checkpoints.violations(history),
         "write-offs are told to all": conservation.write_offs_are_told(history),
         "recovery": recovery.violations(history, allowance_s),
     }

@@ -1,8 +1,9 @@
 """Follows every residual through the record, and balances the books of every step.
 
 A worker's residual has one *version* from each step that counts it to the next. Within a version it
-may change in three ways only: it is written off aloud, its owner leaves, or it takes in that of a
-worker that left. The last may show at any time, even in the first sight of a version.
+may change in four ways only: a checkpoint replaces it, it is written off aloud, its owner leaves,
+or it takes in that of a worker that left. The last may show at any time, even in the first sight of
+a version.
 """
 
 import itertools
@@ -79,7 +80,7 @@ class Ledger:
                 if step and step.counted.get(worker) is entry:
                     version = entry["step"]
                     self._counted_in[worker].append(version)
-            elif entry["kind"] == "residual":
+            elif entry["kind"] in ("residual", "restored"):
                 self._sights[worker, version].append(entry)
 
     def _next_count(self, worker: str, version: int) -> float:
@@ -138,6 +139,8 @@ class Ledger:
         for sight in sights:
             if sight["kind"] == "left":
                 last = None
+            elif sight["kind"] == "restored":
+                last, may_vanish = sight, self._history.lost_its_share(worker, sight["step"])
             elif sight["norm"] == 0 and (may_vanish or last is None):
                 last, may_vanish = None, False
             elif last is None or sight["digest"] != last["digest"]:

@@ -18,6 +18,7 @@ def summary(verdict: Verdict) -> Iterator[str]:
         f"{len(history.all_runs())} runs, {len(verdict.recoveries)} faults, "
         f"{len(history.entries('aborted'))} calls aborted, "
         f"{len(history.entries('unknown'))} unknown, "
+        f"{len(history.entries('interrupted'))} interrupted, "
         f"{ledger.hand_overs} handoffs, {len(history.write_offs)} write-offs"
     )
     yield (

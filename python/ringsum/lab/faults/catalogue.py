@@ -1,13 +1,13 @@
 """Every fault that the lab can inject. None mends what it broke: the nemesis does that."""
 
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from enum import Enum
 from functools import partial
 from pathlib import Path
 
-from ringsum.lab.faults import bounds
+from ringsum.lab.faults import bounds, launch
 from ringsum.lab.faults.intruder import pester
 from ringsum.lab.faults.scene import RecordedJob, Scene
 from ringsum.lab.faults.workload import Order
@@ -281,6 +281,42 @@ def kill_with_leader(scene: Scene) -> None:
     kill(scene)
 
 
+def _relaunch(scene: Scene, names: Sequence[str], checkpoint: str | None = None) -> None:
+    """Every worker is killed, and these are started under the same job name."""
+    kill_together(list(scene.fleet.workers.values()))
+    scene.step = launch.Launch.announce_next(scene.folder, checkpoint).first_step
+    for name in names:
+        scene.fleet.workers[name].start({"RINGSUM_WORKERS": str(len(names))})
+    scene.until_steps()
+
+
+def rerun(scene: Scene) -> None:
+    """From a new model, over the files that the last launch left."""
+    _relaunch(scene, list(scene.fleet.workers))
+
+
+def resume(scene: Scene) -> None:
+    """From a checkpoint some steps old, on fewer workers. Then from theirs, on all."""
+    everyone = list(scene.fleet.workers)
+    fewest = scene.job.min_workers or len(everyone) // 2 + 1
+    count = scene.random.randint(fewest, max(fewest, len(everyone) - 1))
+    some = scene.random.sample(everyone, count)
+    for saving, resuming in [(everyone, some), (some, everyone)]:
+        checkpoint = _take_checkpoint(scene, saving)
+        scene.until_steps()
+        _relaunch(scene, resuming, checkpoint)
+
+
+def _take_checkpoint(scene: Scene, names: Sequence[str]) -> str:
+    old = {path.name for path in launch.checkpoints(scene.folder)}
+    for name in names:
+        scene.order(Order.SAVE, name)
+    scene.until(lambda: launch.saved_by_all(scene.folder, len(names)) - old, "a checkpoint")
+    for name in names:
+        Order.SAVE.path(scene.folder, name).unlink()
+    return min(launch.saved_by_all(scene.folder, len(names)) - old)
+
+
 def intrude(scene: Scene) -> None:
     with pester(scene.pick_worker(), scene.random):
         scene.until_steps(10)
@@ -335,6 +371,8 @@ FAULTS = {
     "kill-with-leader": Fault(kill_with_leader, bound=bounds.death_and_election, needs_etcd=True),
     "old-store": Fault(restore_old_store, bound=bounds.death_and_election, needs_etcd=True),
     "misled-minority": Fault(mislead_minority, Promise.MAY_STALL, needs_lab=True, needs_etcd=True),
+    "rerun": Fault(rerun, Promise.MAY_STALL),
+    "resume": Fault(resume, Promise.MAY_STALL),
     "intruder": Fault(intrude, Promise.REMOVES_NOBODY),
     "storm": Fault(storm, bound=bounds.in_turn(bounds.hung_trainer, bounds.silence), lasts=True),
 }

@@ -10,7 +10,12 @@ Every line has a `kind` and a `time`. A worker writes, in the order that they ha
     loaded    step, model                               load_state
     residual  digest, norm, values                      whenever the outcome of every call is known
     told      write_offs                                those that are new
+    saved     model, values                             state_dict
+    restored  step, model, workers, digest, norm, values    load_state_dict
+    interrupted, forked                                 a call is made again; a child is forked
     leaving, left, done, failed
+
+Steps are numbered apart for each launch of the job: see `launch`.
 
 Gradients, sums and residuals appear as a digest and a few sampled values, so that a step costs each
 worker about 700 bytes however large the job is. The lab adds `FAULTS`, and the workers' `LOG`.

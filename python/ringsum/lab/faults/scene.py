@@ -42,6 +42,10 @@ class RecordedJob:
     """Spends next to no time on the record, which then cannot show conservation."""
     loaders: int = 0
     """Children that each worker forks once it has joined, as a data loader does."""
+    signals: float = 0.0
+    """A second, for each worker. Those that come during a call raise from it."""
+    forks: float = 0.0
+    """A second, for each worker, of children that soon exit."""
     min_workers: int | None = None
     heartbeat_timeout: float = 3.0
     step_timeout: float = 10.0
@@ -69,6 +73,7 @@ class Scene:
         command += [f"--values={job.values}", f"--compute={job.compute}"]
         command += [f"--backward={job.backward}", f"--loaders={job.loaders}"]
         command += [f"--bad-input={job.bad_input}", *(["--light"] if job.light else [])]
+        command += [f"--signals={job.signals}", f"--forks={job.forks}"]
         env = {
             "RINGSUM_SCHEDULE": job.schedule,
             "RINGSUM_MIN_WORKERS": str(job.min_workers or job.workers // 2 + 1),

@@ -15,6 +15,7 @@ import sys
 import time
 from collections.abc import Mapping
 from enum import Enum
+from functools import partial
 from pathlib import Path
 
 import numpy as np
@@ -22,7 +23,8 @@ import numpy as np
 import ringsum
 from ringsum.lab.bench.gradients import Gradients
 from ringsum.lab.bench.mixes import SPARSE_TENSOR, Shapes
-from ringsum.lab.faults import record
+from ringsum.lab.faults import launch, record
+from ringsum.lab.faults.abuse import Abuse
 from ringsum.lab.faults.loader import fork_loaders
 from ringsum.step import Array
 
@@ -41,6 +43,7 @@ class Order(str, Enum):
 
     HANG = "hang"
     LEAVE = "leave"
+    SAVE = "save"
     STOP = "stop"
 
     def path(self, folder: Path, worker: str) -> Path:
@@ -71,27 +74,35 @@ class Trainer:
         }
         self.shapes = {**shapes, "tickets": (_TICKETS,), "stop": ()}
         self.members: tuple[str, ...] = ()
-        self.told: set[tuple[str, int]] = set()
+        self.told = 0
         self.done = False
         self.began = time.monotonic()
         self.note = record.Writer(record.run_path(options.record, name)).write
+        self.abuse = Abuse(options.signals, options.forks, self.note)
+        self.launch = launch.Launch.read(options.record)
 
     def run(self) -> None:
         majority = int(os.environ["RINGSUM_WORKERS"]) // 2 + 1
         min_workers = int(os.environ.get("RINGSUM_MIN_WORKERS", majority))
         self.note("start", worker=self.name, min_workers=min_workers)
         try:
-            self.ring = ringsum.join(
-                self.shapes, exact=["tickets", "stop"], save_state=self.save, load_state=self.load
-            )
+            if self.launch.first_step:
+                self.load(f"{self.launch.first_step} {self.launch.checkpoint or 'anew'}".encode())
+            join = partial(ringsum.join, self.shapes, exact=["tickets", "stop"])
+            join = partial(join, save_state=self.save, load_state=self.load)
+            self.ring = self.abuse.ring = self.abuse.call(join)
             fork_loaders(self.options.loaders)
             self.observe()
+            if self.launch.checkpoint:
+                self.resume(self.launch.checkpoint)
             self.catch_up()
             while not self.done:
                 self.turn()
         except Exception as error:
             self.note("failed", error=repr(error))
             raise
+        finally:
+            self.abuse.end()
         self.note("done")
 
     def turn(self) -> None:
@@ -99,6 +110,8 @@ class Trainer:
             _tell_lab(Order.HANG.value)
         while self.is_ordered(Order.HANG):
             time.sleep(0.02)
+        if self.is_ordered(Order.SAVE):
+            self.take_checkpoint()
         if self.is_ordered(Order.LEAVE):
             self.leave()
         elif self.options.backward:
@@ -151,24 +164,24 @@ class Trainer:
         if self.options.backward:
             return self.backward_pass(tensors)
         if self.random.random() < 0.5:
-            return self.ring.allreduce(tensors)
-        pending = self.ring.begin()
+            return self.abuse.call(self.ring.allreduce, tensors)
+        pending = self.abuse.call(self.ring.begin)
         for key in self.random.permutation(list(tensors)).tolist():
-            pending.add(key, tensors[key])
-        return pending.finish()
+            self.abuse.call(pending.add, key, tensors[key])
+        return self.abuse.call(pending.finish)
 
     def backward_pass(self, tensors: Mapping[str, Array]) -> ringsum.Step:
-        pending = self.ring.begin()
+        pending = self.abuse.call(self.ring.begin)
         seconds_a_value = self.options.backward / sum(t.size for t in tensors.values())
         for key, tensor in reversed(list(tensors.items())):
             time.sleep(seconds_a_value * tensor.size)
-            pending.add(key, tensor)
-        return pending.finish()
+            self.abuse.call(pending.add, key, tensor)
+        return self.abuse.call(pending.finish)
 
     def catch_up(self) -> None:
         while not self.done:
             try:
-                for outcome in self.ring.catch_up(refusals=True):
+                while outcome := self.abuse.call(self.next_missed):
                     self.apply(outcome)
                     if self.done:
                         break
@@ -176,11 +189,28 @@ class Trainer:
             except (ringsum.StepAborted, ringsum.OutcomeUnknown) as error:
                 logging.warning("%s: still catching up: %s", self.name, error)
 
+    def next_missed(self) -> ringsum.Step | ringsum.BadInput | None:
+        return next(self.ring.catch_up(refusals=True), None)
+
+    def take_checkpoint(self) -> None:
+        state = self.abuse.call(self.ring.state_dict)
+        if not state["lost"]:
+            self.note("saved", model=self.model.digest, values=self.sample(state["residuals"]))
+            launch.save(self.options.record, self.model.digest, self.name, state)
+
+    def resume(self, model: str) -> None:
+        """As scripts do, even when they are restarted long after."""
+        self.abuse.call(self.ring.load_state_dict, launch.load(self.options.record, model))
+        if not self.ring.joined_late:
+            workers = int(os.environ["RINGSUM_WORKERS"])
+            self.note("restored", step=self.model.step, model=model, workers=workers, **self.look())
+        self.observe()
+
     def leave(self) -> None:
         self.note("leaving")
         _tell_lab(Order.LEAVE.value)
         try:
-            self.ring.leave()
+            self.abuse.call(self.ring.leave)
         except (ringsum.StepAborted, ringsum.OutcomeUnknown) as error:
             logging.warning("%s: still leaving: %s", self.name, error)
         else:
@@ -195,9 +225,10 @@ class Trainer:
         digest = _digest(outcome.sums, " ".join(outcome.members), stride)
         self.model.step += 1
         self.model.apply(digest)
+        number = self.launch.first_step + outcome.number
         self.note(
             "step",
-            number=outcome.number,
+            number=number,
             digest=digest,
             model=self.model.digest,
             tickets=outcome.sums["tickets"].tolist(),
@@ -207,17 +238,21 @@ class Trainer:
         self.members = outcome.members
         self.done = bool(outcome.sums["stop"])
         if self.options.progress and self.name in outcome.members:
-            _tell_lab(f"{outcome.number} {len(outcome.members)}")
+            _tell_lab(f"{number} {len(outcome.members)}")
 
     def observe(self) -> None:
         if self.options.light:
             return
-        residuals = self.ring.residuals()
+        self.note("residual", **self.look())
+        if news := self.ring.write_offs[self.told :]:
+            self.told += len(news)
+            first = self.launch.first_step
+            self.note("told", write_offs=[w._replace(step=first + w.step) for w in news])
+
+    def look(self) -> dict[str, object]:
+        residuals = self.abuse.call(self.ring.residuals)
         norm = math.hypot(*(float(np.linalg.norm(values)) for values in residuals.values()))
-        self.note("residual", digest=_digest(residuals), norm=norm, values=self.sample(residuals))
-        if news := [w for w in self.ring.write_offs if (w.worker, w.step) not in self.told]:
-            self.told |= {(w.worker, w.step) for w in news}
-            self.note("told", write_offs=news)
+        return {"digest": _digest(residuals), "norm": norm, "values": self.sample(residuals)}
 
     def save(self) -> bytes:
         # As large as a real model, so that a copy takes time and faults can hit it.
@@ -272,6 +307,8 @@ def main() -> None:
     add("--backward", type=float, default=0.0, help="seconds over which to hand tensors in")
     add("--bad-input", type=float, default=0.02, help="the share of steps that someone spoils")
     add("--loaders", type=int, default=0, help="children to fork, as a data loader does")
+    add("--signals", type=float, default=0.0, help="a second; each raises from a call, if in one")
+    add("--forks", type=float, default=0.0, help="a second, between any two calls")
     add("--light", action="store_true", help="for timing: thin digests, and no residuals")
     add("--progress", action="store_true", help="print each step's number and size")
     logging.basicConfig(level=logging.INFO, format="%(message)s")

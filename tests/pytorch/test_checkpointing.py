@@ -163,18 +163,19 @@ def test_one_worker_may_evaluate_other_weights_and_put_the_jobs_back(job, launch
     assert [model.ring.write_offs for model in train(job, models, 2)] == [[], []]
 
 
-def test_an_exception_at_any_point_of_backward_loses_no_step(job, launch):
+@pytest.mark.parametrize("repeat", ["forward and backward", "backward alone"])
+def test_an_exception_at_any_point_of_backward_loses_no_step(job, launch, repeat):
     model, peer = launch(2)
     gc.collect()
-    for point in itertools.count(step=3):
+    for point in itertools.count(repeat == "backward alone", 3):
         theirs = job.start(train, job, [peer], 1)
         step, value = model.step, loss(model)
         with (interruption := Interruption(point)):
-            value.backward()
+            value.backward(retain_graph=True)
         if interruption.came_out:
             assert model.step == step
             model.optimizer.zero_grad()
-            loss(model).backward()
+            (value if repeat == "backward alone" else loss(model)).backward()
         model.optimizer.step()
         model.optimizer.zero_grad()
         theirs.result()

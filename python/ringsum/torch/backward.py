@@ -14,8 +14,13 @@ _GRAPH_PARTS = 32
 _LEAST_PART_BYTES, _MOST_PART_BYTES = 1 << 20, 25 << 20
 
 
+def task() -> int:
+    """Tells backward passes apart."""
+    return torch._C._current_graph_task_id()
+
+
 def is_running() -> bool:
-    return torch._C._current_graph_task_id() != -1
+    return task() != -1
 
 
 def call_at_end(callback: Callable[[], None]) -> None:

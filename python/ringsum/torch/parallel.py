@@ -22,7 +22,7 @@ from ringsum.step import Array, Step
 from ringsum.torch import backend, backward, claims
 from ringsum.torch.buffers import Buffers
 from ringsum.torch.checkpoint import RingsumState
-from ringsum.torch.delivery import Delivery, call_of_backward
+from ringsum.torch.delivery import Delivery, Pass, call_of_backward
 from ringsum.torch.discovery import unwrap
 from ringsum.torch.exchange import Exchange, Metadata, Outcome
 from ringsum.torch.overflows import note_overflow
@@ -93,7 +93,7 @@ class DataParallel(nn.Module):
 
         self._weight = 1.0
         self._forward_syncs = True
-        self._in_step = False
+        self._pass: Pass | None = None
         self._missed: Outcome | None = None
         """The next outcome, if the others reached it without us."""
         self._sits_out = False
@@ -261,7 +261,7 @@ class DataParallel(nn.Module):
     def _before_forward(self) -> dict[str, tuple[int, int]]:
         self._start()
         if torch.is_grad_enabled() and not backward.is_running():
-            self._in_step = False  # The last backward pass may have raised half way.
+            self._pass = None  # If it raised, it would keep that pass's graph alive.
             self._forward_syncs = self.require_backward_grad_sync
             self.ringsum_state.check_weights()
             self._look_for_missed()
@@ -281,7 +281,8 @@ class DataParallel(nn.Module):
                 "the last backward pass before a step was inside no_sync()"
             )
             return
-        if not self._in_step:
+        # The last backward pass may have raised half way.
+        if not (self._pass and self._pass.is_current()):
             self._begin()
         if self._takes_part:
             assert leaf.grad is not None
@@ -290,7 +291,7 @@ class DataParallel(nn.Module):
     def _begin(self) -> None:
         self._start()
         self.ringsum_state.check_weights()
-        self._in_step = True
+        self._pass = Pass()
         self._objection = Unsupported(_NOT_SUMMED)
         backward.call_at_end(self._finish)
         self._look_for_missed()
@@ -300,7 +301,7 @@ class DataParallel(nn.Module):
 
     @torch.compiler.disable
     def _finish(self) -> None:
-        self._in_step = False
+        self._pass = None
         if self._sits_out and self._missed is None:
             self._missed = self._exchange.next_missed()
             if self._missed is None:

@@ -22,7 +22,8 @@ def violations(history: History) -> Iterator[str]:
     for step, restored in launches.items():
         first = next(iter(restored.values()))
         # The job may go on before a worker has loaded its share, and must then say so.
-        if any(history.lost_its_share(worker, step) for worker in history.runs):
+        launched = {worker for worker, entry in history.entries("loaded") if entry["step"] == step}
+        if any(history.lost_its_share(worker, step) for worker in launched):
             continue
         before = np.array([unpack(entry["values"]) for entry in saved[first["model"]].values()])
         after = np.array([unpack(entry["values"]) for entry in restored.values()])

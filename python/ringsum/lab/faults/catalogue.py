@@ -356,7 +356,7 @@ FAULTS = {
     "slow-compute": Fault(compute_slowly, Promise.REMOVES_NOBODY),
     "hang": Fault(hang, bound=bounds.hung_trainer),
     "leave": Fault(leave, lasts=True),
-    "kill-in-handoff": Fault(kill_in_hand_over, lasts=True),
+    "kill-in-handoff": Fault(kill_in_hand_over, lasts=True, needs_workers=5),
     "replace": Fault(replace, bound=bounds.silence),
     "silent-host": Fault(silence_host, bound=bounds.silence, needs_lab=True),
     "silent-rack": Fault(silence_rack, bound=bounds.silence, needs_lab=True),

@@ -11,7 +11,7 @@ SPEECH_PACKAGES := $(foreach language,en es fr it ru,asterisk-core-sounds-$(lang
 TEST_JOBS ?= $(shell echo $$(( $$(nproc) / 4 )))
 
 .PHONY: build demo test lint bench accuracy bench-codec wheel toolchain everything
-.PHONY: simulate planted-bugs fuzz faults recovery returns
+.PHONY: simulate planted-bugs fuzz faults recovery transfer returns
 .PHONY: rehearsal bench-pytorch speech overload
 
 # A release build, in .venv.
@@ -63,6 +63,7 @@ accuracy: everything
 # A failure names its seed: `cargo run --release -p ringsum-sim replay SEED` tells its story.
 simulate: toolchain
 	cargo run --release -p ringsum-sim sweep $(or $(SCHEDULES),1000000)
+	cargo run --release -p ringsum-sim transfer $(or $(TRANSFERS),20000)
 
 # Shows that the simulator can fail: it must catch each bug that is planted in the protocol.
 planted-bugs: toolchain
@@ -77,6 +78,11 @@ faults: build
 	scripts/install-debian $(LAB_PACKAGES)
 	$(PYTHON) -m benchmarks.planted
 	$(PYTHON) -m benchmarks.faults $(FAULTS)
+
+# Needs root, and an idle machine. `make transfer ROWS="256 pytorch"` picks rows.
+transfer: build
+	scripts/install-debian $(LAB_PACKAGES)
+	$(PYTHON) -m benchmarks.transfer $(ROWS)
 
 # Needs root, and an idle machine. `make recovery ROWS="kill split"` picks rows.
 recovery: build

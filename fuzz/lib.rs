@@ -7,7 +7,7 @@ use std::path::Path;
 use std::sync::LazyLock;
 use std::time::Duration;
 
-use ringsum::{Caller, CallerError, Config, Log, Ring};
+use ringsum::{Caller, CallerError, Config, Log, NoState, Ring, SharedState};
 use ringsum_codec::{Settings, TensorSpec};
 use ringsum_protocol::{Quorum, Timing};
 use ringsum_secure::{Secret, Stream};
@@ -83,11 +83,8 @@ impl Caller for NoModel {
         Ok(())
     }
 
-    fn save_state(&mut self) -> Result<Vec<u8>, CallerError> {
-        Ok(Vec::new())
-    }
-
-    fn load_state(&mut self, _: &[u8]) -> Result<(), CallerError> {
-        Ok(())
+    fn state(&mut self) -> &mut dyn SharedState {
+        // It has no size, so nothing leaks.
+        Box::leak(Box::new(NoState))
     }
 }

@@ -15,7 +15,7 @@ from threaded_job import SHAPES, Job, gradient
 from watching import look_until
 
 
-def test_the_first_model_is_saved_only_by_its_owner(job: Job) -> None:
+def test_the_first_model_is_rank_zeros_and_each_saves_its_own_once_to_compare(job: Job) -> None:
     savers, loaded = [], []
 
     def work(name: str) -> None:
@@ -26,7 +26,7 @@ def test_the_first_model_is_saved_only_by_its_owner(job: Job) -> None:
         take_part(job, name, 7, save_state=save, load_state=loaded.append)
 
     job.each([f"w{rank}" for rank in range(7)], work)
-    assert (savers, loaded) == (["w0"], [b"w0"] * 6)
+    assert (sorted(savers), loaded) == ([f"w{rank}" for rank in range(7)], [b"w0"] * 6)
 
 
 def test_founders_start_from_the_model_as_it_was_joined_with_whoever_passes_it_on(job: Job) -> None:

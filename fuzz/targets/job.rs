@@ -5,6 +5,7 @@
 //! meddling.
 #![no_main]
 
+use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
@@ -12,7 +13,10 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use libfuzzer_sys::{Corpus, fuzz_target};
-use ringsum::{Caller, CallerError, Config, Error, Gradient, Observer, Ring, Step};
+use ringsum::{
+    Caller, CallerError, Config, Description, Error, Gradient, Observer, Ring, SharedState, Sink,
+    Step,
+};
 use ringsum_codec::{Settings, TensorSpec};
 use ringsum_fuzz::proxy::{Meddler, Proxy};
 use ringsum_fuzz::{RUNTIME, SECRET, config, coordinator_url};
@@ -119,11 +123,42 @@ impl Caller for &Job<'_> {
         if self.is_over() { Err(Arc::new(Error::Closed)) } else { Ok(()) }
     }
 
-    fn save_state(&mut self) -> Result<Vec<u8>, CallerError> {
-        Ok(b"model".to_vec())
+    fn state(&mut self) -> &mut dyn SharedState {
+        // It has no size, so nothing leaks.
+        Box::leak(Box::new(Zeros))
+    }
+}
+
+/// Large enough to be sent in slices. Its header is not always the same on all workers.
+struct Zeros;
+
+impl SharedState for Zeros {
+    fn describe(&mut self) -> Result<Description, CallerError> {
+        let header = vec![u8::from(fastrand::u8(..4) == 0)];
+        Ok(Description { header, total_bytes: 1100 << 10, is_in_place: true })
     }
 
-    fn load_state(&mut self, _: &[u8]) -> Result<(), CallerError> {
+    fn read(&mut self, bytes: Range<u64>, sink: Sink<'_>) -> Result<(), CallerError> {
+        sink(&vec![0; bytes.count()]);
         Ok(())
+    }
+
+    fn prepare(&mut self, _: &[u8], _: u64) -> Result<(), CallerError> {
+        Ok(())
+    }
+
+    fn write(&mut self, _: u64, bytes: &[u8]) -> Result<(), CallerError> {
+        assert!(bytes.iter().all(|&byte| byte == 0), "an altered chunk was loaded");
+        Ok(())
+    }
+
+    fn finish(&mut self) -> Result<(), CallerError> {
+        Ok(())
+    }
+
+    fn release(&mut self) {}
+
+    fn is_interrupt(&self, _: &CallerError) -> bool {
+        false
     }
 }

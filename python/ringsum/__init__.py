@@ -22,6 +22,7 @@ from ringsum.errors import (
 )
 from ringsum.joining import join
 from ringsum.ring import Pending, Ring, WriteOff
+from ringsum.state import SharedState
 from ringsum.step import Report, Step, TensorReport
 
 __version__ = VERSION
@@ -36,6 +37,7 @@ __all__ = [
     "Pending",
     "Report",
     "Ring",
+    "SharedState",
     "StaleGradient",
     "Step",
     "StepAborted",

@@ -5,10 +5,14 @@ import operator
 import os
 import threading
 from collections.abc import Callable, Iterable, Mapping, Sequence
+from typing import Any
+
+from numpy.typing import NDArray
 
 from ringsum import _core
 from ringsum.ring import Ring
 from ringsum.settings import SettingError, resolve
+from ringsum.state import Access, Arrays, Serialized, SharedState
 from ringsum.widths import WIDTHS, is_compression_off
 
 logger = logging.getLogger("ringsum")
@@ -35,6 +39,7 @@ def join(
     state_dir: str | os.PathLike[str] | None = None,
     write_off_after: float | None = None,
     history: int | None = None,
+    state: SharedState | Sequence[NDArray[Any]] | None = None,
     save_state: Callable[[], bytes] | None = None,
     load_state: Callable[[bytes], object] | None = None,
     same_start: bool = False,
@@ -68,16 +73,18 @@ def join(
         straggler_wait: Seconds that a step waits for its latest workers once the rest have begun,
             before it skips them. `inf` always waits, and makes runs reproducible. The default,
             `auto`, skips at most 3% of the workers, so a ring of fewer than 34 always waits.
-        join_timeout: Seconds before this call gives up. By default 300.
+        join_timeout: Seconds without progress before this call gives up. By default 300.
         state_dir: Where the residual outlives this process. By default shared memory.
         write_off_after: Seconds of absence before a residual is written off. By default 600.
         history: At least this many steps are kept for an evicted worker, whatever their size.
             By default as many as fit in one gradient's size.
-        save_state: Returns the model and optimizer, for a worker that is new or too far behind.
-        load_state: Takes what another worker's `save_state` returned. Both are called only on the
-            caller's thread, inside `join`, `begin`, `finish`, `allreduce` or `catch_up`. Without
-            them, a worker that joins a running job simply starts at its current step.
-        same_start: The first workers, too, all load one worker's state before this returns.
+        state: The model and optimizer, for a worker that is new or too far behind: a list of
+            arrays that the trainer updates in place, or a `SharedState`. It is touched only on the
+            caller's thread, inside `join`, `finish`, `allreduce` or `catch_up`. Without it, a
+            worker that joins a running job simply starts at its current step.
+        save_state: In place of `state`, for a small model: returns it as bytes.
+        load_state: Takes what another worker's `save_state` returned.
+        same_start: The first workers, too, all hold one worker's state when this returns.
         threads: How many encode and decode. It never changes a bit of the result.
         secret: Shared by the job's workers and coordinator. Needed beyond loopback.
         listen: `host` or `host:port`. By default the address that routes to the coordinator.
@@ -88,8 +95,7 @@ def join(
     Raises:
         JoinError: The message says what differs from the other workers, or who is missing.
     """
-    if (save_state is None) != (load_state is None):
-        raise SettingError("give both save_state and load_state, or neither")
+    access = _access(state, save_state, load_state)
     if is_compression_off():
         logger.warning("RINGSUM_UNCOMPRESSED is set, so every tensor travels as float32")
         bits, tensor_bits = 32, None
@@ -115,7 +121,7 @@ def join(
         listen=listen,
         advertise=advertise,
         tuning=tuning or {},
-        shares_model=save_state is not None,
+        shares_model=access is not None,
         same_start=same_start,
     )
     checked = {key: _shape(key, shape) for key, shape in shapes.items()}
@@ -138,13 +144,27 @@ def join(
     except ValueError as error:
         raise SettingError(str(error)) from None
     threading.Thread(target=_relay, args=(log, settings.name), daemon=True).start()
-    core = _core.Ring(config, (save_state, load_state))
+    core = _core.Ring(config, access)
     try:
         return Ring(core, checked, settings)
     except BaseException:
         # After Ctrl-C, the traceback would keep this worker alive, and its name from the retry.
         core.detach()
         raise
+
+
+def _access(
+    state: SharedState | Sequence[NDArray[Any]] | None,
+    save: Callable[[], bytes] | None,
+    load: Callable[[bytes], object] | None,
+) -> Access | None:
+    if save is not None and load is not None and state is None:
+        return Access(Serialized(save, load), is_in_place=False)
+    if save is not None or load is not None:
+        raise SettingError("give both save_state and load_state, or neither, and not with state")
+    if state is None:
+        return None
+    return Access(Arrays(state) if isinstance(state, Sequence) else state, is_in_place=True)
 
 
 def _shape(name: str, shape: Sequence[int]) -> tuple[int, ...]:

@@ -277,6 +277,11 @@ class Ring:
         if os.getpid() == self._pid:
             self._core.detach()
 
+    def _reload(self) -> None:
+        """Fetches the job's model once more."""
+        with self._call():
+            self._core.reload()
+
     def _share(self, saved: Iterable[str]) -> list[str]:
         # Unlike the current members, these are the same on every worker whenever it looks.
         return share(saved, self.name, self._last_members)

@@ -69,7 +69,7 @@ class Settings:
         if self.history is not None and self.history < 0:
             raise SettingError(f"history is {self.history}, and must not be negative")
         if self.same_start and not self.shares_model:
-            raise SettingError("same_start needs save_state and load_state")
+            raise SettingError("same_start needs state, or save_state and load_state")
 
     def __repr__(self) -> str:
         return f"Settings(job={self.job!r}, name={self.name!r})"  # never the secret

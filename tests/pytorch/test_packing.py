@@ -7,8 +7,30 @@ import pytest
 import torch
 from launching import assert_identical
 from ringsum.torch import Unsupported
-from ringsum.torch.packing import pack, unpack
+from ringsum.torch.packing import Unpacking, pack
 from torch.optim import lr_scheduler
+
+
+def unpack(packed, ours=None):
+    header, buffers = packed
+    unpacking = Unpacking(header, ours)
+    for room, buffer in zip(unpacking.buffers, buffers, strict=True):
+        room[:] = buffer
+    return unpacking.state()
+
+
+def test_tensors_are_read_and_written_where_they_lie():
+    def state():
+        kernel = torch.randn(4, 3, 2, 2).to(memory_format=torch.channels_last)
+        return {"weights": [torch.randn(3, 5), kernel], 7: torch.randn(())}
+
+    def addresses(state):
+        return [tensor.data_ptr() for tensor in (*state["weights"], state[7])]
+
+    theirs, ours = state(), state()
+    assert [buffer.ctypes.data for buffer in pack(theirs)[1]] == addresses(theirs)
+    assert addresses(unpack(pack(theirs), ours)) == addresses(ours)
+    assert_identical([theirs, ours])
 
 
 def test_tensors_of_any_type_and_layout_come_back_the_same():
@@ -46,4 +68,4 @@ def test_an_object_is_refused_and_a_pickle_is_never_loaded():
     with pytest.raises(Unsupported, match="holds a builtin_function"):
         pack({"hook": print})
     with pytest.raises(ValueError):
-        unpack(pickle.dumps({"step": 1}))
+        Unpacking(pickle.dumps({"step": 1}))

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::outlier::Gradients;
 use crate::traffic::{Flow, Traffic};
+use crate::transfer::Demand;
 use crate::view::ResultDigest;
 
 /// A hop costs more than a message, so the tree is wide: two levels reach 273 members.
@@ -36,6 +37,7 @@ pub struct Summary {
     pub tensors: [[f32; 2]; 8],
     /// Someone is fetching a copy of the model, and will need the steps that follow it.
     pub keep_history: bool,
+    pub snapshots: Demand,
     /// The member that waited least for the result, and so was the last to hand in its gradient.
     pub last_in: usize,
     pub shortest_wait_s: f32,
@@ -59,6 +61,7 @@ impl Summary {
             residual_energy: self.residual_energy + other.residual_energy,
             tensors: from_fn(|slot| from_fn(|i| self.tensors[slot][i] + other.tensors[slot][i])),
             keep_history: self.keep_history || other.keep_history,
+            snapshots: self.snapshots.merge(other.snapshots),
             longest_wait_s: self.longest_wait_s.max(other.longest_wait_s),
             total_wait_s: self.total_wait_s + other.total_wait_s,
             traffic: self.traffic.add(other.traffic),

@@ -20,6 +20,7 @@
 //! - [`Worker`] joins these. Events go in, and [`Output`]s come out.
 //! - [`CatchUp`] brings a worker back into the ring, from the members' [`History`].
 //! - [`collective`], which stands apart: small exact collectives between rounds.
+//! - [`transfer`] is a machine of its own, which brings a worker the model.
 
 mod backoff;
 mod blocked;
@@ -44,6 +45,7 @@ mod skipping;
 mod succession;
 mod suspicions;
 mod traffic;
+pub mod transfer;
 mod view;
 mod view_change;
 mod worker;

@@ -3,10 +3,10 @@
 use std::sync::Arc;
 
 use pyo3::prelude::*;
-use pyo3::pybacked::PyBackedBytes;
-use pyo3::types::PyBytes;
 use pyo3::{PyTraverseError, PyVisit};
-use ringsum::{Caller, CallerError, Error};
+use ringsum::{Caller, CallerError, Error, NoState, SharedState};
+
+use crate::state::Access;
 
 mod exceptions {
     pyo3::import_exception!(ringsum.errors, BadInput);
@@ -18,14 +18,13 @@ mod exceptions {
     pyo3::import_exception!(ringsum.errors, TooFarBehind);
 }
 
-/// `save_state` and `load_state`, which are `None` in Python if the model is not shared.
+/// A `ringsum.state.Access`, unless the model is not shared.
 #[derive(FromPyObject)]
-pub struct Callbacks(Py<PyAny>, Py<PyAny>);
+pub struct Callbacks(Option<Py<PyAny>>);
 
 impl Callbacks {
     pub fn traverse(&self, visit: &PyVisit<'_>) -> Result<(), PyTraverseError> {
-        visit.call(&self.0)?;
-        visit.call(&self.1)
+        visit.call(&self.0)
     }
 
     /// Makes a call with the GIL released.
@@ -34,25 +33,27 @@ impl Callbacks {
         py: Python<'_>,
         call: impl FnOnce(&mut dyn Caller) -> Result<T, Error> + Send,
     ) -> PyResult<T> {
-        py.detach(|| call(&mut &*self)).map_err(|error| to_python(py, error))
+        let call = || match &self.0 {
+            Some(access) => call(&mut Interpreter(Access::new(access))),
+            None => call(&mut Interpreter(NoState)),
+        };
+        py.detach(call).map_err(|error| to_python(py, error))
     }
 }
 
-impl Caller for &Callbacks {
+struct Interpreter<S>(S);
+
+impl<S: SharedState> Caller for Interpreter<S> {
     fn check_interrupt(&mut self) -> Result<(), CallerError> {
         attached(|py| py.check_signals())
     }
 
-    fn save_state(&mut self) -> Result<Vec<u8>, CallerError> {
-        attached(|py| Ok(self.0.call0(py)?.extract::<PyBackedBytes>(py)?.to_vec()))
-    }
-
-    fn load_state(&mut self, state: &[u8]) -> Result<(), CallerError> {
-        attached(|py| self.1.call1(py, (PyBytes::new(py, state),)).map(drop))
+    fn state(&mut self) -> &mut dyn SharedState {
+        &mut self.0
     }
 }
 
-fn attached<T>(call: impl FnOnce(Python<'_>) -> PyResult<T>) -> Result<T, CallerError> {
+pub fn attached<T>(call: impl FnOnce(Python<'_>) -> PyResult<T>) -> Result<T, CallerError> {
     Python::attach(call).map_err(|error| Arc::new(error) as CallerError)
 }
 

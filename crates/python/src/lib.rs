@@ -10,6 +10,7 @@ mod observer;
 mod outputs;
 mod plan;
 mod ring;
+mod state;
 mod timeline;
 
 use pyo3::prelude::*;

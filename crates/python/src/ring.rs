@@ -251,6 +251,14 @@ impl Ring {
         write_offs.into_iter().map(|lost| (lost.worker, lost.norm, lost.step)).collect()
     }
 
+    fn reload(&self, py: Python<'_>) -> PyResult<()> {
+        self.callbacks.block(py, |caller| self.ring.reload(caller))
+    }
+
+    fn seconds_since_transfer(&self, py: Python<'_>) -> f64 {
+        py.detach(|| self.ring.seconds_since_transfer())
+    }
+
     fn leave(&self, py: Python<'_>) -> PyResult<()> {
         if self.has_left.get().is_none() {
             self.callbacks.block(py, |caller| self.ring.leave(caller))?;

@@ -5,18 +5,23 @@ use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use ringsum_protocol::{Incarnation, Peer, ResidualVersion, Stored, View};
+use ringsum_protocol::{Incarnation, Member, Peer, ResidualVersion, Stored, View};
 use ringsum_secure::{Secret, random};
 use ringsum_store::StoreError;
+use tokio::time::timeout;
 
 use crate::net::{DialError, Identity};
 use crate::node::{SetUpLog, fetch_set_up_log};
 use crate::registry::Registry;
 use crate::rpc::{Request, Response, RpcClient, first_response, shuffled};
-use crate::status::{AbsenteeStatus, MemberStatus, RingStatus, Status, Unanswered, WriteOffStatus};
+use crate::status::{
+    AbsenteeStatus, MemberStatus, RingStatus, Status, TransferStatus, Unanswered, WriteOffStatus,
+};
 
 const MEMBERS_TRIED: usize = 8;
 const CALL_TIMEOUT: Duration = Duration::from_secs(2);
+/// A member that is silent is not worth waiting for, just to hear of its joiners.
+const TRANSFERS_TIMEOUT: Duration = Duration::from_millis(300);
 
 pub struct Observer {
     registry: Registry,
@@ -60,6 +65,9 @@ impl Observer {
             let others = others.filter(|&other| Some(other) != last.as_ref());
             self.request(last.iter().chain(others).take(MEMBERS_TRIED).collect(), &mut status)
                 .await;
+            if status.metrics.is_some() {
+                status.transfers = self.transfers(&view).await;
+            }
         }
         // A view whose members have all gone may be that of an earlier run.
         if status.metrics.is_none()
@@ -69,6 +77,25 @@ impl Observer {
             self.request(vec![&host], &mut status).await;
         }
         Ok(status)
+    }
+
+    /// Joiners report to the first member. The last is about the last to get the first model.
+    async fn transfers(&self, view: &View) -> Vec<TransferStatus> {
+        let ask = async |member: Option<&Member>| match timeout(
+            TRANSFERS_TIMEOUT,
+            self.rpc.call(&member?.worker, &Request::Transfers),
+        )
+        .await
+        {
+            Ok(Ok(Response::Transfers(transfers))) => Some(transfers),
+            _ => None,
+        };
+        let last = view.members.last().filter(|_| view.ring.number == 1 && view.members.len() > 1);
+        let (joiners, founder) = tokio::join!(ask(view.members.first()), ask(last));
+        let mut transfers = Vec::from_iter(joiners.into_iter().chain(founder).flatten());
+        transfers.sort_by(|a, b| a.worker.cmp(&b.worker));
+        transfers.dedup_by(|a, b| a.worker == b.worker);
+        transfers
     }
 
     async fn request(&self, workers: Vec<&Peer>, status: &mut Status) {

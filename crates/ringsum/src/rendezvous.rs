@@ -24,6 +24,7 @@ use crate::rpc::{Request, Response, RpcClient, answer, first_response, next_requ
 use crate::status::RendezvousStatus;
 
 const REMIND_EVERY: Duration = Duration::from_secs(10);
+const COUNT_EVERY: Duration = Duration::from_millis(250);
 
 /// Returns the job's view, and the members that have already opened links to us.
 pub async fn find_job(
@@ -48,7 +49,7 @@ pub async fn find_job(
         view = driver.search() => view?,
         view = driver.accept(acceptor, &mut links) => view,
         never = driver.remind() => match never {},
-        () = tokio::time::sleep_until(deadline.into()) => {
+        () = driver.run_out_of_time(deadline) => {
             return Err(config.join_timed_out(driver.rendezvous.lock().waiting_for()));
         }
     };
@@ -97,6 +98,18 @@ impl Driver<'_> {
                 Err(StoreError::Unreachable(why)) => Event::StoreUnreachable(why),
                 Err(error) => return Err(Error::Join(error.to_string())),
             };
+        }
+    }
+
+    /// Each worker that arrives puts the deadline off.
+    async fn run_out_of_time(&self, mut deadline: Instant) {
+        let most_present = || self.rendezvous.lock().most_present();
+        let mut known = most_present();
+        while Instant::now() < deadline {
+            tokio::time::sleep_until(deadline.min(Instant::now() + COUNT_EVERY).into()).await;
+            if std::mem::replace(&mut known, most_present()) < known {
+                deadline = Instant::now() + self.config.join_timeout;
+            }
         }
     }
 

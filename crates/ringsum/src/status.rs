@@ -2,7 +2,7 @@
 //! them.
 //!
 //! Each commit tells every member the whole ring's figures. So an observer needs one read of the
-//! store and one call to any member, however large the job.
+//! store and a call or three to members, however large the job.
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -16,7 +16,16 @@ pub struct Status {
     /// `None` if no member answers.
     pub metrics: Option<Metrics>,
     pub rendezvous: Option<RendezvousStatus>,
+    pub transfers: Vec<TransferStatus>,
     pub unanswered: Vec<Unanswered>,
+}
+
+/// A worker that is fetching the model.
+#[derive(Serialize, Deserialize)]
+pub struct TransferStatus {
+    pub worker: String,
+    pub done_bytes: u64,
+    pub total_bytes: u64,
 }
 
 /// From the view.

@@ -12,6 +12,7 @@
 //! - `scenario`, `harm`, `packet`, `residual`, `routes`, `tokens`: plain data.
 //!
 //! [`rendezvous`] is a world of its own, which ends where the others begin: at the first view.
+//! So is [`transfer`], for start-up and state transfer at the sizes of real models.
 
 mod agenda;
 mod checker;
@@ -31,6 +32,7 @@ mod stats;
 mod store;
 mod tokens;
 mod trace;
+pub mod transfer;
 mod world;
 
 use std::ops::Range;

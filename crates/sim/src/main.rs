@@ -3,7 +3,7 @@
 use std::process::ExitCode;
 
 use clap::Parser;
-use ringsum_sim::{Failure, Trace, simulate, sweep};
+use ringsum_sim::{Failure, Trace, simulate, sweep, transfer};
 
 #[derive(Parser)]
 #[command(about)]
@@ -25,6 +25,14 @@ enum Command {
         #[arg(long, value_enum, default_value_t = Trace::Story)]
         trace: Trace,
     },
+    /// Runs schedules of start-up and state transfer, and stops at the first that fails.
+    Transfer {
+        schedules: u64,
+        #[arg(long, default_value_t = 0)]
+        first_seed: u64,
+        #[arg(long, value_enum, default_value_t = Trace::Off)]
+        trace: Trace,
+    },
 }
 
 fn main() -> ExitCode {
@@ -38,6 +46,16 @@ fn main() -> ExitCode {
             }
             println!("{} passed, {} failed", stats.schedules, failures.len());
             ExitCode::from(u8::from(!failures.is_empty()))
+        }
+        Command::Transfer { schedules, first_seed, trace } => {
+            for seed in first_seed..first_seed + schedules {
+                if std::panic::catch_unwind(|| transfer::simulate(seed, trace)).is_err() {
+                    println!("seed {seed} failed");
+                    return ExitCode::FAILURE;
+                }
+            }
+            println!("{schedules} passed");
+            ExitCode::SUCCESS
         }
         Command::Replay { seed, trace } => ExitCode::from(u8::from(simulate(seed, trace).is_err())),
     }

@@ -268,7 +268,9 @@ class Exchange:
             except StaleGradient:
                 self.discard()
             except (StepAborted, OutcomeUnknown) as error:
-                if time.monotonic() > deadline:
+                # A worker that the ring needs may take longer than that to fetch the model.
+                quiet = self.ring._core.seconds_since_transfer()
+                if time.monotonic() > deadline and quiet > self._quorum_timeout:
                     raise
                 logger.warning("%s: still trying: %s", self.ring.name, error)
 

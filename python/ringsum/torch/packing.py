@@ -1,20 +1,21 @@
-"""State dicts to bytes and back, without pickle, since the bytes come from the network.
+"""State dicts as a header and buffers, without pickle, since the header comes from the network.
 
-The format is the length of a JSON tree, the tree, and then the bytes of each tensor in turn.
+The header is a JSON tree in which each tensor is only described. The buffers are the tensors' own
+memory, on whatever device, so neither saving nor loading copies them.
 """
 
 import json
-import math
 from collections import Counter
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from typing import Any
 
 import numpy as np
 import torch
+from torch import Tensor
 
+from ringsum.state import Buffer, Bytes
 from ringsum.torch.support import Unsupported
 
-_LENGTH_BYTES = 8
 _DTYPES = {str(kind): kind for kind in vars(torch).values() if isinstance(kind, torch.dtype)}
 _CONTAINERS: dict[str, Any] = {
     "list": list,
@@ -22,26 +23,32 @@ _CONTAINERS: dict[str, Any] = {
     "dict": dict,
     "counter": lambda pairs: Counter(dict(pairs)),  # MultiStepLR's milestones
 }
+_CHECKSUM_PIECE_BYTES = 64 << 20
+
+Path = tuple[Any, ...]
+"""The keys and indices that lead to a tensor."""
 
 
-def bytes_of(tensor: torch.Tensor) -> torch.Tensor:
+def bytes_of(tensor: Tensor) -> Tensor:
     """In C order, on the tensor's own device."""
     dense = tensor.detach().contiguous()
     # A contiguous tensor of one value may still have any stride, which `view` refuses.
     return dense.as_strided((dense.numel(),), (1,)).view(torch.uint8)
 
 
-def pack(state: object) -> bytes:
-    parts: list[memoryview] = []
+def pack(state: object) -> tuple[bytes, list[Buffer]]:
+    buffers: list[Buffer] = []
 
     def describe(value: object) -> Any:
         if isinstance(value, np.generic):
             value = value.item()
         if value is None or isinstance(value, bool | int | float | str):
             return value
-        if isinstance(value, torch.Tensor):
-            parts.append(bytes_of(value.to_dense()).cpu().numpy().data)
-            return ["tensor", str(value.dtype), list(value.shape), value.is_sparse]
+        if isinstance(value, Tensor):
+            dense = value.detach().to_dense()
+            order = _memory_order(dense)
+            buffers.append(_buffer(bytes_of(dense.permute(order))))
+            return ["tensor", str(value.dtype), list(value.shape), order, value.is_sparse]
         if isinstance(value, Mapping):
             return [
                 "counter" if isinstance(value, Counter) else "dict",
@@ -54,26 +61,116 @@ def pack(state: object) -> bytes:
             "joins; keep to tensors, numbers, strings, lists, tuples and dicts"
         )
 
-    tree = json.dumps(describe(state)).encode()
-    return b"".join([len(tree).to_bytes(_LENGTH_BYTES, "little"), tree, *parts])
+    return json.dumps(describe(state)).encode(), buffers
 
 
-def unpack(data: bytes) -> Any:
-    """Tensors come back on the CPU."""
-    offset = _LENGTH_BYTES + int.from_bytes(data[:_LENGTH_BYTES], "little")
+class Unpacking:
+    """Another worker's state, on its way into this one's.
 
-    def build(node: Any) -> Any:
-        nonlocal offset
-        if not isinstance(node, list):
-            return node
-        kind, *items = node
-        if kind != "tensor":
-            return _CONTAINERS[kind](map(build, items))
-        dtype, shape, is_sparse = _DTYPES[items[0]], items[1], items[2]
-        raw = np.frombuffer(data, np.uint8, math.prod(shape) * dtype.itemsize, offset)
-        offset += len(raw)
-        tensor = torch.empty(shape, dtype=dtype, device="cpu")
-        bytes_of(tensor).numpy()[:] = raw
-        return tensor.to_sparse(1) if is_sparse else tensor
+    Each tensor is the very one that `ours` has at the same path, if that fits. Otherwise it is a
+    new one, on the device that `place` gives for its path.
+    """
 
-    return build(json.loads(data[_LENGTH_BYTES:offset]))
+    def __init__(
+        self, header: bytes, ours: object = None, place: Callable[[Path], Any] = lambda _: "cpu"
+    ) -> None:
+        self._tree = json.loads(header)
+        self._raw: list[Tensor] = []
+        self._tensors: dict[Path, Tensor] = {}
+
+        def find_room(path: Path, kind: str, shape: list[int], order: list[int], _: bool) -> None:
+            tensor = _at(ours, path)
+            if not _fits(tensor, _DTYPES[kind], shape, order):
+                device = place(path) if shape else "cpu"
+                tensor = torch.empty_permuted(shape, order, dtype=_DTYPES[kind], device=device)
+            self._tensors[path] = tensor
+            # Through `data`, so that a graph which has saved the tensor can still run backward.
+            self._raw.append(bytes_of(tensor.data.permute(order)))
+
+        _build(self._tree, (), find_room)
+
+    @property
+    def buffers(self) -> list[Buffer]:
+        return [_buffer(raw) for raw in self._raw]
+
+    def state(self) -> Any:
+        """Once the buffers have been written."""
+
+        def tensor(path: Path, *fields: Any) -> Tensor:
+            is_sparse = fields[-1]
+            return self._tensors[path].to_sparse(1) if is_sparse else self._tensors[path]
+
+        return _build(self._tree, (), tensor)
+
+    def checksums(self) -> list[int]:
+        """Tell whether the script has since changed a tensor. A device computes them itself."""
+        pieces = (piece for raw in self._raw for piece in raw.split(_CHECKSUM_PIECE_BYTES))
+        sums = [part for piece in pieces for part in _sums(piece)]
+        return [int(each) for each in sums]
+
+
+def _sums(raw: Tensor) -> tuple[Tensor, Tensor]:
+    aligned = raw.clone() if raw.storage_offset() % 8 else raw
+    words = len(raw) // 8 * 8
+    return aligned[:words].view(torch.int64).sum(), aligned[words:].sum()
+
+
+def _build(node: Any, path: Path, tensor: Callable[..., Any]) -> Any:
+    if not isinstance(node, list):
+        return node
+    kind, *items = node
+    if kind == "tensor":
+        return tensor(path, *items)
+    if kind in ("list", "tuple"):
+        built = [_build(item, (*path, index), tensor) for index, item in enumerate(items)]
+    else:
+        keys = [_build(key, path, tensor) for _, key, _ in items]
+        values = (value for _, _, value in items)
+        built = [(k, _build(v, (*path, k), tensor)) for k, v in zip(keys, values, strict=True)]
+    return _CONTAINERS[kind](built)
+
+
+def _at(state: Any, path: Path) -> Any:
+    for key in path:
+        if isinstance(state, Mapping):
+            state = state.get(key)
+        elif isinstance(state, list | tuple) and isinstance(key, int) and key < len(state):
+            state = state[key]
+        else:
+            return None
+    return state
+
+
+def _memory_order(tensor: Tensor) -> list[int]:
+    """The dimensions from outermost to innermost, which differ for `channels_last`."""
+    dimensions = list(range(tensor.dim()))
+    by_stride = sorted(dimensions, key=lambda dimension: -tensor.stride()[dimension])
+    is_permuted = not tensor.is_contiguous() and tensor.permute(by_stride).is_contiguous()
+    return by_stride if is_permuted else dimensions
+
+
+def _fits(tensor: Any, kind: torch.dtype, shape: list[int], order: list[int]) -> bool:
+    return (
+        isinstance(tensor, Tensor)
+        and (tensor.layout, tensor.dtype, list(tensor.shape)) == (torch.strided, kind, shape)
+        and tensor.permute(order).is_contiguous()
+    )
+
+
+def _buffer(raw: Tensor) -> Buffer:
+    return raw.numpy() if raw.is_cpu else OnDevice(raw)
+
+
+class OnDevice:
+    """A tensor's bytes. Each copy waits for the work that is queued before it."""
+
+    def __init__(self, raw: Tensor) -> None:
+        self._raw = raw
+        self.nbytes = len(raw)
+
+    def read(self, start: int, stop: int) -> Bytes:
+        return self._raw[start:stop].cpu().numpy()
+
+    def write(self, start: int, values: Bytes) -> None:
+        # PyTorch warns of an array that cannot be written to.
+        self._raw[start : start + len(values)].copy_(torch.from_numpy(values.copy()))

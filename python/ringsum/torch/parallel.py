@@ -77,7 +77,7 @@ class DataParallel(nn.Module):
         schedulers = scheduler if isinstance(scheduler, Sequence) else [scheduler]
         parameters = {name: p for name, p in module.named_parameters() if p.requires_grad}
         self._summed = list(parameters.values())
-        if taken := settings.keys() & {"save_state", "load_state", "same_start"}:
+        if taken := settings.keys() & {"state", "save_state", "load_state", "same_start"}:
             raise Unsupported(f"DataParallel sets {sorted(taken)} itself; add state with also=")
         check_layers(module)
         check_parameters(parameters)
@@ -86,7 +86,7 @@ class DataParallel(nn.Module):
         self.module = module
         self.require_backward_grad_sync = True  # DDP's name, since scripts set it directly.
         self.last_step: Step | None = None
-        self._replica = Replica(module, optimizers, schedulers, scaler, also)
+        self._replica = Replica(module, optimizers, schedulers, scaler, also, self._on_load)
         self._shared_buffers = Buffers(module, shared_buffers)
         self._checks_replicas = check_replicas
         self._graph_splitter = backward.GraphSplitter(self._summed)
@@ -110,7 +110,7 @@ class DataParallel(nn.Module):
             "(buffers)": self._shared_buffers.float_count,
             "(fingerprint)": FINGERPRINT_BITS,
         }
-        settings |= {"save_state": self._replica.save, "load_state": self._load, "same_start": True}
+        settings |= {"state": self._replica, "same_start": True}
         settings["tensor_bits"] = choose_widths(parameters, optimizers, settings)
         self._exchange = Exchange(module, parameters, metadata, quorum_timeout, settings)
         self.ring = self._exchange.ring
@@ -119,6 +119,7 @@ class DataParallel(nn.Module):
         self.collectives = backend.collectives_for(self.ring, quorum_timeout)
         self._hooks = [
             self.ringsum_state.hook,
+            *self._replica.hooks,
             *(p.register_post_accumulate_grad_hook(self._on_gradient) for p in self._summed),
             *(each.register_step_pre_hook(self._before_update) for each in optimizers),
         ]
@@ -213,11 +214,11 @@ class DataParallel(nn.Module):
         raise Unsupported("a worker cannot be copied or pickled; use its .module or state_dict()")
 
     def _start(self) -> None:
+        if self._replica.is_half_loaded:
+            self.ring._reload()
         if not self._replica.started:
             self._is_stale = self._replica.joined_late
-            # A script that never calls the wrapper gets here only inside its first backward pass.
-            with backward.unnoticed([*self.module.parameters(), *self.module.buffers()]):
-                self._replica.start()
+            self._replica.start(self.ring._reload)
         self._recover()
 
     def _replica_at_rest(self) -> Replica:
@@ -236,14 +237,10 @@ class DataParallel(nn.Module):
         if (owed := self._delivery.owed) is not None:
             self._missed = owed
 
-    def _load(self, data: bytes) -> None:
-        # The script may yet run backward through an earlier forward pass. It will not count.
-        with backward.unnoticed([*self.module.parameters(), *self.module.buffers()]):
-            self._replica.load(data)
-        if self._replica.started:
-            self.ringsum_state.note_copy()
-            self._is_stale = True
-            self._exchange.discard()
+    def _on_load(self) -> None:
+        self.ringsum_state.note_copy()
+        self._is_stale = True
+        self._exchange.discard()
 
     @property
     def _takes_part(self) -> bool:

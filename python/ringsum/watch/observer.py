@@ -1,4 +1,4 @@
-"""Asks a job how it is: one read of the store and one call to a member, whatever its size."""
+"""Asks a job how it is: one read of the store and a few calls to members, whatever its size."""
 
 import json
 import os
@@ -16,6 +16,7 @@ from ringsum.watch.status import (
     Sample,
     State,
     Status,
+    Transfer,
     WriteOff,
 )
 
@@ -47,7 +48,11 @@ class Observer:
             return self._status(state, [finding])
         ring, metrics = _ring(seen["ring"]), _metrics(seen["metrics"])
         return self._status(
-            _state(metrics), findings.of_ring(ring, metrics), ring=ring, metrics=metrics
+            _state(metrics),
+            findings.of_ring(ring, metrics),
+            ring=ring,
+            metrics=metrics,
+            transfers=[Transfer(**each) for each in seen["transfers"]],
         )
 
     def _status(self, state: State, found: list[Finding], **parts: Any) -> Status:

@@ -126,6 +126,22 @@ class Metrics:
 
 
 @dataclass(frozen=True)
+class Transfer:
+    """A worker that is fetching the model."""
+
+    worker: str
+    done_bytes: int
+    total_bytes: int
+    """Zero while it waits for the members to copy their slices."""
+
+    def __str__(self) -> str:
+        if not self.total_bytes:
+            return f"{self.worker} is waiting for a copy of the model"
+        done, total = self.done_bytes / 1e6, self.total_bytes / 1e6
+        return f"{self.worker} is fetching the model: {done:.0f} of {total:.0f} MB"
+
+
+@dataclass(frozen=True)
 class Rendezvous:
     workers: int
     present: list[str]
@@ -142,6 +158,7 @@ class Status:
     ring: Ring | None = None
     metrics: Metrics | None = None
     rendezvous: Rendezvous | None = None
+    transfers: list[Transfer] = field(default_factory=list)
 
     def finding(self, cause: Cause) -> Finding | None:
         return next((finding for finding in self.findings if finding.cause is cause), None)

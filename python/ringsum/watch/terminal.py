@@ -14,6 +14,7 @@ from ringsum.watch.status import Cause, State, Status
 # Beyond this many racks, those where all is well are only counted.
 _RACKS_SHOWN = 16
 _SKIPPED_SHOWN = 5
+_TRANSFERS_SHOWN = 4
 # Each has a letter too, for those who see no colour.
 _MARKS = {
     None: ("·", "green"),
@@ -25,7 +26,14 @@ _MARKS = {
 
 
 def draw(status: Status) -> RenderableType:
-    parts = [headline(status), _findings(status), _figures(status), _skips(status), _racks(status)]
+    parts = [
+        headline(status),
+        _findings(status),
+        _transfers(status),
+        _figures(status),
+        _skips(status),
+        _racks(status),
+    ]
     return Group(*(line for part in parts if part for line in (part, "")))
 
 
@@ -53,6 +61,15 @@ def _findings(status: Status) -> Table | None:
         table.add_row(Text(finding.cause.value, style), Text(finding.text, "bold"))
         table.add_row("", Text(finding.fix, "dim"))
     return table if status.findings else None
+
+
+def _transfers(status: Status) -> Text:
+    """The slowest first."""
+    transfers = sorted(status.transfers, key=lambda transfer: transfer.done_bytes)
+    lines = [str(transfer) for transfer in transfers[:_TRANSFERS_SHOWN]]
+    if others := len(transfers) - len(lines):
+        lines.append(f"and so are {others} more")
+    return Text("\n".join(lines), "cyan")
 
 
 def _figures(status: Status) -> Table | None:

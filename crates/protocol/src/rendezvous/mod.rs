@@ -44,6 +44,7 @@ pub struct Rendezvous {
     is_hosting: bool,
     roster: Roster,
     waiting_for: String,
+    most_present: usize,
 }
 
 /// What the action under way is for.
@@ -83,6 +84,7 @@ impl Rendezvous {
             ended: None,
             is_hosting: false,
             roster: Roster::default(),
+            most_present: 1,
             waiting_for: "the store does not answer".to_owned(),
         }
     }
@@ -268,7 +270,13 @@ impl Rendezvous {
         Action::Wait(HOST_LOOKS_EVERY)
     }
 
+    /// The most workers that have been on the roster. While this grows, the wait is not in vain.
+    pub fn most_present(&self) -> usize {
+        self.most_present
+    }
+
     fn note_progress(&mut self, present: usize, conflict: Option<String>, who: &str) {
+        self.most_present = self.most_present.max(present);
         let conflict = conflict.map(|conflict| format!(", and {conflict}")).unwrap_or_default();
         let workers = self.quorum.workers;
         self.waiting_for =

@@ -25,6 +25,7 @@ pub enum Purpose {
     Link,
     Call,
     Flood,
+    Transfer,
 }
 
 /// The version comes first, and always will, so that any two versions can tell that they differ.

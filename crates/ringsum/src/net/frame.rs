@@ -138,6 +138,7 @@ impl Pool {
     }
 }
 
+#[expect(clippy::large_enum_variant, reason = "it is returned, and never stored")]
 pub enum Incoming {
     Ping,
     Message(Message),

@@ -50,6 +50,7 @@ impl Node {
         self.set_deadline(state);
         self.start_run(state, now);
         self.send_chunks(state);
+        self.advance_transfer(state);
     }
 
     fn carry_out_all(&self, state: &mut State) {
@@ -280,7 +281,9 @@ impl Node {
         let waited = waited.filter(|_| state.worker.role() == Role::Contributes);
         let wait_s = waited.map(|since| since.elapsed().as_secs_f32());
         let summary = Summary {
-            keep_history: state.donation.is_wanted() || state.catch_up.has_joiner(self.now()),
+            keep_history: state.transfer.machine.wants_history()
+                || state.catch_up.has_joiner(self.now()),
+            snapshots: state.transfer.machine.demand(self.now()),
             shortest_wait_s: wait_s.unwrap_or(f32::INFINITY),
             longest_wait_s: wait_s.unwrap_or(0.0),
             total_wait_s: wait_s.unwrap_or(0.0),
@@ -305,6 +308,7 @@ impl Node {
         let abstained = skipped.contains(&finished.routing.rank);
         round.skip(skipped);
         failpoint::reach("decided", attempt.step);
+        self.note_commit_for_transfer(state, attempt, &finished.routing.view, summary.as_ref());
         let mut result = None;
         if round.refusal.is_none() {
             let mut workspace = self.workspace.write();
@@ -315,7 +319,6 @@ impl Node {
         }
         failpoint::reach("committed", attempt.step);
         self.timeline.mark(Activity::Commit);
-        state.donation.end_bootstrap();
 
         let (history, routing) = (&mut state.catch_up.history, &finished.routing);
         let sharding = history.sharding();

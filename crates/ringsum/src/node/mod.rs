@@ -7,7 +7,6 @@
 mod catch_up;
 mod collectives;
 mod compute;
-mod donation;
 mod drive;
 mod handoff;
 mod inbox;
@@ -17,6 +16,7 @@ mod serve;
 mod settling;
 mod skipping;
 mod slow_link;
+mod transfer;
 mod watch;
 
 use std::collections::VecDeque;
@@ -26,6 +26,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex, MutexGuard, RwLock};
 use ringsum_codec::{Layout, Measure};
+use ringsum_protocol::transfer::Transfer;
 use ringsum_protocol::{
     CatchUp, History, Incarnation, Peer, Position, Retention, Sharding, Summary, View, Worker,
     WriteOff,
@@ -34,16 +35,14 @@ use tokio::runtime::Handle;
 use tokio::sync::{Notify, Semaphore};
 use tokio_util::sync::CancellationToken;
 
-pub use self::catch_up::Snapshot;
-use self::catch_up::{Bootstrap, fetch_snapshots};
 use self::collectives::CollectiveDriver;
 pub use self::collectives::{CollectiveRequest, SetUpLog, fetch_set_up_log};
-use self::donation::Donation;
 use self::inbox::Inbox;
 use self::metrics::RecentSteps;
 pub use self::settling::Settling;
 use self::skipping::Backlog;
 use self::slow_link::SlowLink;
+use self::transfer::TransferDriver;
 use self::watch::Watch;
 use crate::config::Config;
 use crate::engine::{Finished, Outputs, Routing, Run, StepResult, Submission, Workspace};
@@ -124,7 +123,7 @@ pub struct State {
     pub seen: Position,
 
     pub catch_up: CatchUp<Shard>,
-    pub donation: Donation,
+    pub transfer: TransferDriver,
     /// We are leaving, or are being handed a residual, and so take no other.
     pub refuses_handoffs: bool,
     pub write_offs: VecDeque<WriteOff>,
@@ -189,11 +188,13 @@ impl Node {
         let retention = Retention::new(size_of::<f32>() * layout.buffer_len(), config.history);
         let history = History::new(Sharding::new(result_bytes), retention);
         let mut catch_up = CatchUp::new(&worker, config.shares_model, history);
-        let first_rank = worker.rank().filter(|_| config.same_start);
-        let bootstrap = first_rank.and_then(|rank| Bootstrap::new(&view, rank));
-        if bootstrap.is_some() {
-            catch_up.want_snapshot(0);
-        }
+        let transfer = match worker.rank().filter(|_| config.same_start && view.members.len() > 1) {
+            Some(rank) => {
+                catch_up.want_snapshot(view.start.round);
+                Transfer::founder(view.clone(), rank, config.join_timeout, Duration::ZERO)
+            }
+            None => Transfer::default(),
+        };
 
         let node = Arc::new_cyclic(|this: &Weak<Self>| {
             let state = State {
@@ -213,7 +214,7 @@ impl Node {
                 backlog: Backlog::new(&layout),
                 seen: worker.position(),
                 catch_up,
-                donation: Donation::default(),
+                transfer: TransferDriver::new(transfer),
                 refuses_handoffs: false,
                 write_offs: VecDeque::new(),
                 recent_steps: RecentSteps::default(),
@@ -261,7 +262,7 @@ impl Node {
         node.spawn(|node| async move { node.keep_deadlines().await });
         node.spawn(|node| async move { node.collect_tensors().await });
         node.spawn(|node| async move { node.time_catch_up().await });
-        node.spawn(|node| async move { fetch_snapshots(&node, bootstrap).await });
+        node.spawn(|node| async move { node.time_transfer().await });
         node
     }
 
@@ -312,6 +313,7 @@ impl Node {
         state.early.clear();
         state.backlog.clear();
         state.catch_up.history.clear();
+        state.transfer.free_memory();
         self.stop.cancel();
         state.computing += self.work.notify_all();
         self.news.notify_all();

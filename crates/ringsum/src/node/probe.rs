@@ -74,7 +74,10 @@ impl Node {
     }
 
     /// Counts what passes through a connection that is not one of the ring's.
-    pub(super) fn as_background(&self, stream: Stream) -> impl AsyncRead + AsyncWrite + Unpin {
+    pub(super) fn as_background(
+        &self,
+        stream: impl AsyncRead + AsyncWrite + Unpin,
+    ) -> impl AsyncRead + AsyncWrite + Unpin {
         let received =
             |bytes: &[u8]| _ = self.bytes_received.fetch_add(bytes.len() as u64, Relaxed);
         let sent =

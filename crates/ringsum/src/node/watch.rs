@@ -52,7 +52,6 @@ impl Node {
                 }
                 self.complain(state);
                 self.write_off_the_long_absent(state, now);
-                state.donation.expire();
                 (
                     state.worker.tick_interval().min(state.worker.next_look().saturating_sub(now)),
                     state.worker.is_stopped(),

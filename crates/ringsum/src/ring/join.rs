@@ -23,6 +23,8 @@ use crate::rpc::RpcClient;
 const TWO_NETWORK_THREADS_ABOVE: usize = 1 << 28;
 const NO_DONOR: &str =
     "no member has handed over its state, which each does only inside a call to ringsum";
+const HALF_LOADED: &str = "the job ended while this worker was loading its model, and the new job \
+    would start from that half-loaded model; restart this worker";
 
 impl Ring {
     /// Returns once the job's first ring has formed. If the job is already running, returns once
@@ -36,11 +38,23 @@ impl Ring {
     }
 
     fn keep_joining(config: &Config, caller: &mut dyn Caller) -> Result<Self, Error> {
-        let deadline = Instant::now() + config.join_timeout;
+        let (mut progressed, mut is_half_loaded) = (Instant::now(), false);
         loop {
-            let ring = Self::start(config, deadline, caller)?;
-            match ring.wait_for_state(deadline, caller) {
-                Err(Error::JobGone) => {}
+            let ring = Self::start(config, progressed + config.join_timeout, caller)?;
+            let state = ring.node.state.lock();
+            let keeps_own = state.transfer.machine.is_origin() || !state.catch_up.needs_snapshot();
+            drop(state);
+            if is_half_loaded && keeps_own {
+                return Err(Error::Join(HALF_LOADED.to_owned()));
+            }
+            // To be in the first view is progress, and so is each byte of a model.
+            if ring.node.state.lock().worker.rank().is_some() {
+                progressed = Instant::now();
+            }
+            match ring.wait_for_state(progressed, caller) {
+                Err(Error::JobGone) => {
+                    is_half_loaded |= ring.node.state.lock().transfer.machine.is_half_loaded();
+                }
                 outcome => return outcome.map(|()| ring),
             }
         }
@@ -75,43 +89,24 @@ impl Ring {
         Ok(Self { node, last_result: Mutex::new(None), runtime: Mutex::new(Some(runtime)) })
     }
 
-    fn wait_for_state(&self, deadline: Instant, caller: &mut dyn Caller) -> Result<(), Error> {
-        let config = &self.node.config;
-        let (first, rank) = {
-            let state = self.node.state.lock();
-            (state.worker.view().clone(), state.worker.rank())
-        };
+    /// Fetches the job's model once more, for a caller that has spoilt the copy that it was given.
+    pub fn reload(&self, caller: &mut dyn Caller) -> Result<(), Error> {
+        self.withdraw(&mut self.node.state.lock());
+        self.node.update(|state, _| state.catch_up.want_snapshot(state.seen.round));
+        self.wait_for_state(Instant::now(), caller)
+    }
+
+    /// Gives up once nothing has moved for `join_timeout`, counted from `since` at the earliest.
+    fn wait_for_state(&self, since: Instant, caller: &mut dyn Caller) -> Result<(), Error> {
         self.wait(caller, Model::AtRest, |state| {
             if !state.catch_up.needs_snapshot() && state.settling == Settling::Done {
                 return Some(Ok(()));
             }
-            (Instant::now() >= deadline)
-                .then(|| Err(config.join_timed_out(state.trouble().as_deref().unwrap_or(NO_DONOR))))
-        })?;
-        match rank.filter(|_| config.same_start && first.members.len() > 1) {
-            Some(rank) => self.pass_model_on(first.members.len(), rank, caller),
-            None => Ok(()),
-        }
-    }
-
-    /// The first model spreads down a binary tree. A first member stays for its children, in case
-    /// its script is about to end, but not for one that has found it slow and asked another.
-    fn pass_model_on(
-        &self,
-        first_members: usize,
-        rank: usize,
-        caller: &mut dyn Caller,
-    ) -> Result<(), Error> {
-        let mut state = self.node.state.lock();
-        while !state.donation.keep_for_first_members() {
-            self.save_model(&mut state, caller)?;
-        }
-        drop(state);
-
-        let children = first_members.saturating_sub(2 * rank + 1).min(2);
-        self.wait(caller, Model::AtRest, |state| {
-            let donation = &state.donation;
-            (donation.given >= children || !donation.is_being_fetched()).then_some(Ok(()))
+            let transfer = &state.transfer.machine;
+            (!transfer.is_complete() && self.is_without_progress(state, since)).then(|| {
+                let why = transfer.trouble().or_else(|| state.trouble());
+                Err(self.node.config.join_timed_out(why.as_deref().unwrap_or(NO_DONOR)))
+            })
         })
     }
 }

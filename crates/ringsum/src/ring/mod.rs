@@ -20,6 +20,7 @@ use ringsum_protocol::{Reason, WriteOff};
 use tokio::runtime::Runtime;
 
 pub use self::checkpoint::Checkpoint;
+pub use self::snapshot::{Description, NoState, SharedState, Sink};
 pub use self::step::Step;
 use crate::engine::StepResult;
 use crate::error::{CallerError, Error};
@@ -37,9 +38,7 @@ const FAREWELL: Duration = Duration::from_secs(1);
 pub trait Caller {
     /// An error ends the call.
     fn check_interrupt(&mut self) -> Result<(), CallerError>;
-    /// The model, as it stands after the last step that the caller was given.
-    fn save_state(&mut self) -> Result<Vec<u8>, CallerError>;
-    fn load_state(&mut self, state: &[u8]) -> Result<(), CallerError>;
+    fn state(&mut self) -> &mut dyn SharedState;
 }
 
 /// Whether a call is one during which the caller's model may be copied or replaced.
@@ -160,29 +159,43 @@ impl Ring {
         &self,
         caller: &mut dyn Caller,
         model: Model,
-        mut check: impl FnMut(&mut MutexGuard<'_, State>) -> Option<Result<T, Error>>,
+        check: impl FnMut(&mut MutexGuard<'_, State>) -> Option<Result<T, Error>>,
     ) -> Result<T, Error> {
         let mut state = self.node.state.lock();
-        let mut polled = Instant::now();
+        let result = self.keep_waiting(&mut state, caller, model, check);
+        state.transfer.machine.call_ended(self.node.now());
+        drop(state);
+        caller.state().release();
+        result
+    }
+
+    fn keep_waiting<T>(
+        &self,
+        state: &mut MutexGuard<'_, State>,
+        caller: &mut dyn Caller,
+        model: Model,
+        mut check: impl FnMut(&mut MutexGuard<'_, State>) -> Option<Result<T, Error>>,
+    ) -> Result<T, Error> {
+        let (began, mut polled) = (Instant::now(), Instant::now());
         loop {
             let at_rest = model == Model::AtRest && state.failure.is_none();
             if at_rest {
                 state.catch_up.caller_is_here(self.node.now());
-                self.load_model(&mut state, caller)?;
-                self.donate_model(&mut state, caller)?;
             }
-            if let Some(result) = check(&mut state) {
+            let is_busy = at_rest && self.transfer_state(state, caller)?;
+            if at_rest && state.transfer.machine.is_loading() {
+                self.check_loading(state, began);
+            } else if !is_busy && let Some(result) = check(state) {
                 return result;
             }
             if let Some(failure) = &state.failure {
                 return Err(failure.clone());
             }
-            if !(at_rest && state.needs_model()) {
-                self.node.news.wait_until(&mut state, polled + POLL_EVERY);
+            if !is_busy {
+                self.node.news.wait_until(state, polled + POLL_EVERY);
             }
             if polled.elapsed() >= POLL_EVERY {
-                MutexGuard::unlocked(&mut state, || caller.check_interrupt())
-                    .map_err(Error::Caller)?;
+                MutexGuard::unlocked(state, || caller.check_interrupt()).map_err(Error::Caller)?;
                 polled = Instant::now();
             }
         }

@@ -1,86 +1,290 @@
-//! Saving the caller's model for another worker, and loading another's into it.
+//! The part of state transfer that needs the caller's thread: reading its model, and writing it.
 
-use std::sync::Arc;
+use std::ops::Range;
+use std::time::Instant;
 
+use bytes::Bytes;
 use parking_lot::MutexGuard;
+use ringsum_protocol::Position;
+use ringsum_protocol::transfer::{Chunk, Chunks, Outcome, Outline, Source, Task};
+use xxhash_rust::xxh3::Xxh3;
 
-use super::{Caller, Ring};
-use crate::error::Error;
-use crate::node::{Snapshot, State};
+use super::{Caller, POLL_EVERY, Ring};
+use crate::error::{CallerError, Error};
+use crate::floats::Floats;
+use crate::log::Level;
+use crate::memory;
+use crate::node::State;
 
-impl Ring {
-    pub(super) fn donate_model(
-        &self,
-        state: &mut MutexGuard<'_, State>,
-        caller: &mut dyn Caller,
-    ) -> Result<(), Error> {
-        if state.may_donate() { self.save_model(state, caller) } else { Ok(()) }
+/// A copy of more than this is checked against the free memory, and given huge pages.
+const LARGE_COPY_BYTES: u64 = 4 << 20;
+
+/// The caller's model, as it stands after the last step that it was given: a header, and a run of
+/// bytes that is read and written in place.
+pub trait SharedState {
+    /// The bytes can be read from now until `release`.
+    fn describe(&mut self) -> Result<Description, CallerError>;
+    /// Shows these bytes to `sink`, in order, in as many pieces as it likes.
+    fn read(&mut self, bytes: Range<u64>, sink: Sink<'_>) -> Result<(), CallerError>;
+    /// Makes room for another worker's state, whose bytes can then be written and read.
+    fn prepare(&mut self, header: &[u8], total_bytes: u64) -> Result<(), CallerError>;
+    fn write(&mut self, offset: u64, bytes: &[u8]) -> Result<(), CallerError>;
+    /// Every byte has been written.
+    fn finish(&mut self) -> Result<(), CallerError>;
+    /// The call is ending, so what was described need no longer be kept.
+    fn release(&mut self);
+    /// Whether this error is meant to end the call, as Ctrl-C is, and not a failure to save.
+    fn is_interrupt(&self, error: &CallerError) -> bool;
+}
+
+pub type Sink<'a> = &'a mut (dyn FnMut(&[u8]) + Send);
+
+#[derive(Default)]
+pub struct Description {
+    pub header: Vec<u8>,
+    pub total_bytes: u64,
+    /// The bytes are the model's own, and so equal on all members. If not, they are a serialized copy.
+    pub is_in_place: bool,
+}
+
+/// The state of a caller that shares none.
+pub struct NoState;
+
+impl SharedState for NoState {
+    fn describe(&mut self) -> Result<Description, CallerError> {
+        Ok(Description::default())
     }
 
-    pub(super) fn save_model(
-        &self,
-        state: &mut MutexGuard<'_, State>,
-        caller: &mut dyn Caller,
-    ) -> Result<(), Error> {
-        let position = state.seen;
-        let codec = self.node.workspace.read().save_state(position.step);
-        state.donation.is_saving = true;
-        let model = MutexGuard::unlocked(state, || caller.save_state());
-        (state.donation.is_saving, state.donation.awaits_model) = (false, false);
-        let ring = state.worker.view().ring;
-        state.donation.offer(ring, position, codec, model.map_err(Error::Caller)?);
+    fn read(&mut self, _: Range<u64>, _: Sink<'_>) -> Result<(), CallerError> {
         Ok(())
     }
 
-    pub(super) fn load_model(
-        &self,
-        state: &mut MutexGuard<'_, State>,
-        caller: &mut dyn Caller,
-    ) -> Result<(), Error> {
-        let Some(snapshot) = state.donation.received.clone() else { return Ok(()) };
-        state.submission = None;
-        MutexGuard::unlocked(state, || {
-            if self.node.config.shares_model {
-                caller.load_state(&snapshot.model).map_err(Error::Caller)?;
-            }
-            self.node
-                .workspace
-                .write()
-                .load_state(snapshot.position.step, &snapshot.codec)
-                .map_err(Error::Failed)
-        })?;
-        state
-            .catch_up_to(snapshot.position)
-            .inspect_err(|error| self.node.fail(state, error.clone()))?;
-        (state.seen, state.outcome) = (snapshot.position, None);
-        state.donation.received = None;
-        state.backlog.clear();
-        state.catch_up.snapshot_loaded(snapshot.position);
-        // A first member passes on what it was given, and so need not save it again.
-        if state.worker.rank().is_some()
-            && let Some(Snapshot { position, model, codec }) = Arc::into_inner(snapshot)
-        {
-            let ring = state.worker.view().ring;
-            state.donation.offer(ring, position, codec, model);
-        }
-        self.node.lagging.notify_one();
-        self.node.follow_up(state);
+    fn prepare(&mut self, _: &[u8], _: u64) -> Result<(), CallerError> {
         Ok(())
+    }
+
+    fn write(&mut self, _: u64, _: &[u8]) -> Result<(), CallerError> {
+        Ok(())
+    }
+
+    fn finish(&mut self) -> Result<(), CallerError> {
+        Ok(())
+    }
+
+    fn release(&mut self) {}
+
+    fn is_interrupt(&self, _: &CallerError) -> bool {
+        false
     }
 }
 
-impl State {
-    /// The caller's model must be that of the ring's next round, and our vote on that round, which
-    /// asks the ring to keep it for the newcomer, must be still to come.
-    fn may_donate(&self) -> bool {
-        let in_time = !self.worker.in_doubt() || self.worker.is_stopped();
-        self.donation.awaits_model
-            && self.is_caught_up()
-            && self.seen.round == self.worker.position().round
-            && in_time
+impl Ring {
+    /// Does the transfer's tasks for a while. Returns whether more may be due.
+    pub(super) fn transfer_state(
+        &self,
+        state: &mut MutexGuard<'_, State>,
+        caller: &mut dyn Caller,
+    ) -> Result<bool, Error> {
+        let began = Instant::now();
+        while state.failure.is_none() {
+            let (seen, is_origin) = (state.seen, state.transfer.machine.is_origin());
+            let has_handed_in = state.submission.as_ref().is_some_and(|s| s.finished.is_some());
+            let (machine, context) = state.transfer_in_context(&self.node);
+            let Some(task) = machine.next_task(seen, has_handed_in, &context) else { break };
+
+            let loads = matches!(task, Task::Prepare(_) | Task::Write { .. } | Task::Finish { .. });
+            if loads {
+                state.submission = None;
+            }
+            let codec = matches!(task, Task::Describe).then(|| self.node.codec_as_seen(state));
+            let perform = || self.perform(&task, seen, codec.flatten(), caller.state());
+            let result = MutexGuard::unlocked(state, perform);
+            let (outcome, raised) = match result {
+                Ok(outcome) => (outcome, None),
+                Err(error) if loads => (Outcome::LoadFailed, Some(error)),
+                Err(error) if is_origin || caller.state().is_interrupt(&error) => {
+                    (Outcome::Failed(error.to_string()), Some(error))
+                }
+                Err(error) => {
+                    let line = "cannot copy its state for another worker, and goes on training";
+                    if state.is_caught_up() {
+                        self.node.say(Level::Warning, format!("this worker {line}: {error}"));
+                    }
+                    (Outcome::Failed(error.to_string()), None)
+                }
+            };
+            if let (Task::Finish { outline, .. }, None) = (&task, &raised) {
+                self.adopt(state, outline.position)?;
+            }
+            state.transfer.machine.done(outcome, self.node.now());
+            self.node.advance_transfer(state);
+            if let Some(error) = raised {
+                return Err(Error::Caller(error));
+            }
+            if began.elapsed() >= POLL_EVERY {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
-    pub(super) fn needs_model(&self) -> bool {
-        self.donation.received.is_some() || self.may_donate()
+    fn perform(
+        &self,
+        task: &Task,
+        seen: Position,
+        codec: Option<Bytes>,
+        model: &mut dyn SharedState,
+    ) -> Result<Outcome, CallerError> {
+        Ok(match *task {
+            Task::Describe => {
+                let codec = codec.ok_or_else(|| failure("its codec has moved on"))?;
+                let Description { header, total_bytes, is_in_place } = model.describe()?;
+                Outcome::Described(Outline::new(
+                    seen,
+                    header.into(),
+                    codec,
+                    total_bytes,
+                    is_in_place,
+                ))
+            }
+            Task::Hash(chunks) => {
+                let mut hasher = Xxh3::new();
+                for index in 0..chunks.count() {
+                    model.read(chunks.bytes(index), &mut |piece| hasher.update(piece))?;
+                }
+                Outcome::Hashed(hasher.digest())
+            }
+            Task::Copy { id, chunks, ref indices } => {
+                Outcome::Copied { id, chunks: copy(model, id, chunks, indices)? }
+            }
+            Task::Read { id, chunks, index } => {
+                Outcome::Read(copy(model, id, chunks, &[index])?.remove(0))
+            }
+            Task::Prepare(ref outline) => {
+                model.prepare(&outline.header, outline.total_bytes)?;
+                Outcome::Prepared
+            }
+            Task::Write { id, chunks, index, ref chunk } => {
+                if chunk.bytes.len() as u64 != chunks.len(index) || !chunk.is_intact(id, index) {
+                    return Ok(Outcome::Corrupt);
+                }
+                model.write(chunks.bytes(index).start, &chunk.bytes)?;
+                Outcome::Written
+            }
+            // Equal bytes need not mean that `load_state` has nothing to do.
+            Task::Finish { ref outline, source: Source::Equal } if !outline.is_in_place => {
+                let mut own = Vec::new();
+                model.read(0..outline.total_bytes, &mut |piece| own.extend_from_slice(piece))?;
+                model.prepare(&outline.header, outline.total_bytes)?;
+                model.write(0, &own)?;
+                drop(own);
+                model.finish()?;
+                Outcome::Finished
+            }
+            Task::Finish { source: Source::Origin | Source::Equal, .. } => Outcome::Finished,
+            Task::Finish { ref outline, .. } => {
+                model.finish()?;
+                let mut workspace = self.node.workspace.write();
+                workspace.load_state(outline.position.step, &outline.codec).map_err(failure)?;
+                Outcome::Finished
+            }
+        })
     }
+
+    /// The caller's model is now that of `position`.
+    fn adopt(&self, state: &mut MutexGuard<'_, State>, position: Position) -> Result<(), Error> {
+        state.catch_up_to(position).inspect_err(|error| self.node.fail(state, error.clone()))?;
+        (state.seen, state.outcome) = (position, None);
+        state.backlog.clear();
+        state.catch_up.snapshot_loaded(position);
+        self.node.lagging.notify_one();
+        Ok(())
+    }
+
+    /// Fails a worker that is left with half a model, and can get no further.
+    pub(super) fn check_loading(&self, state: &mut State, call_began: Instant) {
+        if self.is_without_progress(state, call_began) {
+            let seconds = self.node.config.join_timeout.as_secs_f64();
+            let error = format!(
+                "no part of the model has come for {seconds} s, and this worker's own is half \
+                 overwritten; do not use or save it, but restart this worker"
+            );
+            self.node.fail(state, Error::Failed(error));
+        }
+    }
+
+    /// Whether no transfer has moved for `join_timeout`, counted from `since` at the earliest.
+    pub(super) fn is_without_progress(&self, state: &State, since: Instant) -> bool {
+        let quiet =
+            state.transfer.machine.progressed().map(|at| self.node.now().saturating_sub(at));
+        quiet.unwrap_or(since.elapsed()).min(since.elapsed()) >= self.node.config.join_timeout
+    }
+
+    /// Seconds since a state last moved to or from this worker, or to one that it has heard from.
+    pub fn seconds_since_transfer(&self) -> f64 {
+        let progressed = self.node.state.lock().transfer.machine.progressed();
+        progressed.map_or(f64::INFINITY, |at| self.node.now().saturating_sub(at).as_secs_f64())
+    }
+}
+
+/// Memory from `mmap`, which goes back to the system as soon as a snapshot is let go.
+struct Mapped(Floats, usize);
+
+impl AsRef<[u8]> for Mapped {
+    fn as_ref(&self) -> &[u8] {
+        // SAFETY: the floats are ours alone, and nothing here writes to them.
+        bytemuck::cast_slice(unsafe { self.0.slice(0..self.1) })
+    }
+}
+
+fn copy(
+    model: &mut dyn SharedState,
+    id: u64,
+    chunks: Chunks,
+    indices: &[usize],
+) -> Result<Vec<Chunk>, CallerError> {
+    let total_bytes: u64 = indices.iter().map(|&index| chunks.len(index)).sum();
+    let mut parts = Vec::with_capacity(indices.len());
+    let mut fill = |memory: &mut [u8]| -> Result<(), CallerError> {
+        let mut end = 0;
+        for &index in indices {
+            let start = end;
+            model.read(chunks.bytes(index), &mut |piece| {
+                if let Some(room) = memory.get_mut(end..end + piece.len()) {
+                    room.copy_from_slice(piece);
+                }
+                end += piece.len();
+            })?;
+            if (end - start) as u64 != chunks.len(index) {
+                return Err(failure("a buffer gave more or fewer bytes than it was asked for"));
+            }
+            parts.push((start..end, Chunk::digest(id, index, &memory[start..end])));
+        }
+        Ok(())
+    };
+    let memory = if total_bytes <= LARGE_COPY_BYTES {
+        let mut memory = Vec::new();
+        memory.try_reserve_exact(total_bytes as usize).map_err(failure)?;
+        memory.resize(total_bytes as usize, 0);
+        fill(&mut memory)?;
+        Bytes::from(memory)
+    } else {
+        // The other half is for whatever the trainer is about to allocate.
+        if let Some(free) = memory::free_bytes().filter(|free| total_bytes > free / 2) {
+            let [needed, free] = [total_bytes, free].map(|bytes| bytes / 1_000_000);
+            return Err(failure(format!("it needs {needed} MB, over half of the {free} MB free")));
+        }
+        let len = total_bytes.div_ceil(4) as usize;
+        let mut floats = Floats::zeroed(len).map_err(failure)?;
+        fill(bytemuck::cast_slice_mut(floats.all_mut()))?;
+        Bytes::from_owner(Mapped(floats, len))
+    };
+    Ok(parts
+        .into_iter()
+        .map(|(part, digest)| Chunk { bytes: memory.slice(part), digest })
+        .collect())
+}
+
+fn failure(why: impl ToString) -> CallerError {
+    std::sync::Arc::new(Error::Failed(why.to_string()))
 }

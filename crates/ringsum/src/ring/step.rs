@@ -28,13 +28,12 @@ pub struct Step {
 
 impl Ring {
     /// Starts to hand in a gradient. One that was begun and not finished is taken back.
-    pub fn begin(&self, caller: &mut dyn Caller) -> Result<(), Error> {
+    pub fn begin(&self, _: &mut dyn Caller) -> Result<(), Error> {
         let mut state = self.node.state.lock();
         if let Some(failure) = &state.failure {
             return Err(failure.clone());
         }
         self.withdraw(&mut state);
-        self.donate_model(&mut state, caller)?;
         *self.last_result.lock() = None;
         let mut submission = Submission::new(state.seen.round, self.layout().tensors().len());
         submission.refusal =

@@ -43,7 +43,7 @@ impl RpcClient {
             Request::CatchUp(Query::History { .. } | Query::DialBack) => {
                 2 * self.identity.dial_timeout
             }
-            Request::SnapshotPart { .. } | Request::Handoff { .. } | Request::Probe => {
+            Request::Handoff { .. } | Request::Probe => {
                 BULK_STALL.max(2 * self.identity.dial_timeout)
             }
             _ => self.identity.dial_timeout,

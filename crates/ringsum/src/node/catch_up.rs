@@ -1,8 +1,5 @@
 //! Drives `ringsum_protocol::CatchUp`: makes its calls, keeps its time, and answers others' calls.
 
-mod bootstrap;
-mod fetch;
-
 use std::convert::Infallible;
 use std::pin::pin;
 use std::time::Duration;
@@ -12,8 +9,6 @@ use ringsum_protocol::{Action, CallError, Failure, Local, Peer, Query, Reply, Re
 use tokio::io::AsyncWrite;
 use tokio::time::timeout;
 
-pub use self::bootstrap::Bootstrap;
-pub use self::fetch::{Snapshot, fetch_snapshots};
 use super::{Node, State};
 use crate::engine::Workspace;
 use crate::error::Error;

@@ -1,0 +1,240 @@
+//! Fetches one snapshot's chunks, in order, and has the caller write each into its model.
+//!
+//! A chunk comes from a *relay* if there is one: a worker that is fetching the same snapshot, and
+//! passes on what it has. Otherwise it comes from the member that keeps it, or from its spare.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::time::Duration;
+
+use super::layout::{Slices, TwoTrees};
+use super::message::{Chunk, Holders, Manifest, Progress, Request, Response, Unreachable};
+use super::sources::Sources;
+use super::{Context, Notice, Outbox, Task};
+use crate::view::{Incarnation, Peer};
+
+/// Chunks that have been asked for and not yet written. This bounds a joiner's extra memory.
+const WINDOW: usize = 16;
+/// Enough to hide a round trip. More would take a larger share of the source's link.
+const WINDOW_OF_ONE_SOURCE: usize = 3;
+/// How far past a chunk whose source is busy we look for others.
+const LOOK_AHEAD: usize = 48;
+/// A snapshot is given up if the only holders of a chunk stay away from their calls for this long.
+const AWAY_FOR: Duration = Duration::from_secs(30);
+/// A joiner's relay is given up if it has had nothing for us for this long.
+const RELAY_IDLE_FOR: Duration = Duration::from_secs(5);
+
+pub enum Route {
+    /// The first model: our ancestors in each tree.
+    Trees([Vec<Peer>; TwoTrees::COUNT]),
+    /// `sponsor` made the offer. While its ring is stuck it can give any chunk.
+    Donors { sponsor: Peer, relay: Option<Peer> },
+}
+
+pub struct Download {
+    pub manifest: Manifest,
+    route: Route,
+    sources: Sources,
+    pending: BTreeSet<usize>,
+    refused: BTreeSet<(usize, Incarnation)>,
+    /// The tickets of the requests that are outstanding.
+    asked: BTreeSet<u64>,
+    arrived: VecDeque<(usize, Peer, Chunk)>,
+    /// The source and digest of the chunk that the caller is writing.
+    writing: Option<(usize, Peer, u64)>,
+    /// Of the chunks that are written.
+    digests: Vec<Option<u64>>,
+    done_bytes: u64,
+    pub is_prepared: bool,
+    progressed: Duration,
+    /// Some chunk has no source left.
+    pub is_stranded: bool,
+    /// Some holder's state has another outline.
+    pub has_met_difference: bool,
+}
+
+enum Choice<'a> {
+    Ask(&'a Peer),
+    Wait,
+    Nobody,
+}
+
+impl Download {
+    pub fn new(manifest: Manifest, route: Route, now: Duration) -> Self {
+        let count = manifest.outline.chunks().count();
+        Self {
+            manifest,
+            route,
+            sources: Sources::default(),
+            pending: (0..count).collect(),
+            refused: BTreeSet::new(),
+            asked: BTreeSet::new(),
+            arrived: VecDeque::new(),
+            writing: None,
+            digests: vec![None; count],
+            done_bytes: 0,
+            is_prepared: false,
+            progressed: now,
+            is_stranded: false,
+            has_met_difference: false,
+        }
+    }
+
+    pub fn sponsor(&self) -> Option<&Peer> {
+        match &self.route {
+            Route::Trees(_) => None,
+            Route::Donors { sponsor, .. } => Some(sponsor),
+        }
+    }
+
+    pub fn progress(&self) -> Progress {
+        Progress { done_bytes: self.done_bytes, total_bytes: self.manifest.outline.total_bytes }
+    }
+
+    pub fn is_complete(&self) -> bool {
+        self.is_prepared && self.done_bytes == self.manifest.outline.total_bytes
+    }
+
+    /// The donor's digest of a chunk that we have written.
+    pub fn digest(&self, index: usize) -> Option<u64> {
+        self.digests.get(index).copied().flatten()
+    }
+
+    /// `holder` has the whole first model, and stands in for the ancestors that we have lost.
+    pub fn add_ancestor(&mut self, holder: &Peer) {
+        if let Route::Trees(trees) = &mut self.route {
+            for ancestors in trees.iter_mut().filter(|ancestors| !ancestors.contains(holder)) {
+                ancestors.push(holder.clone());
+            }
+            self.sources.forgive(holder.incarnation);
+            self.refused.retain(|&(_, source)| source != holder.incarnation);
+            self.is_stranded = false;
+        }
+    }
+
+    fn relays(&self, index: usize) -> &[Peer] {
+        match &self.route {
+            Route::Trees(trees) => &trees[index % trees.len()],
+            Route::Donors { relay, .. } => relay.as_slice(),
+        }
+    }
+
+    fn holders(&self, index: usize) -> Vec<&Peer> {
+        let Route::Donors { sponsor, .. } = &self.route else { return Vec::new() };
+        match &self.manifest.holders {
+            Holders::Sponsor | Holders::Founders => vec![sponsor],
+            Holders::Members(view) => {
+                let chunks = self.manifest.outline.chunks();
+                let slices = Slices::new(chunks, view.members.len(), self.manifest.round());
+                let [first, spare] = slices.holders(index).map(|rank| &view.members[rank].worker);
+                vec![first, spare, sponsor]
+            }
+        }
+    }
+
+    fn choose(&self, index: usize, context: &Context) -> Choice<'_> {
+        let Context { me, view, now, .. } = context;
+        let sources = &self.sources;
+        let may_have = |peer: &&Peer| {
+            peer != me
+                && !sources.is_lost(peer.incarnation, view, *now)
+                && !self.refused.contains(&(index, peer.incarnation))
+        };
+        let is_awake = |peer: &&Peer| !sources.is_resting(peer.incarnation, *now);
+        // A relay that is slow is waited for. If all that are behind went to its source instead,
+        // that would be slower still.
+        let source = match self.relays(index).iter().find(may_have) {
+            Some(relay) => Some(relay).filter(is_awake),
+            None => {
+                let mut holders = self.holders(index);
+                holders.retain(may_have);
+                if holders.is_empty() {
+                    return Choice::Nobody;
+                }
+                holders.sort_by_key(|holder| sources.is_silent(holder.incarnation));
+                holders.into_iter().find(is_awake)
+            }
+        };
+        source
+            .filter(|source| sources.asked(source.incarnation) < WINDOW_OF_ONE_SOURCE)
+            .map_or(Choice::Wait, Choice::Ask)
+    }
+
+    pub fn tick(&mut self, context: &Context, outbox: &mut Outbox) {
+        for index in Vec::from_iter(self.pending.iter().copied().take(LOOK_AHEAD)) {
+            if self.asked.len() + self.arrived.len() >= WINDOW {
+                break;
+            }
+            match self.choose(index, context) {
+                Choice::Wait => {}
+                Choice::Nobody => self.is_stranded = true,
+                Choice::Ask(source) => {
+                    let (id, round) = (self.manifest.id, self.manifest.round());
+                    let as_relay = self.relays(index).contains(source);
+                    let ticket = outbox.ask(source, Request::Chunk { id, round, index, as_relay });
+                    self.sources.note_asked(source.incarnation);
+                    self.pending.remove(&index);
+                    self.asked.insert(ticket);
+                }
+            }
+        }
+    }
+
+    pub fn answered(
+        &mut self,
+        from: &Peer,
+        (ticket, index): (u64, usize),
+        answer: Result<Response, Unreachable>,
+        now: Duration,
+    ) {
+        if !self.asked.remove(&ticket) {
+            return;
+        }
+        let source = from.incarnation;
+        self.sources.note_answer(source, &answer, now);
+        let (is_relay, idle) = (self.relays(index).contains(from), now - self.progressed);
+        match answer {
+            Ok(Response::Chunk(chunk)) => {
+                return self.arrived.push_back((index, from.clone(), chunk));
+            }
+            Ok(Response::NotYet) if is_relay && self.sponsor().is_some() => {
+                if idle > RELAY_IDLE_FOR {
+                    self.sources.dismiss(source);
+                }
+            }
+            Ok(Response::NotYet) if is_relay => {}
+            Ok(Response::NotYet | Response::Away) if idle < AWAY_FOR && !is_relay => {}
+            Err(_) => {}
+            Ok(_) if is_relay => self.sources.dismiss(source),
+            Ok(response) => {
+                self.has_met_difference |= matches!(response, Response::Differs);
+                self.refused.insert((index, source));
+            }
+        }
+        self.pending.insert(index);
+    }
+
+    pub fn next_task(&mut self) -> Option<Task> {
+        let outline = self.manifest.outline.clone();
+        // The model is left alone until there is something to put in it.
+        if !self.is_prepared {
+            self.is_prepared = !self.arrived.is_empty() || self.digests.is_empty();
+            return self.is_prepared.then_some(Task::Prepare(outline));
+        }
+        let (index, source, chunk) = self.arrived.pop_front()?;
+        self.writing = Some((index, source, chunk.digest));
+        Some(Task::Write { id: self.manifest.id, chunks: outline.chunks(), index, chunk })
+    }
+
+    pub fn written(&mut self, is_intact: bool, now: Duration, outbox: &mut Outbox) {
+        let Some((index, source, digest)) = self.writing.take() else { return };
+        if is_intact {
+            self.digests[index] = Some(digest);
+            self.done_bytes += self.manifest.outline.chunks().len(index);
+            self.progressed = now;
+        } else {
+            self.refused.insert((index, source.incarnation));
+            self.pending.insert(index);
+            outbox.notify(Notice::Corrupt { source: source.name });
+        }
+    }
+}

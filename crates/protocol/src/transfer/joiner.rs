@@ -1,0 +1,308 @@
+//! The side of a worker that needs a state: it searches, downloads, and starts over if it must.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use super::broadcast::Broadcast;
+use super::download::{Download, Route};
+use super::message::{Holders, Manifest, Progress, Request, Response, Unreachable, Wish};
+use super::search::Search;
+use super::{Context, Notice, Outbox, Output, Reply, Source, Task};
+use crate::view::{Peer, View};
+
+const REPORT_EVERY: Duration = Duration::from_secs(1);
+const LOG_EVERY: Duration = Duration::from_secs(5);
+/// The members of a stuck ring each hear of our progress at least once in this many reports.
+const REPORTS_TO_REACH_ALL: usize = 20;
+/// Every so many failures, a whole copy is tried. From then on, bytes are no longer progress.
+const FAILURES_IN_A_CYCLE: u32 = 4;
+
+pub struct Joiner {
+    /// Until the first model has spread, or we have turned to a later snapshot.
+    pub broadcast: Option<Broadcast>,
+    /// The first view, if we were in it and have had no model since.
+    founders: Option<Arc<View>>,
+    search: Option<Search>,
+    pub download: Option<Download>,
+    wish: Wish,
+    failures: u32,
+    /// The last time that anything moved.
+    pub progressed: Duration,
+    /// How long we stay for others that are getting nowhere with the first model.
+    patience: Duration,
+    reports: Reports,
+}
+
+#[derive(Default)]
+struct Reports {
+    next: Duration,
+    next_log: Duration,
+    /// How many members of a ring that is stuck have been told so far.
+    told: usize,
+    is_ring_stuck: bool,
+}
+
+impl Joiner {
+    pub fn new(now: Duration) -> Self {
+        Self {
+            broadcast: None,
+            founders: None,
+            search: None,
+            download: None,
+            wish: Wish::default(),
+            failures: 0,
+            progressed: now,
+            patience: Duration::ZERO,
+            reports: Reports::default(),
+        }
+    }
+
+    pub fn founder(first: Arc<View>, rank: usize, patience: Duration, now: Duration) -> Self {
+        let broadcast = Some(Broadcast::new(first.clone(), rank));
+        Self { broadcast, founders: Some(first), patience, ..Self::new(now) }
+    }
+
+    pub fn trouble(&self) -> Option<String> {
+        match (&self.search, &self.download, &self.broadcast) {
+            (Some(search), ..) => search.trouble.clone(),
+            (None, Some(download), _) => {
+                let Progress { done_bytes, total_bytes } = download.progress();
+                Some(format!("the model stopped coming after {done_bytes} of {total_bytes} bytes"))
+            }
+            (None, None, broadcast) => {
+                let origin = broadcast.as_ref()?.founders.name(0);
+                Some(format!("{origin} has yet to save the first model, or to pass it on"))
+            }
+        }
+    }
+
+    /// The first model, if we hold all of it.
+    fn first_model(&self) -> Option<&Manifest> {
+        let broadcast = self.broadcast.as_ref()?;
+        let is_fetched = self.download.as_ref().is_some_and(Download::is_complete);
+        broadcast.manifest.as_ref().filter(|_| is_fetched || broadcast.is_equal() == Some(true))
+    }
+
+    /// Whether all that is left is to wait for others, or to hand the state to the caller.
+    pub fn is_complete(&self) -> bool {
+        self.first_model().is_some() || self.download.as_ref().is_some_and(Download::is_complete)
+    }
+
+    /// Nothing is fetched unless the caller `is_present`, since only it can write the chunks.
+    pub fn tick(&mut self, is_present: bool, context: &Context, outbox: &mut Outbox) {
+        let now = context.now;
+        self.wish.not_before = context.wanted.unwrap_or(self.wish.not_before);
+        if let Some(broadcast) = &mut self.broadcast {
+            broadcast.tick(context, outbox);
+            if let (Some(false), None, Some(manifest)) =
+                (broadcast.is_equal(), &self.download, broadcast.manifest.clone())
+            {
+                let route = Route::Trees(broadcast.ancestors.clone());
+                self.begin_download(manifest, route, now);
+            }
+        }
+        if !is_present || context.wanted.is_none() {
+            return self.search = None;
+        }
+        if let Some(download) = &mut self.download {
+            download.tick(context, outbox);
+            let is_stale = download.manifest.round() < self.wish.not_before;
+            if self.broadcast.is_none() && (is_stale || download.is_stranded) {
+                self.give_up_download(outbox);
+            }
+        }
+        self.report(context, outbox);
+
+        let has_source = match (&self.download, &self.broadcast) {
+            (Some(download), _) => !download.is_stranded,
+            (None, Some(broadcast)) => !broadcast.is_stranded,
+            (None, None) => false,
+        };
+        if has_source || self.is_complete() {
+            return self.search = None;
+        }
+        let search = self.search.get_or_insert_with(|| Search::new(self.founders.clone(), context));
+        search.tick(self.wish, context, outbox);
+        if std::mem::take(&mut search.is_hopeless) {
+            outbox.push(Output::FirstModelLost);
+        }
+    }
+
+    fn begin_download(&mut self, manifest: Manifest, route: Route, now: Duration) {
+        self.download = Some(Download::new(manifest, route, now));
+        let (next, next_log) = (now + REPORT_EVERY, now + REPORT_EVERY);
+        self.reports = Reports { next, next_log, ..Reports::default() };
+    }
+
+    fn give_up_download(&mut self, outbox: &mut Outbox) {
+        let Some(download) = self.download.take() else { return };
+        if download.is_stranded {
+            self.failures += 1;
+            self.wish.avoid = Some(download.manifest.id);
+            self.wish.whole =
+                download.has_met_difference || self.failures.is_multiple_of(FAILURES_IN_A_CYCLE);
+            outbox.notify(Notice::StartingOver { members_differ: download.has_met_difference });
+        }
+    }
+
+    fn report(&mut self, Context { me, view, now, .. }: &Context, outbox: &mut Outbox) {
+        let (Some(download), reports) = (&self.download, &mut self.reports) else { return };
+        let (id, progress) = (download.manifest.id, download.progress());
+        if *now >= reports.next_log && !download.is_complete() {
+            reports.next_log = *now + LOG_EVERY;
+            outbox.notify(Notice::Progress {
+                step: download.manifest.outline.position.step,
+                progress,
+            });
+        }
+        let Some(sponsor) = download.sponsor().filter(|_| *now >= reports.next) else { return };
+        reports.next = *now + REPORT_EVERY;
+        outbox.ask(sponsor, Request::Progress { id, progress });
+        // They are waiting for us, and their timeouts should know that it is not in vain.
+        if reports.is_ring_stuck {
+            for _ in 0..view.members.len().div_ceil(REPORTS_TO_REACH_ALL) {
+                reports.told += 1;
+                let member = &view.members[reports.told % view.members.len()].worker;
+                if member != *me && member != sponsor {
+                    outbox.ask(member, Request::Progress { id, progress });
+                }
+            }
+        }
+    }
+
+    pub fn answered(
+        &mut self,
+        from: &Peer,
+        request: Request,
+        ticket: u64,
+        answer: Result<Response, Unreachable>,
+        context: &Context,
+    ) {
+        let now = context.now;
+        match (request, &mut self.broadcast) {
+            (Request::Offer { if_stuck, .. }, _) => {
+                if let Ok(Response::Offer { manifest, ring, relay }) = &answer
+                    && self.search.is_some()
+                    && manifest.is_intact()
+                    && manifest.round() >= self.wish.not_before
+                    // Else we might take ourselves for a member of a ring that has gone on.
+                    && (*ring == context.view.ring || self.is_first_model(manifest))
+                {
+                    self.search = None;
+                    self.accept(manifest.clone(), from, relay.clone(), now);
+                } else if let Some(search) = &mut self.search {
+                    search.answered(from, if_stuck, &answer, now);
+                }
+            }
+            (Request::Chunk { index, .. }, _) => {
+                if let Some(download) = &mut self.download {
+                    download.answered(from, (ticket, index), answer, now);
+                }
+            }
+            (Request::Progress { .. }, _) => {
+                if let Ok(Response::Noted { is_stuck }) = answer
+                    && self.download.as_ref().and_then(Download::sponsor) == Some(from)
+                {
+                    self.reports.is_ring_stuck = is_stuck;
+                }
+            }
+            (Request::FirstManifest, Some(broadcast)) => {
+                broadcast.parent_answered(from, answer, now)
+            }
+            (Request::Subtree { tree }, Some(broadcast)) => {
+                broadcast.child_answered(from, tree, &answer, now);
+            }
+            _ => {}
+        }
+    }
+
+    fn is_first_model(&self, manifest: &Manifest) -> bool {
+        matches!(manifest.holders, Holders::Founders) && self.founders.is_some()
+    }
+
+    fn accept(&mut self, manifest: Manifest, from: &Peer, relay: Option<Peer>, now: Duration) {
+        match (self.is_first_model(&manifest), &mut self.broadcast, &mut self.download) {
+            (true, Some(_), Some(download)) => download.add_ancestor(from),
+            (true, Some(broadcast), None) => broadcast.adopt(manifest, from),
+            _ => {
+                self.broadcast = None;
+                let route = Route::Donors { sponsor: from.clone(), relay };
+                self.begin_download(manifest, route, now);
+            }
+        }
+    }
+
+    /// Our reply to another worker, unless it is for the donor to give.
+    pub fn reply(&self, from: &Peer, request: Request, context: &Context) -> Option<Reply> {
+        let (broadcast, first_model) = (self.broadcast.as_ref(), self.first_model());
+        let offer = |manifest: &Manifest| {
+            let (manifest, ring) = (manifest.clone(), context.view.ring);
+            Reply::Now(Response::Offer { manifest, ring, relay: None })
+        };
+        let not_yet = Reply::Later(Response::NotYet);
+        Some(match request {
+            Request::FirstManifest => broadcast?.manifest.as_ref().map_or(not_yet, offer),
+            Request::Subtree { tree } => match broadcast {
+                Some(broadcast) if first_model.is_none() || broadcast.awaits(tree) => not_yet,
+                Some(_) => Reply::Now(Response::Done),
+                // We have turned elsewhere, and so cannot speak for those below us.
+                None => Reply::Now(Response::Lacking),
+            },
+            Request::Offer { .. } => {
+                let is_founder = broadcast.and_then(|b| b.founders.rank_of(from.incarnation));
+                match first_model.filter(|_| is_founder.is_some()) {
+                    Some(manifest) => offer(manifest),
+                    None if self.is_complete() || broadcast.is_some_and(Broadcast::is_origin) => {
+                        Reply::Now(Response::Unready)
+                    }
+                    None => Reply::Now(Response::Lacking),
+                }
+            }
+            Request::Chunk { id, index, as_relay: true, .. } => match (&self.download, broadcast) {
+                (Some(download), _) if download.manifest.id == id => {
+                    let chunks = download.manifest.outline.chunks();
+                    download
+                        .digest(index)
+                        .map_or(not_yet, |digest| Reply::Read(chunks, Some(digest)))
+                }
+                (None, Some(_)) => match first_model.map(|m| (m.id, m.outline.chunks())) {
+                    Some((ours, chunks)) if ours == id && index < chunks.count() => {
+                        Reply::Read(chunks, None)
+                    }
+                    Some(_) => Reply::Now(Response::Lacking),
+                    None => not_yet,
+                },
+                // The offer that made us this worker's relay may still be on its way to us.
+                (None, None) if self.search.is_some() => not_yet,
+                _ => Reply::Now(Response::Lacking),
+            },
+            Request::Chunk { .. } | Request::Progress { .. } | Request::Release => return None,
+        })
+    }
+
+    pub fn next_task(&mut self) -> Option<Task> {
+        let own = self.broadcast.as_ref().and_then(Broadcast::next_task);
+        own.or_else(|| self.download.as_mut()?.next_task())
+    }
+
+    pub fn last_task(&self, now: Duration) -> Option<Task> {
+        let stays = self.broadcast.as_ref().is_some_and(Broadcast::awaits_anyone)
+            && now < self.progressed + self.patience;
+        let fetched = self.download.as_ref().filter(|download| download.is_complete());
+        let manifest = fetched.map(|download| &download.manifest).or(self.first_model())?;
+        let source = match (fetched, &self.broadcast) {
+            (None, Some(broadcast)) if broadcast.is_origin() => Source::Origin,
+            (None, _) => Source::Equal,
+            (Some(_), _) => Source::Fetched,
+        };
+        (!stays).then(|| Task::Finish { outline: manifest.outline.clone(), source })
+    }
+
+    pub fn written(&mut self, is_intact: bool, now: Duration, outbox: &mut Outbox) {
+        let Some(download) = &mut self.download else { return };
+        download.written(is_intact, now, outbox);
+        if is_intact && self.failures < FAILURES_IN_A_CYCLE {
+            self.progressed = now;
+        }
+    }
+}

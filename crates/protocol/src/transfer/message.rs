@@ -1,0 +1,205 @@
+//! What workers say to one another about state.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+use super::layout::Chunks;
+use crate::view::{Peer, Position, RingId, View};
+
+/// Nothing is allocated on the word of a larger size.
+const LARGEST_STATE_BYTES: u64 = 1 << 42;
+
+pub(super) fn hash<const N: usize>(words: [u64; N]) -> u64 {
+    xxh3_64(words.map(u64::to_le_bytes).as_flattened())
+}
+
+/// A worker's state between two rounds, apart from the bytes of its buffers.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Outline {
+    pub position: Position,
+    /// The caller's description of its buffers.
+    pub header: Bytes,
+    pub codec: Bytes,
+    pub total_bytes: u64,
+    /// The buffers are the model's own memory. If not, they are a serialized copy, which may differ
+    /// between equal models, and so must all come from one donor.
+    pub is_in_place: bool,
+    digest: u64,
+}
+
+impl Outline {
+    pub fn new(
+        position: Position,
+        header: Bytes,
+        codec: Bytes,
+        total_bytes: u64,
+        is_in_place: bool,
+    ) -> Self {
+        let outline = Self { position, header, codec, total_bytes, is_in_place, digest: 0 };
+        Self { digest: outline.compute_digest(), ..outline }
+    }
+
+    fn compute_digest(&self) -> u64 {
+        let Position { round, step, digest, .. } = self.position;
+        let (header, codec) = (xxh3_64(&self.header), xxh3_64(&self.codec));
+        hash([round, step, digest, header, codec, self.total_bytes, self.is_in_place.into()])
+    }
+
+    pub(super) fn digest(&self) -> u64 {
+        self.digest
+    }
+
+    pub fn chunks(&self) -> Chunks {
+        Chunks { total_bytes: self.total_bytes }
+    }
+}
+
+/// Says what a snapshot is, and who has its chunks.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Manifest {
+    /// Chunks of one id belong together, whoever sends them.
+    pub id: u64,
+    pub outline: Arc<Outline>,
+    pub holders: Holders,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Holders {
+    /// The member that offers it has it all.
+    Sponsor,
+    /// Each member of this view has its slice, and the spare of another.
+    Members(Arc<View>),
+    /// It is the first model, which the job's first members pass on to one another.
+    Founders,
+}
+
+impl Manifest {
+    /// A snapshot of a job that shares no model: the codec's state, and no chunks.
+    pub fn of_codec(position: Position, codec: Bytes) -> Self {
+        let outline = Arc::new(Outline::new(position, Bytes::new(), codec, 0, false));
+        Self { id: outline.digest, outline, holders: Holders::Sponsor }
+    }
+
+    pub(super) fn is_intact(&self) -> bool {
+        let Self { outline, holders, .. } = self;
+        outline.digest == outline.compute_digest()
+            && outline.total_bytes <= LARGEST_STATE_BYTES
+            && !matches!(holders, Holders::Members(view) if view.members.is_empty())
+    }
+
+    pub(super) fn round(&self) -> u64 {
+        self.outline.position.round
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Chunk {
+    pub bytes: Bytes,
+    /// Made when the bytes left the donor's model. Relays pass it on unchanged.
+    pub digest: u64,
+}
+
+impl Chunk {
+    pub fn new(id: u64, index: usize, bytes: Bytes) -> Self {
+        Self { digest: Self::digest(id, index, &bytes), bytes }
+    }
+
+    /// It also covers where the bytes belong.
+    pub fn digest(id: u64, index: usize, bytes: &[u8]) -> u64 {
+        xxh3_64_with_seed(bytes, hash([id, index as u64]))
+    }
+
+    pub fn is_intact(&self, id: u64, index: usize) -> bool {
+        self.digest == Self::digest(id, index, &self.bytes)
+    }
+}
+
+/// Which snapshots would do for a joiner.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Wish {
+    pub not_before: u64,
+    /// Slices have not worked, so one member is to keep it all.
+    pub whole: bool,
+    /// The id of a snapshot that has lost a chunk.
+    pub avoid: Option<u64>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Progress {
+    pub done_bytes: u64,
+    pub total_bytes: u64,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Request {
+    /// With `if_stuck`, only a member whose caller is waiting idly need bother.
+    Offer { wish: Wish, if_stuck: bool },
+    Chunk {
+        id: u64,
+        round: u64,
+        index: usize,
+        /// The worker is asked to pass on what it fetches, and not as one that keeps the chunk.
+        as_relay: bool,
+    },
+    /// Renews the joiner's lease on the snapshot.
+    Progress { id: u64, progress: Progress },
+    /// Ends the lease.
+    Release,
+    /// For the manifest of the first model.
+    FirstManifest,
+    /// Whether the worker, and all below it in this tree, have the first model.
+    Subtree { tree: usize },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Response {
+    Offer {
+        manifest: Manifest,
+        /// The donor's current view.
+        ring: RingId,
+        /// An earlier joiner, which passes on what it gets.
+        relay: Option<Peer>,
+    },
+    Chunk(Chunk),
+    /// It is on its way, so ask again.
+    NotYet,
+    /// Not until this worker's caller makes its next call.
+    Away,
+    /// It has a model, but cannot offer it now.
+    Unready,
+    Lacking,
+    /// Its state at that round has another outline.
+    Differs,
+    Failed(String),
+    /// Answers [`Request::Progress`].
+    Noted {
+        is_stuck: bool,
+    },
+    Done,
+}
+
+/// Why a request got no response.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Unreachable {
+    Gone,
+    Silent,
+}
+
+/// What members add up about snapshots as they vote. A commit thus gives them a common instant.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Demand {
+    /// Every member is to copy its slice before its caller sees the next round.
+    pub take: bool,
+    /// The round of the oldest snapshot that is still in use.
+    pub keep_from: Option<u64>,
+}
+
+impl Demand {
+    pub fn merge(self, other: Self) -> Self {
+        let keep_from = self.keep_from.into_iter().chain(other.keep_from).min();
+        Self { take: self.take || other.take, keep_from }
+    }
+}

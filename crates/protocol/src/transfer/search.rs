@@ -1,0 +1,157 @@
+//! Finds a member that will offer a snapshot: the joiner's *sponsor*.
+//!
+//! All joiners ask the members in the same order, so they meet at one sponsor and share a snapshot.
+//! A sponsor that is working on it is never given up, since each one asked may stop to save.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use super::message::{Request, Response, Unreachable, Wish};
+use super::{Context, Notice, Outbox};
+use crate::view::{Incarnation, Peer, View};
+
+const PAUSE: Duration = Duration::from_millis(50);
+/// A failed save may have held the ring up, so each further one is asked for later.
+const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(250);
+const LONGEST_PAUSE: Duration = Duration::from_secs(30);
+/// How long everyone must lack the first model before it is taken for lost.
+const LACKING_FOR: Duration = Duration::from_secs(3);
+
+pub struct Search {
+    /// The first view, if it is the first model that we lack.
+    founders: Option<Arc<View>>,
+    /// Those yet to be asked in this pass. The first is being asked.
+    queue: VecDeque<Peer>,
+    asked: Option<Incarnation>,
+    rests_until: Duration,
+    failures: u32,
+    /// The first in the queue is away, so we look round for a member that is idle.
+    is_away: bool,
+    probes: usize,
+    next_probe: Duration,
+    /// A worker of this pass that did not say that it lacks the model.
+    possible_holder: Option<String>,
+    reassured: Duration,
+    pub trouble: Option<String>,
+    /// The first model has died with its holders.
+    pub is_hopeless: bool,
+}
+
+impl Search {
+    pub fn new(founders: Option<Arc<View>>, context: &Context) -> Self {
+        let mut search = Self {
+            founders,
+            queue: VecDeque::new(),
+            asked: None,
+            rests_until: context.now,
+            failures: 0,
+            is_away: false,
+            probes: 0,
+            next_probe: context.now,
+            possible_holder: None,
+            reassured: context.now,
+            trouble: None,
+            is_hopeless: false,
+        };
+        search.begin_pass(context);
+        search
+    }
+
+    fn begin_pass(&mut self, Context { me, view, .. }: &Context) {
+        let members = view.members.iter().map(|member| &member.worker);
+        // An evicted founder may be the only one with the first model.
+        let founders = self.founders.iter().flat_map(|first| &first.members).map(|m| &m.worker);
+        let evicted = founders.filter(|founder| view.rank_of(founder.incarnation).is_none());
+        self.queue = members.chain(evicted).filter(|&peer| peer != *me).cloned().collect();
+    }
+
+    fn end_pass(&mut self, context: &Context, outbox: &mut Outbox) {
+        let (now, holder) = (context.now, self.possible_holder.take());
+        if self.founders.is_some() && now >= self.reassured + LACKING_FOR {
+            self.reassured = now;
+            match holder {
+                Some(name) => {
+                    self.trouble = Some(format!("{name} may hold the first model, but is silent"));
+                    outbox.notify(Notice::AwaitingHolder { name });
+                }
+                None => self.is_hopeless = true,
+            }
+        }
+        self.rests_until = self.rests_until.max(now + PAUSE);
+        self.begin_pass(context);
+    }
+
+    pub fn tick(&mut self, wish: Wish, context: &Context, outbox: &mut Outbox) {
+        let Context { me, view, now, .. } = context;
+        if self.queue.is_empty() {
+            self.end_pass(context, outbox);
+        }
+        if self.founders.is_none() {
+            while self.queue.front().is_some_and(|next| view.rank_of(next.incarnation).is_none()) {
+                self.move_on();
+            }
+        }
+        if let Some(next) = self.queue.front()
+            && self.asked.is_none()
+            && *now >= self.rests_until
+        {
+            self.asked = Some(next.incarnation);
+            outbox.ask(next, Request::Offer { wish, if_stuck: false });
+        }
+        if self.is_away && *now >= self.next_probe {
+            (self.probes, self.next_probe) = (self.probes + 1, *now + 2 * PAUSE);
+            let other = &view.members[self.probes % view.members.len()].worker;
+            if other != *me && self.queue.front() != Some(other) {
+                outbox.ask(other, Request::Offer { wish, if_stuck: true });
+            }
+        }
+    }
+
+    fn move_on(&mut self) {
+        self.queue.pop_front();
+        (self.asked, self.is_away) = (None, false);
+    }
+
+    /// Takes any answer but an offer that can be used.
+    pub fn answered(
+        &mut self,
+        from: &Peer,
+        was_probe: bool,
+        answer: &Result<Response, Unreachable>,
+        now: Duration,
+    ) {
+        if was_probe {
+            if self.is_away && matches!(answer, Ok(Response::NotYet)) {
+                self.move_on();
+                self.queue.push_front(from.clone());
+            }
+            return;
+        }
+        if self.asked.take_if(|asked| *asked == from.incarnation).is_none() {
+            return;
+        }
+        let name = &from.name;
+        match answer {
+            Ok(Response::Lacking) | Err(Unreachable::Gone) => return self.move_on(),
+            Err(Unreachable::Silent) => {
+                self.possible_holder = Some(name.clone());
+                return self.move_on();
+            }
+            Ok(Response::Failed(why)) => {
+                let pause = PAUSE_AFTER_FAILURE * (1 << self.failures.min(8));
+                self.rests_until = now + pause.min(LONGEST_PAUSE);
+                self.failures += 1;
+                self.trouble = Some(format!("{name} could not copy its state: {why}"));
+                self.move_on();
+            }
+            Ok(Response::Unready) => self.move_on(),
+            Ok(response) => {
+                self.is_away = matches!(response, Response::Away);
+                self.rests_until = now + PAUSE;
+            }
+        }
+        self.reassured = now;
+        self.possible_holder.get_or_insert_with(|| name.clone());
+    }
+}

@@ -1,0 +1,47 @@
+//! Start-up and state transfer, in simulated time. `make simulate` runs many more schedules.
+
+use std::time::Duration;
+
+use ringsum_sim::Trace;
+use ringsum_sim::transfer::{Fault, Figures, Scenario, run, simulate};
+
+#[test]
+fn every_worker_ends_with_the_whole_model_whatever_fails_meanwhile() {
+    let runs = Vec::from_iter((0..1500).map(|seed| simulate(seed, Trace::Off)));
+    let reached = |count: fn(&Figures) -> u64| runs.iter().filter(|run| count(run) > 0).count();
+    assert!(reached(|run| run.restarted_downloads) > 10);
+    assert!(reached(|run| run.corrupt_chunks) > 10);
+    assert!(reached(|run| run.restarted_jobs) > 10);
+}
+
+#[test]
+fn the_reference_job_starts_in_about_one_copy_time_and_sends_nothing_if_all_agree() {
+    let scenario = Scenario { seeds: 1000, ..Scenario::reference(256) };
+    let different = run(scenario.clone(), 0, Trace::Off);
+    assert!(
+        different.start < scenario.copy_time(0) * 3 / 2 + Duration::from_secs(1),
+        "{different:?}"
+    );
+    let equal = run(Scenario::reference(256), 0, Trace::Off);
+    assert_eq!(equal.bytes_sent_at_start, 0);
+    assert!(equal.start < Duration::from_secs(2), "{equal:?}");
+}
+
+#[test]
+fn a_restart_in_the_reference_job_takes_under_two_copy_times_and_two_slices_of_a_donor() {
+    for workers in [8, 16, 64, 256] {
+        let scenario = Scenario { faults: vec![Fault::Restart], ..Scenario::reference(workers) };
+        let figures = run(scenario.clone(), 0, Trace::Off);
+        assert!(figures.recovery < 2 * scenario.copy_time(1), "{workers}: {figures:?}");
+        let slice = scenario.state_bytes(1) / (workers as u64 - 1);
+        assert!(figures.most_bytes_held < 2 * slice + (8 << 20), "{workers}: {figures:?}");
+    }
+}
+
+#[test]
+fn a_rack_that_restarts_takes_little_more_than_one_copy_through_its_uplink() {
+    let scenario = Scenario { faults: vec![Fault::RestartRack], ..Scenario::reference(256) };
+    let figures = run(scenario.clone(), 0, Trace::Off);
+    assert!(figures.recovery < 2 * scenario.copy_time(1), "{figures:?}");
+    assert!(figures.busiest_uplink_bytes < 2 * scenario.state_bytes(1), "{figures:?}");
+}

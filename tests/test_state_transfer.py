@@ -1,0 +1,355 @@
+"""A joiner takes a slice of the model from every member, and no failure meanwhile harms one."""
+
+import contextlib
+import logging
+import subprocess
+import sys
+import threading
+import time
+from collections.abc import Callable, Iterator
+from typing import Any
+
+import numpy as np
+import pytest
+import ringsum
+from ringsum.watch import Observer
+from support import until
+from threaded_job import Job, crash
+from watching import look_until
+
+SHAPES = {"x": (8,), "stop": ()}
+VALUES = 1 << 20
+
+
+class Model:
+    """Its one buffer is out of NumPy's reach, as a device's is, and so sees each read and write."""
+
+    def __init__(self, seed: int) -> None:
+        self.weights = np.random.default_rng(seed).integers(0, 1 << 30, VALUES, np.int32)
+        self.nbytes = self.weights.nbytes
+        self.header = b"weights"
+        self.bytes_read = self.bytes_written = self.loads = 0
+        self.before_read: Callable[[], object] = lambda: None
+        self.before_write: Callable[[], object] = lambda: None
+
+    def describe(self) -> tuple[bytes, list["Model"]]:
+        return self.header, [self]
+
+    def prepare(self, header: bytes) -> list["Model"]:
+        return [self]
+
+    def loaded(self) -> None:
+        self.loads += 1
+
+    def read(self, start: int, stop: int) -> np.ndarray:
+        self.before_read()
+        self.bytes_read += stop - start
+        return self.weights.view(np.uint8)[start:stop]
+
+    def write(self, start: int, values: np.ndarray) -> None:
+        self.before_write()
+        self.bytes_written += len(values)
+        self.weights.view(np.uint8)[start : start + len(values)] = values
+
+    def apply(self, step: ringsum.Step) -> None:
+        """Changes every value, so that a chunk of any other step would show."""
+        self.weights += step.number + len(step.members)
+
+
+class Training:
+    """Workers that step until the block ends, and must then all hold the same model."""
+
+    def __init__(self, job: Job, workers: int, **settings: Any) -> None:
+        self.job, self.settings = job, {"workers": workers, "bits": 32, **settings}
+        self.models = {f"w{rank}": Model(0) for rank in range(workers)}
+        self.rings: dict[str, ringsum.Ring] = {}
+        self.steps: list[tuple[str, ...]] = []
+        self._stop = threading.Event()
+        self._running = {name: job.start(self._train, name) for name in self.models}
+
+    def _train(self, name: str, **settings: Any) -> None:
+        model = self.models[name]
+        ring = self.job.join(name, SHAPES, state=model, **self.settings, **settings)
+        self.rings[name] = ring
+        while True:
+            with contextlib.suppress(ringsum.StepAborted):
+                for step in ring.catch_up():
+                    model.apply(step)
+                time.sleep(0.02)
+                stop = np.array(self._stop.is_set(), np.float32)
+                step = ring.allreduce({"x": np.ones(8, np.float32), "stop": stop})
+                model.apply(step)
+                self.steps.append(step.members)
+                if step.sums["stop"]:
+                    return
+
+    def add(self, name: str, model: Model, **settings: Any) -> Model:
+        self.models[name] = model
+        self._running[name] = self.job.start(self._train, name, **settings)
+        return model
+
+    def kill(self, name: str) -> None:
+        crash(self.rings[name])
+        del self.models[name], self._running[name]
+
+    def downloading(self) -> list[str]:
+        status = Observer(self.job.coordinator.url, "default").look()
+        return [transfer.worker for transfer in status.transfers]
+
+    def until_all_step(self) -> None:
+        def is_whole() -> bool:
+            for running in self._running.values():
+                assert not running.done(), running.exception()
+            return any(set(members) == self.models.keys() for members in self.steps[known:])
+
+        known = len(self.steps)
+        until(is_whole)
+
+    def __enter__(self) -> "Training":
+        self.until_all_step()
+        return self
+
+    def __exit__(self, error: object, *_: object) -> None:
+        if error is None:
+            self.until_all_step()
+            self._stop.set()
+            [running.result() for running in self._running.values()]
+            assert len({model.weights.tobytes() for model in self.models.values()}) == 1
+
+
+@contextlib.contextmanager
+def held_up(model: Model) -> Iterator[None]:
+    """The block runs while `model` has been given some of its bytes, and not all."""
+    reached, resumed = threading.Event(), threading.Event()
+    model.before_write = lambda: model.bytes_written and (reached.set(), resumed.wait())
+    try:
+        until(reached.is_set)
+        yield
+    finally:
+        resumed.set()
+
+
+def paced(seed: int, seconds: float = 0.002) -> Model:
+    model = Model(seed)
+    model.before_write = lambda: time.sleep(seconds)
+    return model
+
+
+def test_each_member_copies_only_its_slice_and_a_spare_for_several_joiners(job: Job) -> None:
+    with Training(job, 8) as training:
+        members = list(training.models.values())
+        first = training.add("x0", paced(1))
+        with held_up(first):
+            second = training.add("x1", Model(2))
+            until(lambda: "x1" in training.downloading())
+    assert [member.bytes_read for member in members] == [first.nbytes // 4] * 8
+    assert (first.bytes_written, second.bytes_written) == (first.nbytes, first.nbytes)
+    assert first.bytes_read > 0, "the second joiner takes from the first"
+
+
+def test_a_donor_that_dies_in_mid_transfer_costs_only_its_slice(job: Job) -> None:
+    with Training(job, 6) as training:
+        joiner = training.add("x0", paced(1))
+        with held_up(joiner):
+            training.kill("w0")
+            until(lambda: "w0" not in training.steps[-1])
+    assert joiner.bytes_written == joiner.nbytes
+
+
+def test_a_joiner_starts_over_if_a_slice_and_its_spare_are_both_lost(job: Job) -> None:
+    with Training(job, 6, min_workers=2) as training:
+        joiner = training.add("x0", paced(1))
+        with held_up(joiner):
+            for name in ("w2", "w3", "w4", "w5"):
+                training.kill(name)
+            until(lambda: len(training.steps[-1]) == 2)
+    assert joiner.bytes_written > joiner.nbytes
+    assert joiner.loads == 1
+
+
+def test_a_donor_that_cannot_copy_its_slice_goes_on_training(
+    job: Job, caplog: pytest.LogCaptureFixture
+) -> None:
+    def run_out() -> None:
+        raise MemoryError("no room for it")
+
+    with Training(job, 5) as training:
+        training.models["w1"].before_read = run_out
+        joiner = training.add("x0", Model(1))
+    assert joiner.bytes_written == joiner.nbytes
+    assert "w1: this worker cannot copy its state" in caplog.text
+    assert "evicted" not in caplog.text
+
+
+def test_a_save_state_that_raises_on_every_member_harms_none_and_the_joiner_says_why(
+    job: Job,
+) -> None:
+    def save() -> bytes:
+        raise MemoryError("no room for it")
+
+    callbacks = {"save_state": save, "load_state": len}
+    rings = job.found(3, {}, **callbacks)
+    joining = job.start(job.join, "x0", {}, workers=3, join_timeout=3, **callbacks)
+    while not joining.done():
+        assert job.each(rings, lambda ring: len(ring.allreduce({}).members)) == [3] * 3
+    with pytest.raises(ringsum.JoinError, match="could not copy its state: MemoryError: no room"):
+        joining.result()
+
+
+def test_a_slow_save_state_is_waited_for_and_no_other_member_is_asked(job: Job) -> None:
+    savers = []
+
+    def save() -> bytes:
+        savers.append(threading.current_thread())
+        time.sleep(7)
+        return b"model"
+
+    def train(name: str) -> None:
+        ring = job.join(name, {}, workers=4, save_state=save, load_state=len)
+        while [*ring.catch_up()] or len(ring.allreduce({}).members) < 5:
+            pass
+
+    training = [job.start(train, f"w{rank}") for rank in range(4)]
+    until(lambda: len(job._rings) == 4)
+    train("x0")
+    [each.result() for each in training]
+    assert len(savers) == 1
+
+
+def test_members_whose_headers_differ_are_never_mixed(
+    job: Job, caplog: pytest.LogCaptureFixture
+) -> None:
+    with Training(job, 4) as training:
+        for name, model in training.models.items():
+            model.header = name.encode()
+        training.add("x0", Model(1))
+    assert "different headers" in caplog.text
+
+
+def test_a_chunk_that_goes_bad_on_its_way_is_fetched_from_another(
+    job: Job, caplog: pytest.LogCaptureFixture
+) -> None:
+    with Training(job, 4) as training:
+        relay = training.add("x0", paced(1, 0.01))
+        relay.read = lambda start, stop: Model.read(relay, start, stop) ^ np.uint8(start == 0)
+        with held_up(relay):
+            second = training.add("x1", Model(2))
+            until(lambda: "x1" in training.downloading())
+    assert "a part of the model from x0 does not match its digest" in caplog.text
+    assert second.bytes_written == second.nbytes
+
+
+def test_a_ring_that_cannot_step_without_the_joiner_gives_it_the_model_in_place(job: Job) -> None:
+    with Training(job, 3, min_workers=3) as training:
+        training.kill("w2")
+        joiner = training.add("w2", Model(1))
+    assert joiner.bytes_written == joiner.nbytes
+
+
+def test_a_transfer_may_outlast_join_timeout_and_shows_its_progress(
+    job: Job, caplog: pytest.LogCaptureFixture
+) -> None:
+    with caplog.at_level(logging.INFO, "ringsum"), Training(job, 4) as training:
+        joiner = training.add("x0", paced(1, 0.06), join_timeout=5)
+        observer = Observer(job.coordinator.url, "default")
+        status = look_until(observer, lambda s: any(t.done_bytes for t in s.transfers))
+        assert [(t.worker, t.total_bytes) for t in status.transfers] == [("x0", joiner.nbytes)]
+    assert "x0: fetching the model of step" in caplog.text
+
+
+def test_a_list_of_arrays_is_a_state(job: Job) -> None:
+    def start(rank: int) -> list[np.ndarray]:
+        state = [np.full((300, 7), rank, np.float16), np.array(rank), np.full(3, rank == 0)]
+        job.join(f"w{rank}", {}, workers=3, same_start=True, state=state)
+        return state
+
+    for halves, number, flags in job.each(range(3), start):
+        assert (halves.any(), number, flags.all()) == (False, 0, True)
+    with pytest.raises(ringsum.Error, match="contiguous"):
+        job.join("x0", {}, state=[np.zeros((2, 2)).T])
+
+
+LIMITED = """
+import resource, sys, numpy as np, ringsum
+name, coordinator, state_dir = sys.argv[1:]
+weights = np.ones(120_000_000, np.uint8)
+ring = ringsum.join({}, coordinator, name=name, workers=3, state_dir=state_dir, state=[weights])
+if name == "w0":
+    used = int(open("/proc/self/status").read().split("VmData:")[1].split()[0]) << 10
+    resource.setrlimit(resource.RLIMIT_DATA, (used + 50_000_000,) * 2)
+print(flush=True)
+while len(ring.allreduce({}).members) < 4:
+    pass
+"""
+
+
+def test_a_donor_leaves_its_last_free_memory_to_its_trainer(job: Job) -> None:
+    def start(name: str) -> subprocess.Popen[str]:
+        words = [sys.executable, "-c", LIMITED, name, job.coordinator.url, str(job.state_dir)]
+        return subprocess.Popen(words, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
+
+    with contextlib.ExitStack() as stack:
+        members = [stack.enter_context(start(f"w{rank}")) for rank in range(3)]
+        [stack.callback(member.kill) for member in members]
+        [member.stdout.readline() for member in members]
+        weights = np.zeros(120_000_000, np.uint8)
+        ring = job.join("x0", {}, workers=3, state=[weights])
+        while [*ring.catch_up()] or len(ring.allreduce({}).members) < 4:
+            pass
+        assert weights.all()
+        assert "over half of the" in members[0].communicate()[1]
+        assert [member.wait() for member in members] == [0] * 3
+
+
+@pytest.mark.parametrize("workers", [2, 11])
+def test_at_the_start_each_worker_sends_one_copy_and_none_if_all_agree(
+    job: Job, workers: int
+) -> None:
+    def start(name: str, models: list[Model]) -> None:
+        settings = {"job": name, "workers": workers, "same_start": True}
+        job.each(range(workers), lambda r: job.join(f"w{r}", {}, state=models[r], **settings))
+
+    start("equal", equal := [Model(0) for _ in range(workers)])
+    size = equal[0].nbytes
+    assert {(m.bytes_read, m.bytes_written, m.loads) for m in equal} == {(size, 0, 0)}
+
+    start("different", different := [Model(rank % 3) for rank in range(workers)])
+    assert {m.weights.tobytes() for m in different} == {Model(0).weights.tobytes()}
+    assert [m.bytes_written for m in different] == [size * (r % 3 > 0) for r in range(workers)]
+    assert max(m.bytes_read for m in different) <= 2 * size, "once to hash it, and once to send"
+
+
+def test_a_founder_that_dies_while_the_first_model_spreads_is_passed_over(job: Job) -> None:
+    models = [Model(rank) for rank in range(8)]
+
+    def die() -> None:
+        if models[4].bytes_written > models[4].nbytes // 2:
+            raise SystemExit
+
+    def start(rank: int) -> None:
+        ring = job.join(f"w{rank}", {}, workers=8, same_start=True, state=models[rank])
+        ring.allreduce({})
+
+    models[4].before_write = die
+    errors = job.errors(range(8), start)
+    assert [type(error) for error in errors if error] == [SystemExit]
+    del models[4]
+    assert {model.weights.tobytes() for model in models} == {Model(0).weights.tobytes()}
+    assert max(model.bytes_written for model in models) == models[0].nbytes
+
+
+def test_a_new_job_never_starts_from_a_half_loaded_model(job: Job) -> None:
+    origin, other = Model(0), Model(1)
+    settings = {"workers": 2, "min_workers": 1, "same_start": True}
+
+    def die() -> None:
+        if other.bytes_written:
+            raise SystemExit
+
+    origin.before_read = die
+    joining = job.start(job.join, "w1", {}, state=other, **settings)
+    with pytest.raises(SystemExit):
+        job.join("w0", {}, state=origin, **settings)
+    job.start(job.join, "w2", {}, state=Model(2), **settings)
+    with pytest.raises(ringsum.JoinError, match="half-loaded"):
+        joining.result()

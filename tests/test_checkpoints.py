@@ -76,6 +76,36 @@ def test_a_first_worker_that_restarts_before_it_has_loaded_still_takes_its_share
     job.step(rings)
 
 
+@pytest.mark.parametrize(
+    "fate", ["closes", "is given up", "never returns", "returns", "returns for the model"]
+)
+def test_the_share_of_a_worker_that_goes_before_anyone_has_loaded_is_written_off(
+    job: Job, fate: str
+) -> None:
+    states, callbacks = saved_by(job, 3), CALLBACKS if fate == "returns for the model" else {}
+    settings = {
+        "write_off_after": {"is given up": 0.1, "never returns": 2}.get(fate, 600),
+        **callbacks,
+    }
+    *rings, victim = job.found(3, **settings)
+    if fate == "closes":
+        victim.close()
+    else:
+        crash(victim)
+        until(lambda: all(len(ring.members) == 2 for ring in rings))
+    if fate == "is given up":
+        until(lambda: all(len(ring._core.founders()) == 2 for ring in rings))
+    job.each(rings, lambda ring: ring.load_state_dict(states))
+    job.step(rings)
+    if fate.startswith("returns"):
+        joining = job.start(job.join, "w2", workers=3, **settings)
+        until(lambda: [*rings[0].catch_up(), *rings[1].catch_up()] or joining.done())
+        rings.append(joining.result())
+        assert list(rings[-1].catch_up()) == []
+        job.step(rings)
+    until(lambda: [lost.worker for lost in rings[-1].write_offs] == ["w2"])
+
+
 def test_a_restarted_worker_keeps_its_residual_over_the_checkpoint_that_its_script_loads(
     job: Job,
 ) -> None:

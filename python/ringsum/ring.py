@@ -284,7 +284,12 @@ class Ring:
 
     def _share(self, saved: Iterable[str]) -> list[str]:
         # Unlike the current members, these are the same on every worker whenever it looks.
-        return share(saved, self.name, self._last_members)
+        saved, ours = list(saved), self._last_members
+        if ours is self._founders and not self.joined_late:
+            for gone in set(ours).difference(self._core.founders()):
+                for worker in share(saved, gone, ours):
+                    self._core.write_off(worker, math.nan, f"{gone} was to load it, and has gone")
+        return share(saved, self.name, ours)
 
     def _restore(
         self,

@@ -80,9 +80,8 @@ pub struct Decision<'a> {
     pub memory: StoreState,
     /// Absent workers have had time to ask for admission.
     pub absent_had_time: bool,
-    /// The writer's residual comes from a checkpoint, so those of members that have yet to count
-    /// may too.
-    pub loaded_residuals: bool,
+    /// The job has loaded a checkpoint, which has a share for each of its first workers.
+    pub has_resumed: bool,
 }
 
 impl Decision<'_> {
@@ -132,6 +131,10 @@ impl Decision<'_> {
             next.hand_off(leaver, version, self.incarnation(self.writer));
         }
         next.restored = self.memory != StoreState::Current;
+        // One that has yet to count may have loaded its share unheard, or may now never load it.
+        for absentee in next.absent.iter_mut().filter(|a| a.version.is_first() && a.norm == 0.0) {
+            absentee.norm = if self.has_resumed { f64::NAN } else { 0.0 };
+        }
         for candidate in candidates {
             next.admit(candidate);
         }
@@ -272,7 +275,7 @@ impl Decision<'_> {
     fn norm(&self, rank: usize, version: ResidualVersion, end: Position) -> f64 {
         match self.reports.norms.range((rank, 0)..=(rank, end.round)).next_back() {
             Some((_, &norm)) => norm,
-            None if version.is_unused() && !self.loaded_residuals => 0.0,
+            None if version.is_unused() => 0.0,
             None => f64::NAN,
         }
     }

@@ -95,6 +95,11 @@ pub struct ResidualVersion {
 }
 
 impl ResidualVersion {
+    /// Whether the worker was in the job's first ring, and has yet to count.
+    pub fn is_first(self) -> bool {
+        self.opened == 1 && self.is_unused()
+    }
+
     /// Whether the residual is still zero, unless it was loaded from a checkpoint.
     pub fn is_unused(self) -> bool {
         self.counted.is_none() && self.handoffs == 0

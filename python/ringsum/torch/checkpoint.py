@@ -154,7 +154,8 @@ class RingsumState:
             if self._awaits_state:
                 logger.warning(
                     "%s: weights were loaded, and no ringsum_state that goes with them, so any "
-                    "residuals that they had when they were saved are written off",
+                    "residuals that they had when they were saved are written off. Call "
+                    "ringsum_state.save() and load() too, which also restore the step",
                     self._ring.name,
                 )
         self._owner, self._awaits_state = None, False

@@ -75,7 +75,7 @@ impl Stopped {
             nonce: 9,
             memory,
             absent_had_time: self.absent_had_time,
-            loaded_residuals: false,
+            has_resumed: false,
         };
         decision.next_view()
     }

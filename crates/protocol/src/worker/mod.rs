@@ -138,6 +138,8 @@ pub struct Worker {
     non_finite: NonFinite,
     proposals: Vec<Proposal>,
     norms: Norms,
+    /// The job has loaded a checkpoint, as far as we know.
+    has_resumed: bool,
     store_call: Option<StoreCall>,
     store_watched: Duration,
     /// The store has answered since we took on our first proposal, so a change would not stall.
@@ -170,6 +172,7 @@ impl Worker {
             non_finite: NonFinite::default(),
             proposals: Vec::new(),
             norms: Norms::default(),
+            has_resumed: false,
             store_call: None,
             store_watched: now,
             store_is_up: false,

@@ -47,6 +47,7 @@ impl Worker {
 
     pub(super) fn vote(&mut self, vote: Vote, now: Duration) {
         self.progress = Progress::Ready(vote.result);
+        self.has_resumed |= vote.result.resumed;
         self.non_finite.is_ours = vote.summary.non_finite > 0;
         if !vote.result.refused {
             let norm = Norm::after(self.position.round, vote.summary.residual_energy.sqrt());
@@ -133,6 +134,11 @@ impl Worker {
 
     pub fn residual_norm(&self) -> f64 {
         self.norms.counting(self.me.incarnation).value
+    }
+
+    /// Our caller has loaded a checkpoint, as every member's must.
+    pub fn resume(&mut self) {
+        self.has_resumed = true;
     }
 
     /// Our residual has been loaded, from a file or a checkpoint, or has taken in a handoff.

@@ -117,7 +117,7 @@ impl Worker {
             nonce: fingerprint([self.me.incarnation.0, now.as_nanos() as u64]),
             memory,
             absent_had_time: change.absent_had_time(now),
-            loaded_residuals: self.position.step == 0 && self.residual_norm() != 0.0,
+            has_resumed: self.has_resumed,
         };
         match decision.next_view() {
             Ok(view) => self.swap_store(version, Arc::new(view)),

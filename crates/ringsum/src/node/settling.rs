@@ -1,12 +1,13 @@
 //! Brings the residual's files into line with each new view, without holding up the network.
 
 use parking_lot::MutexGuard;
-use ringsum_protocol::{Settlement, WriteOff};
+use ringsum_protocol::{Settlement, Stamp, View, WriteOff};
 
 use super::{Node, State};
 use crate::engine::Workspace;
 use crate::error::Error;
 use crate::log::Level;
+use crate::residual::Residual;
 
 /// How far the residual has been brought into line with the current view.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -61,11 +62,8 @@ impl Node {
         state.settling = Settling::Underway;
         let erased = self.rewrite_residual(state, |Workspace { residual, codec, .. }| {
             let settlement = residual.holdings().settle(view.run, version, admitted);
-            // The view announces all other losses: among them, what its founders had left over.
             let erased = match settlement {
-                Settlement::StartFromZero(_) if view.ring.number > 1 => {
-                    residual.leftover(|old| old.run != view.run || Some(old.version) == version)
-                }
+                Settlement::StartFromZero(new) => unannounced_loss(residual, new, &view, name),
                 _ => 0.0,
             };
             if admitted {
@@ -99,4 +97,17 @@ impl Node {
         let (step, ring) = (state.worker.position().max(view.start).step, view.ring.number);
         state.write_offs.push_back(WriteOff { worker, norm, step, ring });
     }
+}
+
+/// The norm of what a member loses by starting from zero under `new`, if no view says so.
+fn unannounced_loss(residual: &mut Residual, new: Stamp, view: &View, name: &str) -> f64 {
+    // It was away while the others loaded a checkpoint, and so never loaded its share.
+    if new.version.is_first() && new.checkpoint != 0 {
+        return f64::NAN;
+    }
+    let was_founder = view.write_offs.iter().any(|lost| lost.ring == 1 && lost.worker == name);
+    residual.leftover(|old| match old.run == new.run {
+        true => old.version == new.version,
+        false => !was_founder,
+    })
 }

@@ -102,6 +102,9 @@ impl Ring {
                 });
                 Ok(is_lost)
             });
+            if restored.is_ok() && codec.is_some() {
+                state.worker.resume();
+            }
             if let Ok(true) = restored {
                 let why = "a checkpoint was loaded while this worker was out of the job";
                 self.node.write_off(state, self.node.config.name.clone(), f64::NAN, why);
@@ -145,3 +148,6 @@ impl State {
         self.failure.clone().or_else(|| is_behind.then(Error::unclaimed_outcome))
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -74,7 +74,8 @@ def kill_at(stage: str, scene: Scene) -> None:
     # The first member of the ring is the one that writes the next record.
     (name,) = scene.pick(among=["w0"] if stage == "swapped" else [])
     worker = scene.fleet.workers[name]
-    worker.restart({"RINGSUM_FAILPOINT": f"{stage}@{scene.step + scene.random.randrange(40)}"})
+    step = scene.step - launch.Launch.read(scene.folder).first_step
+    worker.restart({"RINGSUM_FAILPOINT": f"{stage}@{step + scene.random.randrange(40)}"})
     while stage in _STAGES_OF_A_CHANGE and worker.running:
         scene.until_whole(unless=lambda: not worker.running)
         scene.victims += [scene.random.choice(scene.others([name]))]

@@ -26,6 +26,13 @@ JOBS = [
     RecordedJob(store=store, schedule=schedule, bad_input=0.05, signals=2, forks=0.2, **size)
     for size, schedule, store in itertools.product(SIZES, ["flat", "nested", "direct"], StoreKind)
 ]
+# The shortest wait has some worker skipped in most steps, whatever else goes on.
+JOBS += [
+    RecordedJob(store=store, bad_input=0.05, straggler_wait=wait, **size)
+    for size, (wait, store) in itertools.product(
+        SIZES, [(0.005, StoreKind.COORDINATOR), (0.2, StoreKind.ETCD)]
+    )
+]
 
 
 def run_lab(job: RecordedJob, count: int, seed: int, records: Path) -> tuple[bool, list[Recovery]]:

@@ -1,4 +1,4 @@
-"""`make stragglers`: what one slow link, or one frozen or silent worker, costs the others."""
+"""`make stragglers`: what one slow link, or one late, frozen or silent worker, costs the others."""
 
 import argparse
 import itertools
@@ -8,6 +8,7 @@ import sys
 import time
 from collections.abc import Callable
 from dataclasses import dataclass, replace
+from functools import partial
 from pathlib import Path
 
 from ringsum.lab import Topology
@@ -15,6 +16,7 @@ from ringsum.lab.check import check
 from ringsum.lab.check.history import History
 from ringsum.lab.faults import record
 from ringsum.lab.faults.scene import RecordedJob, Scene
+from ringsum.lab.faults.workload import Order
 
 # The reference job over 100. Steps follow one another at once, so nothing hides any delay.
 RATE = 100e6
@@ -93,6 +95,11 @@ def pause(scene: Scene, victim: str) -> None:
     time.sleep(PAUSE_SECONDS)
 
 
+def stall(order: Order, seconds: float, scene: Scene, victim: str) -> None:
+    scene.until_obeyed(order, victim)
+    time.sleep(seconds)
+
+
 def flap(scene: Scene, victim: str) -> None:
     for _ in range(FLAPS):
         pause(scene, victim)
@@ -139,6 +146,13 @@ def pause_figures(line: Timeline) -> Figures:
     }
 
 
+def stall_figures(line: Timeline) -> Figures:
+    span = line.trial.struck, line.commits[line.whole]
+    times = ((entry, float(entry.split()[0])) for entry in line.log if "members from step" in entry)
+    views = {entry.split(": ring ")[1] for entry, at in times if span[0] <= at <= span[1]}
+    return pause_figures(line) | {"view changes": len(views)}
+
+
 def silence_figures(line: Timeline) -> Figures:
     periods = line.periods(line.first - 1, line.count_until(line.trial.mended) - 1)
     lost = sum(periods) - len(periods) * line.healthy
@@ -157,6 +171,11 @@ class Row:
 ROWS = {
     "slow-link": Row(slow_link, evicted_figures),
     "slow-link-kept": Row(slow_link, kept_figures, all_must_stay=True),
+    "stall": Row(partial(stall, Order.STALL, 2), stall_figures, TRAINING, trials=20),
+    "long-stall": Row(partial(stall, Order.STALL, 30), stall_figures, TRAINING, trials=20),
+    "stall-in-backward": Row(
+        partial(stall, Order.STALL_PART_WAY, 2), stall_figures, TRAINING, trials=20
+    ),
     "freeze": Row(pause, pause_figures, TRAINING, trials=20),
     "silent-host": Row(silence, silence_figures, TRAINING, trials=20),
     "flapping": Row(flap, pause_figures, TRAINING),

@@ -17,6 +17,7 @@ from ringsum.lab.faults.scene import RecordedJob, Scene
 from support import needs_root
 
 LOOPBACK = RecordedJob(workers=5, topology=None, bad_input=0.1)
+SKIPPING = replace(LOOPBACK, straggler_wait=0.1, step_timeout=600)
 LAB = RecordedJob(workers=7, topology=Topology(20e6, rack_size=3), bad_input=0.1)
 SCHEDULES = ["flat", "nested", "direct"]
 NO_RESTORATION = "cannot rule out a later one"
@@ -78,6 +79,22 @@ def test_a_hung_trainer_is_named_and_evicted_after_step_timeout(tmp_path: Path) 
     (hung,) = hang.victims
     assert hang.removed == {hung} and hang.longest_wait > 0.9 * LOOPBACK.step_timeout
     assert f"waiting for the gradient of {hung}" in (tmp_path / "log.txt").read_text()
+
+
+def test_stalled_trainers_are_skipped_and_nobody_is_removed(tmp_path: Path) -> None:
+    faults = ["stall", "stall-part-way", "stall-several", "stall-again"]
+    verdict = survive(SKIPPING, faults, tmp_path)
+    skipped = {name for step in verdict.history.steps.values() for name in step.skipped}
+    assert all(recovery.victims <= skipped for recovery in verdict.recoveries[:2])
+    assert "ring 2 has" not in (tmp_path / "log.txt").read_text()
+
+
+def test_kills_and_leaves_in_a_ring_that_keeps_skipping_lose_nothing(tmp_path: Path) -> None:
+    job = replace(SKIPPING, straggler_wait=0.002)
+    faults = ["kill-while-skipping"] * 3 + ["kill-at-voted", "kill-at-sent", "leave"]
+    verdict = survive(job, faults, tmp_path)
+    assert verdict.history.write_offs == {}
+    assert verdict.ledger.balanced_steps > len(verdict.history.steps) / 2
 
 
 def test_a_frozen_worker_returns_with_its_residual(tmp_path: Path) -> None:

@@ -186,3 +186,20 @@ fn a_member_that_is_slow_but_moving_is_not_given_up_part_way() {
     }
     assert_eq!(ring.workers[0].attempt().unwrap().restarts, 0);
 }
+
+#[test]
+fn a_member_that_keeps_being_skipped_is_waited_for_but_not_through_a_hang() {
+    let mut ring = Ring::new(8, StragglerWait::After(TICK));
+    for _ in 0..2 {
+        ring.hand_in_over(TICK, &[5]);
+        ring.wait(Duration::from_secs(2));
+        ring.workers[5].hand_in(ring.now);
+        assert_eq!(ring.commit(), Some(vec![5]));
+        ring.workers[5].take_skipped(ring.now);
+    }
+    ring.hand_in_over(TICK, &[5]);
+    ring.wait(Duration::from_secs(4));
+    assert_eq!(ring.commit(), None);
+    ring.wait(Duration::from_secs(2));
+    assert_eq!(ring.commit(), Some(vec![5]));
+}

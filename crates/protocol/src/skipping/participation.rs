@@ -6,13 +6,16 @@
 //! commit. Only members that the last round skipped may rest, so they are never too many.
 //!
 //! A member that keeps being skipped *insists*: it ignores the cutoff, and the ring waits for it.
+//! That lasts while its caller is about as slow as it has been, so that a hang still costs little.
 
 use std::time::Duration;
 
 use super::attendance::{Count, Cutoff, STAGES};
 
-/// After this many of its gradients in a row have been skipped, a member's next one counts.
+/// After this many of its gradients in a row have been skipped, a member insists.
 const MOST_SKIPPED_IN_A_ROW: u32 = 2;
+/// A member insists until its caller has been away for twice its longest absence, and this much more.
+const INSIST_SLACK: Duration = Duration::from_secs(1);
 /// A caller that has begun to take its skipped rounds gets twice their number of rounds to catch
 /// up in, and this many more.
 const SPARE_ROUNDS: u64 = 4;
@@ -44,6 +47,8 @@ pub struct Participation {
     is_overdue: bool,
     /// When the caller last handed in or took anything, or was given a round that it waited for.
     active_at: Duration,
+    /// The longest time between two such moments, since its gradient last counted.
+    longest_absence: Duration,
 }
 
 /// What outlives a view change, but not a commit.
@@ -99,7 +104,7 @@ impl Participation {
 
     /// The caller has handed in `done` of its `total` tensors for `round`, while we are at `current`.
     pub fn supply(&mut self, round: u64, current: u64, done: usize, total: usize, now: Duration) {
-        self.active_at = now;
+        self.note_activity(now);
         // It computed a gradient for a round that it could have known we would sit out.
         self.is_overdue |= self.rest.is_some_and(|rest| round >= rest.first_round);
         if round == current {
@@ -110,7 +115,13 @@ impl Participation {
 
     pub fn hand_in(&mut self, now: Duration) {
         (self.round.stages, self.round.is_stalled) = (STAGES, false);
-        (self.round.caller_waits, self.active_at) = (true, now);
+        self.round.caller_waits = true;
+        self.note_activity(now);
+    }
+
+    fn note_activity(&mut self, now: Duration) {
+        self.longest_absence = self.longest_absence.max(now - self.active_at);
+        self.active_at = now;
     }
 
     pub fn withdraw(&mut self) {
@@ -134,7 +145,8 @@ impl Participation {
             }
             None => self.round.grace = now - self.round.began_at,
         }
-        (self.backlog, self.active_at) = (self.backlog.saturating_sub(1), now);
+        self.backlog = self.backlog.saturating_sub(1);
+        self.note_activity(now);
     }
 
     pub fn commit(&mut self, round: u64, now: Duration) {
@@ -146,6 +158,7 @@ impl Participation {
             self.is_overdue |= self.rest.is_some() && rest.last_round.is_some_and(|at| round >= at);
         } else {
             (self.rest, self.skipped_in_a_row, self.is_overdue) = (None, 0, false);
+            self.longest_absence = Duration::ZERO;
         }
         if self.round.caller_waits {
             self.active_at = now;
@@ -160,8 +173,11 @@ impl Participation {
         is_starved || self.is_overdue
     }
 
-    fn may_abstain(&self) -> bool {
-        self.can_abstain && !self.insists() && !self.round.needs_all
+    /// When we may abstain, if all else says that we should `at` this time.
+    fn allowed(&self, at: Duration) -> Option<Duration> {
+        let insist_until = self.active_at + 2 * self.longest_absence + INSIST_SLACK;
+        let at = if self.insists() { at.max(insist_until) } else { at };
+        (self.can_abstain && !self.round.needs_all).then_some(at)
     }
 
     /// Settles our role in the attempt, if it is time.
@@ -175,14 +191,14 @@ impl Participation {
         if self.round.stages > 0 && !self.round.is_stalled {
             self.role = Role::Contributes;
         } else if self.abstain_at().is_some_and(|at| at <= now) {
-            self.role = Role::Abstains;
+            (self.role, self.is_overdue) = (Role::Abstains, false);
         }
     }
 
     pub fn abstain_at(&self) -> Option<Duration> {
         let cut_off_at = self.cut_off_at.map(|at| at + self.round.grace);
         let at = if self.rests { Some(Duration::ZERO) } else { cut_off_at };
-        at.filter(|_| self.role == Role::Undecided && self.may_abstain())
+        self.allowed(at.filter(|_| self.role == Role::Undecided)?)
     }
 
     /// When to give up an attempt that has part of our gradient. A caller that is slow but moving
@@ -190,8 +206,8 @@ impl Participation {
     pub fn give_up_at(&self, cutoff: &Cutoff) -> Option<Duration> {
         let is_behind =
             self.role == Role::Contributes && self.round.stages < cutoff.stages.min(STAGES);
-        (is_behind && self.may_abstain() && !self.round.gave_up)
-            .then(|| self.active_at.saturating_add(cutoff.wait))
+        let at = self.allowed(self.active_at.saturating_add(cutoff.wait));
+        at.filter(|_| is_behind && !self.round.gave_up)
     }
 
     pub fn give_up(&mut self) {

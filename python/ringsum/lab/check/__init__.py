@@ -33,6 +33,7 @@ def check(folder: Path, allowance_s: float = recovery.BUSY_MACHINE_ALLOWANCE_S) 
         "exactly once": steps.exactly_once(history),
         "nothing stale or refused counts": steps.only_sound_gradients(history),
         "at most one side commits": steps.quorum(history),
+        "nobody is starved": steps.nobody_starves(history),
         "conservation": ledger.violations,
         "checkpoints conserve": checkpoints.violations(history),
         "write-offs are told to all": conservation.write_offs_are_told(history),

@@ -4,14 +4,17 @@ A worker's residual has one *version* from each step that counts it to the next.
 may change in four ways only: a checkpoint replaces it, it is written off aloud, its owner leaves,
 or it takes in that of a worker that left. The last may show at any time, even in the first sight of
 a version.
+
+A step that skips a worker gives it a new version too, since it still relays. Its caller is away,
+and may never see that version. Such steps are balanced together, until all the versions show.
 """
 
 import itertools
 import math
-from bisect import bisect_right
+from bisect import bisect_left, bisect_right
 from collections import defaultdict
 from collections.abc import Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 import numpy as np
 from numpy.typing import NDArray
@@ -36,6 +39,19 @@ class _Gift:
     giver: str
     step: int
     values: Values
+    is_unseen: bool = False
+    """It was last changed by a step that skipped the giver, so it may hold anything."""
+
+
+@dataclass
+class _Span:
+    """Steps that are balanced together."""
+
+    drift: Values = field(default_factory=_ZERO.copy)
+    sizes: Values = field(default_factory=_ZERO.copy)
+    steps: int = 0
+    is_spoilt: bool = False
+    """A residual was lost before anyone saw it."""
 
 
 class Ledger:
@@ -47,6 +63,11 @@ class Ledger:
         self.hand_overs = 0
         self._history = history
         self._gifts: list[_Gift] = []
+        self._span = _Span()
+        self._skipped_in: dict[str, set[int]] = defaultdict(set)
+        for number, step in history.steps.items():
+            for worker in step.skipped:
+                self._skipped_in[worker].add(number)
         self._counted_in: dict[str, list[int]] = defaultdict(list)
         self._sights: dict[tuple[str, int], list[Entry]] = defaultdict(list)
         self._lost_at: dict[str, list[int]] = defaultdict(list)
@@ -58,7 +79,9 @@ class Ledger:
         carried = {worker: self._follow(worker, _BEFORE_ANY_STEP) for worker in history.runs}
         for number, step in history.steps.items():
             self._balance(number, step, carried)
-            carried |= {worker: self._follow(worker, number) for worker in step.counted}
+            carried |= {
+                worker: self._follow(worker, number) for worker in [*step.counted, *step.skipped]
+            }
         for gift in self._gifts:
             # Its heir's residual may have been lost with the gift inside.
             if not any(step >= gift.step for _, step in history.write_offs):
@@ -66,11 +89,23 @@ class Ledger:
 
     def _sort_sights(self, worker: str) -> None:
         version, leaving = _BEFORE_ANY_STEP, False
+        skips = sorted(self._skipped_in[worker])
+        next_step = 0
         for entry in itertools.chain.from_iterable(self._history.runs[worker]):
+            if entry["kind"] in ("step", "loaded"):
+                next_step = entry["number"] + 1 if entry["kind"] == "step" else entry["step"]
+            elif entry["kind"] == "left":
+                while next_step in self._skipped_in[worker]:
+                    next_step += 1
+            if earlier := bisect_left(skips, next_step):
+                version = max(version, skips[earlier - 1])
+            if entry.get("behind") and next_step in self._skipped_in[worker] and "norm" in entry:
+                continue  # There is no telling which version it saw.
             # A worker that was killed while leaving has left if it comes back with nothing.
             if entry["kind"] == "left" or (leaving and entry.get("norm") == 0):
                 sights = self._sights[worker, version]
-                self._gifts.append(_Gift(worker, version, unpack(sights[-1]["values"])))
+                values = unpack(sights[-1]["values"]) if sights else _ZERO
+                self._gifts.append(_Gift(worker, version, values, is_unseen=not sights))
                 self.hand_overs += 1
                 sights.append({"kind": "left"})
             if entry["kind"] in ("leaving", "left", "residual"):
@@ -82,6 +117,7 @@ class Ledger:
                     self._counted_in[worker].append(version)
             elif entry["kind"] in ("residual", "restored"):
                 self._sights[worker, version].append(entry)
+        self._counted_in[worker] = sorted(self._counted_in[worker] + skips)
 
     def _next_count(self, worker: str, version: int) -> float:
         counts = self._counted_in[worker]
@@ -94,22 +130,34 @@ class Ledger:
 
     def _balance(self, number: int, step: Step, carried: dict[str, Values]) -> None:
         """Asserts the bound of docs/conservation.md, for each sampled value."""
-        drift, sizes = unpack(step.entry["sums"]), _ZERO
-        for worker, submission in step.counted.items():
-            sights = self._sights[worker, number]
-            if not sights or (sights[0]["norm"] == 0 and self._write_off(worker, number)):
-                return
-            gradient, after = unpack(submission["gradient"]), unpack(sights[0]["values"])
-            before = carried[worker]
-            drift = drift + after - before - gradient
-            sizes = sizes + abs(gradient) + abs(before) + abs(after)
-        self.balanced_steps += 1
-        if not self._is_explained(drift, sizes, len(step.members) + 1, number):
-            self.violations.append(f"step {number} is off by up to {abs(drift).max():.3g}")
+        span, sums, is_open = self._span, unpack(step.entry["sums"]), False
+        span.drift, span.steps = span.drift + sums, span.steps + 1
+        for worker in [*step.counted, *step.skipped]:
+            sights = [sight for sight in self._sights[worker, number] if "values" in sight]
+            if not sights and number + 1 in self._skipped_in[worker]:
+                is_open = True
+            elif not sights or (sights[0]["norm"] == 0 and self._write_off(worker, number)):
+                span.is_spoilt = True
+            submission = step.counted.get(worker)
+            gradient = unpack(submission["gradient"]) if submission else _ZERO
+            before, after = carried[worker], unpack(sights[0]["values"]) if sights else _ZERO
+            span.drift = span.drift + after - before - gradient
+            span.sizes = span.sizes + abs(gradient) + abs(before) + abs(after)
+        if is_open:
+            span.sizes = span.sizes + abs(sums)  # Stands in for the residuals that nobody saw.
+            return
+        self._span = _Span()
+        if span.is_spoilt:
+            return
+        self.balanced_steps += span.steps
+        roundings = len(step.members) + len(step.skipped) + 1
+        if not self._is_explained(span.drift, span.sizes, roundings, number):
+            self.violations.append(f"step {number} is off by up to {abs(span.drift).max():.3g}")
 
     def _is_explained(self, drift: Values, sizes: Values, roundings: int, step: float) -> bool:
         """Whether rounding explains the drift, once some gifts, now spent, are taken off it."""
-        pending = [gift for gift in self._gifts if gift.step <= step][-_MOST_GIFTS_AT_ONCE:]
+        due = [gift for gift in self._gifts if gift.step <= step]
+        pending = [gift for gift in due if not gift.is_unseen][-_MOST_GIFTS_AT_ONCE:]
         for count in range(len(pending) + 1):
             for gifts in itertools.combinations(pending, count):
                 rest = abs(drift - sum(gift.values for gift in gifts))
@@ -120,7 +168,9 @@ class Ledger:
                     share = np.divide(rest, bound, out=np.zeros_like(rest), where=bound > 0).max()
                     self.worst_share_of_bound = max(self.worst_share_of_bound, float(share))
                     return True
-        return False
+        unseen = [gift for gift in due if gift.is_unseen][:1]
+        self._gifts = [gift for gift in self._gifts if gift not in unseen]
+        return bool(unseen)
 
     def _follow(self, worker: str, version: int) -> Values:
         """Returns what the worker carries into its next step."""

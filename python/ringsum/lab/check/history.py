@@ -23,6 +23,11 @@ class Step:
     received: dict[str, float] = field(default_factory=dict)
     """When each member that lived to see it was given it."""
 
+    @property
+    def skipped(self) -> list[str]:
+        """The ring's other workers. They added no gradient, but their residuals moved on."""
+        return list(self.entry["skipped"])
+
 
 @dataclass
 class History:
@@ -73,6 +78,7 @@ class History:
         for entry in run:
             if entry["kind"] == "step":
                 members = entry.setdefault("members", members)
+                entry.setdefault("skipped", [])
                 self.steps.setdefault(entry["number"], Step(entry, members))
             elif entry["kind"] == "told":
                 for worker, norm, step in entry["write_offs"]:

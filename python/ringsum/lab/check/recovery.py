@@ -88,7 +88,9 @@ def _recovery(
         seconds=next(recovered, math.inf) - since,
         within=_bound(begin, struck, [time for time, _ in committed]),
         longest_wait=max((b - a for a, b in itertools.pairwise(times)), default=0.0),
-        removed=frozenset().union(*(everyone.difference(step.members) for _, step in during)),
+        removed=frozenset().union(
+            *(everyone.difference(step.members, step.skipped) for _, step in during)
+        ),
         victims=frozenset(struck["victims"]),
     )
 

@@ -19,6 +19,7 @@ def summary(verdict: Verdict) -> Iterator[str]:
         f"{len(history.entries('aborted'))} calls aborted, "
         f"{len(history.entries('unknown'))} unknown, "
         f"{len(history.entries('interrupted'))} interrupted, "
+        f"{sum(len(step.skipped) for step in history.steps.values())} skips, "
         f"{ledger.hand_overs} handoffs, {len(history.write_offs)} write-offs"
     )
     yield (

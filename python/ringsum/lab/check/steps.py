@@ -6,6 +6,9 @@ import numpy as np
 
 from ringsum.lab.check.history import History
 
+# The third is waited for, and so is each later one, unless it takes twice as long as any before it.
+_MOST_SKIPPED_IN_A_ROW = 5
+
 
 def agreement(history: History) -> Iterator[str]:
     """The model is a digest of all steps and refusals so far, so it compares refusals too."""
@@ -14,7 +17,9 @@ def agreement(history: History) -> Iterator[str]:
     for worker, entry in history.entries("step"):
         first = history.steps[entry["number"]].entry
         if differing := [
-            key for key in ("members", "digest", "tickets", "sums") if entry[key] != first[key]
+            key
+            for key in ("members", "skipped", "digest", "tickets", "sums")
+            if entry[key] != first[key]
         ]:
             yield f"{worker} got other {' and '.join(differing)} for step {entry['number']}"
         elif entry["model"] != first["model"]:
@@ -36,7 +41,7 @@ def no_gaps(history: History) -> Iterator[str]:
 def exactly_once(history: History) -> Iterator[str]:
     """A call that raised is never among `counted`, so the tickets would show if it had counted."""
     for number, step in history.steps.items():
-        if len(set(step.members)) < len(step.members):
+        if len({*step.members, *step.skipped}) < len(step.members) + len(step.skipped):
             yield f"step {number} names a member twice"
         elif missing := [name for name in step.members if name not in step.counted]:
             yield f"step {number} names {missing}, who submitted nothing that may count"
@@ -70,6 +75,20 @@ def only_sound_gradients(history: History) -> Iterator[str]:
     blamed = {(entry["worker"], entry["step"]) for _, entry in history.entries("refusal")}
     for worker, number in sorted(blamed - spoilt):
         yield f"{worker} was blamed for bad input at step {number}, and had submitted none"
+
+
+def nobody_starves(history: History) -> Iterator[str]:
+    """Of the gradients that a worker hands in while it is not behind, few in a row are skipped."""
+    for worker, run in history.all_runs():
+        in_a_row = 0
+        for entry in run:
+            answer = entry.get("answer") or {}
+            if worker in answer.get("members", ()) or answer.get("kind") == "refusal":
+                in_a_row = 0
+            elif worker in answer.get("skipped", ()) and not entry["behind"]:
+                in_a_row += 1
+                if in_a_row == _MOST_SKIPPED_IN_A_ROW + 1:
+                    yield f"{worker} was skipped {in_a_row} times running, by step {entry['step']}"
 
 
 def quorum(history: History) -> Iterator[str]:

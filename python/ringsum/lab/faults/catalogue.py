@@ -28,7 +28,7 @@ class Promise(str, Enum):
 
 @dataclass(frozen=True)
 class Fault:
-    inject: Callable[[Scene], None]
+    inject: Callable[[Scene], object]
     promise: Promise = Promise.GOES_ON
     bound: bounds.Bound = bounds.death
     """Holds if the job must go on."""
@@ -36,12 +36,14 @@ class Fault:
     """It strikes more than once, so the bound counts from its end."""
     needs_lab: bool = False
     needs_etcd: bool = False
+    needs_skipping: bool = False
     needs_workers: int = 0
 
     def suits(self, job: RecordedJob) -> bool:
         return (
             (job.store is StoreKind.ETCD or not self.needs_etcd)
             and (job.topology is not None or not self.needs_lab)
+            and (job.skips or not self.needs_skipping)
             and job.workers >= self.needs_workers
         )
 
@@ -131,6 +133,39 @@ def hang(scene: Scene) -> None:
 def compute_slowly(scene: Scene) -> None:
     hang(scene)
     time.sleep(scene.job.step_timeout / 2)
+
+
+def stall(scene: Scene, order: Order = Order.STALL) -> str:
+    """Until the ring has gone on without the trainer for a few steps."""
+    (name,) = scene.pick()
+    scene.until_obeyed(order, name)
+    scene.struck = time.time()
+    scene.until_steps()
+    return name
+
+
+def stall_several(scene: Scene) -> None:
+    for _ in range(scene.random.randint(1, min(3, scene.spare))):
+        scene.order(scene.random.choice([Order.STALL, Order.STALL_PART_WAY]), scene.pick()[0])
+        scene.linger(0.5)
+
+
+def stall_again_and_again(scene: Scene) -> None:
+    (name,) = scene.pick()
+    for _ in range(8):
+        order = scene.random.choice([Order.STALL, Order.STALL_PART_WAY])
+        scene.until_obeyed(order, name)
+        scene.linger(1.0)
+        scene.mend()
+        time.sleep(0.05)
+
+
+def kill_while_skipping(scene: Scene) -> None:
+    """Of the worker that is being skipped, or of another."""
+    late = stall(scene, scene.random.choice([Order.STALL, Order.STALL_PART_WAY]))
+    scene.linger(0.1)
+    scene.struck = time.time()
+    scene.fleet.workers[late if scene.random.random() < 0.5 else scene.pick()[0]].kill()
 
 
 def leave(scene: Scene) -> None:
@@ -342,6 +377,10 @@ def _kill_at_fault(stage: str) -> Fault:
     return Fault(partial(kill_at, stage), bound=bound)
 
 
+def _skipping_fault(inject: Callable[[Scene], object]) -> Fault:
+    return Fault(inject, Promise.REMOVES_NOBODY, needs_skipping=True)
+
+
 FAULTS = {
     "kill": Fault(kill),
     "kill-several": Fault(kill_several, bound=bounds.several_deaths, lasts=True),
@@ -356,6 +395,11 @@ FAULTS = {
     "brief-pause": Fault(pause_briefly, Promise.REMOVES_NOBODY),
     "slow-compute": Fault(compute_slowly, Promise.REMOVES_NOBODY),
     "hang": Fault(hang, bound=bounds.hung_trainer),
+    "stall": _skipping_fault(stall),
+    "stall-part-way": _skipping_fault(partial(stall, order=Order.STALL_PART_WAY)),
+    "stall-several": _skipping_fault(stall_several),
+    "stall-again": _skipping_fault(stall_again_and_again),
+    "kill-while-skipping": Fault(kill_while_skipping, needs_skipping=True),
     "leave": Fault(leave, lasts=True),
     "kill-in-handoff": Fault(kill_in_hand_over, lasts=True, needs_workers=5),
     "replace": Fault(replace, bound=bounds.silence),

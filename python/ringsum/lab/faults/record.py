@@ -3,12 +3,12 @@
 Every line has a `kind` and a `time`. A worker writes, in the order that they happen:
 
     start     worker, min_workers
-    submit    step, model, tickets, gradient, bad       before the call is made
-    step      number, digest, model, tickets, sums      and members, if they have changed
+    submit    step, model, tickets, gradient, bad, behind   before the call is made
+    step      number, digest, model, tickets, sums      and members if they changed, skipped if any
     refusal   step, worker                              BadInput
     aborted, unknown, stale                             StepAborted, OutcomeUnknown, StaleGradient
     loaded    step, model                               load_state
-    residual  digest, norm, values                      whenever the outcome of every call is known
+    residual  digest, norm, values, behind              whenever the outcome of every call is known
     told      write_offs                                those that are new
     saved     model, values                             state_dict
     restored  step, model, workers, digest, norm, values    load_state_dict

@@ -1,5 +1,6 @@
 """A recording job in the lab: how far it has come, whom to strike, and how to mend everything."""
 
+import math
 import random
 import signal
 import sys
@@ -20,6 +21,7 @@ from ringsum.lab.topology import Topology
 # Far above every bound on recovery, so that a busy machine alone never reaches it.
 _STUCK_AFTER_SECONDS = 120.0
 _POLL_SECONDS = 0.02
+_FEWEST_THAT_SKIP = 34
 
 
 class Stuck(LabError):
@@ -49,8 +51,15 @@ class RecordedJob:
     min_workers: int | None = None
     heartbeat_timeout: float = 3.0
     step_timeout: float = 10.0
+    straggler_wait: float | str = "auto"
     outage: float = 5.0
     """Seconds for which a fault of the store lasts."""
+
+    @property
+    def skips(self) -> bool:
+        if self.straggler_wait == "auto":
+            return self.workers >= _FEWEST_THAT_SKIP
+        return math.isfinite(float(self.straggler_wait))
 
 
 class Scene:
@@ -79,6 +88,7 @@ class Scene:
             "RINGSUM_MIN_WORKERS": str(job.min_workers or job.workers // 2 + 1),
             "RINGSUM_HEARTBEAT_TIMEOUT": str(job.heartbeat_timeout),
             "RINGSUM_STEP_TIMEOUT": str(job.step_timeout),
+            "RINGSUM_STRAGGLER_WAIT": str(job.straggler_wait),
             "OMP_NUM_THREADS": "1",
         }
         with ExitStack() as stack:
@@ -133,6 +143,10 @@ class Scene:
 
     def order(self, order: Order, name: str) -> None:
         order.path(self.folder, name).touch()
+
+    def until_obeyed(self, order: Order, name: str) -> None:
+        self.order(order, name)
+        self.until(lambda: (name, order) in self.obeyed, f"{name} to obey '{order.value}'")
 
     def linger(self, up_to: float) -> None:
         time.sleep(self.random.uniform(0, up_to))

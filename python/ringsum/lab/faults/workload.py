@@ -13,7 +13,7 @@ import math
 import os
 import sys
 import time
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from enum import Enum
 from functools import partial
 from pathlib import Path
@@ -44,6 +44,9 @@ class Order(str, Enum):
     HANG = "hang"
     LEAVE = "leave"
     SAVE = "save"
+    STALL = "stall"
+    """Like `HANG`, but once the gradient is all but begun."""
+    STALL_PART_WAY = "midway"
     STOP = "stop"
 
     def path(self, folder: Path, worker: str) -> Path:
@@ -106,10 +109,7 @@ class Trainer:
         self.note("done")
 
     def turn(self) -> None:
-        if self.is_ordered(Order.HANG):
-            _tell_lab(Order.HANG.value)
-        while self.is_ordered(Order.HANG):
-            time.sleep(0.02)
+        self.wait_while_ordered(Order.HANG)
         if self.is_ordered(Order.SAVE):
             self.take_checkpoint()
         if self.is_ordered(Order.LEAVE):
@@ -126,7 +126,14 @@ class Trainer:
         else:
             self.catch_up()
 
+    def wait_while_ordered(self, order: Order) -> None:
+        if self.is_ordered(order):
+            _tell_lab(order.value)
+        while self.is_ordered(order):
+            time.sleep(0.02)
+
     def submit(self) -> None:
+        self.wait_while_ordered(Order.STALL)
         if not self.options.light:
             self.gradients.refresh()
         tickets = self.random.integers(1, _TICKET_LIMIT, _TICKETS)
@@ -142,6 +149,7 @@ class Trainer:
             tickets=tickets.tolist(),
             gradient=self.sample(tensors),
             bad=bad,
+            behind=self.ring.behind,
         )
         if bad:
             spoilt = [np.full(self.shapes["bias"], np.nan, np.float32), np.zeros(3, np.float32)]
@@ -162,20 +170,21 @@ class Trainer:
 
     def call(self, tensors: Mapping[str, Array]) -> ringsum.Step:
         if self.options.backward:
-            return self.backward_pass(tensors)
-        if self.random.random() < 0.5:
+            return self.stream(tensors, list(tensors)[::-1])
+        if self.random.random() < 0.5 and not self.is_ordered(Order.STALL_PART_WAY):
             return self.abuse.call(self.ring.allreduce, tensors)
-        pending = self.abuse.call(self.ring.begin)
-        for key in self.random.permutation(list(tensors)).tolist():
-            self.abuse.call(pending.add, key, tensors[key])
-        return self.abuse.call(pending.finish)
+        return self.stream(tensors, self.random.permutation(list(tensors)).tolist())
 
-    def backward_pass(self, tensors: Mapping[str, Array]) -> ringsum.Step:
+    def stream(self, tensors: Mapping[str, Array], keys: Sequence[str]) -> ringsum.Step:
         pending = self.abuse.call(self.ring.begin)
         seconds_a_value = self.options.backward / sum(t.size for t in tensors.values())
-        for key, tensor in reversed(list(tensors.items())):
-            time.sleep(seconds_a_value * tensor.size)
-            self.abuse.call(pending.add, key, tensor)
+        stalls_after = self.random.choice(keys)
+        for key in keys:
+            if seconds_a_value:
+                time.sleep(seconds_a_value * tensors[key].size)
+            self.abuse.call(pending.add, key, tensors[key])
+            if key == stalls_after:
+                self.wait_while_ordered(Order.STALL_PART_WAY)
         return self.abuse.call(pending.finish)
 
     def catch_up(self) -> None:
@@ -233,6 +242,7 @@ class Trainer:
             model=self.model.digest,
             tickets=outcome.sums["tickets"].tolist(),
             sums=self.sample(outcome.sums),
+            **({"skipped": outcome.skipped} if outcome.skipped else {}),
             **({} if outcome.members == self.members else {"members": outcome.members}),
         )
         self.members = outcome.members
@@ -252,7 +262,8 @@ class Trainer:
     def look(self) -> dict[str, object]:
         residuals = self.abuse.call(self.ring.residuals)
         norm = math.hypot(*(float(np.linalg.norm(values)) for values in residuals.values()))
-        return {"digest": _digest(residuals), "norm": norm, "values": self.sample(residuals)}
+        sight = {"digest": _digest(residuals), "norm": norm, "values": self.sample(residuals)}
+        return sight | {"behind": self.ring.behind}
 
     def save(self) -> bytes:
         # As large as a real model, so that a copy takes time and faults can hit it.

@@ -11,7 +11,7 @@ SPEECH_PACKAGES := $(foreach language,en es fr it ru,asterisk-core-sounds-$(lang
 TEST_JOBS ?= $(shell echo $$(( $$(nproc) / 4 )))
 
 .PHONY: build demo test lint bench accuracy bench-codec wheel toolchain everything
-.PHONY: simulate planted-bugs fuzz faults recovery transfer returns
+.PHONY: simulate planted-bugs fuzz uneven faults recovery transfer returns
 .PHONY: rehearsal bench-pytorch speech overload
 
 # A release build, in .venv.
@@ -98,6 +98,11 @@ returns: build
 stragglers: build
 	scripts/install-debian $(LAB_PACKAGES)
 	$(PYTHON) -m benchmarks.stragglers $(ROWS)
+
+# Needs root, and 32 cores for its 600 workers.
+uneven: build
+	scripts/install-debian $(LAB_PACKAGES)
+	$(PYTHON) -m benchmarks.uneven $(ROWS)
 
 overload: build
 	$(PYTHON) -m benchmarks.overload

@@ -1,0 +1,89 @@
+"""`make uneven`: whether skipping harms a healthy ring whose workers are merely uneven.
+
+Each job is run with `straggler_wait` at `auto` and at `inf`. Neither should evict anyone, and their
+steps should take as long.
+"""
+
+import argparse
+import itertools
+import os
+import shutil
+import statistics
+import subprocess
+import sys
+from contextlib import ExitStack
+from dataclasses import dataclass, replace
+from pathlib import Path
+
+from ringsum.lab import Topology
+from ringsum.lab.check import check
+from ringsum.lab.faults.scene import RecordedJob, Scene
+
+SMALL = RecordedJob(workers=40, values=20_000, bad_input=0, light=True, step_timeout=600)
+
+
+@dataclass(frozen=True)
+class Row:
+    job: RecordedJob
+    steps: int
+    cores: int | None = None
+    """If set, the workers get only this many, and two busy loops compete for each."""
+
+
+ROWS = {
+    "overloaded": Row(replace(SMALL, topology=None, compute=0), steps=2000, cores=4),
+    # They hand in over 12 s.
+    "spread-out": Row(
+        replace(SMALL, workers=600, topology=Topology(4e6, 40, 5), compute=12), steps=3
+    ),
+}
+
+
+def run(row: Row, job: RecordedJob, folder: Path) -> None:
+    shutil.rmtree(folder, ignore_errors=True)
+    with ExitStack() as stack:
+        cores = sorted(os.sched_getaffinity(0))
+        os.sched_setaffinity(0, cores[: row.cores])
+        stack.callback(os.sched_setaffinity, 0, cores)
+        scene = stack.enter_context(Scene(job, folder, seed=0))
+        scene.fleet.start()
+        scene.until_steps(1)
+        for _ in range(2 * (row.cores or 0)):
+            busy = stack.enter_context(subprocess.Popen([sys.executable, "-c", "while True: pass"]))
+            stack.callback(busy.kill)
+        while scene.step < row.steps:
+            scene.until_steps(1)
+        scene.finish()
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("rows", nargs="*", default=list(ROWS), help=", ".join(ROWS))
+    parser.add_argument("--waits", nargs="+", default=["auto", "inf"])
+    parser.add_argument("--steps", type=int, help="in place of each row's own")
+    parser.add_argument("--records", type=Path, default=Path("target/uneven"))
+    options = parser.parse_args()
+
+    any_harm = False
+    for name, wait in itertools.product(options.rows, options.waits):
+        row, folder = ROWS[name], options.records / f"{name}-{wait}"
+        row = replace(row, steps=options.steps or row.steps)
+        run(row, replace(row.job, straggler_wait=wait), folder)
+        verdict = check(folder)
+        steps = list(verdict.history.steps.values())
+        commits = [statistics.median(step.received.values()) for step in steps]
+        periods = [later - earlier for earlier, later in itertools.pairwise(commits)]
+        everyone = set(verdict.history.runs)
+        evicted = set().union(*(everyone.difference(s.members, s.skipped) for s in steps))
+        print(
+            f"{name}, {wait}: {len(steps)} steps, median {statistics.median(periods):.4g} s, "
+            f"longest {max(periods):.3g} s, {sum(len(step.skipped) for step in steps)} skips, "
+            f"{len(evicted)} evicted, {len(verdict.violations)} promises broken",
+            flush=True,
+        )
+        any_harm |= bool(evicted or verdict.violations)
+    sys.exit(any_harm)
+
+
+if __name__ == "__main__":
+    main()

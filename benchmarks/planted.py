@@ -42,12 +42,12 @@ BUGS = {
     ),
     "a restarted worker ignores the step that committed as it died": Bug(
         "ringsum/src/residual/mod.rs",
-        "self.current = exact.or(before_handoff);",
-        "self.current = exact.or(before_handoff);"
-        "if let Some(slot) = exact && !self.slots[slot].is_committed() {"
+        "self.slots[slot].mark_committed();",
+        "if !self.slots[slot].is_committed() {"
+        "    let stamp = self.stamp().unwrap();"
         "    self.current = Some(1 - slot);"
-        "    self.rewrite(wanted, codec, |new, old| new.copy_from_slice(old));"
-        "    return Ok(true);"
+        "    self.stage(stamp, codec, 1, |_, new, old| new.copy_from_slice(old));"
+        "    self.commit();"
         "}",
         "conservation",
     ),

@@ -9,10 +9,10 @@ use ringsum_fuzz::{NoModel, join_alone};
 
 static JOBS: AtomicU64 = AtomicU64::new(0);
 
-fuzz_target!(|files: [(u16, &[u8]); 3]| {
+fuzz_target!(|files: [(u16, &[u8]); 2]| {
     let job = JOBS.fetch_add(1, Ordering::Relaxed).to_string();
     let dir = tempfile::tempdir().unwrap();
-    for (suffix, (values, seal)) in ["0", "1", "handoff"].into_iter().zip(files) {
+    for (suffix, (values, seal)) in ["0", "1"].into_iter().zip(files) {
         let values = 1f32.to_le_bytes().repeat(usize::from(values) % 2_048);
         let path = dir.path().join(format!("{job}.w.residual.{suffix}"));
         fs::write(path, [&values, seal].concat()).unwrap();

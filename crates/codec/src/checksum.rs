@@ -2,6 +2,8 @@
 //!
 //! It detects torn and misplaced writes. It is no defence against an attacker.
 
+use std::ops::Range;
+
 use crate::layout::Layout;
 use crate::simd::{Kernel, LANES, Vector};
 use crate::vectors::padded;
@@ -56,6 +58,8 @@ pub fn of_block<V: Vector>(block: &[[f32; LANES]], number: usize) -> u64 {
 
 pub struct OfBuffer<'a> {
     pub layout: &'a Layout,
+    pub blocks: Range<usize>,
+    /// Cut to those blocks.
     pub buffer: &'a [f32],
 }
 
@@ -65,8 +69,10 @@ impl Kernel for OfBuffer<'_> {
     #[inline(always)]
     fn run<V: Vector>(self) -> u64 {
         let mut sum = 0_u64;
-        for run in self.layout.runs(0..self.layout.block_count()) {
-            let values = &self.buffer[self.layout.tensor_values(run.tensor)][run.values()];
+        let origin = self.layout.values(self.blocks.clone()).start;
+        for run in self.layout.runs(self.blocks) {
+            let start = self.layout.tensor_values(run.tensor).start + run.values().start - origin;
+            let values = &self.buffer[start..][..run.values().len()];
             for (values, number) in values.chunks(run.block_len).zip(run.first_block..) {
                 let block = &padded::<LANES>(values)[..run.padded_block_len / LANES];
                 sum = sum.wrapping_add(of_block::<V>(block, number));

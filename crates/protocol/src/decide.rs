@@ -45,7 +45,7 @@ pub enum Proposal {
         candidate: Candidate,
         ring: RingId,
     },
-    /// The member that holds this proposal has a copy of this residual, and will add it to its own.
+    /// The member that holds this proposal has this residual plus its own in its spare slot.
     Handoff {
         from: Incarnation,
         version: ResidualVersion,
@@ -104,8 +104,14 @@ impl Decision<'_> {
         // But one that keeps both ends of a partition may fail too soon for anyone to come to its
         // aid.
         let awaits_aid = !self.absent_had_time && view.absent.iter().any(|a| a.reason.may_return());
-        let last_resorts =
-            [Reason::Slow, Reason::Partitioned, Reason::Idle, Reason::NonFinite, Reason::Diverged];
+        let last_resorts = [
+            Reason::Leaving,
+            Reason::Slow,
+            Reason::Partitioned,
+            Reason::Idle,
+            Reason::NonFinite,
+            Reason::Diverged,
+        ];
         for doubt in
             last_resorts.into_iter().filter(|&doubt| !(awaits_aid && doubt == Reason::Partitioned))
         {

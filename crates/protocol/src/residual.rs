@@ -6,7 +6,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::view::ResidualVersion;
+use crate::view::{Incarnation, ResidualVersion};
 
 /// Says which model state a residual belongs to.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -22,8 +22,6 @@ pub struct Stamp {
 pub struct Holdings {
     /// `None` for a slot that is empty, torn or being written.
     pub slots: [Option<Stamp>; 2],
-    /// A leaving worker's residual. Its version holds only its tag.
-    pub handoff: Option<Stamp>,
     /// Zero until the job loads a checkpoint, and then one more than the round before which it last
     /// did. A residual from before that belongs to a model that the job has abandoned.
     pub checkpoint: u64,
@@ -34,8 +32,6 @@ pub struct Holdings {
 pub enum Settlement {
     /// This slot counts.
     Use(usize),
-    /// Write this slot plus the handoff to the other slot, which then counts.
-    AddHandoff(usize, Stamp),
     /// Nothing here counts. Write zeros, which then count.
     StartFromZero(Stamp),
     /// Nothing here counts, but erase nothing: an outsider's view may be out of date, and zeros
@@ -46,24 +42,26 @@ pub enum Settlement {
 impl Holdings {
     /// The versions that this worker could produce, for its request for admission.
     pub fn versions(&self, run: u64) -> Vec<ResidualVersion> {
-        let sealed = || (0..2).filter_map(|slot| self.version_in(slot, run));
-        sealed().chain(sealed().filter_map(|version| self.with_handoff(version, run))).collect()
+        (0..2).filter_map(|slot| self.version_in(slot, run)).collect()
     }
 
     /// `version` is what the view of `run` gives for this worker, if it lists it.
     pub fn settle(&self, run: u64, version: Option<ResidualVersion>, admitted: bool) -> Settlement {
         let Some(version) = version else { return Settlement::Wait };
         let stamp = Stamp { run, checkpoint: self.checkpoint, version };
-        let merged = |slot| self.with_handoff(self.version_in(slot, run)?, run);
         if let Some(slot) = (0..2).find(|&slot| self.version_in(slot, run) == Some(version)) {
             Settlement::Use(slot)
-        } else if let Some(slot) = (0..2).find(|&slot| merged(slot) == Some(version)) {
-            Settlement::AddHandoff(slot, stamp)
         } else if admitted {
             Settlement::StartFromZero(stamp)
         } else {
             Settlement::Wait
         }
+    }
+
+    /// The stamp for the sum of our residual and that of `leaver`, if they belong to one model.
+    pub fn merged(&self, ours: Option<Stamp>, leaver: Incarnation, theirs: Stamp) -> Option<Stamp> {
+        let ours = ours.filter(|ours| ours.run == theirs.run && !self.is_outdated(theirs))?;
+        Some(Stamp { version: ours.version.with_handoff(theirs.version.tag(leaver)), ..ours })
     }
 
     /// Whether a residual with this stamp belongs to a model that the job has abandoned.
@@ -75,11 +73,6 @@ impl Holdings {
         let stamp = self.slots[slot]?;
         (stamp.run == run && !self.is_outdated(stamp)).then_some(stamp.version)
     }
-
-    fn with_handoff(&self, version: ResidualVersion, run: u64) -> Option<ResidualVersion> {
-        let handoff = self.handoff.filter(|handoff| handoff.run == run)?;
-        Some(version.with_handoff(handoff.version.handoffs))
-    }
 }
 
 #[cfg(test)]
@@ -88,7 +81,7 @@ mod tests {
 
     const VERSION: ResidualVersion = ResidualVersion { opened: 1, counted: None, handoffs: 0 };
     const STAMP: Stamp = Stamp { run: 7, checkpoint: 3, version: VERSION };
-    const HELD: Holdings = Holdings { slots: [None, Some(STAMP)], handoff: None, checkpoint: 3 };
+    const HELD: Holdings = Holdings { slots: [None, Some(STAMP)], checkpoint: 3 };
 
     #[test]
     fn a_residual_of_another_run_never_counts() {

@@ -136,6 +136,8 @@ pub enum Reason {
     Diverged,
     NonFinite,
     Closed,
+    /// It is handing its residual to a member.
+    Leaving,
 }
 
 impl Reason {
@@ -152,6 +154,7 @@ impl fmt::Display for Reason {
             Self::Silent => "it went silent",
             Self::Partitioned => "some members cannot reach it",
             Self::Idle => "it handed in no gradient within step_timeout",
+            Self::Leaving => "it is leaving",
             Self::Slow => "its link is slow",
             Self::Diverged => "it computed other bits than the rest",
             Self::NonFinite => "its gradients held a NaN or an infinity, step after step",

@@ -16,17 +16,12 @@ pub struct Residual {
 pub struct ResidualFile {
     slots: [Option<Residual>; 2],
     current: usize,
-    pub handoff: Option<Residual>,
 }
 
 impl ResidualFile {
     pub fn holdings(&self) -> Holdings {
         let stamp = |slot: &Option<Residual>| slot.as_ref().map(|residual| residual.stamp);
-        Holdings {
-            slots: self.slots.each_ref().map(stamp),
-            handoff: stamp(&self.handoff),
-            checkpoint: 0,
-        }
+        Holdings { slots: self.slots.each_ref().map(stamp), checkpoint: 0 }
     }
 
     pub fn current(&self) -> Option<&Residual> {
@@ -36,12 +31,6 @@ impl ResidualFile {
     pub fn settle(&mut self, settlement: Settlement) {
         match settlement {
             Settlement::Use(slot) => self.current = slot,
-            Settlement::AddHandoff(slot, stamp) => {
-                let parts = self.slots[slot].clone().into_iter().chain(self.handoff.take());
-                let tokens = parts.flat_map(|part| part.tokens.to_vec()).collect();
-                self.current = 1 - slot;
-                self.slots[self.current] = Some(Residual { stamp, tokens });
-            }
             Settlement::StartFromZero(stamp) => {
                 self.slots = [Some(Residual { stamp, tokens: Rc::default() }), None];
                 self.current = 0;
@@ -56,6 +45,13 @@ impl ResidualFile {
         let version = ResidualVersion { counted: Some(attempt), ..stamp.version };
         self.slots[1 - self.current] =
             tokens.map(|tokens| Residual { stamp: Stamp { version, ..stamp }, tokens });
+    }
+
+    /// Writes our residual plus a leaver's to the spare slot.
+    pub fn stage_sum(&mut self, stamp: Stamp, leavers: &[Token]) {
+        let ours = &self.current().expect("a member's residual is settled").tokens;
+        let tokens = [ours, leavers].concat().into();
+        self.slots[1 - self.current] = Some(Residual { stamp, tokens });
     }
 
     pub fn commit(&mut self) {

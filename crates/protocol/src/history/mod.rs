@@ -15,7 +15,7 @@ use crate::view::{ResultDigest, View};
 use crate::worker::Commit;
 
 /// A tiny model's steps are quick, and a few seconds away may be thousands of them.
-const SMALLEST_BUDGET_BYTES: usize = 12 << 20;
+const SMALLEST_BUDGET_BYTES: usize = 11 << 20;
 /// Beyond both of these, a snapshot is far less to fetch than the rounds.
 const USEFUL_ROUNDS: u64 = 128;
 const USEFUL_BYTES: usize = 128 << 20;
@@ -43,9 +43,9 @@ pub struct Retention {
 }
 
 impl Retention {
-    /// At most one gradient's size, with an eighth of that left to the allocator.
+    /// At most one gradient's size, with a quarter of that left to the allocator.
     pub fn new(gradient_bytes: usize, rounds: Option<u64>) -> Self {
-        Self { budget_bytes: (gradient_bytes / 8 * 7).max(SMALLEST_BUDGET_BYTES), rounds }
+        Self { budget_bytes: (gradient_bytes / 4 * 3).max(SMALLEST_BUDGET_BYTES), rounds }
     }
 }
 

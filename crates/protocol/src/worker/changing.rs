@@ -64,7 +64,7 @@ impl Worker {
         }
         self.store_is_up &= !self.proposals.is_empty();
         self.proposals.push(proposal);
-        // A leaving member hands in nothing, so there may be no end of round to wait for.
+        // The next attempt would overwrite the slot that holds the sum of the two residuals.
         if self.awaits_handoff() {
             self.stop(now);
         }
@@ -75,7 +75,7 @@ impl Worker {
         self.proposals.iter().any(|proposal| matches!(proposal, Proposal::Handoff { .. }))
     }
 
-    fn is_current(&self, proposal: &Proposal) -> bool {
+    pub(super) fn is_current(&self, proposal: &Proposal) -> bool {
         match *proposal {
             Proposal::Admit { ring, .. } => ring == self.view.ring,
             Proposal::Handoff { from, version } => {

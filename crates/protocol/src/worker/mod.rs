@@ -10,6 +10,7 @@
 mod abstaining;
 mod changing;
 mod detecting;
+mod leaving;
 mod stepping;
 mod storing;
 
@@ -18,6 +19,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use self::abstaining::Skipping;
+pub use self::leaving::Merge;
 use crate::backoff::Backoff;
 use crate::blocked::Blocked;
 use crate::commit_tree::{self, Summary, Votes};

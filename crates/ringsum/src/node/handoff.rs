@@ -1,74 +1,141 @@
-//! Takes in the residual of a worker that is leaving. `ring/leave.rs` is the other end.
+//! Takes in the residual of a worker that is leaving. `ring/leave.rs` is the other end, and the
+//! protocol's `worker/leaving.rs` says why it counts exactly once.
+//!
+//! It waits in the memory that is set aside for history, and needs no room in `state_dir`.
 
-use ringsum_protocol::{Incarnation, Proposal, ResidualVersion, Stamp};
+use std::sync::Arc;
+use std::time::Duration;
+
+use ringsum_protocol::{Incarnation, Merge, Proposal, Stamp};
+use tokio::task::spawn_blocking;
 
 use super::{Node, Settling, State};
-use crate::residual::{HANDOFF, Slot};
+use crate::engine::Workspace;
+use crate::memory;
+use crate::rpc::Response;
 
-/// A leaving worker's residual, while it arrives. We take no other until this is dropped.
-pub struct Arriving<'a> {
-    node: &'a Node,
-    slot: Option<Slot>,
-    received_bytes: usize,
+const LOOK_EVERY: Duration = Duration::from_millis(20);
+
+/// This worker's part in a handoff. It has at most one at a time.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Handoff {
+    None,
+    Leaving,
+    Receiving,
+    /// We hold all of it, and start no attempt until it is merged.
+    Merging,
 }
 
-impl Drop for Arriving<'_> {
+/// A leaving worker's residual, while it arrives.
+pub struct Arriving {
+    node: Arc<Node>,
+    stamp: Stamp,
+    values: Vec<f32>,
+}
+
+impl Drop for Arriving {
     fn drop(&mut self) {
-        self.slot.iter().for_each(Slot::remove);
-        self.node.update(|state, _| state.refuses_handoffs = false);
-        self.node.news.notify_all();
+        let (node, values) = (self.node.clone(), std::mem::take(&mut self.values));
+        // To free gigabytes, or to do what has waited for the merge, would hold up the network.
+        self.node.runtime.spawn_blocking(move || {
+            drop(values);
+            node.update(|state, _| {
+                state.handoff = Handoff::None;
+                state.lend_history(0);
+            });
+            node.news.notify_all();
+        });
     }
 }
 
 impl Node {
-    /// Takes the next part of a handoff. Once we hold it all, we ask for a view that says so.
-    pub(super) fn take_handoff<'a>(
-        &'a self,
-        handoff: &mut Option<Arriving<'a>>,
+    /// Takes the part of a residual that starts at value `offset`.
+    pub(super) async fn take_handoff(
+        &self,
+        arriving: &mut Option<Arriving>,
         from: Incarnation,
-        version: ResidualVersion,
-        offset: usize,
+        (stamp, offset): (Stamp, usize),
         bytes: &[u8],
-    ) -> Option<()> {
+    ) -> Response {
         if offset == 0 {
-            *handoff = None;
-            self.update(|state, _| {
-                state.may_move_residual().then(|| state.refuses_handoffs = true)
-            })?;
-            let arriving = handoff.insert(Arriving { node: self, slot: None, received_bytes: 0 });
-            let home = {
-                let residual = &mut self.workspace.write().residual;
-                residual.hold_handoff(None);
-                residual.home.clone()
-            };
-            arriving.slot = Slot::open(&home, HANDOFF, |_| 0).ok();
+            match self.begin_handoff(from, stamp) {
+                Ok(begun) => *arriving = Some(begun),
+                Err(refusal) => {
+                    *arriving = None;
+                    return *refusal;
+                }
+            }
         }
-        let arriving = handoff.as_mut().filter(|arriving| arriving.received_bytes == offset)?;
-        let values: &mut [u8] = bytemuck::cast_slice_mut(arriving.slot.as_mut()?.values_mut());
-        values.get_mut(offset..offset + bytes.len())?.copy_from_slice(bytes);
-        arriving.received_bytes += bytes.len();
-        if arriving.received_bytes < values.len() {
-            return Some(());
+        let (total, (words, _)) = (self.layout.buffer_len(), bytes.as_chunks());
+        let is_next = |a: &Arriving| (a.stamp, a.values.len()) == (stamp, offset);
+        let Some(mut taken) =
+            arriving.take().filter(|a| is_next(a) && words.len() <= total - offset)
+        else {
+            return Response::Later;
+        };
+        taken.values.extend(words.iter().map(|&word| f32::from_ne_bytes(word)));
+        self.state.lock().lend_history(size_of_val(&taken.values[..]));
+        if taken.values.len() < total {
+            *arriving = Some(taken);
+            return Response::Done;
         }
+        match spawn_blocking(move || taken.node.merge(from, &taken)).await {
+            Ok(true) => Response::Done,
+            _ => Response::Later,
+        }
+    }
 
-        let mut arriving = handoff.take()?;
-        let mut slot = arriving.slot.take()?;
-        let checksum = self.workspace.read().codec.checksum(slot.values_mut());
-        self.update(|state, now| {
-            let run = state.worker.rank().map(|_| state.worker.view().run)?;
-            let tagged = ResidualVersion::default().with_handoff(version.tag(from));
-            slot.seal(Stamp { run, checkpoint: 0, version: tagged }, checksum);
-            self.workspace.write().residual.hold_handoff(Some(slot));
-            state.worker.propose(Proposal::Handoff { from, version }, now);
-            // The leaver may have heard of a commit before we have. It must then ask again.
-            state.worker.awaits_handoff().then_some(())
-        })
+    fn begin_handoff(&self, from: Incarnation, stamp: Stamp) -> Result<Arriving, Box<Response>> {
+        let (mut values, total) = (Vec::new(), self.layout.buffer_len());
+        let has_memory = memory::free_bytes().is_none_or(|free| free >= 4 * total as u64)
+            && values.try_reserve_exact(total).is_ok();
+        let state = &mut *self.state.lock();
+        let is_willing = has_memory && state.worker.accepts_handoff(from, stamp.version);
+        match state.handoff {
+            Handoff::None if is_willing && !state.worker.awaits_handoff() => {
+                let node = self.this.upgrade().expect("we are being called through it");
+                state.handoff = Handoff::Receiving;
+                Ok(Arriving { node, stamp, values })
+            }
+            Handoff::Receiving | Handoff::Merging if is_willing => Err(Response::Busy.into()),
+            _ => Err(Response::Later.into()),
+        }
+    }
+
+    /// Returns whether we have proposed the handoff.
+    fn merge(&self, from: Incarnation, Arriving { stamp, values, .. }: &Arriving) -> bool {
+        let (mut state, began) = (self.state.lock(), self.now());
+        state.handoff = Handoff::Merging;
+        loop {
+            let (now, is_staging) = (self.now(), state.run.is_some());
+            let is_free = state.settling == Settling::Done && !state.residual_is_busy;
+            match state.worker.merge_handoff((from, stamp.version), is_staging, now - began, now) {
+                _ if state.failure.is_some() => return false,
+                Merge::Never => return false,
+                Merge::Now if is_free => break,
+                _ => self.follow_up(&mut state),
+            }
+            self.news.wait_for(&mut state, LOOK_EVERY);
+        }
+        let is_merged =
+            self.rewrite_residual(&mut state, |Workspace { residual, codec, .. }| {
+                let merged = residual.holdings().merged(residual.stamp(), from, *stamp);
+                merged
+                    .map(|merged| residual.stage_sum(merged, values, codec, self.threads()))
+                    .is_some()
+            });
+        if is_merged {
+            state.worker.propose(Proposal::Handoff { from, version: stamp.version }, self.now());
+        }
+        let is_proposed = state.worker.awaits_handoff();
+        state.handoff = Handoff::Receiving;
+        self.follow_up(&mut state);
+        is_proposed
     }
 }
 
 impl State {
-    /// Whether no handoff to us is underway, so that we may start one, or be given another.
-    pub fn may_move_residual(&self) -> bool {
-        !self.refuses_handoffs && !self.worker.awaits_handoff() && self.settling == Settling::Done
+    fn lend_history(&mut self, bytes: usize) {
+        self.catch_up.history.lend(bytes, self.worker.position().round);
     }
 }

@@ -37,6 +37,7 @@ use tokio_util::sync::CancellationToken;
 
 use self::collectives::CollectiveDriver;
 pub use self::collectives::{CollectiveRequest, SetUpLog, fetch_set_up_log};
+pub use self::handoff::Handoff;
 use self::inbox::Inbox;
 use self::metrics::RecentSteps;
 pub use self::settling::Settling;
@@ -124,13 +125,12 @@ pub struct State {
 
     pub catch_up: CatchUp<Shard>,
     pub transfer: TransferDriver,
-    /// We are leaving, or are being handed a residual, and so take no other.
-    pub refuses_handoffs: bool,
+    pub handoff: Handoff,
     pub write_offs: VecDeque<WriteOff>,
     recent_steps: RecentSteps,
     pub slow_link: SlowLink,
     pub collectives: CollectiveDriver,
-    watch: Watch,
+    pub watch: Watch,
 }
 
 impl State {
@@ -215,7 +215,7 @@ impl Node {
                 seen: worker.position(),
                 catch_up,
                 transfer: TransferDriver::new(transfer),
-                refuses_handoffs: false,
+                handoff: Handoff::None,
                 write_offs: VecDeque::new(),
                 recent_steps: RecentSteps::default(),
                 slow_link: SlowLink::default(),

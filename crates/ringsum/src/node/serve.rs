@@ -4,9 +4,8 @@ use std::time::Duration;
 
 use ringsum_protocol::Peer;
 use ringsum_secure::Stream;
-use tokio::task::block_in_place;
 
-use super::{Node, State};
+use super::{Handoff, Node, State};
 use crate::net::{Acceptor, Purpose};
 use crate::rpc::{Request, Response, answer, next_request};
 
@@ -35,11 +34,8 @@ impl Node {
         let (mut line, mut handoff) = (self.as_background(line), None);
         loop {
             let reply = match next_request(&mut line).await? {
-                Request::Handoff { version, offset, bytes } => {
-                    let taken = block_in_place(|| {
-                        self.take_handoff(&mut handoff, from, version, offset, &bytes)
-                    });
-                    taken.map_or(Response::Later, |()| Response::Done)
+                Request::Handoff { stamp, offset, bytes } => {
+                    self.take_handoff(&mut handoff, from, (stamp, offset), &bytes).await
                 }
                 Request::CatchUp(query) => {
                     self.answer_query(&peer, query, &mut line).await?;
@@ -63,6 +59,7 @@ impl Node {
             }
             Request::View => Response::View(view),
             Request::Transfers => Response::Transfers(self.transfers(state)),
+            Request::IsLeaving if state.handoff == Handoff::Leaving => Response::Busy,
             Request::Status => Response::Metrics(Box::new(self.metrics(state, now))),
             _ => Response::Later,
         }

@@ -3,7 +3,7 @@
 use parking_lot::MutexGuard;
 use ringsum_protocol::{Settlement, Stamp, View, WriteOff};
 
-use super::{Node, State};
+use super::{Handoff, Node, State};
 use crate::engine::Workspace;
 use crate::error::Error;
 use crate::log::Level;
@@ -21,7 +21,9 @@ pub enum Settling {
 
 impl State {
     pub fn is_settled(&self) -> bool {
-        self.settling == Settling::Done && !self.residual_is_busy
+        self.settling == Settling::Done
+            && !self.residual_is_busy
+            && self.handoff != Handoff::Merging
     }
 
     pub(super) fn must_settle(&self) -> bool {
@@ -69,7 +71,7 @@ impl Node {
             if admitted {
                 residual.publish()?;
             }
-            residual.settle(settlement, codec);
+            residual.settle(settlement, codec, self.threads());
             std::io::Result::Ok(erased)
         });
         match erased {

@@ -13,7 +13,7 @@ use ringsum_protocol::Role;
 use tokio::sync::Notify;
 use tokio::time::timeout;
 
-use super::{Node, Outcome, State};
+use super::{Handoff, Node, Outcome, State};
 use crate::engine::{StepResult, Submission, Workspace};
 use crate::log::Level;
 
@@ -95,7 +95,9 @@ impl Node {
             state.worker.supply(*round, *supplied, gradients.len(), now);
         }
         let has_room = state.backlog.bytes < state.backlog.room_bytes;
-        state.worker.set_can_abstain(has_room && state.is_caught_up());
+        state
+            .worker
+            .set_can_abstain(has_room && state.is_caught_up() && state.handoff != Handoff::Leaving);
     }
 
     pub(super) fn set_deadline(&self, State { worker, backlog, .. }: &mut State) {

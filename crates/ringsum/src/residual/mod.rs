@@ -6,27 +6,28 @@ mod slot;
 
 use std::fs::{self, DirBuilder};
 use std::io;
+use std::ops::Range;
 use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::PathBuf;
 
+use parking_lot::Mutex;
 use ringsum_codec::Codec;
 use ringsum_protocol::{Attempt, Holdings, ResidualVersion, Settlement, Stamp};
 
-pub use self::slot::{Home, Slot};
+use self::slot::{Home, Slot};
 use crate::config::Config;
 use crate::encoding::digest;
 use crate::floats::Floats;
 use crate::log::Level;
 
-pub const HANDOFF: &str = "handoff";
+/// A thread sums this many blocks at a time, so that they are still in its cache to be measured.
+const BLOCKS_AT_ONCE: usize = 256;
 
 pub struct Residual {
-    pub home: Home,
+    home: Home,
     slots: [Slot; 2],
     /// The slot that counts. `None` if neither does, which stands for zero.
     current: Option<usize>,
-    /// A leaving worker's residual, stamped with its tag.
-    handoff: Option<Slot>,
     /// As in [`Holdings::checkpoint`].
     checkpoint: u64,
 }
@@ -65,17 +66,11 @@ impl Residual {
                 first.remove();
             }
         })?;
-        let handoff =
-            home.path(HANDOFF).filter(|path| path.exists()).map(|_| open(HANDOFF)).transpose()?;
-        Ok(Self { slots: [first, second], current: None, handoff, checkpoint: 0, home })
+        Ok(Self { slots: [first, second], current: None, checkpoint: 0, home })
     }
 
     pub fn holdings(&self) -> Holdings {
-        Holdings {
-            slots: self.slots.each_ref().map(Slot::stamp),
-            handoff: self.handoff.as_ref().and_then(Slot::stamp),
-            checkpoint: self.checkpoint,
-        }
+        Holdings { slots: self.slots.each_ref().map(Slot::stamp), checkpoint: self.checkpoint }
     }
 
     /// The norm of the last residual known to have counted, among those that an earlier life left
@@ -94,24 +89,14 @@ impl Residual {
 
     /// Takes the files' names over, if an earlier life still held them when we started.
     pub fn publish(&mut self) -> io::Result<()> {
-        self.slots.iter_mut().chain(&mut self.handoff).try_for_each(Slot::publish)
+        self.slots.iter_mut().try_for_each(Slot::publish)
     }
 
-    pub fn settle(&mut self, settlement: Settlement, codec: &Codec) {
+    pub fn settle(&mut self, settlement: Settlement, codec: &Codec, threads: usize) {
         match settlement {
             Settlement::Use(slot) => {
                 self.current = Some(slot);
                 self.slots[slot].mark_committed();
-            }
-            Settlement::AddHandoff(slot, stamp) => {
-                self.current = Some(slot);
-                let mut handoff = self.handoff.take().expect("the holdings had it");
-                self.rewrite(stamp, codec, |new, old| {
-                    let sums =
-                        old.iter().zip(handoff.values_mut()).map(|(ours, theirs)| ours + *theirs);
-                    new.iter_mut().zip(sums).for_each(|(new, sum)| *new = sum);
-                });
-                handoff.remove();
             }
             Settlement::StartFromZero(stamp) => {
                 // Another run's residual stays until its slot is needed. If this run is abandoned
@@ -121,7 +106,8 @@ impl Residual {
                     self.slots.iter_mut().for_each(Slot::unseal);
                 }
                 self.current = kept;
-                self.rewrite(stamp, codec, |new, _| new.fill(0.0));
+                self.stage(stamp, codec, threads, |_, new, _| new.fill(0.0));
+                self.commit();
             }
             Settlement::Wait => self.current = None,
         }
@@ -150,28 +136,67 @@ impl Residual {
     ) {
         self.checkpoint = checkpoint;
         let Some(stamp) = stamp else { return };
-        self.rewrite(Stamp { checkpoint, ..stamp }, codec, |new, _| fill(new));
+        self.rewrite(Stamp { checkpoint, ..stamp }, codec, fill);
         let replaced = self.spare();
         self.slots[replaced].unseal();
     }
 
     /// Writes a new version beside the current one, so that a crash leaves one of them whole.
-    fn rewrite(&mut self, stamp: Stamp, codec: &Codec, write: impl FnOnce(&mut [f32], &[f32])) {
+    fn rewrite(&mut self, stamp: Stamp, codec: &Codec, write: impl FnOnce(&mut [f32])) {
         let spare = self.spare();
-        let [new, old] = self.slots.get_disjoint_mut([spare, 1 - spare]).expect("two slots");
+        let new = &mut self.slots[spare];
         new.unseal();
-        write(new.values_mut(), old.values_mut());
+        write(new.values_mut());
         let checksum = codec.checksum(new.values_mut());
         new.measure();
         new.seal(stamp, checksum);
         self.commit();
     }
 
-    /// Puts away the last handoff, to make room for another, or takes one in.
-    pub fn hold_handoff(&mut self, handoff: Option<Slot>) {
-        if let Some(old) = std::mem::replace(&mut self.handoff, handoff) {
-            old.remove();
-        }
+    /// Writes the sum of the current version and a leaving worker's to the spare slot.
+    pub fn stage_sum(&mut self, stamp: Stamp, leavers: &[f32], codec: &Codec, threads: usize) {
+        self.stage(stamp, codec, threads, |part, new, ours| {
+            let sums = ours.iter().zip(&leavers[part]).map(|(ours, theirs)| ours + *theirs);
+            new.iter_mut().zip(sums).for_each(|(new, sum)| *new = sum);
+        });
+    }
+
+    /// Writes the spare slot part by part, from the other. The ring may be waiting for this.
+    fn stage(
+        &mut self,
+        stamp: Stamp,
+        codec: &Codec,
+        threads: usize,
+        write: impl Fn(Range<usize>, &mut [f32], &[f32]) + Sync,
+    ) {
+        let spare = self.spare();
+        let [new, old] = self.slots.get_disjoint_mut([spare, 1 - spare]).expect("two slots");
+        new.unseal();
+        let (layout, old, mut unwritten) = (codec.layout(), &*old.values_mut(), new.values_mut());
+        let parts = Mutex::new((0..layout.block_count()).step_by(BLOCKS_AT_ONCE).map(|first| {
+            let blocks = first..layout.block_count().min(first + BLOCKS_AT_ONCE);
+            let len = layout.values(blocks.clone()).len();
+            (blocks, unwritten.split_off_mut(..len).expect("the blocks fill the buffer"))
+        }));
+        let totals = Mutex::new((0_u64, 0.0));
+        let work = || {
+            for (blocks, new) in std::iter::from_fn(|| parts.lock().next()) {
+                let part = layout.values(blocks.clone());
+                write(part.clone(), new, &old[part]);
+                let (checksum, energy) = (codec.checksum_of(blocks, new), slot::energy(new));
+                let mut totals = totals.lock();
+                *totals = (totals.0.wrapping_add(checksum), totals.1 + energy);
+            }
+        };
+        std::thread::scope(|scope| {
+            for _ in 1..threads {
+                scope.spawn(work);
+            }
+            work();
+        });
+        let (checksum, energy) = totals.into_inner();
+        new.set_norm(energy.sqrt());
+        new.seal(stamp, checksum);
     }
 
     pub fn stamp(&self) -> Option<Stamp> {
@@ -215,12 +240,12 @@ impl Residual {
     }
 
     pub fn remove_files(&self) {
-        self.slots.iter().chain(&self.handoff).for_each(Slot::remove);
+        self.slots.iter().for_each(Slot::remove);
     }
 
     /// Lets the next worker of this name use the files in place.
     pub fn unlock_files(&self) {
-        self.slots.iter().chain(&self.handoff).for_each(Slot::unlock);
+        self.slots.iter().for_each(Slot::unlock);
     }
 
     fn spare(&self) -> usize {

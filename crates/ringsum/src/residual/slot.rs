@@ -84,14 +84,11 @@ impl Slot {
 
     /// Takes the norm of the values.
     pub fn measure(&mut self) {
-        // Independent sums, so that the compiler can add several at once.
-        let mut energies = [0.0_f64; 16];
-        for values in self.values_mut().chunks(energies.len()) {
-            for (energy, &value) in energies.iter_mut().zip(values) {
-                *energy += f64::from(value).powi(2);
-            }
-        }
-        self.norm = Some(energies.iter().sum::<f64>().sqrt());
+        self.norm = Some(energy(self.values_mut()).sqrt());
+    }
+
+    pub fn set_norm(&mut self, norm: f64) {
+        self.norm = Some(norm);
     }
 
     pub fn stamp(&self) -> Option<Stamp> {
@@ -198,6 +195,17 @@ impl Drop for Backing {
             _ = fs::remove_file(draft);
         }
     }
+}
+
+pub fn energy(values: &[f32]) -> f64 {
+    // Independent sums, so that the compiler can add several at once.
+    let mut energies = [0.0_f64; 16];
+    for values in values.chunks(energies.len()) {
+        for (energy, &value) in energies.iter_mut().zip(values) {
+            *energy += f64::from(value).powi(2);
+        }
+    }
+    energies.iter().sum()
 }
 
 fn with_suffix(path: &Path, suffix: &str) -> PathBuf {

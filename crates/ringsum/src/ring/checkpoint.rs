@@ -82,7 +82,9 @@ impl Ring {
             if let Some(error) = state.objection_to_restoring() {
                 return Some(Err(error));
             }
-            let (fill, position) = (fill.take_if(|_| state.is_settled())?, state.seen);
+            // A handoff that we have proposed lies in the slot that this would write.
+            let is_free = state.is_settled() && !state.worker.awaits_handoff();
+            let (fill, position) = (fill.take_if(|_| is_free)?, state.seen);
             // An absent worker may have lost its files, which matters little if it is to load.
             let view = state.worker.view();
             let listed = view.find(&self.node.config.name);

@@ -1,29 +1,31 @@
-//! Going while the job goes on.
-//!
-//! The residual is copied to a member, which then asks for a view that says so. Until that view
-//! exists the copy is nothing, and once it does our own is, so it can never count twice.
+//! Going while the job goes on: stepping out of the ring, and copying the residual to a member.
 
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
-use ringsum_protocol::{Peer, ResidualVersion};
+use ringsum_protocol::{Peer, Stamp};
 use serde_bytes::ByteBuf;
+use tokio::time::{sleep, timeout};
 
 use super::wait_limit::WaitLimit;
 use super::{Caller, Model, POLL_EVERY, Ring};
 use crate::error::Error;
 use crate::net::BULK_BYTES;
-use crate::node::{Node, Settling};
+use crate::node::{Handoff, Node};
 use crate::rpc::{Request, Response, shuffled};
 
 /// How long a recipient has to get its view written, before another is tried.
 const RECIPIENT_TIMEOUT: Duration = Duration::from_secs(5);
+const OFFER_AGAIN_AFTER: Duration = Duration::from_millis(50);
+const PART_VALUES: usize = BULK_BYTES / size_of::<f32>();
 
 impl Ring {
     /// Hands the residual to a member that stays, and ends this worker. After an error it has not
     /// left, and may go on.
     pub fn leave(&self, caller: &mut dyn Caller) -> Result<(), Error> {
         let node = &self.node;
+        let runtime = self.runtime.lock().as_ref().map(|runtime| runtime.handle().clone());
+        let runtime = runtime.ok_or(Error::Closed)?;
         self.withdraw(&mut node.state.lock());
         // Abstaining would change the residual that is being handed over.
         node.update(|state, now| state.worker.forbid_skipping(now));
@@ -31,77 +33,116 @@ impl Ring {
         self.wait(caller, Model::Unknown, |state| {
             // Once a view has passed our round, it names the residual that counts.
             let passed = state.worker.position().round < state.worker.view().start.round;
-            match state.may_move_residual() && (passed || !state.worker.in_doubt()) {
-                true => {
-                    state.refuses_handoffs = true;
-                    Some(Ok(()))
-                }
-                false => limit.reached(state).map(Err),
+            let is_free = state.handoff == Handoff::None && !state.worker.awaits_handoff();
+            if !(is_free && state.is_settled() && (passed || !state.worker.in_doubt())) {
+                return limit.reached(state).map(Err);
             }
+            state.handoff = Handoff::Leaving;
+            state.catch_up.caller_is_leaving();
+            state.worker.step_out(node.now());
+            node.follow_up(state);
+            Some(Ok(()))
         })?;
 
-        let runtime = self.runtime.lock().as_ref().map(|runtime| runtime.handle().clone());
-        let offering = runtime.ok_or(Error::Closed)?.spawn(offer_residual(node.clone()));
+        let offering = runtime.spawn(offer_residual(node.clone()));
         let left = self.wait(caller, Model::Unknown, |state| {
-            let view = state.worker.view();
-            match view.find(&node.me().name) {
-                None if state.settling == Settling::Done => Some(Ok(())),
+            match state.worker.view().find(&node.me().name) {
+                None if state.is_settled() => Some(Ok(())),
                 _ if offering.is_finished() => {
-                    let why = "no member stays to take this worker's residual; if the job is \
-                               over, call close()";
+                    let why = "no member stays that has the memory to take this worker's \
+                               residual; if the job is over, call close()";
                     Some(Err(Error::StepAborted(why.to_owned())))
                 }
                 _ => limit.reached(state).map(Err),
             }
         });
         offering.abort();
-        node.state.lock().refuses_handoffs = false;
+        node.state.lock().handoff = Handoff::None;
         left.inspect(|()| self.close())
     }
+
+    /// A leaver needs a ring to write the view that ends its handoff and to tell it so, even if the job is over.
+    pub(super) fn wait_for_leavers(&self) {
+        let Some(runtime) = self.runtime.lock().as_ref().map(|runtime| runtime.handle().clone())
+        else {
+            return;
+        };
+        let (node, (done, is_done)) = (self.node.clone(), mpsc::channel::<()>());
+        runtime.spawn(async move {
+            while is_anyone_leaving(&node).await {
+                sleep(POLL_EVERY).await;
+            }
+            drop(done);
+        });
+        _ = is_done.recv();
+    }
 }
 
-/// Offers the residual to one member after another. Ends when none has taken it for a long time.
-async fn offer_residual(node: Arc<Node>) {
-    let mut taken = Instant::now();
-    while taken.elapsed() < 2 * node.config.refuse_after() {
-        let view = node.state.lock().worker.view().clone();
-        let stamp = node.workspace.try_read().and_then(|workspace| workspace.residual.stamp());
-        let recipients = shuffled(&view, node.me());
-        match (recipients.first(), stamp) {
-            (None, _) => return,
-            (Some(recipient), Some(stamp))
-                if send_residual(&node, recipient, stamp.version).await.is_some() =>
-            {
-                _ = tokio::time::timeout(RECIPIENT_TIMEOUT, evicted(&node, recipient)).await;
-                taken = Instant::now();
-            }
-            _ => tokio::time::sleep(Duration::from_millis(50)).await,
+/// Only the leaver knows whether it has given up, and it does once it stops making progress.
+async fn is_anyone_leaving(node: &Node) -> bool {
+    let leavers = {
+        let state = node.state.lock();
+        let can_help = state.failure.is_none() && state.worker.rank().is_some();
+        if can_help { state.watch.leavers() } else { Vec::new() }
+    };
+    for leaver in &leavers {
+        if let Ok(Response::Busy) = node.rpc.call(leaver, &Request::IsLeaving).await {
+            return true;
         }
     }
+    false
 }
 
-/// The ring waits for a member that is leaving, so a dead recipient must not be waited for.
+/// Offers the residual to one member after another. Ends once that has long made no progress.
+async fn offer_residual(node: Arc<Node>) {
+    let (mut progressed, mut furthest) = (Instant::now(), 0);
+    while progressed.elapsed() < 2 * node.config.refuse_after() {
+        let view = node.state.lock().worker.view().clone();
+        let Some(&recipient) = shuffled(&view, node.me()).first() else { return };
+        let on_progress = |offset| {
+            if offset > furthest {
+                (progressed, furthest) = (Instant::now(), offset);
+            }
+        };
+        match send_residual(&node, recipient, on_progress).await {
+            Some(Response::Done) => {
+                _ = timeout(RECIPIENT_TIMEOUT, evicted(&node, recipient)).await;
+                progressed = Instant::now();
+            }
+            // It is taking another's, and will then be free.
+            Some(Response::Busy) => progressed = Instant::now(),
+            _ => {}
+        }
+        sleep(OFFER_AGAIN_AFTER).await;
+    }
+}
+
 async fn evicted(node: &Node, recipient: &Peer) {
     while node.state.lock().worker.view().rank_of(recipient.incarnation).is_some() {
-        tokio::time::sleep(POLL_EVERY).await;
+        sleep(POLL_EVERY).await;
     }
 }
 
-async fn send_residual(node: &Node, recipient: &Peer, version: ResidualVersion) -> Option<()> {
-    let total = 4 * node.layout.buffer_len();
-    for offset in (0..total.max(1)).step_by(BULK_BYTES) {
-        let bytes = {
-            let residual = &node.workspace.read().residual;
-            let values = residual
-                .values()
-                .filter(|_| residual.stamp().is_some_and(|s| s.version == version))?;
-            ByteBuf::from(&bytemuck::cast_slice(values)[offset..total.min(offset + BULK_BYTES)])
-        };
-        let Response::Done =
-            node.rpc.call(recipient, &Request::Handoff { version, offset, bytes }).await.ok()?
-        else {
-            return None;
-        };
+/// Returns the recipient's last response.
+async fn send_residual(
+    node: &Node,
+    recipient: &Peer,
+    mut on_progress: impl FnMut(usize),
+) -> Option<Response> {
+    let stamp = node.workspace.try_read()?.residual.stamp()?;
+    for offset in (0..node.layout.buffer_len().max(1)).step_by(PART_VALUES) {
+        let request = Request::Handoff { stamp, offset, bytes: part(node, stamp, offset)? };
+        match node.rpc.call(recipient, &request).await.ok()? {
+            Response::Done => on_progress(offset),
+            refusal => return Some(refusal),
+        }
     }
-    Some(())
+    Some(Response::Done)
+}
+
+/// `None` if the residual is no longer the one that `stamp` names.
+fn part(node: &Node, stamp: Stamp, offset: usize) -> Option<ByteBuf> {
+    let residual = &node.workspace.read().residual;
+    let rest = &residual.values().filter(|_| residual.stamp() == Some(stamp))?[offset..];
+    Some(ByteBuf::from(bytemuck::cast_slice(&rest[..rest.len().min(PART_VALUES)])))
 }

@@ -6,7 +6,7 @@ mod hedge;
 
 use std::sync::Arc;
 
-use ringsum_protocol::{Query, Reply, ResidualVersion, View, rendezvous};
+use ringsum_protocol::{Query, Reply, Stamp, View, rendezvous};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
@@ -28,9 +28,11 @@ pub enum Request {
     Probe,
     CatchUp(Query),
     Collective(CollectiveRequest),
+    /// Answered with `Busy` if so.
+    IsLeaving,
     /// The next part of the residual of a worker that is leaving.
     Handoff {
-        version: ResidualVersion,
+        stamp: Stamp,
         offset: usize,
         bytes: ByteBuf,
     },
@@ -41,6 +43,8 @@ pub enum Response {
     Done,
     /// Not now, or not from this worker.
     Later,
+    /// It is in the middle of a handoff.
+    Busy,
     Rendezvous(rendezvous::Reply),
     View(Arc<View>),
     Metrics(Box<Metrics>),

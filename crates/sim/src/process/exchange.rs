@@ -41,8 +41,15 @@ impl Exchange {
 }
 
 impl Process {
+    /// Whether the current attempt has written to the spare slot.
+    pub(super) fn is_staging(&self) -> bool {
+        let is_current = |exchange: &&Exchange| self.worker.attempt() == Some(exchange.attempt);
+        self.exchange.as_ref().filter(is_current).is_some_and(Exchange::has_sent)
+    }
+
     /// Does whatever the pieces at hand allow.
     pub(super) fn exchange_pieces(&mut self, env: &mut Env) {
+        self.merge_handoff(env);
         let (Some(attempt), Some(rank)) = (self.worker.attempt(), self.worker.rank()) else {
             return;
         };

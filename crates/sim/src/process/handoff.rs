@@ -1,11 +1,20 @@
 //! Handing a residual over, and following the view's word on which version of it counts.
 
-use ringsum_protocol::{Incarnation, Proposal, ResidualVersion, Settlement, Stamp, View};
+use std::time::Duration;
+
+use ringsum_protocol::{Incarnation, Merge, Proposal, View};
 
 use super::Process;
 use crate::env::Env;
 use crate::packet::Packet;
 use crate::residual::Residual;
+
+/// A leaving worker's residual, in the memory of a member that has yet to merge it.
+pub struct Arrived {
+    from: Incarnation,
+    residual: Residual,
+    since: Duration,
+}
 
 impl Process {
     /// Offers our residual to any member, again and again until a view no longer lists us.
@@ -25,18 +34,34 @@ impl Process {
         }
     }
 
-    pub(super) fn take_handoff(&mut self, from: Incarnation, handoff: Residual, env: &mut Env) {
-        if self.worker.awaits_handoff() || self.wants_to_leave || self.worker.rank().is_none() {
-            return;
+    pub(super) fn take_handoff(&mut self, from: Incarnation, residual: Residual, env: &Env) {
+        if !self.wants_to_leave && self.arrived.is_none() {
+            self.arrived = Some(Arrived { from, residual, since: env.now() });
         }
-        self.note(env, format_args!("is offered the residual of {}", from.0));
-        env.checker.may_inherit(self.name, self.worker.view().ring, &handoff.tokens);
-        let version = handoff.stamp.version;
-        let tagged = ResidualVersion::default().with_handoff(version.tag(from));
-        let stamp = Stamp { run: self.worker.view().run, checkpoint: 0, version: tagged };
-        self.file.handoff = Some(Residual { stamp, ..handoff });
-        self.save_file(env);
-        self.worker.propose(Proposal::Handoff { from, version }, env.now());
+    }
+
+    pub(super) fn merge_handoff(&mut self, env: &mut Env) {
+        let Some(Arrived { from, residual: Residual { stamp, tokens }, since }) =
+            self.arrived.take()
+        else {
+            return;
+        };
+        let (now, version) = (env.now(), stamp.version);
+        match self.worker.merge_handoff((from, version), self.is_staging(), now - since, now) {
+            Merge::Never => {}
+            Merge::Later => {
+                self.arrived = Some(Arrived { from, residual: Residual { stamp, tokens }, since });
+            }
+            Merge::Now => {
+                let ours = self.file.current().map(|ours| ours.stamp);
+                let Some(merged) = self.file.holdings().merged(ours, from, stamp) else { return };
+                self.note(env, format_args!("merges the residual of {}", from.0));
+                env.checker.may_inherit(self.name, self.worker.view().ring, &tokens);
+                self.file.stage_sum(merged, &tokens);
+                self.save_file(env);
+                self.worker.propose(Proposal::Handoff { from, version }, now);
+            }
+        }
     }
 
     /// Brings our residual into line with a new view.
@@ -46,12 +71,14 @@ impl Process {
                 self.listed = true;
                 let admitted = view.rank_of(self.id()).is_some();
                 let settlement = self.file.holdings().settle(view.run, Some(version), admitted);
-                env.stats.hand_overs += u64::from(matches!(settlement, Settlement::AddHandoff(..)));
                 self.file.settle(settlement);
                 self.save_file(env);
             }
             Some(_) if self.listed => self.exit(),
-            None if self.listed && self.trainer.is_leaving() => self.exit_for_good(env),
+            None if self.listed && self.trainer.is_leaving() => {
+                env.stats.hand_overs += 1;
+                self.exit_for_good(env);
+            }
             _ => {}
         }
     }

@@ -25,6 +25,7 @@ use crate::store::Operation;
 use crate::tokens::{Name, Outcome, Shard};
 use crate::trace::{Trace, note};
 use exchange::{Exchange, Inbox};
+use handoff::Arrived;
 use trainer::Trainer;
 
 const CHORES_EVERY: Duration = Duration::from_millis(300);
@@ -48,6 +49,7 @@ pub struct Process {
     /// The last ring in which we were asked for admission, which that ring will stop to give.
     asked_in: Option<RingId>,
     wants_to_leave: bool,
+    arrived: Option<Arrived>,
     diverges: bool,
     next_tick: Duration,
 }
@@ -74,6 +76,7 @@ impl Process {
             listed: false,
             asked_in: None,
             wants_to_leave: false,
+            arrived: None,
             diverges: false,
             next_tick: Duration::MAX,
         };
@@ -100,6 +103,7 @@ impl Process {
     pub fn is_untroubled(&self) -> bool {
         let doomed = self.fuse < u64::MAX / 2;
         let ordered = self.wants_to_leave
+            || self.arrived.is_some()
             || self.diverges
             || self.trainer.bad_gradients > 0
             || self.worker.is_faulty();

@@ -74,6 +74,8 @@ impl Process {
         self.trainer.has_sent = false;
         if self.wants_to_leave {
             self.trainer.state = State::Leaving;
+            self.catch_up.caller_is_leaving();
+            self.worker.step_out(env.now());
             return self.worker.forbid_skipping(env.now());
         }
         let id = env.new_gradient_id();

@@ -12,7 +12,7 @@ TEST_JOBS ?= $(shell echo $$(( $$(nproc) / 4 )))
 
 .PHONY: build demo test lint bench accuracy bench-codec wheel toolchain everything
 .PHONY: simulate planted-bugs fuzz uneven faults recovery transfer returns
-.PHONY: rehearsal bench-pytorch speech overload
+.PHONY: rehearsal bench-pytorch gpu speech overload
 
 # A release build, in .venv.
 build: toolchain
@@ -47,6 +47,10 @@ bench-codec: toolchain
 bench-pytorch: everything
 	scripts/install-debian $(LAB_PACKAGES) $(SPEECH_PACKAGES)
 	$(PYTHON) -m benchmarks.pytorch
+
+# Needs a CUDA device with 80 GB, and 64 GB of host memory. It has yet to run on one.
+gpu: everything
+	scripts/try-gpu
 
 speech: everything
 	scripts/install-debian $(SPEECH_PACKAGES)

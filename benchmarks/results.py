@@ -40,7 +40,7 @@ def measure(row: Row, repeats: int, peers: bool, baseline_python: Path | None) -
     """Cases take turns, so that a drift of the machine falls on all of them alike."""
     turns = []
     for case, options in row.cases.items():
-        is_peer = "--backend" in options
+        is_peer = "--backend" in options and "--backend torch" not in options
         if baseline_python and not is_peer:
             turns.append((case + BASELINE_SUFFIX, str(baseline_python), options))
         if peers or not is_peer:

@@ -51,12 +51,29 @@ def with_peers(job: str, *peers: str, pace: str = "--warmup 1 --steps 3") -> dic
     return cases
 
 
+def torch_row(title: str, job: str, at_most: float) -> Row:
+    """The step through DataParallel, over that of the same script without ringsum."""
+
+    def period_ratio(case: str) -> Callable[[Figure], float]:
+        def period(figures: Figure, case: str) -> float:
+            return COMPUTE_SECONDS + figures(case, "median_seconds")
+
+        return lambda figures: period(figures, case) / period(figures, "alone")
+
+    dtypes = ["float32", "bfloat16"]
+    cases = {dtype: f"{job} {COMPUTE} --backend torch --dtype {dtype}" for dtype in dtypes}
+    cases["alone"] = f"{job} {COMPUTE} --backend torch-alone"
+    targets = [Target(f"period over alone, {d}", period_ratio(d), at_most=at_most) for d in dtypes]
+    return Row(f"PyTorch, 0.5 s forward and 1.0 s backward, {title}", cases, targets)
+
+
 # Scaled jobs: values and link rate shrink together, so each has a wire floor of about 0.48 s.
 AT_16 = "-n 16 --rate 1gbit --values 120e6"
 AT_256 = "-n 256 --rate 100mbit --values 12e6"
 AT_25_MBIT = "--rate 25mbit --values 3e6"
 FULL_SIZE = "-n 4 --rate 10gbit --values 1.2e9"
 COMPUTE = "--forward 0.5 --backward 1.0"
+COMPUTE_SECONDS = 1.5
 SCALING_WORKERS = [2, 4, 8, 16, 32, 64, 128, 256, 512, 1000]
 
 ROWS = {
@@ -102,6 +119,10 @@ ROWS = {
             Target("seconds exposed at 256", figure("256", "median_seconds"), at_most=0.1),
         ],
     ),
+    "torch-loopback": torch_row("2 workers on loopback", "-n 2 --values 1.2e9", 1.04),
+    "torch-10gbit": torch_row("4 workers, 10 Gbit/s", FULL_SIZE, 1.04),
+    "torch-device": torch_row("a simulated device", "-n 2 --values 1.2e9 --device simulated", 1.07),
+    "torch-64": torch_row("64 workers, 100 Mbit/s", "-n 64 --rate 100mbit --values 12e6", 1.05),
     "full-size": Row(
         "4 workers, 10 Gbit/s, 1.2e9 values",
         with_peers(FULL_SIZE, "tcp", "gloo", "gloo-fp16", "mpi"),

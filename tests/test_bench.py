@@ -44,6 +44,14 @@ def test_a_streamed_step_is_right_and_its_trace_shows_every_worker(tmp_path):
         assert span["ts"] < commit["ts"] < span["ts"] + span["dur"]
 
 
+@pytest.mark.parametrize("model", [["--dtype=bfloat16"], ["--device=simulated"]])
+def test_a_step_through_data_parallel_is_compressed_and_right(model):
+    (result,) = bench("-n2", "--backend=torch", "--backward=0.05", *model)
+    assert result["wrong"] == 0
+    assert 12 < result["compression"] < 16
+    assert 0.01 < result["error"] < 1
+
+
 def test_workers_of_a_fleet_find_one_another_and_just_one_reports():
     results = bench("--values=1000", "--bits=32", launcher=[*RINGSUM, "run", "-n3"])
     assert [(r["job"]["workers"], r["job"]["values"]) for r in results] == [(3, 10**6), (3, 1000)]

@@ -77,6 +77,13 @@ def average(model, ranks, step=0, weights=None):
     return [(total * (1 / sum(weights))).to(p.dtype) for total, p in pairs]
 
 
+def watch_last_gradient(model, expected):
+    """Tells whether the memory of the first gradient that backward yields now holds `expected`."""
+    seen = []
+    model.module.weights[-1].register_post_accumulate_grad_hook(lambda p: seen.append(p.grad))
+    return lambda: seen and seen[0].equal(expected)
+
+
 def backward(model, *args):
     # Backward passes on a GPU share one thread, where a worker that waits would block the rest.
     with torch.autograd.set_multithreading_enabled(False):
@@ -139,8 +146,8 @@ def test_averages_reach_the_device_while_the_backward_pass_still_runs(job, wrap,
 
     def train(rank):
         model = models[rank]
-        last, expected = model.module.weights[-1], average(model, range(2))[-1]
-        backward(model, gradients(model, rank), lambda: until(lambda: last.grad.equal(expected)))
+        has_arrived = watch_last_gradient(model, average(model, range(2))[-1])
+        backward(model, gradients(model, rank), lambda: until(has_arrived))
 
     job.each(range(2), train)
 
@@ -172,10 +179,10 @@ def test_a_retry_starts_from_intact_gradients_though_averages_were_already_writt
 @pytest.mark.parametrize("place", ACCELERATORS)
 def test_a_step_that_fails_leaves_no_uncommitted_average_in_a_gradient(job, wrap, place):
     model, doomed = wrap(Given().to(place), 2, bits=32, quorum_timeout=0, heartbeat_timeout=1)
-    last, partial = model.module.weights[-1], average(model, range(2))[-1]
+    has_arrived = watch_last_gradient(model, average(model, range(2))[-1])
 
     def die():
-        until(lambda: last.grad is not None and last.grad.equal(partial))
+        until(has_arrived)
         crash(doomed.ring)
 
     dying = job.start(backward, doomed, gradients(doomed, 1), die)
@@ -216,7 +223,7 @@ def test_an_upload_never_overwrites_what_the_backward_pass_still_needs(job, wrap
 def test_a_model_many_times_the_size_of_the_outbox_goes_through_it(
     job, wrap, decodes_again, monkeypatch, place
 ):
-    monkeypatch.setattr(device, "_OUTBOX_BYTES", 64 << 10)
+    monkeypatch.setattr(device, "_MOST_OUTBOX_BYTES", 64 << 10)
     models = wrap(Given().to(place), 2, bits=32)
     for found in job.each(range(2), lambda r: backward(models[r], gradients(models[r], r))):
         assert_identical([found, average(models[0], range(2))])
@@ -254,7 +261,7 @@ def test_the_cpu_a_device_and_a_replay_all_give_the_same_compressed_bits(
 def test_a_device_that_fails_an_upload_raises_and_does_not_hold_up_the_others(
     job, wrap, monkeypatch, place
 ):
-    monkeypatch.setattr(device, "_OUTBOX_BYTES", 64 << 10)
+    monkeypatch.setattr(device, "_MOST_OUTBOX_BYTES", 64 << 10)
     models = wrap(Given(), 2, bits=32)
     models[1]._exchange.bridge._device.upload = lambda *_: 1 / 0
     errors = job.errors(range(2), lambda r: backward(models[r], gradients(models[r], r)))

@@ -9,7 +9,7 @@ import ringsum
 import safetensors.torch
 import torch
 import torch.distributed.checkpoint as dcp
-from launching import assert_identical
+from launching import SIMULATED, assert_identical
 from ringsum.torch import DataParallel, Unsupported
 from support import Interruption
 from threaded_job import crash, norm_of, total
@@ -163,8 +163,9 @@ def test_one_worker_may_evaluate_other_weights_and_put_the_jobs_back(job, launch
     assert [model.ring.write_offs for model in train(job, models, 2)] == [[], []]
 
 
+@pytest.mark.parametrize("device", ["cpu", SIMULATED])
 @pytest.mark.parametrize("repeat", ["forward and backward", "backward alone"])
-def test_an_exception_at_any_point_of_backward_loses_no_step(job, launch, repeat):
+def test_an_exception_at_any_point_of_backward_loses_no_step(job, launch, repeat, device):
     model, peer = launch(2)
     gc.collect()
     for point in itertools.count(repeat == "backward alone", 3):
@@ -174,7 +175,7 @@ def test_an_exception_at_any_point_of_backward_loses_no_step(job, launch, repeat
             value.backward(retain_graph=True)
         if interruption.came_out:
             assert model.step == step
-            model.optimizer.zero_grad()
+            model.optimizer.zero_grad(set_to_none=point % 2 == 0)
             (value if repeat == "backward alone" else loss(model)).backward()
         model.optimizer.step()
         model.optimizer.zero_grad()

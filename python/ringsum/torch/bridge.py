@@ -28,10 +28,9 @@ class Bridge(ABC):
     def open(self, multiplier: float) -> None: ...
 
     @abstractmethod
-    def expect(
-        self, name: str, shape: torch.Size, dtype: torch.dtype, old: Tensor | None = None
-    ) -> None:
-        """Finds memory for a tensor's average. That may be the `old` gradient's."""
+    def expect(self, name: str, parameter: Tensor, dtype: torch.dtype) -> None:
+        """Finds memory for an average. If that is the memory of `.grad`, then `.grad` becomes None,
+        so that nobody finds an uncommitted average there."""
 
     @abstractmethod
     def expect_in(self, name: str, average: Tensor) -> None:
@@ -63,15 +62,13 @@ class HostBridge(Bridge):
     def open(self, multiplier: float) -> None:
         self._outputs.open(multiplier)
 
-    def expect(
-        self, name: str, shape: torch.Size, dtype: torch.dtype, old: Tensor | None = None
-    ) -> None:
+    def expect(self, name: str, parameter: Tensor, dtype: torch.dtype) -> None:
         buffers = self._buffers[name]
         for buffer in buffers:
             if buffer.is_free() and buffer.tensor.dtype == dtype:
                 break
         else:
-            buffer = _Buffer(shape, dtype)
+            buffer = _Buffer(parameter.shape, dtype)
             buffers[:] = [buffer, *buffers][:_BUFFERS_KEPT]
         self._averages[name] = buffer.tensor.detach()
         self._outputs.write_to(name, buffer.array)

@@ -6,20 +6,25 @@ uploads it again. `cuda` and `simulated` supply the copies.
 """
 
 import threading
+import weakref
 from abc import ABC, abstractmethod
 from collections.abc import Iterator, Sequence
-from concurrent.futures import Future, ThreadPoolExecutor, wait
 from dataclasses import dataclass, field
-from typing import Protocol
+from functools import partial
+from queue import SimpleQueue
+from typing import NamedTuple, Protocol
 
 import torch
 from torch import Tensor
 
 from ringsum.outputs import Outputs, Piece
+from ringsum.torch import background
 from ringsum.torch.bridge import Arrival, Bridge
 from ringsum.torch.memory import NUMPY_DTYPES, allocate, as_array, count_users
 
-_OUTBOX_BYTES = 32 << 20
+# Enough that the uploader's own delays do not stop the decoding, and for any one chunk.
+_LEAST_OUTBOX_BYTES, _MOST_OUTBOX_BYTES = 4 << 20, 128 << 20
+_OUTBOX_SHARE = 1 / 32
 
 
 class Event(Protocol):
@@ -60,37 +65,48 @@ class Device(ABC):
 class _Average:
     shape: torch.Size
     dtype: torch.dtype
-    old: Tensor | None = None
-    """A gradient whose memory it takes, unless something else still needs that."""
+    parameter: Tensor | None = None
+    """It takes this one's `.grad`, unless something else still needs that memory."""
     tensor: Tensor | None = None
     flat: Tensor | None = None
     """The same, from the first upload on."""
     after: list[Event] = field(default_factory=list)
     """What the first upload must wait for."""
 
+    def has_gradient(self) -> bool:
+        return self.parameter is not None and self.parameter.grad is not None
+
+    def take_gradient(self) -> Tensor | None:
+        """Autograd may have made it a view of a tensor that the backward pass still needs."""
+        if self.parameter is None or (old := self.parameter.grad) is None or old.is_sparse:
+            return None
+        is_plain = old.dtype == self.dtype and old.is_contiguous() and not old.requires_grad
+        if not is_plain or count_users(old) > 1:
+            return None
+        self.parameter.grad = None
+        return old
+
 
 class DeviceBridge(Bridge):
     overwrites_gradients = True
 
-    def __init__(self, outputs: Outputs, device: Device) -> None:
+    def __init__(self, outputs: Outputs, device: Device, values: int) -> None:
         self._outputs = outputs
         self._device = device
         self._staged: dict[str, Tensor] = {}
-        self._outbox = self._pinned((_OUTBOX_BYTES // 4,), torch.float32)
-        # Waits for each download in turn, so that autograd's thread never does.
-        self._courier = ThreadPoolExecutor(1, "ringsum-download", device.enter_thread)
-        self._downloads: list[Future[None]] = []
+        size = min(max(_OUTBOX_SHARE * 4 * values, _LEAST_OUTBOX_BYTES), _MOST_OUTBOX_BYTES)
+        self._outbox = self._pinned((int(size) // 4,), torch.float32)
+        self._courier: _Courier | None = None
         self._uploader: _Uploader | None = None
 
     def open(self, multiplier: float) -> None:
         pieces = self._outputs.open_outbox(multiplier, self._outbox.numpy())
         self._uploader = _Uploader(self._device, self._outbox, pieces)
+        self._courier = _Courier(self._device)
 
-    def expect(
-        self, name: str, shape: torch.Size, dtype: torch.dtype, old: Tensor | None = None
-    ) -> None:
+    def expect(self, name: str, parameter: Tensor, dtype: torch.dtype) -> None:
         self._device.follow_stream()
-        self._expect(name, _Average(shape, dtype, old))
+        self._expect(name, _Average(parameter.shape, dtype, parameter))
 
     def expect_in(self, name: str, average: Tensor) -> None:
         self._device.follow_stream()
@@ -98,31 +114,25 @@ class DeviceBridge(Bridge):
         self._expect(name, _Average(average.shape, average.dtype, tensor=average, after=after))
 
     def send(self, name: str, gradient: Tensor, arrive: Arrival) -> None:
-        assert self._uploader is not None
+        assert self._uploader is not None and self._courier is not None
         staged = self._staged.get(name)
         if staged is None or staged.dtype != gradient.dtype:
             staged = self._staged[name] = self._pinned(gradient.shape, gradient.dtype)
         downloaded = self._device.download(gradient, staged, self._device.mark())
         self._uploader.averages[name].after.append(downloaded)
-
-        def hand_over(_keep_alive: Tensor) -> None:
-            downloaded.synchronize()
-            arrive(as_array(staged))
-
-        self._downloads.append(self._courier.submit(hand_over, gradient))
+        self._courier.downloads.put(_Download(gradient, staged, downloaded, arrive))
 
     def flush(self) -> None:
-        downloads, self._downloads = self._downloads, []
-        wait(downloads)  # Even if one has failed, none may arrive in a later step.
-        for download in downloads:
-            download.result()
+        if self._courier is not None:
+            self._courier.downloads.put(None)
+            self._courier.done.synchronize()
 
     def close(self) -> tuple[dict[str, Tensor], bool]:
         is_whole = self._outputs.close()
         if self._uploader is None:
             return {}, False
-        self._uploader.join()
-        uploader, self._uploader = self._uploader, None
+        self._uploader.done.synchronize()
+        uploader, self._uploader, self._courier = self._uploader, None, None
         return uploader.written(), is_whole
 
     def _expect(self, name: str, average: _Average) -> None:
@@ -137,36 +147,59 @@ class DeviceBridge(Bridge):
         return memory
 
 
-class _Uploader(threading.Thread):
-    """Empties one step's outbox. It is a daemon, since a failed backward pass leaves it waiting."""
+class _Download(NamedTuple):
+    gradient: Tensor
+    """Kept alive until it has been read."""
+    staged: Tensor
+    done: Event
+    arrive: Arrival
+
+
+class _Courier:
+    """Waits for each of a step's downloads in turn, so that autograd's thread never does."""
+
+    def __init__(self, device: Device) -> None:
+        self.downloads: SimpleQueue[_Download | None] = SimpleQueue()
+        # The thread must not keep us alive: it ends when we do, if nobody has flushed it.
+        weakref.finalize(self, self.downloads.put, None)
+        self.done = background.start(partial(self._run, device, self.downloads))
+
+    @staticmethod
+    def _run(device: Device, downloads: "SimpleQueue[_Download | None]") -> None:
+        device.enter_thread()
+        for download in iter(downloads.get, None):
+            download.done.synchronize()
+            download.arrive(as_array(download.staged))
+
+
+class _Uploader:
+    """Empties one step's outbox."""
 
     def __init__(self, device: Device, outbox: Tensor, pieces: Iterator[list[Piece]]) -> None:
-        super().__init__(name="ringsum-upload", daemon=True)
         self.averages: dict[str, _Average] = {}
         self._device = device
         self._outbox = {dtype: outbox.view(dtype) for dtype in NUMPY_DTYPES}
-        self._pieces = pieces
         self._placing = threading.Lock()
         self._latest: _Average | None = None
         self._failure: Exception | None = None
-        self.start()
+        self.done = background.start(partial(self._run, pieces))
 
     def expect(self, name: str, average: _Average) -> None:
         # Autograd lets go of a gradient only once its hook has returned. The latest is placed now,
         # and not when its pieces come, since by then a device may have the whole backward pass
         # queued, and an upload would wait for all of it.
-        if self._latest is not None and self._latest.old is not None:
+        if self._latest is not None and self._latest.has_gradient():
             self._place(self._latest)
         self.averages[name] = self._latest = average
 
-    def run(self) -> None:
+    def _run(self, batches: Iterator[list[Piece]]) -> None:
         try:
             self._device.enter_thread()
-            for pieces in self._pieces:
+            for pieces in batches:
                 self._upload(pieces)
         except Exception as failure:
             self._failure = failure
-            for _ in self._pieces:
+            for _ in batches:
                 pass  # Or the whole ring would wait for room in our outbox.
 
     def written(self) -> dict[str, Tensor]:
@@ -194,15 +227,9 @@ class _Uploader(threading.Thread):
     def _place(self, average: _Average) -> Tensor:
         with self._placing:
             if average.tensor is None:
-                old, average.old = average.old, None
-                if old is None or not _can_overwrite(old):
-                    old = self._device.empty(average.shape, average.dtype)
+                tensor = average.take_gradient()
+                if tensor is None:
+                    tensor = self._device.empty(average.shape, average.dtype)
                 average.after.append(self._device.mark())
-                average.tensor = old
+                average.tensor = tensor
             return average.tensor
-
-
-def _can_overwrite(gradient: Tensor) -> bool:
-    """Autograd may have made it a view of a tensor that the backward pass still needs."""
-    is_plain = not gradient.is_sparse and not gradient.requires_grad and gradient.is_contiguous()
-    return is_plain and count_users(gradient) == 1

@@ -91,7 +91,9 @@ class Exchange:
         """Made on first use, since a script may move its model after wrapping it."""
         place = check_parameters(self._parameters)
         device = CudaDevice(place) if place.type == "cuda" else SimulatedDevice.from_environment()
-        return HostBridge(self._outputs) if device is None else DeviceBridge(self._outputs, device)
+        if device is None:
+            return HostBridge(self._outputs)
+        return DeviceBridge(self._outputs, device, sum(p.numel() for p in self._names))
 
     def begin(self, weight: float, loss_scale: float) -> None:
         """Gradients are unscaled on the way in, so that a residual outlives a change of scale."""
@@ -111,10 +113,7 @@ class Exchange:
         try:
             self.bridge.flush()
         finally:
-            written, _ = self._close()
-        for parameter, name in self._names.items():
-            if name in written and parameter.grad is written[name]:
-                parameter.grad = None  # Part of it is an average that was never committed.
+            self._close()
 
     def discard(self) -> None:
         """From now on this step's gradients count for nothing."""
@@ -142,7 +141,7 @@ class Exchange:
             gradient = gradient.detach().to_dense()
         if into is not None:
             self._into[parameter] = into
-        self._expect(parameter, gradient)
+        self._expect(parameter)
         self.bridge.send(name, gradient, partial(self._hand_in, name, self._factor))
 
     def finish(self, metadata: Callable[[], Metadata] = dict) -> Outcome:
@@ -165,7 +164,7 @@ class Exchange:
                 if parameter in self._added:
                     continue
                 if parameter.requires_grad:
-                    self._expect(parameter, parameter.grad)
+                    self._expect(parameter)
                 else:
                     self._outputs.ignore(self._names[parameter])
             self.bridge.flush()
@@ -226,19 +225,19 @@ class Exchange:
         self._loss_scale = None
         return closed
 
-    def _expect(self, parameter: Tensor, old: Tensor | None) -> None:
+    def _expect(self, parameter: Tensor) -> None:
         name, into = self._names[parameter], self._into.get(parameter)
         if into is not None and into.is_contiguous():
             self.bridge.expect_in(name, into)
         else:
             dtype = getattr(parameter, "grad_dtype", None) or parameter.dtype
-            self.bridge.expect(name, parameter.shape, dtype, old)
+            self.bridge.expect(name, parameter, dtype)
 
     def _decode_again(self, used: Container[Tensor], loss_scale: float) -> dict[str, Tensor]:
         self._open(loss_scale)
         for parameter, name in self._names.items():
             if parameter in used:
-                self._expect(parameter, parameter.grad)
+                self._expect(parameter)
             else:
                 self._outputs.ignore(name)
         self._outputs.decode_again()

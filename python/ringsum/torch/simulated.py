@@ -9,12 +9,16 @@ reads a target too early, or queues an upload over memory that is still needed, 
 import ctypes
 import os
 import time
-from collections.abc import Sequence
-from concurrent.futures import Future, ThreadPoolExecutor
+import weakref
+from collections.abc import Callable, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+from queue import SimpleQueue
 
 import torch
 from torch import Tensor
 
+from ringsum.torch import background
 from ringsum.torch.device import Device, Event
 
 VARIABLE = "RINGSUM_SIMULATED_DEVICE"
@@ -44,7 +48,7 @@ class SimulatedDevice(Device):
         """The computation is the CPU's, and is done when its call returns."""
 
     def mark(self) -> Event:
-        return _Event(None)
+        return _Past()
 
     def empty(self, shape: torch.Size, dtype: torch.dtype) -> Tensor:
         return _poison(torch.empty(shape, dtype=dtype, device="cpu"))
@@ -65,13 +69,9 @@ class SimulatedDevice(Device):
             raise RuntimeError("a real device would block on this copy, whose memory is not pinned")
 
 
-class _Event:
-    def __init__(self, copy: Future[None] | None) -> None:
-        self._copy = copy
-
+class _Past:
     def synchronize(self) -> None:
-        if self._copy is not None:
-            self._copy.result()
+        """It has happened."""
 
 
 class _CopyEngine:
@@ -79,14 +79,18 @@ class _CopyEngine:
 
     def __init__(self, bytes_per_second: float, latency_seconds: float) -> None:
         self._rate, self._latency = bytes_per_second, latency_seconds
-        self._in_order = ThreadPoolExecutor(1, "simulated-bus")
+        self._queue: SimpleQueue[Callable[[], None] | None] = SimpleQueue()
+        weakref.finalize(self, self._queue.put, None)
+        background.start(partial(_run_in_order, self._queue))
         self._lanes = ThreadPoolExecutor(_LANES - 1, "simulated-lane")
         self._busy_until = 0.0
 
     def queue(self, copies: Sequence[tuple[Tensor, Tensor]], after: Sequence[Event]) -> Event:
         for _, target in copies:
             _poison(target)
-        return _Event(self._in_order.submit(self._copy, copies, after, time.monotonic()))
+        done = background.Completion()
+        self._queue.put(partial(done.run, partial(self._copy, copies, after, time.monotonic())))
+        return done
 
     def _copy(
         self, copies: Sequence[tuple[Tensor, Tensor]], after: Sequence[Event], queued: float
@@ -108,6 +112,12 @@ class _CopyEngine:
         for other in others:
             other.result()
         _sleep_until(self._busy_until)
+
+
+def _run_in_order(queue: "SimpleQueue[Callable[[], None] | None]") -> None:
+    while work := queue.get():
+        work()
+        del work  # Or it would keep its tensors, and the engine, alive.
 
 
 def _move(slices: Sequence[tuple[int, int, int]]) -> None:

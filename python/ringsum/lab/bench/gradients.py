@@ -2,6 +2,8 @@
 
 import math
 from collections.abc import Callable, Mapping
+from concurrent.futures import ThreadPoolExecutor
+from random import Random
 from typing import Any
 
 import numpy as np
@@ -18,6 +20,7 @@ _RUNS = 64
 _PIECE_VALUES = 1 << 17
 # NumPy copies rows that are shorter than its buffer before it scales them, at half as much again.
 _BUFFER_VALUES = 128
+_VALUES_A_THREAD = 200_000_000
 _MODEL_SEED = 0
 
 
@@ -42,22 +45,25 @@ class Gradients:
             self._row_scales[name] = scales.astype(np.float32)
 
     def refresh(self) -> None:
-        usual = np.setbufsize(_BUFFER_VALUES)
-        for name, tensor in self.tensors.items():
-            scales = self._row_scales[name]
-            if name == SPARSE_TENSOR:
-                scales = scales * self._touched_rows(len(scales))
-            if tensor.size:
-                self._fill(tensor.reshape(len(scales), -1), scales)
-        np.setbufsize(usual)
+        with ThreadPoolExecutor(1 + self.flat.size // _VALUES_A_THREAD) as threads:
+            seeds = self._random.integers(1 << 62, size=len(self.tensors)).tolist()
+            list(threads.map(self._draw, self.tensors, seeds))
 
-    def _fill(self, matrix: Floats, scales: Floats) -> None:
+    def _draw(self, name: str, seed: int) -> None:
+        tensor, scales = self.tensors[name], self._row_scales[name]
+        if name == SPARSE_TENSOR:
+            scales = scales * self._touched_rows(len(scales))
+        if tensor.size:
+            np.setbufsize(_BUFFER_VALUES)  # For this thread alone.
+            self._fill(tensor.reshape(len(scales), -1), scales, Random(seed))
+
+    def _fill(self, matrix: Floats, scales: Floats, random: Random) -> None:
         rows, columns = matrix.shape
         rows_at_once = max(1, _PIECE_VALUES // columns)
         for row in range(0, rows, rows_at_once):
             for column in range(0, columns, _PIECE_VALUES):
                 piece = matrix[row : row + rows_at_once, column : column + _PIECE_VALUES]
-                offset = int(self._random.random() * _PIECE_VALUES)
+                offset = int(random.random() * _PIECE_VALUES)
                 noise = self._noise[offset : offset + piece.size].reshape(piece.shape)
                 np.multiply(noise, scales[row : row + rows_at_once], out=piece)
 

@@ -127,6 +127,23 @@ def test_leaving_can_be_tried_again_after_an_exception(job: Job) -> None:
     assert point > 3 and stayer.write_offs == []
 
 
+@pytest.mark.parametrize("steps", [0, 1], ids=["setting up", "training"])
+def test_an_interrupted_collective_is_not_taken_for_the_next(job: Job, steps: int) -> None:
+    rings = job.found(2, SHAPES)
+    job.each(rings, lambda ring: [ring.allreduce(filled(0)) for _ in range(steps)])
+    ours, theirs = map(ringsum.Collectives, rings)
+    for point in itertools.count():
+        peers = job.start(theirs.sum, point)
+        with (interruption := Interruption(point)):
+            total = ours.sum(point)
+        if interruption.came_out:
+            total = job.start(ours.sum, point).result(timeout=30)
+        assert total == peers.result() == 2 * point
+        if not interruption.has_struck:
+            break
+    assert ours._set_up._log == theirs._set_up._log
+
+
 def test_a_signal_just_before_the_commit_loses_no_step(job: Job, alarm: list[bool]) -> None:
     ring, peer = job.found(2, SHAPES, bits=32)
 

@@ -11,7 +11,7 @@ import time
 from collections import Counter
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
-from typing import Any
+from typing import Any, Concatenate, ParamSpec, TypeVar
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
@@ -27,6 +27,27 @@ MAX_BYTES = 1 << 28
 _PIECE_BYTES = 1 << 23
 """Of all members' contributions to one message."""
 _BARRIER = "barrier"
+
+
+P = ParamSpec("P")
+T = TypeVar("T")
+
+
+def _repeatable(
+    method: "Callable[Concatenate[Collectives, P], T]",
+) -> "Callable[Concatenate[Collectives, P], T]":
+    """After an exception, even once it has its answer, the next call is this same collective."""
+
+    @functools.wraps(method)
+    def call(self: "Collectives", /, *args: P.args, **kwargs: P.kwargs) -> T:
+        before = self._next, self._recalled
+        try:
+            return method(self, *args, **kwargs)
+        except BaseException:
+            self._next, self._recalled = before
+            raise
+
+    return call
 
 
 class Collectives:
@@ -51,6 +72,8 @@ class Collectives:
         """The workers that contributed to the last collective."""
         self._next: tuple[Ring | None, int, int] = (None, 0, 0)
         """The ring, round and index of the next primitive."""
+        self._recalled: dict[str, int] = {}
+        """How many of the first workers' answers we have been given, by kind."""
         self._warned: set[str] = set()
         if ring is None:
             self.barrier()  # Until this has returned, nobody can take this worker for a latecomer.
@@ -63,26 +86,32 @@ class Collectives:
         """Needed only if no ring was attached. It leaves an attached one open."""
         self._set_up.close()
 
+    @_repeatable
     def barrier(self) -> tuple[str, ...]:
         """Waits for the other workers, and returns the names of those that came."""
         return tuple(self.gather_bytes(b"", _BARRIER))
 
+    @_repeatable
     def gather(self, values: ArrayLike) -> dict[str, NDArray[Any]]:
         """Each contributor's array, by name. Their shapes may differ."""
         gathered = self.gather_bytes(_encode(values), "gather")
         return {name: _decode(data) for name, data in gathered.items()}
 
+    @_repeatable
     def sum(self, values: ArrayLike) -> NDArray[Any]:
         """Added in the order of the workers' names, so it has the same bits everywhere."""
         return self._reduce(values, "sum", np.add)
 
+    @_repeatable
     def max(self, values: ArrayLike) -> NDArray[Any]:
         return self._reduce(values, "max", np.maximum)
 
+    @_repeatable
     def broadcast(self, values: ArrayLike, source: str | None = None) -> NDArray[Any]:
         """The array of `source`. By default, or if it is missing, that of the first contributor."""
         return _decode(self.broadcast_bytes(lambda: _encode(values), source == self.name, source))
 
+    @_repeatable
     def broadcast_bytes(self, own: Callable[[], bytes], is_source: bool, source: object) -> bytes:
         """`own` is called only on the worker that sends. `source` names it in messages, if any."""
         while True:
@@ -95,6 +124,7 @@ class Collectives:
                 self._warn_once(f"a broadcast's source ({source}) is missing, so {first} stands in")
             is_source = first == self.name
 
+    @_repeatable
     def gather_bytes(self, data: bytes, kind: str) -> dict[str, bytes]:
         """The primitive. Callers that give another `kind` than most have made another call."""
         if os.getpid() != self._pid:
@@ -104,11 +134,13 @@ class Collectives:
         if ring is not None and round is not None:
             gathered = self._gather(ring, round, data, kind)
             if round == 0:
-                self._set_up.record(kind, gathered)
+                self._set_up.record((id(ring), self._next[2]), kind, gathered)
             else:
                 self._set_up.end()
         else:
-            gathered = self._set_up.recall(kind, self._timeout, needed=kind != _BARRIER)
+            count = self._recalled.get(kind, 0)
+            gathered = self._set_up.recall(kind, count, self._timeout, needed=kind != _BARRIER)
+            self._recalled = {**self._recalled, kind: count + bool(gathered)}
             if not gathered and kind != _BARRIER:
                 self._warn_once(
                     "it has just been given a copy of the model, so until its next step it cannot "

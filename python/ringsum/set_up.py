@@ -9,7 +9,7 @@ import base64
 import json
 import threading
 import time
-from collections import defaultdict, deque
+from collections import defaultdict
 from collections.abc import Mapping
 from concurrent.futures import Future, wait
 from typing import Any
@@ -34,7 +34,8 @@ class SetUp:
         self._observers: list[_core.Observer] = []
         self._log = b""
         self._is_complete = self._has_ended = False
-        self._unread: defaultdict[str, deque[Gathered]] = defaultdict(deque)
+        self._answers: defaultdict[str, list[Gathered]] = defaultdict(list)
+        self._recorded: set[object] = set()
         if ring is None:
             settings = resolve(tuning={}, shares_model=False, same_start=False, **given)
             self.name = settings.name
@@ -56,23 +57,25 @@ class SetUp:
             self._own_ring.close()
         self._own_ring, self._observers = None, []
 
-    def record(self, kind: str, gathered: Gathered) -> None:
+    def record(self, call: object, kind: str, gathered: Gathered) -> None:
+        """Once for each `call`, although it may be made again after an exception."""
         texts = {name: base64.b64encode(data).decode() for name, data in gathered.items()}
         line = json.dumps([kind, texts]).encode() + b"\n"
-        if len(self._log) + len(line) <= _LOG_BYTES:
+        if call not in self._recorded and len(self._log) + len(line) <= _LOG_BYTES:
             self._log += line
-            self._publish()
+            self._recorded.add(call)
+        self._publish()
 
     def end(self) -> None:
         """This worker has made a step, so none of its later calls is part of setting up."""
         self._has_ended = True
 
-    def recall(self, kind: str, timeout: float, needed: bool) -> Gathered:
-        """The next answer of this kind, or nothing. Restarts may differ in calls of other kinds."""
+    def recall(self, kind: str, index: int, timeout: float, needed: bool) -> Gathered:
+        """An answer of this kind, or nothing. Restarts may differ in calls of other kinds."""
         if self._has_ended or not needed:
             return {}
         deadline = time.monotonic() + timeout
-        while not self._unread[kind] and not self._is_complete:
+        while index >= len(self._answers[kind]) and not self._is_complete:
             if time.monotonic() > deadline:
                 raise StepAborted(
                     f"{self.name} joined a job that had begun, and called a {kind} for which no "
@@ -80,7 +83,7 @@ class SetUp:
                 )
             if not self._fetch():
                 time.sleep(_POLL_SECONDS)
-        return self._unread[kind].popleft() if self._unread[kind] else {}
+        return self._answers[kind][index] if index < len(self._answers[kind]) else {}
 
     def _find_job(self, settings: Settings) -> Ring | None:
         """The small ring, or None if it turns out that the job has begun without this process."""
@@ -121,7 +124,7 @@ class SetUp:
         if not log.startswith(self._log) or log == self._log:
             return is_complete
         for kind, texts in map(json.loads, log[len(self._log) :].splitlines()):
-            self._unread[kind].append({name: base64.b64decode(t) for name, t in texts.items()})
+            self._answers[kind].append({name: base64.b64decode(t) for name, t in texts.items()})
         self._log = log
         self._publish()
         return True

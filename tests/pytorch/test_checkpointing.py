@@ -187,6 +187,16 @@ def test_an_exception_at_any_point_of_backward_loses_no_step(job, launch, repeat
     assert point > 100
 
 
+def test_wrapping_can_be_tried_again_after_an_exception(job, launch, monkeypatch):
+    def interrupt(*_):
+        raise KeyboardInterrupt
+
+    with monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt) as _still_held:
+        patch.setattr(ringsum.torch.parallel, "RingsumState", interrupt)
+        launch(1)
+    assert train(job, launch(1), 1)[0].step == 1
+
+
 def test_a_step_that_backward_did_not_return_is_neither_applied_nor_saved(job, launch):
     (model,) = launch(1)
     engine = torch.autograd.Variable._execution_engine

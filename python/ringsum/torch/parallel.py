@@ -114,15 +114,19 @@ class DataParallel(nn.Module):
         settings["tensor_bits"] = choose_widths(parameters, optimizers, settings)
         self._exchange = Exchange(module, parameters, metadata, quorum_timeout, settings)
         self.ring = self._exchange.ring
-        self._delivery = Delivery(self.ring, self._replica)
-        self.ringsum_state = RingsumState(self.ring, module, self._replica_at_rest)
-        self.collectives = backend.collectives_for(self.ring, quorum_timeout)
-        self._hooks = [
-            self.ringsum_state.hook,
-            *self._replica.hooks,
-            *(p.register_post_accumulate_grad_hook(self._on_gradient) for p in self._summed),
-            *(each.register_step_pre_hook(self._before_update) for each in optimizers),
-        ]
+        try:
+            self._delivery = Delivery(self.ring, self._replica)
+            self.ringsum_state = RingsumState(self.ring, module, self._replica_at_rest)
+            self.collectives = backend.collectives_for(self.ring, quorum_timeout)
+            self._hooks = [
+                self.ringsum_state.hook,
+                *self._replica.hooks,
+                *(p.register_post_accumulate_grad_hook(self._on_gradient) for p in self._summed),
+                *(each.register_step_pre_hook(self._before_update) for each in optimizers),
+            ]
+        except BaseException:
+            self.ring._detach()  # Or the traceback would keep its name from a second try.
+            raise
 
     @property
     def step(self) -> int:
@@ -219,6 +223,8 @@ class DataParallel(nn.Module):
         if not self._replica.started:
             self._is_stale = self._replica.joined_late
             self._replica.start(self.ring._reload)
+            if self._is_stale:
+                self.ringsum_state.note_copy()
         self._recover()
 
     def _replica_at_rest(self) -> Replica:

@@ -105,8 +105,12 @@ class Replica:
         pack([part.state_dict() for part in stateful])  # Fail now, and not when a worker joins.
         self._stateful = stateful
         if self._running_job is not None:
-            (unpacking, _), self._running_job = self._running_job, None
-            self._apply(unpacking.state())
+            running_job, self._running_job = self._running_job, None
+            try:
+                self._apply(running_job[0].state())
+            except BaseException:
+                self._stateful, self._running_job = None, running_job  # The next call starts over.
+                raise
 
     def loss_scale(self) -> float:
         return 1.0 if self.scaler is None else self.scaler.get_scale()
@@ -133,8 +137,12 @@ class Replica:
     def loaded(self) -> None:
         unpacking, self._incoming = self._incoming, None
         assert unpacking is not None
-        state = unpacking.state()
-        self._apply(state)
+        try:
+            state = unpacking.state()
+            self._apply(state)
+        except BaseException:
+            self._incoming = unpacking  # It is still half loaded.
+            raise
         if self.started:
             self._on_load()
         elif "stateful" in state:

@@ -1,0 +1,58 @@
+# Ctrl-C at any point of any call
+
+## The problem
+
+An outside test sent SIGINT 20 ms into a 50 ms call, and then called again as the docs said. In 10 of 10
+trials the step was lost and the gradient counted twice. The native call looked for signals every
+100 ms. One that came after the last look was raised by the interpreter as the call returned, and the
+returned step was dropped. Our own test had interrupted only a call that could never commit.
+
+Python runs handlers at the start of every function, after every native call and at every backward jump.
+So looking more often cannot help: some code always runs between taking the step and returning it.
+
+## Options
+
+| option | why not |
+|---|---|
+| Block signals during the call | Python's handlers still run, from the flag that the C handler set. |
+| Swap the script's handlers for ours, and call them later | They then raise in our last line. It also works only on the main thread. |
+| Count a step as delivered when the caller first reads it | A caller that ignores a result would be given it for ever. |
+| The caller passes the step's number, as an idempotency key | Exact, but every script must change. |
+| **Keep the outcome in the native object until Python claims it** | |
+
+The claim is an assignment, and only a `return` or `raise` follows it. Neither runs handlers. Refusals and
+`StaleGradient` are kept in the same way: a lost refusal would put one worker a batch behind the rest.
+
+What remains is a signal in the caller's own frame, between our return and its assignment. Python 3.11 runs no
+handler there after a plain call. It does after `f(*args)` or `next(...)`, and 3.10 does after any call.
+`next_step` and `last_outcome` tell the truth in that case, and the docs say so.
+
+## PyTorch
+
+`backward()` returns through autograd and three frames of PyTorch, after our last callback. On a GPU the main
+thread sleeps in the engine, so *every* Ctrl-C comes out there, with `.grad` already filled.
+
+| when does a step count as delivered? | why not |
+|---|---|
+| at the end of our callback | The case above loses it. |
+| at `optimizer.step()` | A scaler skips that call, and so may a script. |
+| when our own wrapper round `Tensor.backward` returns | It patches PyTorch for the whole process. |
+| **when the frame of `backward()` ended on a return instruction** | |
+
+We keep that frame until the script's next call to us, and read `f_lasti`. If it raised, the step is the next
+"missed" one, and the path that replays steps delivers it again.
+
+## How it is tested, and what that found
+
+Real signals hit such windows by luck. So the tests raise from a profile function at point 0, 1, 2, ... of a
+call, where the points are those at which Python runs handlers, until one passes untouched. The fault workload
+takes real signals as well. Each of these was a wrong guess of ours:
+
+- "Assignments to `self` run no code." On an `nn.Module` they do, and point 639 of `backward()` counted a step
+  that was then delivered again. The count now lives in a plain object.
+- "Making an array in Rust runs no Python." The first one does, to find NumPy, and a signal there was a panic.
+  Real signals found it in two of three campaigns. We now make one at import.
+- "`join` and `leave` can simply be called again." The traceback kept the half-made worker alive under its name,
+  and a second `leave` said that the ring was closed.
+- The small collectives moved on to their next index before they had decoded the answer. A retry then joined the
+  *next* collective.

@@ -62,7 +62,7 @@ class RawStep:
 
 class RawError:
     message: str
-    culprit: tuple[str, str] | None
+    culprit: tuple[str, str, int] | None
 
 class Ring:
     unclaimed: RawStep | RawError | None

@@ -40,8 +40,8 @@ struct RawStep {
 #[pyclass(frozen, get_all)]
 pub struct RawError {
     message: String,
-    /// The worker and tensor of `BadInput`, or none for `StaleGradient`.
-    culprit: Option<(String, String)>,
+    /// The worker, tensor and repeats of `BadInput`, or none for `StaleGradient`.
+    culprit: Option<(String, String, u32)>,
 }
 
 type RawCheckpoint<'py> = (Option<Bound<'py, PyArray1<f32>>>, Bound<'py, PyBytes>, Vec<String>);
@@ -299,7 +299,8 @@ impl Ring {
         let outcome = match outcome {
             Ok(step) => Py::new(py, self.raw(py, step)?)?.into_any(),
             Err(Error::BadInput(refusal)) => {
-                let (message, culprit) = (refusal.to_string(), (refusal.worker, refusal.tensor));
+                let (message, repeats) = (refusal.to_string(), refusal.rounds());
+                let culprit = (refusal.worker, refusal.tensor, repeats);
                 Py::new(py, RawError { message, culprit: Some(culprit) })?.into_any()
             }
             Err(error @ Error::StaleGradient) => {

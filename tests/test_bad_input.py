@@ -172,3 +172,15 @@ def test_nobody_is_evicted_while_most_gradients_overflow(job: Job) -> None:
         errors = job.errors(range(5), lambda rank: rings[rank].allreduce(gradients[rank]))
         assert all(isinstance(error, ringsum.BadInput) for error in errors)
     job.step(rings)
+
+
+def test_a_misspelt_option_is_refused_and_a_former_name_still_works(
+    job: Job, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    with pytest.raises(TypeError, match="'min_worker'"):
+        job.join("w0", workers=1, min_worker=1)
+    with pytest.raises(ringsum.JoinError, match="heartbeat_timeout is -1"):
+        job.join("w0", workers=1, patience=-1)
+    monkeypatch.setenv("RINGSUM_PATIENCE", "-2")
+    with pytest.raises(ringsum.JoinError, match="heartbeat_timeout is -2"):
+        job.join("w0", workers=1)

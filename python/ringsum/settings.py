@@ -2,7 +2,7 @@
 
 import os
 import socket
-from collections.abc import Callable, Mapping
+from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Any
 
@@ -75,9 +75,7 @@ class Settings:
         return f"Settings(job={self.job!r}, name={self.name!r})"  # never the secret
 
 
-def resolve(
-    *, tuning: Mapping[str, object], shares_model: bool, same_start: bool, **given: object
-) -> Settings:
+def resolve(*, shares_model: bool = False, **given: Any) -> Settings:
     """Takes each setting from `given`, else from `RINGSUM_<NAME>`, else from the launcher."""
 
     def setting(key: str, parse: Callable[[Any], Any], default: object = None) -> Any:
@@ -120,9 +118,9 @@ def resolve(
         secret=setting("secret", str),
         listen=setting("listen", socket_address),
         advertise=setting("advertise", socket_address),
-        tuning=[(key, str(v).lower()) for key, v in tuning.items()],
+        tuning=[(key, str(v).lower()) for key, v in (given.get("tuning") or {}).items()],
         shares_model=shares_model,
-        same_start=same_start,
+        same_start=given.get("same_start", False),
     )
 
 

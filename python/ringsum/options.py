@@ -1,0 +1,72 @@
+"""The keywords of `join` that most jobs leave alone, by what they are for."""
+
+import os
+from collections.abc import Callable, Mapping
+from typing import TypedDict
+
+
+class Compression(TypedDict, total=False):
+    """The same on every worker, except for `threads`."""
+
+    tensor_bits: Mapping[str, int] | None
+    """Other widths than `bits` for some tensors, by name. Give Muon's matrices 4."""
+    schedule: str | None
+    """`auto` (the default), `nested`, `direct`, or the classic `flat` ring."""
+    tuning: Mapping[str, object] | None
+    """Overrides the codec's settings, for experiments. See docs/accuracy.md."""
+    divisor: str | None
+    """For `ringsum.torch`: the exact tensor of one value that `Ring.divert` divides by."""
+    threads: int | None
+    """How many encode and decode. It never changes a bit of the result."""
+
+
+class Network(TypedDict, total=False):
+    job: str | None
+    """Tells apart jobs that share a coordinator."""
+    secret: str | None
+    """Shared by the job's workers and coordinator. Beyond loopback, at least 16 characters."""
+    rack: str | None
+    """Workers of one rack keep most of their traffic inside it."""
+    listen: str | None
+    """`host` or `host:port`. By default the address that routes to the coordinator."""
+    advertise: str | None
+    """What other workers should dial, if not where this one listens."""
+
+
+class Timeouts(TypedDict, total=False):
+    """In seconds."""
+
+    heartbeat_timeout: float | None
+    """Of silence, before a worker is evicted. By default 3."""
+    patience: float | None
+    """The former name of `heartbeat_timeout`."""
+    straggler_wait: float | str | None
+    """How long a step waits for its latest workers once the rest have begun, before it skips them.
+    `inf` always waits, and makes runs reproducible. The default, `auto`, skips at most 3% of the
+    workers, so a ring of fewer than 34 always waits."""
+    step_timeout: float | None
+    """To wait for a live worker's gradient. By default 600."""
+    join_timeout: float | None
+    """Without progress, before `join` gives up. By default 300."""
+    write_off_after: float | None
+    """Of absence, before a residual is written off. By default 600."""
+
+
+class Recovery(TypedDict, total=False):
+    min_workers: int | None
+    """Fewer than this refuse to go on. By default a majority of `workers`."""
+    state_dir: str | os.PathLike[str] | None
+    """Where the residual outlives this process. By default shared memory."""
+    history: int | None
+    """At least this many steps are kept for an evicted worker, whatever their size. By default as
+    many as fit in one gradient's size."""
+    save_state: Callable[[], bytes] | None
+    """In place of `state`, for a small model: returns it as bytes."""
+    load_state: Callable[[bytes], object] | None
+    """Takes what another worker's `save_state` returned."""
+    same_start: bool
+    """The first workers, too, all hold one worker's state when `join` returns."""
+
+
+class Options(Compression, Network, Timeouts, Recovery, total=False):
+    """All of them."""

@@ -11,7 +11,7 @@ import time
 from ringsum.lab import Fleet
 
 WORKERS, PAUSE_SECONDS = 8, 10
-CALM_SEEDS, DISTURBED_SEEDS = range(5), range(3)
+CALM_SEEDS, DISTURBED_SEEDS = range(5), range(5)
 
 
 def train(seed: int, disturbed: bool) -> str:

@@ -27,6 +27,11 @@ class Recordings:
         self._held_out = (_frames(paths[::10]) - mean) / deviation
         self._directions = torch.randn(FEATURES, UNITS, generator=torch.Generator().manual_seed(0))
 
+    def clips(self, count, seed):
+        """A function from some of the numbers below `count` to those clips, as a batch."""
+        starts, hidden = self._choose(self._training, count, (seed,))
+        return lambda numbers: self._cut(self._training, starts[numbers], hidden[numbers])
+
     def batch(self, clips, *key):
         """The same for the same numbers in `key`, so that a restarted worker needs no state."""
         return self._draw(self._training, clips, key)
@@ -35,12 +40,17 @@ class Recordings:
         return self._draw(self._held_out, 256, ())
 
     def _draw(self, frames, clips, key):
-        """Clips with their hidden frames zeroed, which frames those are, and their units."""
+        return self._cut(frames, *self._choose(frames, clips, key))
+
+    def _choose(self, frames, clips, key):
         generator = torch.Generator().manual_seed(hash(key) % 2**32)
         starts = torch.randint(len(frames) - CLIP_FRAMES, (clips, 1), generator=generator)
-        speech = frames[starts + torch.arange(CLIP_FRAMES)]
         draws = torch.rand(clips, CLIP_FRAMES // HIDDEN_FRAMES, generator=generator)
-        hidden = (draws < HIDDEN_SHARE).repeat_interleave(HIDDEN_FRAMES, dim=1)
+        return starts, (draws < HIDDEN_SHARE).repeat_interleave(HIDDEN_FRAMES, dim=1)
+
+    def _cut(self, frames, starts, hidden):
+        """Clips with their hidden frames zeroed, which frames those are, and their units."""
+        speech = frames[starts + torch.arange(CLIP_FRAMES)]
         units = (speech[hidden] @ self._directions).argmax(dim=1)
         return speech * ~hidden[..., None], hidden, units
 

@@ -45,6 +45,7 @@ def test_a_dealer_counts_each_sample_once_whatever_is_lost_and_whenever_it_is_co
             assert not len(share) or (all(batches) and set().union(*batches) == set(share.tolist()))
             counts[dealer.epoch].update(share.tolist())
         dealer.advance(members, counted)
+        assert dealer.epoch == 2 or dealer.samples_left == samples - counts[dealer.epoch].total()
         if rng.random() < 0.2:
             state = json.loads(json.dumps(dealer.state_dict()))
             (dealer := Dealer(rules, names(3))).load_state_dict(state)

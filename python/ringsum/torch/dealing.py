@@ -97,6 +97,9 @@ class Dealer:
             lost = [place for place in range(len(self.workers)) if place not in counted]
             if lost:
                 self._lost[self.position] = lost
+                shares = self.plan.shares(self.position)
+                self.samples_left += sum(len(shares[place]) for place in lost)
+        self.samples_left -= len(self.plan.rows[self.position])
         self.position += 1
         if self.position == len(self.plan.rows) or not set(members or ()) <= set(self.workers):
             latest = max(self._last_seen.values())
@@ -115,6 +118,7 @@ class Dealer:
         self._last_seen = dict.fromkeys(self._founders, steps)
         self._start_pass(0, self._founders, None)
         self.position = position
+        self.samples_left = sum(map(len, self.plan.rows[position:]))
 
     def resume(self) -> None:
         """The state came from a checkpoint, which other workers may have made."""
@@ -132,6 +136,7 @@ class Dealer:
             "workers": list(self.workers),
             "left": self._left,
             "position": self.position,
+            "samples_left": self.samples_left,
             "lost": [[step, list(places)] for step, places in self._lost.items()],
             "last_seen": dict(self._last_seen),
         }
@@ -145,7 +150,7 @@ class Dealer:
         self.steps, self.epoch = state["steps"], state["epoch"]
         self._start_pass(state["pass"], state["workers"], state["left"])
         self.position, self._lost = state["position"], dict(state["lost"])
-        self._last_seen = dict(state["last_seen"])
+        self._last_seen, self.samples_left = dict(state["last_seen"]), state["samples_left"]
 
     def _deal_the_rest(self, workers: Sequence[str]) -> None:
         left = np.zeros(self.rules.samples, bool)
@@ -179,6 +184,8 @@ class Dealer:
         self.plan = Pass(rules, order, len(workers), (rules.seed, self.epoch, number))
         self.position = 0
         """The next step, within the pass."""
+        self.samples_left = len(order)
+        """In this epoch."""
         self._number, self._left = number, left
         self._lost = {}
 

@@ -3,7 +3,7 @@
 import dataclasses
 import json
 import zlib
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from typing import Any
 
 import numpy as np
@@ -43,12 +43,14 @@ class Loader:
         lengths: Each sample's frames. A step then has samples of like length, and every worker
             about the same number of frames, so `batch_size` is only an average.
         seed: For shuffling, and the same on every worker. By default a DistributedSampler's, or 0.
+        transform: Is applied to each batch in this process, such as `fabric.to_device`.
 
     Attributes:
         samples: The indices in the batch that was yielded last. Empty if it is to be ignored.
         counted: This worker's samples in the last step, or none if they did not count.
     """
 
+    _transform: Callable[[Any], Any] | None = None
     _outcome: tuple[int, tuple[str, ...] | None, set[int]] | None
     """The last step, if the dealer has yet to be told of it."""
 
@@ -60,11 +62,13 @@ class Loader:
         accumulation: int = 1,
         lengths: Sequence[float] | None = None,
         seed: int | None = None,
+        transform: Callable[[Any], Any] | None = None,
     ) -> None:
         wrapper = next((m for m in model.modules() if isinstance(m, DataParallel)), None)
         if wrapper is None:
             raise Unsupported("a Loader follows a ringsum.torch.DataParallel; wrap the model first")
         self._plan(wrapper.collectives, loader, accumulation, lengths, seed)
+        self._transform = transform
         self.follow(wrapper)
 
     def follow(self, model: DataParallel) -> None:
@@ -83,13 +87,23 @@ class Loader:
         return self._current().epoch
 
     @property
+    def progress(self) -> float:
+        """Epochs so far, by the samples that have counted. Faults do not hurry it."""
+        dealer = self._current()
+        return dealer.epoch + 1 - dealer.samples_left / dealer.rules.samples
+
+    @property
     def counted(self) -> list[int]:
         self._current()
         return self._counted
 
+    @property
+    def steps_per_epoch(self) -> int:
+        """Without faults. Faults make more, and newcomers fewer."""
+        return self._dealer.steps_per_epoch
+
     def __len__(self) -> int:
-        """The batches in an epoch without faults. Faults make more, and newcomers fewer."""
-        return self._dealer.steps_per_epoch * self._dealer.rules.accumulation
+        return self.steps_per_epoch * self._dealer.rules.accumulation
 
     def __iter__(self) -> Iterator[Any]:
         """What is left of the job's current epoch."""
@@ -108,6 +122,11 @@ class Loader:
         if self._is_setting_up():
             self._dealer.resume()
 
+    def resume_at(self, steps: int) -> None:
+        """For a checkpoint that may lack this loader's state, such as one of DDP's."""
+        if self._is_setting_up() and self._dealer.steps != steps:
+            self._dealer.skip(steps)
+
     def _plan(
         self,
         collectives: Collectives,
@@ -123,7 +142,7 @@ class Loader:
         self.samples: list[int] = []
         self._counted: list[int] = []
         self._feed = _Feed()
-        settings = {key: getattr(loader, key) for key in _KEPT_SETTINGS}
+        settings = loading_settings(loader)
         self._loader = data.DataLoader(loader.dataset, batch_sampler=self._feed, **settings)
         self._batches: Iterator[Any] = iter(())
         self._prefetching: tuple[Pass, int] | None = None
@@ -150,7 +169,7 @@ class Loader:
             if index == len(batches) - 1:
                 self._prefetching = (plan, position + 1)
             self.samples = samples if is_own else []
-            yield batch
+            yield batch if self._transform is None else self._transform(batch)
         if model.step == step:
             raise self._out_of_step(f"made no step after {len(batches)}")
         self._current()
@@ -216,11 +235,6 @@ class EndlessLoader(Loader):
         """The job's steps so far, those before a checkpoint too."""
         return self._current().steps
 
-    def resume_at(self, steps: int) -> None:
-        """For a checkpoint that may lack this loader's state, such as one of DDP's."""
-        if self._is_setting_up() and self._dealer.steps != steps:
-            self._dealer.skip(steps)
-
     def __iter__(self) -> Iterator[Any]:
         while True:
             yield from self._next_step()
@@ -235,6 +249,11 @@ class _Feed:
         plan, position, place = self.start
         steps = range(position, len(plan.rows))
         return (batch for step in steps for batch in _batches(plan, step, place)[0])
+
+
+def loading_settings(loader: "data.DataLoader[Any]") -> dict[str, Any]:
+    """Those that say how batches are loaded, and not which."""
+    return {key: getattr(loader, key) for key in _KEPT_SETTINGS}
 
 
 def _batches(plan: Pass, step: int, place: int | None) -> tuple[list[list[int]], bool]:

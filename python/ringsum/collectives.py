@@ -70,17 +70,35 @@ class Collectives:
         self.name = self._set_up.name
         self.members: tuple[str, ...] = ()
         """The workers that contributed to the last collective."""
+        self.was_shared = False
+        """Whether the others got the last answer at this point too, and it is not a stand-in."""
         self._next: tuple[Ring | None, int, int] = (None, 0, 0)
         """The ring, round and index of the next primitive."""
         self._recalled: dict[str, int] = {}
         """How many of the first workers' answers we have been given, by kind."""
+        self._pinned: tuple[int | None] | None = None
+        self._first_round: int | None = None
         self._warned: set[str] = set()
         if ring is None:
             self.barrier()  # Until this has returned, nobody can take this worker for a latecomer.
 
+    @property
+    def joined_late(self) -> bool:
+        """Whether the job had made a step when this worker came."""
+        return self._set_up.is_complete
+
     def attach(self, ring: Ring) -> None:
         """Calls go over `ring` from now on. Every worker does this between the same two calls."""
         self._set_up.attach(ring)
+
+    def pin(self, *, is_copy: bool = False) -> None:
+        """For wrappers that take a missed step from the ring before their caller's pass is over.
+
+        They call this when the caller is given a step, or a copy of the model. Calls then belong
+        to that point of the job, however far the ring has gone.
+        """
+        ring = self._set_up.ring
+        self._pinned = (None if is_copy or ring is None else ring._core.collective_round(),)
 
     def close(self) -> None:
         """Needed only if no ring was attached. It leaves an attached one open."""
@@ -130,14 +148,16 @@ class Collectives:
         if os.getpid() != self._pid:
             raise Error("collectives do not survive a fork, so a data loader's workers make none")
         ring = self._set_up.ring
-        round = None if ring is None else ring._core.collective_round()
+        (round,) = self._pinned or (None if ring is None else ring._core.collective_round(),)
         if ring is not None and round is not None:
             gathered = self._gather(ring, round, data, kind)
+            self.was_shared = bool(gathered)
             if round == 0:
                 self._set_up.record((id(ring), self._next[2]), kind, gathered)
             else:
                 self._set_up.end()
         else:
+            self.was_shared = False
             count = self._recalled.get(kind, 0)
             gathered = self._set_up.recall(kind, count, self._timeout, needed=kind != _BARRIER)
             self._recalled = {**self._recalled, kind: count + bool(gathered)}
@@ -154,12 +174,13 @@ class Collectives:
         """A large contribution goes in pieces, and counts only if all of them did."""
         size = max(1, _PIECE_BYTES // max(1, len(ring.members)))
         with self._indices(ring, round) as index:
-            header = json.dumps([kind, len(data)]).encode() + b"\n"
+            self._first_round = round if self._first_round is None else self._first_round
+            header = json.dumps([kind, len(data), self._first_round]).encode() + b"\n"
             first = self._exchange(ring, round, index(), header + data[:size])
             calls = {name: piece.partition(b"\n") for name, piece in first.items()}
             kinds = {name: json.loads(call[0]) for name, call in calls.items()}
-            self._check_kind(kind, {name: each for name, (each, _) in kinds.items()})
-            lengths = {name: length for name, (each, length) in kinds.items() if each == kind}
+            self._check_kind(kind, kinds)
+            lengths = {name: length for name, (each, length, _) in kinds.items() if each == kind}
             if sum(lengths.values()) > MAX_BYTES:
                 raise Error(
                     f"a {kind} of {sum(lengths.values())} bytes in all is too large: these "
@@ -199,9 +220,11 @@ class Collectives:
                     raise
                 logger.warning("%s: still trying: %s", self.name, error)
 
-    def _check_kind(self, ours: str, kinds: dict[str, str]) -> None:
-        """The fewer are taken to be wrong, so that one worker's mistake does not end the job."""
-        counts = Counter(kind for _, kind in sorted(kinds.items()))
+    def _check_kind(self, ours: str, headers: dict[str, Any]) -> None:
+        """The fewer are taken to be wrong, or else the newer, so that the job itself goes on."""
+        oldest_first = sorted(headers, key=lambda name: (headers[name][2], name))
+        kinds = {name: headers[name][0] for name in oldest_first}
+        counts = Counter(kinds.values())
         if counts and (usual := counts.most_common(1)[0][0]) != ours:
             others = [name for name, kind in kinds.items() if kind == usual]
             raise Error(

@@ -33,7 +33,7 @@ class SetUp:
         self._own_ring: Ring | None = None
         self._observers: list[_core.Observer] = []
         self._log = b""
-        self._is_complete = self._has_ended = False
+        self.is_complete = self._has_ended = False
         self._answers: defaultdict[str, list[Gathered]] = defaultdict(list)
         self._recorded: set[object] = set()
         if ring is None:
@@ -47,7 +47,7 @@ class SetUp:
     def attach(self, ring: Ring) -> None:
         # The job's ring needs all the first workers, so none of them still needs the small one.
         self.ring = ring
-        if ring._core.collective_round() is None and not self._is_complete:
+        if ring._core.collective_round() is None and not self.is_complete:
             self._fetch()
         self._publish()
         self.close()
@@ -75,7 +75,7 @@ class SetUp:
         if self._has_ended or not needed:
             return {}
         deadline = time.monotonic() + timeout
-        while index >= len(self._answers[kind]) and not self._is_complete:
+        while index >= len(self._answers[kind]) and not self.is_complete:
             if time.monotonic() > deadline:
                 raise StepAborted(
                     f"{self.name} joined a job that had begun, and called a {kind} for which no "
@@ -120,7 +120,7 @@ class SetUp:
         if found is None:
             return False
         log, is_complete = found
-        self._is_complete |= is_complete
+        self.is_complete |= is_complete
         if not log.startswith(self._log) or log == self._log:
             return is_complete
         for kind, texts in map(json.loads, log[len(self._log) :].splitlines()):
@@ -131,7 +131,7 @@ class SetUp:
 
     def _publish(self) -> None:
         """A latecomer publishes no log until it has the whole, or others would take it for that."""
-        if self.ring is not None and (self._is_complete or self.ring._core.collective_round() == 0):
+        if self.ring is not None and (self.is_complete or self.ring._core.collective_round() == 0):
             self.ring._core.publish_set_up_log(self._log)
 
 

@@ -44,7 +44,10 @@ def main(folder):
         (folder / f"epoch {epoch} has begun").touch()
         for index, samples in enumerate(loader, 1):
             model.require_backward_grad_sync = index % MICRO_BATCHES == 0
-            model(samples).backward()
+            loss = model(samples)
+            dist.all_reduce(passes := torch.tensor([index % MICRO_BATCHES, 1]), dist.ReduceOp.MAX)
+            assert passes.tolist() == [index % MICRO_BATCHES, 1]
+            loss.backward()
             if not model.require_backward_grad_sync:
                 continue
             counted = module.weight.grad.nonzero()[:, 0].tolist()

@@ -3,7 +3,7 @@
 import functools
 import json
 import weakref
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from datetime import timedelta
 from typing import Any, NoReturn
 
@@ -146,8 +146,13 @@ class Group(dist.ProcessGroup):
         return [found.get(rank, found[min(found)]) for rank in range(self.size())]
 
 
-def init() -> Collectives:
+def init(settings: Mapping[str, Any]) -> Collectives:
     """Makes "ringsum" the default group's backend, unless it is already."""
+    if misplaced := sorted(settings.keys() & {"coordinator", "job", "name", "workers", "secret"}):
+        raise Unsupported(
+            f"the backend starts before the model, so give {misplaced[0]} in the environment, as "
+            f"RINGSUM_{misplaced[0].upper()}"
+        )
     if not dist.is_initialized():
         dist.init_process_group(NAME)
     if not isinstance(group := dist.group.WORLD, Group):
@@ -166,6 +171,7 @@ def collectives_for(ring: Ring, timeout: float) -> Collectives:
         collectives.attach(ring)
     else:
         collectives = Collectives(ring, timeout=timeout)
+    collectives.pin()
     _of_models.add(collectives)
     return collectives
 

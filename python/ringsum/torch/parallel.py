@@ -245,6 +245,7 @@ class DataParallel(nn.Module):
 
     def _on_load(self) -> None:
         self.ringsum_state.note_copy()
+        self.collectives.pin(is_copy=True)
         self._is_stale = True
         self._exchange.discard()
 
@@ -360,6 +361,7 @@ class DataParallel(nn.Module):
         for parameter in self._summed:
             backward.set_gradient(parameter, gradients.get(parameter))
         self._claims.note(self._replica.step, outcome)
+        self.collectives.pin()
 
         self._weight, self._missed, self._is_stale = 1.0, None, False
         self._sits_out = False

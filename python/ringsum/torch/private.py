@@ -40,7 +40,7 @@ def skip_rendezvous_for(backend: str) -> None:
             caller = _enclosing("init_process_group")
             if caller is None or caller.f_locals["backend"] != backend:
                 return usual(url, **options)  # type: ignore[no-any-return]
-            return iter([(HashStore(), *_rank_and_size(url))])
+            return iter([(HashStore(), *rank_and_size(url))])
 
         handlers[scheme] = handler
 
@@ -48,7 +48,7 @@ def skip_rendezvous_for(backend: str) -> None:
     replace("tcp")
 
 
-def _rank_and_size(url: str) -> tuple[int, int]:
+def rank_and_size(url: str = "") -> tuple[int, int]:
     given = {key: value for key, value in parse_qsl(urlparse(url).query) if value != "-1"}
     rank, size = launcher_rank()
     rank = given.get("rank", rank)

@@ -121,7 +121,7 @@ wheel: toolchain
 	.venv/bin/maturin build --release --out dist
 
 everything: toolchain
-	$(DEVELOP) --extras bench,plot,test,torch
+	$(DEVELOP) --extras accelerate,bench,lightning,plot,speechbrain,test,torch,transformers
 
 toolchain:
 	@scripts/install-toolchain

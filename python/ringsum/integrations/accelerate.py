@@ -1,0 +1,160 @@
+"""Accelerate: import `Accelerator` from here, and loop over `train_loader.epochs(n)`."""
+
+import os
+from collections.abc import Mapping, Sequence
+from typing import Any
+
+import accelerate
+import torch
+import torch.distributed as dist
+from accelerate.state import PartialState
+from accelerate.utils import DistributedType, recursively_apply, send_to_device
+from torch.optim import Optimizer
+from torch.utils.data import DataLoader
+
+from ringsum.integrations.job import Job, check_version, overriding
+from ringsum.torch import DataParallel, Loader, Unsupported
+
+check_version("accelerate")
+
+_PLAIN = (DistributedType.NO, DistributedType.MULTI_CPU, DistributedType.MULTI_GPU)
+_LOADER_FILE = "loader.pt"
+
+
+class Accelerator(accelerate.Accelerator):
+    """`prepare` takes the model, its optimizers and the training loader in one call.
+
+    The first DataLoader in that call is the training loader, and becomes a `ringsum.torch.Loader`.
+
+    Args:
+        ringsum: Keywords for `ringsum.torch.DataParallel`, such as `bits`.
+        lengths: The training samples' frames, to give every worker about as many in a step.
+    """
+
+    def __init__(
+        self,
+        *args: Any,
+        ringsum: Mapping[str, Any] | None = None,
+        lengths: Sequence[float] | None = None,
+        **kwargs: Any,
+    ) -> None:
+        self._job = Job(ringsum)
+        super().__init__(*args, **kwargs)
+        check_accelerator(self)
+        self._lengths = lengths
+        self._loader: Loader | None = None
+        self.register_save_state_pre_hook(self._save)
+        self.register_load_state_pre_hook(self._load)
+
+    def prepare(self, *args: Any, device_placement: Any = None) -> Any:
+        optimizers = [each for each in args if isinstance(each, Optimizer)]
+        trained = [each for each in args if _is_trained(each)]
+        if not optimizers and not trained:
+            return super().prepare(*args, device_placement=device_placement)
+        loader = next((each for each in args if isinstance(each, DataLoader)), None)
+        if len(trained) != 1 or not optimizers or loader is None:
+            raise Unsupported(
+                "give prepare() one trained model, its optimizers and the training DataLoader in a "
+                "single call. Put several models in an nn.ModuleDict, and freeze any that is not "
+                "trained, or give it to prepare_model(evaluation_mode=True)"
+            )
+
+        placements = device_placement or [None] * len(args)
+        placement = {id(each): place for each, place in zip(args, placements, strict=True)}
+        module = self.prepare_model(trained[0], placement[id(trained[0])], evaluation_mode=True)
+        rest = [each for each in args if each is not trained[0] and each is not loader]
+        results = super().prepare(*rest, device_placement=[placement[id(each)] for each in rest])
+        prepared = dict(zip(map(id, rest), results if len(rest) > 1 else [results], strict=True))
+
+        model = self._job.wrap(module, optimizers, scaler=self.scaler)
+        moves = self.device_placement if placement[id(loader)] is None else placement[id(loader)]
+        self._loader = Loader(
+            model,
+            loader,
+            accumulation=self.gradient_accumulation_steps,
+            lengths=self._lengths,
+            seed=self.dataloader_config.data_seed,
+            transform=self._to_device if moves else None,
+        )
+        prepared |= {id(trained[0]): model, id(loader): self._loader}
+        return tuple(prepared[id(each)] for each in args)
+
+    def prepare_model(
+        self, model: torch.nn.Module, device_placement: Any = None, evaluation_mode: bool = False
+    ) -> Any:
+        if not evaluation_mode and _is_trained(model):
+            raise Unsupported("give prepare() the model, its optimizer and its loader in one call")
+        return super().prepare_model(model, device_placement, evaluation_mode=True)
+
+    def unwrap_model(self, model: torch.nn.Module, *args: Any, **kwargs: Any) -> Any:
+        bare = model.module if isinstance(model, DataParallel) else model
+        return super().unwrap_model(bare, *args, **kwargs)
+
+    def no_sync(self, model: torch.nn.Module) -> Any:
+        """Accelerate's own does nothing when there is one worker, and a step is still a step."""
+        return model.no_sync() if isinstance(model, DataParallel) else super().no_sync(model)
+
+    def reduce(self, tensor: Any, reduction: str = "sum", scale: float = 1.0) -> Any:
+        """A mean is over the workers that are there, and not over `num_processes`."""
+        if reduction != "mean":
+            return super().reduce(tensor, reduction, scale)
+
+        def mean(values: torch.Tensor) -> torch.Tensor:
+            dist.all_reduce(values := values.clone(), dist.ReduceOp.AVG)
+            return values
+
+        return recursively_apply(mean, tensor, error_on_other_type=True)
+
+    def skip_first_batches(self, dataloader: Any, num_batches: int = 0) -> Any:
+        """`load_state` has already put the training loader where it was."""
+        if dataloader is self._loader:
+            return dataloader
+        return super().skip_first_batches(dataloader, num_batches)
+
+    def save_state(self, *args: Any, **kwargs: Any) -> Any:
+        with overriding(PartialState, is_main_process=self._job.is_writer()):
+            return super().save_state(*args, **kwargs)
+
+    def load_state(self, *args: Any, **kwargs: Any) -> None:
+        if not self._job.joined_late:
+            super().load_state(*args, **kwargs)
+            self.step = 0  # The loader resumes at the first batch of a step.
+            self._job.load_residual(self._loaded_from)
+
+    def _to_device(self, batch: Any) -> Any:
+        return send_to_device(batch, self.device, non_blocking=self.non_blocking)
+
+    def _save(self, _models: object, _weights: object, folder: str) -> None:
+        self._job.save_residual(folder)
+        if self._loader is not None:
+            self.save(self._loader.state_dict(), os.path.join(folder, _LOADER_FILE))
+
+    def _load(self, _models: object, folder: str) -> None:
+        self._loaded_from = folder
+        if self._loader is not None and os.path.exists(path := os.path.join(folder, _LOADER_FILE)):
+            self._loader.load_state_dict(torch.load(path, weights_only=True))
+
+
+def check_accelerator(accelerator: accelerate.Accelerator) -> None:
+    config = accelerator.dataloader_config
+    if accelerator.distributed_type not in _PLAIN or accelerator.parallelism_config is not None:
+        raise Unsupported(
+            "ringsum needs the whole model in every worker, so use plain data parallelism, and "
+            f"not {accelerator.distributed_type.value} or a parallelism_config"
+        )
+    if config.split_batches or config.dispatch_batches:
+        raise Unsupported(
+            "split_batches and dispatch_batches need every rank alive; leave them off, and give "
+            "the DataLoader one worker's batch_size"
+        )
+    if accelerator.gradient_state.plugin_kwargs.get("sync_each_batch"):
+        raise Unsupported("sync_each_batch saves memory only with sharding; leave it off")
+    if accelerator.project_configuration.automatic_checkpoint_naming:
+        raise Unsupported(
+            "automatic_checkpoint_naming counts checkpoints in each process, so a restarted worker "
+            "would count from 0 again; name them by model.step, in the call of save_state()"
+        )
+
+
+def _is_trained(thing: object) -> bool:
+    return isinstance(thing, torch.nn.Module) and any(p.requires_grad for p in thing.parameters())

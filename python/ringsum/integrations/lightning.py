@@ -1,0 +1,213 @@
+"""Lightning: `Trainer(strategy=RingsumStrategy())`."""
+
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from contextlib import contextmanager, nullcontext
+from dataclasses import fields
+from typing import Any
+
+import lightning.pytorch as pl
+import torch
+from lightning.fabric.utilities.optimizer import _optimizers_to_device
+from lightning.pytorch.callbacks import EarlyStopping, ModelCheckpoint
+from lightning.pytorch.strategies import DDPStrategy
+from lightning.pytorch.trainer.states import TrainerFn
+from lightning_utilities.core.apply_func import apply_to_collection
+from torch.optim import Optimizer
+
+from ringsum.integrations.fabric import Following, residual_folder
+from ringsum.torch import DataParallel, Unsupported
+from ringsum.torch.loader import EndlessLoader
+
+_LOADER_KEY = "ringsum_loader"
+_SCORE = "score"
+
+
+class RingsumStrategy(Following, DDPStrategy):
+    """Takes the place of `strategy="ddp"`. Workers are started from outside, as by `ringsum run`.
+
+    Args:
+        lengths: The training samples' frames, to give every worker about as many in a step.
+        settings: Keywords for `ringsum.torch.DataParallel`, such as `bits`.
+    """
+
+    def __init__(self, *, lengths: Sequence[float] | None = None, **settings: Any) -> None:
+        super().__init__(**settings)
+        self._lengths = lengths
+        self._loader: EndlessLoader | None = None
+        self._resumed_from: Any = None
+
+    def setup_environment(self) -> None:
+        super().setup_environment()
+        connector = vars(self._trainer()._checkpoint_connector)
+        connector.pop("resume_start", None)
+        if self._trainer().state.fn == TrainerFn.FITTING and self._job.joined_late:
+            connector["resume_start"] = lambda *_, **__: None
+
+    def setup(self, trainer: pl.Trainer) -> None:
+        """DDP's wraps the model before there are optimizers, and for testing sends the weights."""
+        module = self.lightning_module
+        assert self.accelerator is not None and module is not None
+        self.accelerator.setup(trainer)
+        self.precision_plugin.convert_module(module)
+        self.model_to_device()
+        if trainer.state.fn == TrainerFn.FITTING:
+            _check(trainer, module)
+            self.setup_optimizers(trainer)
+        self.setup_precision_plugin()
+        if trainer.state.fn == TrainerFn.FITTING:
+            _optimizers_to_device(self.optimizers, self.root_device)
+            self.model = self._job.wrap(
+                module,
+                self.optimizers,
+                scheduler=[config.scheduler for config in self.lr_scheduler_configs],
+                scaler=getattr(self.precision_plugin, "scaler", None),
+            )
+            self.model.track(_Callbacks(trainer))
+            trainer.fit_loop.setup_data()  # Or the sanity check would run first.
+            if self._loader is not None:
+                self._loader.follow(self.model)
+            # Lightning broadcasts before every batch whether rank 0 was told to stop. All would
+            # wait for the latest worker there, and end when that rank is restarted.
+            vars(trainer.fit_loop.epoch_loop)["_broadcast_sigterm_tensor"] = lambda: None
+
+    def process_dataloader(self, dataloader: Any) -> Any:
+        trainer = self._trainer()
+        if not trainer.training:
+            return dataloader
+        if self._loader is not None:
+            raise Unsupported(
+                "ringsum deals out one training dataset; join them in a ConcatDataset"
+            )
+        self._loader = EndlessLoader(
+            self._job.collectives,
+            dataloader,
+            accumulation=trainer.accumulate_grad_batches,
+            lengths=self._lengths,
+        )
+        return self._loader
+
+    def on_train_start(self) -> None:
+        trainer = self._trainer()
+        if trainer.num_training_batches % trainer.accumulate_grad_batches:
+            raise Unsupported("make limit_train_batches a multiple of accumulate_grad_batches")
+        assert self._loader is not None
+        self._follow(self._loader.steps)
+
+    def on_train_batch_start(self, batch: Any, batch_idx: int) -> None:
+        assert self._loader is not None
+        if batch_idx == 0:
+            self._follow(self._loader.steps)  # Lightning has just begun to count an epoch from 0.
+
+    def optimizer_step(
+        self, optimizer: Optimizer, closure: Callable[[], Any], *args: Any, **kwargs: Any
+    ) -> Any:
+        result = super().optimizer_step(optimizer, closure, *args, **kwargs)
+        assert self._loader is not None
+        self._follow(self._loader.steps - 1)
+        return result
+
+    @contextmanager
+    def block_backward_sync(self) -> Iterator[None]:
+        with self.model.no_sync() if isinstance(self.model, DataParallel) else nullcontext():
+            yield
+
+    def save_checkpoint(
+        self, checkpoint: dict[str, Any], filepath: Any, storage_options: Any = None
+    ) -> None:
+        if "optimizer_states" in checkpoint and self._loader is not None:
+            checkpoint[_LOADER_KEY] = self._loader.state_dict()
+            self._job.save_residual(residual_folder(filepath))
+        with self._one_writes():
+            super().save_checkpoint(checkpoint, filepath, storage_options)
+
+    def load_checkpoint(self, checkpoint_path: Any, *args: Any, **kwargs: Any) -> Any:
+        self._resumed_from = checkpoint_path
+        return super().load_checkpoint(checkpoint_path, *args, **kwargs)
+
+    def load_optimizer_state_dict(self, checkpoint: Mapping[str, Any]) -> None:
+        super().load_optimizer_state_dict(checkpoint)
+        self._job.load_residual(residual_folder(self._resumed_from))
+        if self._loader is not None:
+            if _LOADER_KEY in checkpoint:
+                self._loader.load_state_dict(checkpoint[_LOADER_KEY])
+            self._loader.resume_at(checkpoint["global_step"])
+
+    def teardown(self) -> None:
+        self.model = self.lightning_module
+        super().teardown()
+
+    def _trainer(self) -> pl.Trainer:
+        assert self.lightning_module is not None
+        return self.lightning_module.trainer
+
+    def _follow(self, steps: int) -> None:
+        """Moves Lightning's counters on, to where the job has made that many steps."""
+        trainer = self._trainer()
+        loop, accumulation = trainer.fit_loop.epoch_loop, trainer.accumulate_grad_batches
+        batches, updates = loop.batch_progress, loop.automatic_optimization.optim_progress.optimizer
+        epoch, position = divmod(steps, int(trainer.num_training_batches) // accumulation)
+        missed = steps - trainer.global_step
+        # Those of this step's batches that it has taken, the one under way too.
+        under_way = batches.current.ready > batches.current.completed
+        taken = batches.current.completed % accumulation + under_way
+        shift = position * accumulation + taken - batches.current.ready
+        if not missed and not (shift and under_way):
+            return
+        epochs = trainer.fit_loop.epoch_progress
+        for tracker, amount in [
+            (epochs.total, epoch - trainer.current_epoch),
+            (epochs.current, epoch - trainer.current_epoch),
+            (batches.total, missed * accumulation),
+            (batches.current, shift),
+            (updates.step.total, missed),
+            (updates.step.current, shift // accumulation),
+        ]:
+            for field in fields(tracker):
+                setattr(tracker, field.name, getattr(tracker, field.name) + amount)
+        loop._batches_that_stepped += missed
+        if under_way and (fetcher := trainer.fit_loop._data_fetcher) is not None:
+            fetcher.fetched = batches.current.ready
+            fetcher.done = batches.is_last_batch = fetcher.fetched >= trainer.num_training_batches
+
+
+class _Callbacks:
+    """Gives a joiner the state of those callbacks that decide which collectives are called."""
+
+    def __init__(self, trainer: pl.Trainer) -> None:
+        kinds = (EarlyStopping, ModelCheckpoint)
+        self._callbacks = [each for each in trainer.callbacks if isinstance(each, kinds)]
+
+    def state_dict(self) -> Any:
+        """Scores go as numbers. A joiner's tensors are written in place, and these share some."""
+        states = [callback.state_dict() for callback in self._callbacks]
+        return apply_to_collection(states, torch.Tensor, lambda score: (_SCORE, score.item()))
+
+    def load_state_dict(self, states: Sequence[Any]) -> None:
+        def restored(value: Any) -> Any:
+            if isinstance(value, dict):
+                return {key: restored(each) for key, each in value.items()}
+            is_score = isinstance(value, tuple) and value[:1] == (_SCORE,)
+            return torch.tensor(value[1]) if is_score else value
+
+        for callback, state in zip(self._callbacks, states, strict=True):
+            callback.load_state_dict(restored(state))
+
+
+def _check(trainer: pl.Trainer, module: pl.LightningModule) -> None:
+    refusals = {
+        "manual optimization hides where a step ends; use Fabric or a plain loop": (
+            not module.automatic_optimization
+        ),
+        "sync_batchnorm needs every rank in every forward pass; leave it off": (
+            trainer.strategy._layer_sync is not None
+        ),
+        "the loader keeps the job's place, so set reload_dataloaders_every_n_epochs=0": (
+            trainer.reload_dataloaders_every_n_epochs
+        ),
+        "each worker has its own clock, so give val_check_interval in batches and not as a time": (
+            trainer._val_check_time_interval is not None
+        ),
+    }
+    for reason, applies in refusals.items():
+        if applies:
+            raise Unsupported(reason)

@@ -1,0 +1,179 @@
+"""SpeechBrain: derive the recipe's class from this `Brain`, and drop its `ddp_init_group`."""
+
+import functools
+import json
+import os
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from contextlib import contextmanager, nullcontext
+from pathlib import Path
+from typing import Any
+
+import speechbrain as sb
+import torch
+from speechbrain.dataio.batch import PaddedBatch
+from speechbrain.dataio.dataset import DynamicItemDataset
+from speechbrain.utils import checkpoints
+from speechbrain.utils.distributed import MainProcessContext, ddp_prevent_block
+from speechbrain.utils.epoch_loop import EpochCounter
+from torch.utils.data import DataLoader
+
+from ringsum.integrations.job import Job, check_version, start_backend_early
+from ringsum.torch import Loader, Unsupported
+
+check_version("speechbrain")
+start_backend_early()  # Recipes prepare their data with run_on_main, before they make a Brain.
+
+
+class Brain(sb.Brain):
+    """As SpeechBrain's, with two more keywords. All the modules are one model, and one worker.
+
+    Args:
+        ringsum: Keywords for `ringsum.torch.DataParallel`, such as `bits`.
+        lengths: The training samples' durations, to give every worker about as much in a step.
+    """
+
+    def __init__(
+        self,
+        *args: Any,
+        ringsum: Mapping[str, Any] | None = None,
+        lengths: Sequence[float] | None = None,
+        **kwargs: Any,
+    ) -> None:
+        self._job = Job(ringsum)
+        super().__init__(*args, **kwargs)
+        self._lengths = lengths
+        if self.checkpointer is not None:
+            for name in ("save_checkpoint", "delete_checkpoints"):
+                method = getattr(self.checkpointer, name)
+                setattr(self.checkpointer, name, functools.partial(self._on_one_worker, method))
+
+    def fit(self, epoch_counter: Any, train_set: Any, *args: Any, **kwargs: Any) -> None:
+        if type(epoch_counter) is not EpochCounter:
+            raise Unsupported(
+                "give fit() a plain EpochCounter, which ringsum can move to the job's epoch. To "
+                "stop early, lower its limit in on_stage_end, by a metric summed over workers"
+            )
+        self._epochs, self._plain_loader = epoch_counter, train_set
+        super().fit(self._following(epoch_counter), train_set, *args, **kwargs)
+
+    def make_dataloader(
+        self, dataset: Any, stage: Any, ckpt_prefix: Any = "dataloader-", **settings: Any
+    ) -> Any:
+        if stage != sb.Stage.TRAIN:
+            return super().make_dataloader(dataset, stage, ckpt_prefix, **settings)
+        if settings.pop("looped_nominal_epoch", None) is not None:
+            raise Unsupported(
+                "looped_nominal_epoch is for streams, which cannot be dealt out again"
+            )
+        if isinstance(dataset, DynamicItemDataset):
+            settings.setdefault("collate_fn", PaddedBatch)
+        if settings.get("sampler") is None and settings.get("batch_sampler") is None:
+            # As under DDP, where the recipe's `sorting` decides and not the loader's `shuffle`.
+            settings["shuffle"] = getattr(self.hparams, "sorting", "random") == "random"
+        self._plain_loader = DataLoader(dataset, **settings)
+        return self._plain_loader
+
+    def on_fit_start(self) -> None:
+        """SpeechBrain's wraps each module apart, and before there are optimizers."""
+        self._compile()
+        self.init_optimizers()
+        optimizers = [*(self.optimizers_dict or {}).values()] or [self.optimizer]
+        model = self._job.wrap(self.modules, optimizers, scaler=self.scaler)
+        self._loader = Loader(
+            model,
+            self._plain_loader,
+            accumulation=self.grad_accumulation_factor,
+            lengths=self._lengths,
+        )
+        if self.checkpointer is not None:
+            saved = _SavedLoader(self._loader)
+            self.checkpointer.add_recoverable("ringsum-loader", saved, optional_load=True)
+            if not self._job.joined_late and (found := self.checkpointer.recover_if_possible()):
+                self._job.load_residual(found.path)
+                saved.resume_at(self._epochs.current)
+        model.track(_Recipe(self))
+
+    @contextmanager
+    def no_sync(self, use: bool = True) -> Iterator[None]:
+        with self._job.model.no_sync() if use and self._job.model is not None else nullcontext():
+            yield
+
+    def _following(self, counter: EpochCounter) -> Iterator[int]:
+        while self._loader.epoch < counter.limit:
+            counter.current = self._loader.epoch
+            yield next(counter)
+
+    def _fit_train(self, train_set: Any, epoch: int, enable: bool) -> None:
+        self.step = (
+            0  # The loader goes on from the first batch of a step, and not from a checkpoint's.
+        )
+        super()._fit_train(self._loader, epoch, enable)
+
+    def _on_one_worker(self, method: Callable[..., Any], *args: Any, **kwargs: Any) -> Any:
+        """SpeechBrain has rank 0 write, and sends the others what it did, so needs it alive."""
+        if ddp_prevent_block():
+            return method(*args, **kwargs)  # The script has chosen the worker.
+        result, rank = None, os.environ["RANK"]
+        if self._job.elect_writer():
+            os.environ["RANK"] = "0"
+            try:
+                with MainProcessContext():
+                    result = method(*args, **kwargs)
+            finally:
+                os.environ["RANK"] = rank
+        path = str(result.path).encode() if result is not None else b""
+        for folder in filter(None, self._job.collectives.gather_bytes(path, "checkpoint").values()):
+            self._job.save_residual(folder.decode())
+        return result
+
+
+@checkpoints.register_checkpoint_hooks
+class _SavedLoader:
+    def __init__(self, loader: Loader) -> None:
+        self._loader, self._was_loaded = loader, False
+
+    @checkpoints.mark_as_saver
+    def save(self, path: Path) -> None:
+        Path(path).write_text(json.dumps(self._loader.state_dict()))
+
+    @checkpoints.mark_as_loader
+    def load(self, path: Path, end_of_epoch: bool) -> None:
+        self._loader.load_state_dict(json.loads(Path(path).read_text()))
+        self._was_loaded = True
+
+    def resume_at(self, epoch: int) -> None:
+        """A checkpoint of DDP's tells only the epoch."""
+        if not self._was_loaded:
+            self._loader.resume_at(epoch * self._loader.steps_per_epoch)
+
+
+class _Recipe:
+    """Gives a joiner the recipe's counters, and its schedulers, which are not PyTorch's."""
+
+    def __init__(self, brain: Brain) -> None:
+        self._brain = brain
+        module = sb.nnet.schedulers.__name__
+        self._schedulers = {
+            name: each
+            for name, each in sorted(vars(brain.hparams).items() if brain.hparams else ())
+            if any(kind.__module__ == module for kind in type(each).__mro__)
+        }
+
+    def state_dict(self) -> dict[str, Any]:
+        def plain(each: object) -> dict[str, Any]:
+            kinds = (int, float, list, torch.Tensor, type(None))
+            return {key: value for key, value in vars(each).items() if isinstance(value, kinds)}
+
+        schedulers = {name: plain(each) for name, each in self._schedulers.items()}
+        counters = [
+            self._brain.optimizer_step,
+            self._brain._epochs.current,
+            self._brain._epochs.limit,
+        ]
+        return {"counters": counters, "schedulers": schedulers}
+
+    def load_state_dict(self, state: Mapping[str, Any]) -> None:
+        brain = self._brain
+        brain.optimizer_step, brain._epochs.current, brain._epochs.limit = state["counters"]
+        for name, each in self._schedulers.items():
+            vars(each).update(state["schedulers"][name])

@@ -1,0 +1,212 @@
+"""Hugging Face's Trainer: import `Trainer` or `Seq2SeqTrainer` from here."""
+
+import json
+import os
+import sys
+from collections.abc import Iterator, Mapping, Sequence
+from contextlib import AbstractContextManager, ExitStack
+from pathlib import Path
+from typing import Any
+
+import transformers
+from accelerate.state import PartialState
+from torch.utils.data import DataLoader, RandomSampler, SequentialSampler
+from transformers import TrainerControl, TrainerState
+from transformers.trainer_callback import ExportableState
+
+from ringsum.integrations.accelerate import check_accelerator
+from ringsum.integrations.job import Job, check_version, overriding, start_backend_early
+from ringsum.torch import Unsupported
+from ringsum.torch.loader import EndlessLoader, loading_settings
+
+check_version("transformers")
+start_backend_early()  # Scripts make their TrainingArguments first.
+
+_LOADER_FILE = "loader.json"
+_COPIED = ("best_metric", "best_global_step", "total_flos")
+
+
+class Trainer(transformers.Trainer):
+    """As Hugging Face's, with two more keywords.
+
+    Args:
+        ringsum: Keywords for `ringsum.torch.DataParallel`, such as `bits`.
+        lengths: The training samples' frames, to give every worker about as many in a step. With
+            `train_sampling_strategy="group_by_length"` they are found as usual.
+    """
+
+    def __init__(
+        self,
+        *args: Any,
+        ringsum: Mapping[str, Any] | None = None,
+        lengths: Sequence[float] | None = None,
+        **kwargs: Any,
+    ) -> None:
+        self._job = Job(ringsum)
+        super().__init__(*args, **kwargs)
+        check_accelerator(self.accelerator)
+        _check_arguments(self.args)
+        self._lengths = lengths
+        self._loader: EndlessLoader | None = None
+
+    def train(self, resume_from_checkpoint: Any = None, *args: Any, **kwargs: Any) -> Any:
+        if self._job.joined_late:
+            resume_from_checkpoint = None
+        return super().train(resume_from_checkpoint, *args, **kwargs)
+
+    def get_train_dataloader(self) -> Any:
+        prepared = super().get_train_dataloader()
+        if not self.is_in_train:
+            return prepared
+        args, lengths = self.args, self._lengths
+        sampler = self._get_train_sampler(prepared.dataset)
+        if lengths is None and args.train_sampling_strategy == "group_by_length":
+            lengths = getattr(sampler, "lengths", None)
+        order: dict[str, Any]
+        if lengths is not None or type(sampler) in (RandomSampler, SequentialSampler):
+            order = {"shuffle": not isinstance(sampler, SequentialSampler)}
+        else:
+            order = {"sampler": sampler}  # The loader says why it cannot be used.
+        plain = DataLoader(
+            prepared.dataset,
+            args.train_batch_size,
+            drop_last=args.dataloader_drop_last,
+            **order,
+            **loading_settings(prepared),
+        )
+        self._loader = EndlessLoader(
+            self._job.collectives,
+            plain,
+            accumulation=args.gradient_accumulation_steps,
+            lengths=lengths,
+            seed=args.seed if args.data_seed is None else args.data_seed,
+        )
+        return self._loader
+
+    def set_initial_training_values(self, args: Any, dataloader: Any) -> Any:
+        """An epoch ends when the job's does, and not after a set number of this worker's steps."""
+        epochs, _, *rest = super().set_initial_training_values(args, dataloader)
+        return epochs, sys.maxsize, *rest
+
+    def get_resumed_dataloader(self, dataloader: Any, *args: Any, **kwargs: Any) -> Any:
+        return dataloader
+
+    def get_batch_samples(self, epoch_iterator: Iterator[Any], *args: Any, **kwargs: Any) -> Any:
+        """Each worker's mean is weighed by its tokens. A sum of those beforehand would make all
+        wait for the latest worker, and would count the tokens of one that then died."""
+        averages = self.args.average_tokens_across_devices
+        try:
+            self.args.average_tokens_across_devices = False
+            batches, tokens = super().get_batch_samples(epoch_iterator, *args, **kwargs)
+        finally:
+            self.args.average_tokens_across_devices = averages
+        if not averages or tokens is None or self._job.model is None:
+            return batches, tokens
+        self._job.model.weigh(float(tokens))
+        return batches, tokens * self.accelerator.num_processes  # The loss is multiplied by it.
+
+    def save_model(self, output_dir: str | None = None, _internal_call: bool = False) -> None:
+        with ExitStack() if _internal_call else self._writing(self._job.is_writer()):
+            super().save_model(output_dir, _internal_call)
+
+    def _wrap_model(self, model: Any, training: bool = True, *args: Any, **kwargs: Any) -> Any:
+        if not training or self._loader is None:
+            return super()._wrap_model(model, training, *args, **kwargs)
+        module = self.accelerator.prepare_model(model, evaluation_mode=True)
+        wrapper = self._job.wrap(module, [self.optimizer], scaler=self.accelerator.scaler)
+        self._loader.follow(wrapper)
+        wrapper.track(follower := _Follower(self, self._loader))
+        self.callback_handler.callbacks.insert(0, follower)
+        return wrapper
+
+    def _save_checkpoint(self, model: Any, trial: Any) -> None:
+        assert self._loader is not None
+        folder = Path(self._get_output_dir(trial), f"checkpoint-{self.state.global_step}")
+        self._job.save_residual(folder)
+        with self._writing(self._job.elect_writer()):
+            if self.args.should_save:
+                folder.mkdir(parents=True, exist_ok=True)
+                (folder / _LOADER_FILE).write_text(json.dumps(self._loader.state_dict()))
+            super()._save_checkpoint(model, trial)
+
+    def _save_rng_state(self, output_dir: str) -> None:
+        """A worker that replays would bring back a checkpoint's folder, with nothing else in it."""
+        if os.path.isdir(output_dir):
+            super()._save_rng_state(output_dir)
+
+    def _load_optimizer_and_scheduler(self, checkpoint: str | None) -> None:
+        super()._load_optimizer_and_scheduler(checkpoint)
+        if checkpoint is not None and self._loader is not None:
+            self._job.load_residual(checkpoint)
+            if (path := Path(checkpoint, _LOADER_FILE)).exists():
+                self._loader.load_state_dict(json.loads(path.read_text()))
+            self._loader.resume_at(self.state.global_step)
+
+    def _writing(self, writes: bool) -> AbstractContextManager[Any]:
+        stack = ExitStack()
+        if not self.args.save_on_each_node:
+            stack.enter_context(overriding(type(self.args), should_save=writes))
+            stack.enter_context(overriding(PartialState, is_main_process=writes))
+            anywhere = {"should_save_on_this_rank": lambda _, is_main_process: is_main_process}
+            stack.enter_context(overriding(transformers.PreTrainedModel, **anywhere))
+        return stack
+
+
+class Seq2SeqTrainer(Trainer, transformers.Seq2SeqTrainer):
+    pass
+
+
+class _Follower(transformers.TrainerCallback):
+    """Keeps the Trainer's counters at the job's, and gives a joiner what decides when it stops."""
+
+    def __init__(self, trainer: Trainer, loader: EndlessLoader) -> None:
+        self._trainer, self._loader = trainer, loader
+
+    def on_train_begin(self, args: Any, state: TrainerState, control: Any, **_: Any) -> None:
+        self._follow(state, self._loader.steps - state.global_step)
+
+    def on_step_end(
+        self, args: Any, state: TrainerState, control: TrainerControl, **_: Any
+    ) -> None:
+        self._follow(state, self._loader.steps - state.global_step)
+        control.should_epoch_stop |= state.global_step % self._loader.steps_per_epoch == 0
+
+    def state_dict(self) -> dict[str, Any]:
+        state = {key: getattr(self._trainer.state, key) for key in _COPIED}
+        callbacks = [each.state().get("attributes", {}) for each in self._stateful_callbacks()]
+        return {"state": state, "callbacks": callbacks}
+
+    def load_state_dict(self, saved: Mapping[str, Any]) -> None:
+        state = self._trainer.state
+        for name, value in saved["state"].items():
+            setattr(state, name, value)
+        if state.best_global_step:
+            folder = f"checkpoint-{state.best_global_step}"
+            state.best_model_checkpoint = os.path.join(self._trainer.args.output_dir, folder)
+        for callback, attributes in zip(
+            self._stateful_callbacks(), saved["callbacks"], strict=True
+        ):
+            for name, value in attributes.items():
+                setattr(callback, name, value)
+
+    def _follow(self, state: TrainerState, missed: int) -> None:
+        state.global_step += missed
+        state.epoch = state.global_step / self._loader.steps_per_epoch
+        # The logged loss is a mean over the steps that this worker has made.
+        self._trainer._globalstep_last_logged += missed
+        self._trainer._initial_global_step += missed
+
+    def _stateful_callbacks(self) -> list[Any]:
+        return [
+            c for c in self._trainer.callback_handler.callbacks if isinstance(c, ExportableState)
+        ]
+
+
+def _check_arguments(args: transformers.TrainingArguments) -> None:
+    if args.auto_find_batch_size:
+        raise Unsupported(
+            "auto_find_batch_size would let workers deal out the data differently; find a size "
+            "first, and give it as per_device_train_batch_size"
+        )
+    if args.n_gpu > 1:
+        raise Unsupported("ringsum takes one process for each GPU; set LOCAL_RANK for each")

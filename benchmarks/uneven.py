@@ -19,6 +19,7 @@ from ringsum.lab import Topology
 from ringsum.lab.check import check
 from ringsum.lab.faults.scene import RecordedJob, Scene
 
+SPIN = "import os\nparent = os.getppid()\nwhile os.getppid() == parent: pass"
 SMALL = RecordedJob(workers=40, values=20_000, bad_input=0, light=True, step_timeout=600)
 
 
@@ -49,8 +50,9 @@ def run(row: Row, job: RecordedJob, folder: Path) -> None:
         scene.fleet.start()
         scene.until_steps(1)
         for _ in range(2 * (row.cores or 0)):
-            busy = stack.enter_context(subprocess.Popen([sys.executable, "-c", "while True: pass"]))
-            stack.callback(busy.kill)
+            # The scheduler shares cores out among sessions first, and each worker has its own.
+            busy = subprocess.Popen([sys.executable, "-c", SPIN], start_new_session=True)
+            stack.callback(stack.enter_context(busy).kill)
         while scene.step < row.steps:
             scene.until_steps(1)
         scene.finish()

@@ -172,6 +172,59 @@ def test_a_doctored_record_is_caught(
     assert check(tmp_path).broken[promise]
 
 
+@pytest.fixture(scope="module")
+def skipping_record(tmp_path_factory: pytest.TempPathFactory) -> Path:
+    folder = tmp_path_factory.mktemp("record")
+    job = RecordedJob(3, topology=None, values=4000, bad_input=0, straggler_wait=0.5)
+    nemesis.run(job, ["stall"], folder)
+    return folder
+
+
+def a_skipped_gradient_counts(forgery: Forgery, late: str, number: int) -> None:
+    tickets = forgery.all("submit", late, step=number)[-1]["tickets"]
+    for step in forgery.all("step", number=number):
+        step["tickets"] = np.add(step["tickets"], tickets).tolist()
+
+
+def workers_disagree_on_who_was_skipped(forgery: Forgery, late: str, number: int) -> None:
+    del forgery.all("step", late, number=number)[0]["skipped"]
+
+
+def a_sum_is_off_while_a_worker_is_away(forgery: Forgery, late: str, number: int) -> None:
+    for step in forgery.all("step", number=number):
+        step["sums"] = pack(unpack(step["sums"]) * 1.001)
+
+
+def a_worker_is_always_skipped(forgery: Forgery, late: str, number: int) -> None:
+    for submission in forgery.all("submit", late):
+        submission["behind"] = 0
+    for step in forgery.all("step"):
+        step |= {"members": sorted({"w0", "w1", "w2"} - {late}), "skipped": [late]}
+
+
+@pytest.mark.parametrize(
+    ("doctor", "promise"),
+    [
+        (a_skipped_gradient_counts, "exactly once"),
+        (workers_disagree_on_who_was_skipped, "agreement"),
+        (a_sum_is_off_while_a_worker_is_away, "conservation"),
+        (a_worker_is_always_skipped, "nobody is starved"),
+    ],
+)
+def test_a_doctored_record_of_skipping_is_caught(
+    doctor: Callable[[Forgery, str, int], None], promise: str, skipping_record: Path, tmp_path: Path
+) -> None:
+    verdict = check(skipping_record)
+    assert verdict.violations == []
+    (late,) = verdict.recoveries[0].victims
+    number = min(n for n, step in verdict.history.steps.items() if late in step.skipped)
+    shutil.copytree(skipping_record, tmp_path, dirs_exist_ok=True)
+    forgery = Forgery(tmp_path)
+    doctor(forgery, late, number)
+    forgery.save()
+    assert check(tmp_path).broken[promise]
+
+
 def run_check(folder: Path, *options: str) -> subprocess.CompletedProcess[str]:
     command = [sys.executable, "-m", "ringsum", "check", str(folder), *options]
     return subprocess.run(command, capture_output=True, text=True)

@@ -12,6 +12,8 @@ from ringsum.lab.faults import scene
 from ringsum.lab.faults.scene import Scene
 from ringsum.lab.faults.workload import Order
 from ringsum.watch import Cause, Observer, State
+from ringsum.watch.metrics import StatusCollector
+from ringsum.watch.terminal import draw
 from support import needs_root
 from threaded_job import SHAPES, Job, crash, gradient
 from watching import blames, command, look_until, observe
@@ -43,6 +45,22 @@ def test_watching_changes_no_ring_and_asks_for_no_model(job: Job) -> None:
         job.step(rings)
         assert looking.result().ring.number == 1
     assert saves == []
+
+
+def test_a_worker_that_is_skipped_is_counted_and_named(job: Job) -> None:
+    rings = job.found(3, straggler_wait=0.5, min_workers=2)
+    job.step(rings)
+    for _ in range(6):
+        job.each(rings[:2], lambda ring: ring.allreduce(gradient(SHAPES, 0)))
+    observer = Observer(job.coordinator.url, "default")
+    status = look_until(observer, lambda status: status.metrics.step == 7)
+    assert status.metrics.skips == {"w2": 6} and blames(status) == {Cause.COMPUTE: ["w2"]}
+    assert status.metrics.recent[1].stragglers_s > 0 and status.metrics.recent[1].skipped == ["w2"]
+    families = {family.name: family for family in StatusCollector(lambda: status).collect()}
+    (skips,) = families["ringsum_worker_skips"].samples
+    assert (skips.labels["worker"], skips.value) == ("w2", 6)
+    (line,) = (line for line in draw(status).renderables if "steps skipped" in str(line))
+    assert "w2 in 6" in str(line)
 
 
 def test_a_worker_that_is_always_last_is_blamed_for_its_compute(job: Job) -> None:

@@ -3,6 +3,7 @@
 import logging
 import math
 import time
+from concurrent.futures import Future
 
 import numpy as np
 import pytest
@@ -245,18 +246,30 @@ def test_a_trainer_that_stays_away_for_step_timeout_is_evicted(job: Job) -> None
     assert rings[0].members == ("w0", "w1")
 
 
-def test_the_ring_waits_once_a_late_worker_holds_as_many_steps_as_it_has_room_for(job: Job) -> None:
+def fill_backlog(job: Job, **settings: object) -> tuple[list[ringsum.Ring], Future[list[int]]]:
+    """The second worker stays away while the first tries 20 steps, of which it has room for 16."""
     shapes = {"g": (4 << 20,)}
-    rings = job.found(2, shapes, bits=32, straggler_wait=0.1, min_workers=1)
+    rings = job.found(2, shapes, bits=32, straggler_wait=0.1, min_workers=1, **settings)
     ones = {"g": np.ones(shapes["g"], np.float32)}
     job.each(rings, lambda ring: ring.allreduce(ones))
-    ahead = job.start(lambda: [rings[0].allreduce(ones).members for _ in range(9)])
-    until(lambda: rings[0].next_step >= 5)
+    return rings, job.start(lambda: [rings[0].allreduce(ones).number for _ in range(20)])
+
+
+def test_the_ring_waits_once_a_late_worker_has_no_room_for_more_steps(job: Job) -> None:
+    rings, ahead = fill_backlog(job)
+    until(lambda: rings[0].next_step > 16)
     time.sleep(WAIT_S)
-    assert rings[0].next_step <= 6 and rings[0].members == ("w0", "w1")
-    while rings[1].next_step < 10:
-        rings[1].allreduce(ones)
-    assert len(ahead.result()) == 9
+    assert rings[0].next_step <= 18 and rings[0].members == ("w0", "w1")
+    while rings[1].next_step <= 20:
+        rings[1].allreduce({"g": np.ones(rings[1].shapes["g"], np.float32)})
+    assert len(ahead.result()) == 20
+
+
+def test_one_that_could_load_a_model_is_evicted_instead_and_still_misses_no_step(job: Job) -> None:
+    rings, ahead = fill_backlog(job, save_state=bytes, load_state=len, history=8)
+    numbers = ahead.result()
+    assert rings[0].members == ("w0",)
+    assert [step.number for step in rings[1].catch_up()] == numbers
 
 
 def test_straggler_wait_must_make_sense_and_be_the_same_everywhere(job: Job) -> None:

@@ -61,6 +61,8 @@ def a_nan_reaches_every_rank_as_under_ddp_and_the_job_goes_on(module):
 def going_on_without_a_rank_is_refused(module):
     with pytest.raises(Unsupported, match="every rank"):
         HookState(DistributedDataParallel(module), min_workers=1)
+    with pytest.raises(Unsupported, match="every rank"):
+        HookState(DistributedDataParallel(module), straggler_wait=0.1)
 
 
 if __name__ == "__main__":

@@ -128,3 +128,15 @@ impl Lateness {
         notices
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_notice_is_repeated_even_without_news() {
+        let mut lateness = Lateness::new(0, 1, 2, Duration::ZERO);
+        let (second, repeat) = (Duration::from_secs(1), Duration::from_secs(2));
+        assert_eq!([0, 1, 2].map(|n| lateness.notices(n * second, repeat).len()), [1, 0, 1]);
+    }
+}

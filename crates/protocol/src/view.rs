@@ -153,7 +153,9 @@ impl fmt::Display for Reason {
             Self::Died => "its process is gone",
             Self::Silent => "it went silent",
             Self::Partitioned => "some members cannot reach it",
-            Self::Idle => "it handed in no gradient within step_timeout",
+            Self::Idle => {
+                "it handed in no gradient within step_timeout, or for more steps than it could keep"
+            }
             Self::Leaving => "it is leaving",
             Self::Slow => "its link is slow",
             Self::Diverged => "it computed other bits than the rest",

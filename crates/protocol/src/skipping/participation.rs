@@ -71,7 +71,9 @@ struct ThisRound {
 #[derive(Clone, Copy, Debug)]
 struct Rest {
     first_round: u64,
+    /// Set once the caller has begun to take its skipped rounds.
     last_round: Option<u64>,
+    stepped_aside: bool,
 }
 
 impl Participation {
@@ -153,7 +155,11 @@ impl Participation {
         if self.role == Role::Abstains {
             self.skipped_in_a_row += u32::from(self.rest.is_none());
             self.backlog += 1;
-            let rest = self.rest.unwrap_or(Rest { first_round: round + 1, last_round: None });
+            let rest = self.rest.unwrap_or(Rest {
+                first_round: round + 1,
+                last_round: None,
+                stepped_aside: false,
+            });
             self.rest = (!self.round.caller_waits).then_some(rest);
             self.is_overdue |= self.rest.is_some() && rest.last_round.is_some_and(|at| round >= at);
         } else {
@@ -212,6 +218,12 @@ impl Participation {
 
     pub fn give_up(&mut self) {
         (self.round.gave_up, self.round.is_stalled) = (true, true);
+    }
+
+    /// Whether our caller is still away. It says so once, since the next view may have to keep us.
+    pub fn step_aside(&mut self) -> bool {
+        let away = self.rest.as_mut().filter(|rest| rest.last_round.is_none());
+        away.is_some_and(|rest| !std::mem::replace(&mut rest.stepped_aside, true))
     }
 
     /// For how long the ring has gone on without a sign from our caller.

@@ -53,6 +53,15 @@ impl Worker {
         self.skipping.participation.can_abstain = can_abstain;
     }
 
+    /// The driver can keep no more skipped rounds, and could be sent a copy of the model instead. If
+    /// our caller shows no sign of coming for them, we ask to be evicted rather than waited for.
+    pub fn run_out_of_room(&mut self, now: Duration) {
+        let is_undecided = self.attempt().is_some() && self.role() == Role::Undecided;
+        if is_undecided && self.may_skip() && self.skipping.participation.step_aside() {
+            self.excuse(Reason::Idle, now);
+        }
+    }
+
     /// Our caller has handed in `done` of its `total` tensors for `round`, which may be over.
     pub fn supply(&mut self, round: u64, done: usize, total: usize, now: Duration) {
         self.skipping.participation.supply(round, self.position.round, done, total, now);

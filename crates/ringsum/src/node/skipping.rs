@@ -18,9 +18,9 @@ use crate::engine::{StepResult, Submission, Workspace};
 use crate::log::Level;
 
 /// The backlog may grow to this many times a float32 gradient, which is about 30 steps at 2 bits.
-/// When it is full, we finish the round that we are sitting out, and then the ring waits for us.
+/// When it is full, we finish the round that we are sitting out, and abstain no more.
 const GRADIENTS_KEPT: usize = 2;
-const LEAST_ROOM_BYTES: usize = 64 << 20;
+const LEAST_ROOM_BYTES: usize = 256 << 20;
 /// What a round takes besides its result, for each member's name and each tensor's measures.
 const BYTES_PER_ITEM: usize = 48;
 const WARN_EVERY: Duration = Duration::from_secs(60);
@@ -95,6 +95,9 @@ impl Node {
             state.worker.supply(*round, *supplied, gradients.len(), now);
         }
         let has_room = state.backlog.bytes < state.backlog.room_bytes;
+        if !has_room && self.config.shares_model {
+            state.worker.run_out_of_room(now);
+        }
         state
             .worker
             .set_can_abstain(has_room && state.is_caught_up() && state.handoff != Handoff::Leaving);

@@ -160,6 +160,9 @@ impl Process {
 
     fn tick(&mut self, env: &mut Env) {
         self.carry_out(env);
+        if self.trainer.is_backlog_full() && env.scenario.shares_model {
+            self.worker.run_out_of_room(env.now());
+        }
         self.worker.set_can_abstain(self.has_room_to_abstain());
         self.worker.tick(env.now());
         self.carry_out(env);

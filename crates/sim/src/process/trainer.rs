@@ -64,6 +64,10 @@ impl Trainer {
         !self.is_leaving() && now >= self.hung_until
     }
 
+    pub fn is_backlog_full(&self) -> bool {
+        self.backlog.len() >= BACKLOG_ROUNDS
+    }
+
     pub fn is_leaving(&self) -> bool {
         matches!(self.state, State::Leaving)
     }
@@ -153,7 +157,7 @@ impl Process {
     }
 
     pub(super) fn has_room_to_abstain(&self) -> bool {
-        !self.trainer.is_leaving() && self.trainer.backlog.len() < BACKLOG_ROUNDS
+        !self.trainer.is_leaving() && !self.trainer.is_backlog_full()
     }
 
     pub(super) fn deliver(&mut self, outcome: &Rc<Outcome>, env: &mut Env) {

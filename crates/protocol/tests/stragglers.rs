@@ -88,11 +88,12 @@ impl Ring {
         if self.workers.iter().any(|worker| worker.role() == Role::Undecided) {
             return None;
         }
+        let has_abstainers = self.workers.iter().any(|worker| worker.role() == Role::Abstains);
         for worker in &mut self.workers {
             let restarts = worker.attempt().unwrap().restarts;
             let result = ResultDigest { digest: 0, refused: false, resumed: false, restarts };
             worker.contributed();
-            worker.ready(Vote { result, summary: Summary::default() }, self.now);
+            worker.ready(Vote { result, summary: Summary::default() }, has_abstainers, self.now);
         }
         self.tick();
         self.skipped.pop()
@@ -202,4 +203,12 @@ fn a_member_that_keeps_being_skipped_is_waited_for_but_not_through_a_hang() {
     assert_eq!(ring.commit(), None);
     ring.wait(Duration::from_secs(2));
     assert_eq!(ring.commit(), Some(vec![5]));
+}
+
+#[test]
+fn by_default_a_quick_round_costs_no_message_but_its_votes_and_commit() {
+    let mut ring = Ring::new(300, StragglerWait::Auto);
+    ring.hand_in_over(TICK, &[]);
+    assert_eq!(ring.commit(), Some(vec![]));
+    assert_eq!(ring.sent.iter().sum::<usize>(), 2 * 299);
 }

@@ -22,5 +22,10 @@ pub enum Label {
     Result { lane: usize },
 }
 
-/// `None` stands for bad input, which spoils every sum that it meets.
-pub type Piece = Option<Rc<[Token]>>;
+#[derive(Clone, Debug)]
+pub struct Piece {
+    /// `None` stands for bad input, which spoils every sum that it meets.
+    pub tokens: Option<Rc<[Token]>>,
+    /// Some member that it has passed through added no gradient.
+    pub abstained: bool,
+}

@@ -98,6 +98,10 @@ pub struct Attendance {
     pub cutoff: Cutoff,
     /// The count that our parent has been sent.
     pub reported: Count,
+    /// How long we keep our own first news to ourselves, unless there is a cutoff.
+    pub hold_off: Duration,
+    /// When that ends, while it lasts.
+    speak_at: Option<Duration>,
     rank: usize,
     first_child: usize,
     most_skipped: usize,
@@ -129,6 +133,23 @@ impl Attendance {
             total,
             ..Self::default()
         }
+    }
+
+    /// The result has shown that nobody abstained, so there is nothing more to count or to say.
+    pub fn close_with_all(&mut self) {
+        *self = Self::new(self.epoch, self.rank, 0, 0);
+    }
+
+    pub fn hear_own(&mut self, count: &Count, now: Duration) {
+        let Some(own) = self.parts.last() else { return };
+        if count.pending[0] < own.pending[0] && self.cutoff.stages == 0 {
+            let speak_at = *self.speak_at.get_or_insert(now + self.hold_off);
+            if now < speak_at {
+                return;
+            }
+        }
+        self.speak_at = None;
+        self.hear(self.rank, count, now);
     }
 
     /// Takes a child's count, or our own.
@@ -186,15 +207,20 @@ impl Attendance {
         let short_of_earlier = stage.checked_sub(1).map_or(0, |earlier| pending[earlier]);
         let is_few = pending[stage] as usize + abstained.len() <= self.most_skipped;
         let matters = stage >= self.cutoff.stages && pending[stage] > short_of_earlier;
-        let wait = if stage == 0 && *awaited == 0 { Duration::ZERO } else { wait };
+        let wait = match stage {
+            0 if *awaited == 0 => Duration::ZERO,
+            0 => wait.saturating_sub(self.hold_off),
+            _ => wait,
+        };
         (is_few && matters && !needs_all).then(|| self.fell_at[stage].saturating_add(wait))
     }
 
     /// When `report` or `announce` will next have something, if nothing is heard meanwhile.
     pub fn deadline(&self, wait: Duration) -> Option<Duration> {
-        match self.rank {
+        let decide_at = match self.rank {
             0 => (0..STAGES).filter_map(|stage| self.cutoff_at(stage, wait)).min(),
             _ => self.report_at,
-        }
+        };
+        decide_at.into_iter().chain(self.speak_at).min()
     }
 }

@@ -5,7 +5,8 @@
 //! trainer stalls after part of its gradient has left, the attempt first *restarts*.
 //!
 //! - `attendance`: the root of the commit tree counts who has begun, calls a cutoff when only a few
-//!   have not, and announces who abstained. Nobody votes before that, so all agree on it.
+//!   have not, and announces who abstained. If the result shows that anyone did, nobody votes
+//!   before that, so all agree on it.
 //! - `participation`: whether this member contributes or abstains, and how it gets back in step.
 
 mod attendance;
@@ -45,6 +46,13 @@ impl StragglerWait {
             Self::After(_) => spare,
             Self::Forever => 0,
         }
+    }
+
+    /// How much of `wait` members spend before they say that they have begun. A round that commits
+    /// by then costs no message, which matters where rounds are short and the processor is the
+    /// limit. The root is blind to the latest arrivals, so a wait that was asked for has none.
+    pub(crate) fn hold_off(self, wait: Duration) -> Duration {
+        if self == Self::Auto { wait * 3 / 4 } else { Duration::ZERO }
     }
 
     pub(crate) fn duration(self, period: Duration) -> Duration {

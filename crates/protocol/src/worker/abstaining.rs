@@ -140,7 +140,7 @@ impl Worker {
             if attempt.is_some() {
                 participation.decide(&attendance.cutoff, now);
             }
-            attendance.hear(rank, &participation.count(rank), now);
+            attendance.hear_own(&participation.count(rank), now);
             if !attendance.announce(wait, now) {
                 break;
             }
@@ -230,7 +230,10 @@ impl Worker {
 
     /// A view change may commit any attempt that all survivors are ready with. So none of them may
     /// be ready without knowing whose gradients it holds.
-    pub(super) fn hold_vote(&mut self, vote: Vote, now: Duration) {
+    pub(super) fn hold_vote(&mut self, vote: Vote, has_abstainers: bool, now: Duration) {
+        if !has_abstainers {
+            self.skipping.attendance.close_with_all();
+        }
         self.skipping.held_vote = Some(vote);
         self.vote_if_known(now);
     }
@@ -251,6 +254,10 @@ impl Worker {
         pace.note_commit(now);
         *some_may_rest = skipped.len() > 0;
         self.open_attendance(Epoch { round: round + 1, restarts: 0 });
+        if !self.skipping.some_may_rest {
+            self.skipping.attendance.hold_off =
+                self.timing.straggler_wait.hold_off(self.straggler_wait());
+        }
         skipped
     }
 

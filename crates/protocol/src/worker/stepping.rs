@@ -39,10 +39,11 @@ impl Worker {
         self.progress = Progress::Sent;
     }
 
-    /// We hold all the result's bytes. The summary is of this member alone.
-    pub fn ready(&mut self, vote: Vote, now: Duration) {
+    /// We hold all the result's bytes. The summary is of this member alone. The result must show
+    /// whether it `has_abstainers`: each marks all that it sends, and the mark is passed on.
+    pub fn ready(&mut self, vote: Vote, has_abstainers: bool, now: Duration) {
         assert!(self.attempt().is_some() && self.progress == Progress::Sent);
-        self.hold_vote(vote, now);
+        self.hold_vote(vote, has_abstainers, now);
     }
 
     pub(super) fn vote(&mut self, vote: Vote, now: Duration) {

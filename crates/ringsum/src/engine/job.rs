@@ -19,6 +19,8 @@ pub struct Job {
     pub(super) routing: Arc<Routing>,
     pub(super) chunk: usize,
     pub(super) work: Work,
+    /// We do, or some member before us on this chunk's way.
+    pub(super) abstained: bool,
 }
 
 #[expect(clippy::large_enum_variant, reason = "a box would be an allocation for each chunk")]
@@ -170,6 +172,7 @@ impl Job {
             chunk: self.chunk,
             pass,
             refused,
+            abstained: self.abstained,
         }
     }
 }

@@ -245,7 +245,9 @@ impl Run {
                 (chunk, Work::Decode { result, deliver: self.outputs.is_some(), room })
             }
         };
-        Some(Job { attempt: self.attempt, routing: self.routing.clone(), chunk, work })
+        let abstained = matches!(&work, Work::Encode { children, .. }
+            if self.abstains() || children.iter().any(|child| child.label.abstained));
+        Some(Job { attempt: self.attempt, routing: self.routing.clone(), chunk, work, abstained })
     }
 
     /// Takes what a job made. If that staged the last piece of the residual, returns the whole's

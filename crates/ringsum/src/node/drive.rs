@@ -295,9 +295,10 @@ impl Node {
         let (ring, members) = (routing.view.ring, routing.names.clone());
         let round =
             Round { number, ring, result, members, skipped: Vec::new(), refusal, state_digest };
+        let has_abstainers = finished.results.iter().any(|frame| frame.label.abstained);
         state.ready = Some(Ready { round, finished, measures });
         self.timeline.mark(Activity::Ready);
-        state.worker.ready(Vote { result, summary }, self.now());
+        state.worker.ready(Vote { result, summary }, has_abstainers, self.now());
     }
 
     fn commit(&self, state: &mut State, commit: Commit) {

@@ -89,13 +89,15 @@ impl Process {
         let own =
             gradient.into_iter().flat_map(Gradient::tokens).chain(residual.tokens.iter().copied());
         let own = own.filter(|token| token.gradient() as usize % LANES == lane);
-        let theirs = children.iter().copied().flatten().flat_map(|piece| piece.iter().copied());
+        let theirs =
+            children.iter().flat_map(|piece| &piece.tokens).flat_map(|sum| sum.iter().copied());
         let mut sum = Vec::from_iter(own.chain(theirs));
         let rounds_off =
             |token: &mut Token| matches!(token, Token::Crumb(_)) && env.rng.percent(30);
         exchange.staged.extend(sum.extract_if(.., rounds_off));
         let good = gradient.is_none_or(|gradient| !gradient.bad)
-            && children.iter().all(|piece| piece.is_some());
+            && children.iter().all(|piece| piece.tokens.is_some());
+        let abstained = gradient.is_none() || children.iter().any(|piece| piece.abstained);
 
         exchange.reduced[lane] = true;
         let last = !exchange.reduced.contains(&false);
@@ -112,7 +114,7 @@ impl Process {
             self.unsettled = Some(attempt);
         }
 
-        let piece = good.then(|| sum.into());
+        let piece = Piece { tokens: good.then(|| sum.into()), abstained };
         match (route.parent, self.worker.rank()) {
             (Some(parent), Some(from)) => {
                 self.send_piece(parent.member, attempt, Label::Partial { lane, from }, piece, env);
@@ -135,7 +137,9 @@ impl Process {
 
     fn vote(&mut self, exchange: &mut Exchange, env: &mut Env) {
         let attempt = exchange.attempt;
-        let pieces: Option<Vec<_>> = exchange.results.iter().flatten().cloned().collect();
+        let results = || exchange.results.iter().flatten();
+        let has_abstainers = results().any(|piece| piece.abstained);
+        let pieces: Option<Vec<_>> = results().map(|piece| piece.tokens.clone()).collect();
         let mut sum = pieces.map(|pieces| pieces.concat());
         sum.iter_mut().for_each(|sum| sum.sort_unstable());
 
@@ -156,7 +160,7 @@ impl Process {
         let non_finite = exchange.gradient.is_some_and(|gradient| gradient.bad).into();
         let keep_history = self.catch_up.has_joiner(env.now());
         let summary = Summary { non_finite, keep_history, ..Summary::default() };
-        self.worker.ready(Vote { result, summary }, env.now());
+        self.worker.ready(Vote { result, summary }, has_abstainers, env.now());
         env.reached(Moment::Ready);
     }
 

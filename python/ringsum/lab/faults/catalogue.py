@@ -36,14 +36,15 @@ class Fault:
     """It strikes more than once, so the bound counts from its end."""
     needs_lab: bool = False
     needs_etcd: bool = False
-    needs_skipping: bool = False
+    skips: bool | None = None
+    """If set, it suits only rings that may skip workers, or only those that wait."""
     needs_workers: int = 0
 
     def suits(self, job: RecordedJob) -> bool:
         return (
             (job.store is StoreKind.ETCD or not self.needs_etcd)
             and (job.topology is not None or not self.needs_lab)
-            and (job.skips or not self.needs_skipping)
+            and self.skips in (None, job.skips)
             and job.workers >= self.needs_workers
         )
 
@@ -378,7 +379,7 @@ def _kill_at_fault(stage: str) -> Fault:
 
 
 def _skipping_fault(inject: Callable[[Scene], object]) -> Fault:
-    return Fault(inject, Promise.REMOVES_NOBODY, needs_skipping=True)
+    return Fault(inject, Promise.REMOVES_NOBODY, skips=True)
 
 
 FAULTS = {
@@ -392,14 +393,14 @@ FAULTS = {
     "lost-state": Fault(partial(kill_and_spoil, lambda path, _: path.unlink())),
     "pause": Fault(pause, bound=bounds.silence),
     "pause-with-store": Fault(pause_with_store, Promise.MAY_STALL),
-    "brief-pause": Fault(pause_briefly, Promise.REMOVES_NOBODY),
+    "brief-pause": Fault(pause_briefly, Promise.REMOVES_NOBODY, skips=False),
     "slow-compute": Fault(compute_slowly, Promise.REMOVES_NOBODY),
     "hang": Fault(hang, bound=bounds.hung_trainer),
     "stall": _skipping_fault(stall),
     "stall-part-way": _skipping_fault(partial(stall, order=Order.STALL_PART_WAY)),
     "stall-several": _skipping_fault(stall_several),
     "stall-again": _skipping_fault(stall_again_and_again),
-    "kill-while-skipping": Fault(kill_while_skipping, needs_skipping=True),
+    "kill-while-skipping": Fault(kill_while_skipping, skips=True),
     "leave": Fault(leave, lasts=True),
     "kill-in-handoff": Fault(kill_in_hand_over, lasts=True, needs_workers=5),
     "replace": Fault(replace, bound=bounds.silence),

@@ -56,6 +56,7 @@ mod spikes;
 mod stage;
 mod state;
 mod tally;
+mod trellis;
 mod vectors;
 mod weights;
 

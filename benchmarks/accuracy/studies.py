@@ -47,7 +47,7 @@ class Study:
 
 
 def _defaults(optimizer: str) -> dict[str, Any]:
-    return {"matrix_bits": MUON_BITS} if optimizer == "muon" else {}
+    return {"bits": MUON_BITS} if optimizer == "muon" else {}
 
 
 def case(task: str, optimizer: str, rate: float, **changes: Any) -> Run:
@@ -116,7 +116,12 @@ def by_name(*lists: list[Row]) -> list[Row]:
 
 
 SHORT_ADAMW = case("speech", "adamw", 0.012, workers=64, batch=64, steps=150)
-SHORT_MUON = case("text", "muon", 0.018, workers=8, steps=100)
+SHORT_MUON = case("text", "muon", 0.01, workers=8, width=128, steps=60)
+ONE_BIT_FOR_MATRICES = {
+    "schedule": "direct",
+    "bits": 1,
+    "tensor_bits": dict.fromkeys(["*.bias", "*norm.weight", "positions", "input.weight"], 4),
+}
 ABLATIONS = {"scale": "least-error", "row_column_scales": False, "turns": False}
 
 STUDIES = {
@@ -126,7 +131,9 @@ STUDIES = {
             rows(SMALL, 10, "8 workers", workers=8),
             rows(SMALL, 10, "16 workers", workers=16),
             rows(SMALL, 10, "256 workers"),
-            rows(LARGE_BATCH, 8, "256 workers, 8x the batch"),
+            rows(LARGE_BATCH[:3], 8, "256 workers, 8x the batch"),
+            rows(LARGE_BATCH[3:4], 12, "256 workers, 8x the batch"),
+            rows(LARGE_BATCH[4:], 20, "256 workers, 8x the batch"),
             rows(MEDIUM, 6, "32 workers, 4x the width"),
         ),
     ),
@@ -139,14 +146,14 @@ STUDIES = {
         ),
     ),
     "muon": Study(
-        "Widths for Muon's matrices",
+        "Widths for Muon",
         [
-            *(
-                row
-                for run, seeds in ((MEDIUM[3], 6), (LARGEST[1], 3))
-                for bits in (2, 3, 4)
-                for row in ring([run], seeds, f"{bits} bits", matrix_bits=bits)
-            ),
+            *ring([MEDIUM[3]], 6, "2 bits", matrix_bits=2),
+            *ring([LARGEST[1]], 3, "2 bits", matrix_bits=2),
+            *ring([MEDIUM[3]], 6, "3 bits", bits=3),
+            *ring([MEDIUM[3]], 6, "4 bits for its matrices, 2 for the rest", matrix_bits=4),
+            *rows([MEDIUM[3]], 6, "4 bits"),
+            *rows([LARGEST[1]], 3, "4 bits"),
             *fewer_steps([MEDIUM[3]], 6),
         ],
     ),
@@ -163,9 +170,11 @@ STUDIES = {
     "diloco": Study(
         "DiLoCo at the same bytes",
         [
-            *diloco(SMALL[1], 8, 0.004, 0.5),
-            *diloco(SMALL[1], 32, 0.004, 0.5),
-            *diloco(SMALL[1], 256, 0.004, 0.5),
+            *diloco(SMALL[1], 8, 0.008, 0.25),
+            *diloco(SMALL[1], 32, 0.008, 0.25),
+            *diloco(SMALL[1], 256, 0.008, 0.25),
+            *diloco(LARGE_BATCH[1], 8, 0.008, 0.25),
+            *diloco(LARGE_BATCH[1], 256, 0.008, 0.25),
         ],
     ),
     "fewer-bits": Study(
@@ -175,6 +184,13 @@ STUDIES = {
             ring(SMALL_ADAMW, 10, "`nested`, 1 bit", bits=1),
             ring(SMALL_ADAMW, 10, "`direct`, 1 bit", schedule="direct", bits=1),
             ring(MEDIUM_ADAMW, 6, "`direct`, 1 bit", schedule="direct", bits=1),
+            ring(MEDIUM_ADAMW, 6, "`direct`, 1 bit, small tensors at 4", **ONE_BIT_FOR_MATRICES),
+            ring(SMALL_ADAMW, 10, "`direct`, 1 bit, small tensors at 4", **ONE_BIT_FOR_MATRICES),
+            *(
+                ring(MEDIUM_ADAMW, 6, f"`{name}` at 1 bit", tensor_bits={f"*.{name}.weight": 1})
+                for name in ("qkv", "up", "down")
+            ),
+            ring(LARGEST[:1], 3, "`qkv` at 1 bit", tensor_bits={"*.qkv.weight": 1}),
             ring(LARGEST[:1], 3, "`direct`, 1 bit", schedule="direct", bits=1),
         ),
     ),
@@ -207,6 +223,8 @@ STUDIES = {
         [
             *rows([SHORT_ADAMW], 1),
             *ring([SHORT_ADAMW], 1, "textbook", schedule="flat", tuning=TEXTBOOK),
+            *rows([SHORT_MUON], 1),
+            *ring([SHORT_MUON], 1, "2 bits"),
         ],
         # One seed, and a loss that still falls steeply, call for a wider gate.
         gate_percent=2.0,

@@ -13,7 +13,7 @@ from .late import LateWorkers
 
 CLIP_NORM = 1.0
 WARM_UP_SHARE = 0.05
-VALIDATIONS = 10
+VALIDATE_EVERY = 100
 # Sequences in one pass: few enough for the activations to stay in cache.
 SHARD = 32
 
@@ -85,7 +85,7 @@ def train(
     inputs, targets = (np.split(part, len(part) // SHARD) for part in corpus.validation())
     for step in range(1, steps + 1):
         trainer.step(corpus.batch(rng.choice(starts, batch)), rate * _schedule(step / steps))
-        if step * VALIDATIONS % steps < VALIDATIONS:
+        if step % VALIDATE_EVERY == 0 or step == steps:
             losses = pool.map(model.loss, [trainer.weights] * len(inputs), inputs, targets)
             yield step, float(np.mean(list(losses)))
 

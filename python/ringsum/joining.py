@@ -42,7 +42,7 @@ def join(
         coordinator: `ringsum://host:port`, or `etcd://a:2379,b:2379,c:2379`.
         name: This worker's. A worker that restarts under the same name gets its residual back.
         workers: How many the first ring waits for. More may join later.
-        bits: From 1 to 8 for each value, or 32 for no compression. By default 2.
+        bits: From 1 to 8 for each value, or 32 for no compression. By default 2. Muon needs 4.
         exact: Tensors to sum uncompressed, such as a loss or a count of frames.
         state: The model and optimizer, for a worker that is new or too far behind: a list of
             arrays that the trainer updates in place, or a `SharedState`. It is touched only on the

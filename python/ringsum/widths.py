@@ -9,8 +9,8 @@ DEFAULT_BITS = 2
 """Passes with AdamW, and with SGD with momentum."""
 
 MUON_BITS = 4
-"""For the matrices that Muon updates. It raises a matrix's weak directions to full strength, and at
-2 bits those hold more quantization error than gradient."""
+"""For a job that uses Muon. It raises a matrix's weak directions to full strength, and at 2 bits
+those hold more quantization error than gradient. Its other tensors need the bits too."""
 
 
 def is_compression_off() -> bool:

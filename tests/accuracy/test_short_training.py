@@ -12,7 +12,7 @@ from benchmarks.accuracy.studies import STUDIES
 
 
 @pytest.mark.timeout(1200)
-def test_the_defaults_train_like_float32_and_the_textbook_settings_do_not(tmp_path):
+def test_the_defaults_train_like_float32_unlike_the_textbook_or_muon_at_2_bits(tmp_path):
     results = tmp_path / "results.jsonl"
     subprocess.run(
         [sys.executable, "-m", "benchmarks.accuracy", "short", results],
@@ -20,6 +20,9 @@ def test_the_defaults_train_like_float32_and_the_textbook_settings_do_not(tmp_pa
         check=True,
     )
     report = Report(STUDIES["short"], runs.load(results))
-    defaults, textbook = report.study.rows
-    assert report.passes(defaults)
-    assert not report.passes(textbook)
+    assert {row.label: report.passes(row) for row in report.study.rows} == {
+        "AdamW, speech": True,
+        "AdamW, speech, textbook": False,
+        "Muon, text": True,
+        "Muon, text, 2 bits": False,
+    }

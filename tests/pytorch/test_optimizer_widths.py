@@ -1,4 +1,4 @@
-"""The wrapper gives each parameter the bits that its optimizer needs, and says so."""
+"""The wrapper gives a job the bits that its optimizers need, and says so."""
 
 import pytest
 import torch
@@ -34,28 +34,31 @@ def errors(job):
     return errors
 
 
-def test_muons_matrices_get_4_bits_and_the_rest_2(errors, caplog):
-    muon, adamw = errors(muon_and_adamw)
-    assert muon < 0.02 and adamw > 0.1
-    assert "the 1 matrices that Muon updates will travel at 4 bits" in caplog.text
+def test_a_job_with_muon_gets_4_bits_and_is_told(errors, caplog):
+    assert max(errors(muon_and_adamw)) < 0.02
+    assert "gradients will travel at 4 bits a value, since Muon" in caplog.text
     assert "ringsum compare" not in caplog.text
 
 
-def test_one_optimizer_may_keep_some_groups_from_muon(errors):
+@pytest.mark.parametrize("use_muon", [True, False])
+def test_so_does_one_with_another_packages_muon_if_any_group_uses_it(errors, use_muon):
     class MuonWithAuxAdam(torch.optim.SGD):
         pass
 
-    def make(module):
-        groups = [{"params": module[i].parameters(), "use_muon": i == 1} for i in range(2)]
-        return MuonWithAuxAdam(groups)
+    found = errors(
+        lambda module: MuonWithAuxAdam([{"params": module.parameters(), "use_muon": use_muon}])
+    )
+    assert (max(found) < 0.02) == use_muon
 
-    adam, muon = errors(make)
-    assert muon < 0.02 and adam > 0.1
+
+def test_a_parameter_may_be_given_its_own_width(errors):
+    first, second = errors(lambda m: torch.optim.AdamW(m.parameters()), tensor_bits={"1.weight": 6})
+    assert first > 0.1 and second < 0.002
 
 
 @pytest.mark.parametrize("settings", [{"bits": 2}, {"tensor_bits": {"0.weight": 2}}])
 def test_the_callers_widths_are_kept_with_a_warning_if_muon_will_suffer(errors, caplog, settings):
-    assert min(errors(muon_and_adamw, **settings)) > 0.1
+    assert errors(muon_and_adamw, **settings)[0] > 0.1
     assert "Muon updates matrices that travel at 2 bits" in caplog.text
 
 
@@ -74,7 +77,7 @@ def test_a_ring_that_was_not_told_of_muon_warns_when_it_first_steps(caplog):
     weight = nn.Parameter(torch.ones(8, 8))
     weight.grad = torch.ones(8, 8)
     optimizer = torch.optim.Muon([weight])
-    with watch_optimizers({weight: 2}, 2):
+    with watch_optimizers({weight: 2}):
         optimizer.step()
         optimizer.step()
     assert caplog.text.count("Muon updates matrices that travel at 2 bits") == 1

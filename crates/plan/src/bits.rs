@@ -32,7 +32,7 @@ pub(crate) fn warning(schedule: Schedule, bits: u8, members: usize) -> Option<St
         ))
     } else if bits == 1 {
         Some(
-            "bits=1 can cost accuracy: compare a short run with bits=2 before you rely on it"
+            "bits=1 can cost accuracy: measure it with `ringsum compare` before you rely on it"
                 .into(),
         )
     } else {

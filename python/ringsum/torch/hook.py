@@ -23,7 +23,7 @@ from ringsum.torch.exchange import Exchange
 from ringsum.torch.memory import allocate
 from ringsum.torch.overflows import note_overflow
 from ringsum.torch.support import Unsupported
-from ringsum.torch.widths import choose_widths, watch_optimizers
+from ringsum.torch.widths import choose_bits, watch_optimizers, widths_of
 
 
 class HookState:
@@ -31,7 +31,7 @@ class HookState:
 
     DDP cannot go on without a rank, so neither does this ring. `scaler`, `quorum_timeout` and the
     settings for `ringsum.join` are as for `DataParallel`, and so are the attributes.
-    Give `optimizer` if it is Muon or the like, whose matrices need more bits.
+    Give `optimizer` if it is Muon or the like, which needs more bits.
     """
 
     def __init__(
@@ -63,12 +63,11 @@ class HookState:
             if parameter.requires_grad and name not in model.parameters_to_ignore
         }
         optimizers = [*map(unwrap, optimizer if isinstance(optimizer, Sequence) else [optimizer])]
-        chosen = settings["tensor_bits"] = choose_widths(parameters, optimizers, settings)
+        settings["bits"] = choose_bits(parameters, optimizers, settings)
         self._exchange = Exchange(model.module, parameters, {}, quorum_timeout, settings)
         if not optimizers:
-            bits = self._exchange.ring.bits
-            widths = {parameter: chosen.get(name, bits) for name, parameter in parameters.items()}
-            weakref.finalize(self, watch_optimizers(widths, bits).remove)
+            widths = widths_of(parameters, settings, self._exchange.ring.bits)
+            weakref.finalize(self, watch_optimizers(widths).remove)
         self._given_scaler = scaler
         self._loss_scale = 1.0
         self._results: dict[int, Tensor] = {}

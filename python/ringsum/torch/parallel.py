@@ -28,7 +28,7 @@ from ringsum.torch.exchange import Exchange, Metadata, Outcome
 from ringsum.torch.overflows import note_overflow
 from ringsum.torch.replica import FINGERPRINT_BITS, Replica, Stateful
 from ringsum.torch.support import Unsupported, check_layers, check_optimizers, check_parameters
-from ringsum.torch.widths import choose_widths
+from ringsum.torch.widths import choose_bits
 
 _NOT_SUMMED = "the last backward pass raised, and so was not summed"
 
@@ -49,7 +49,7 @@ class DataParallel(nn.Module):
         check_replicas: Raise `Diverged` on a worker whose weights differ from the majority's.
         quorum_timeout: Seconds for which a step waits while too few workers are within reach.
         settings: For `ringsum.join`. `exact` takes the names of parameters.
-            Unless `bits` is given, Muon's matrices get 4 bits.
+            Unless `bits` is given, a job that uses Muon gets 4 bits.
 
     Attributes:
         module: The model that was wrapped.
@@ -111,7 +111,7 @@ class DataParallel(nn.Module):
             "(fingerprint)": FINGERPRINT_BITS,
         }
         settings |= {"state": self._replica, "same_start": True}
-        settings["tensor_bits"] = choose_widths(parameters, optimizers, settings)
+        settings["bits"] = choose_bits(parameters, optimizers, settings)
         self._exchange = Exchange(module, parameters, metadata, quorum_timeout, settings)
         self.ring = self._exchange.ring
         try:

@@ -1,9 +1,9 @@
-"""Chooses each parameter's width from the optimizer that updates it, and says what it chose."""
+"""Chooses a job's width from its optimizers, and says what it chose."""
 
 import enum
 import logging
 import os
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Mapping, Sequence
 from typing import Any
 
 from torch import Tensor
@@ -29,32 +29,36 @@ class _Kind(enum.Enum):
     UNCHECKED = enum.auto()
 
 
-def choose_widths(
-    parameters: Mapping[str, Tensor], optimizers: Iterable[Optimizer], settings: Mapping[str, Any]
-) -> dict[str, int]:
-    """`tensor_bits` by parameter name. The caller's own `bits` and `tensor_bits` come first."""
+def choose_bits(
+    parameters: Mapping[str, Tensor], optimizers: Sequence[Optimizer], settings: Mapping[str, Any]
+) -> int | None:
+    """`bits` for `join`. The caller's own comes first, with a warning if it will do harm."""
+    given: int | None = settings.get("bits")
     if is_compression_off():
-        return {}
-    given = dict(settings.get("tensor_bits") or {})
-    job_bits = _number(settings.get("bits") or os.environ.get("RINGSUM_BITS"))
-    chosen: dict[str, int] = {}
+        return given
+    bits = _number(os.environ.get("RINGSUM_BITS") if given is None else given)
+    hungry = [type(optimizer).__name__ for optimizer in optimizers if _matrices(optimizer)]
+    if hungry and given is None and bits is None:
+        given = bits = MUON_BITS
+        logger.warning(
+            "gradients will travel at %d bits a value, since %s loses accuracy at the usual %d. "
+            "To choose for yourself, give bits= or tensor_bits=",
+            *(MUON_BITS, hungry[0], DEFAULT_BITS),
+        )
+    widths = widths_of(parameters, settings, bits or DEFAULT_BITS)
     for optimizer in optimizers:
-        title = type(optimizer).__name__
-        matrices = set(_matrices(optimizer))
-        names = [name for name, p in parameters.items() if p in matrices]
-        names = [name for name in names if name not in settings.get("exact", ())]
-        if job_bits is None and (left := [name for name in names if name not in given]):
-            chosen |= dict.fromkeys(left, MUON_BITS)
-            logger.warning(
-                "the %d matrices that %s updates will travel at %d bits a value, since %d would "
-                "cost accuracy. To choose for yourself, give bits= or tensor_bits=",
-                *(len(left), title, MUON_BITS, DEFAULT_BITS),
-            )
-        _warn_of_harm(optimizer, [(chosen | given).get(name, job_bits) for name in names], job_bits)
-    return chosen | given
+        _warn_of_harm(optimizer, widths)
+    return given
 
 
-def watch_optimizers(widths: Mapping[Tensor, int], job_bits: int) -> RemovableHandle:
+def widths_of(
+    parameters: Mapping[str, Tensor], settings: Mapping[str, Any], bits: int
+) -> dict[Tensor, int]:
+    own = dict(settings.get("tensor_bits") or {}) | dict.fromkeys(settings.get("exact", ()), 32)
+    return {parameter: own.get(name, bits) for name, parameter in parameters.items()}
+
+
+def watch_optimizers(widths: Mapping[Tensor, int]) -> RemovableHandle:
     """For a ring that was not told its optimizers: judges each when it first updates `widths`."""
     seen: set[type] = set()
 
@@ -63,24 +67,23 @@ def watch_optimizers(widths: Mapping[Tensor, int], job_bits: int) -> RemovableHa
             return
         if any(p in widths for group in optimizer.param_groups for p in group["params"]):
             seen.add(type(optimizer))
-            _warn_of_harm(optimizer, [widths.get(p) for p in _matrices(optimizer)], job_bits)
+            _warn_of_harm(optimizer, widths)
 
     return register_optimizer_step_pre_hook(before_step)
 
 
-def _warn_of_harm(
-    optimizer: Optimizer, matrix_bits: Iterable[int | None], job_bits: int | None
-) -> None:
+def _warn_of_harm(optimizer: Optimizer, widths: Mapping[Tensor, int]) -> None:
     title = type(optimizer).__name__
     is_unchecked = _kind(optimizer) in (_Kind.LIKE_MUON, _Kind.UNCHECKED)
-    if (least := min(filter(None, matrix_bits), default=MUON_BITS)) < MUON_BITS:
+    least = min((widths.get(matrix, 32) for matrix in _matrices(optimizer)), default=32)
+    if least < MUON_BITS:
         logger.warning(
             "%s updates matrices that travel at %d bits a value. Muon needs %d to train as well "
             "as in float32, which DataParallel and HookState choose when they are given the "
             "optimizer and no bits=. %s",
             *(title, least, MUON_BITS, _HOW_TO_CHECK),
         )
-    elif is_unchecked and (job_bits or DEFAULT_BITS) < 8:
+    elif is_unchecked and min(widths.values(), default=32) < 8:
         logger.warning(
             "ringsum's accuracy has been measured with AdamW, SGD and Muon, but not with %s. %s",
             *(title, _HOW_TO_CHECK),
@@ -101,12 +104,12 @@ def _kind(optimizer: Optimizer) -> _Kind:
     return _Kind.LIKE_MUON if is_like_muon or has_newton_schulz else _Kind.UNCHECKED
 
 
-def _matrices(optimizer: Optimizer) -> Iterator[Tensor]:
+def _matrices(optimizer: Optimizer) -> list[Tensor]:
     """Those whose weak directions it magnifies. `use_muon=False` marks a group that gets Adam."""
-    if _kind(optimizer) in (_Kind.MUON, _Kind.LIKE_MUON):
-        for group in optimizer.param_groups:
-            if group.get("use_muon", True):
-                yield from (parameter for parameter in group["params"] if parameter.ndim >= 2)
+    if _kind(optimizer) not in (_Kind.MUON, _Kind.LIKE_MUON):
+        return []
+    groups = (group for group in optimizer.param_groups if group.get("use_muon", True))
+    return [parameter for group in groups for parameter in group["params"] if parameter.ndim >= 2]
 
 
 def _number(bits: object) -> int | None:

@@ -4,10 +4,9 @@ use crate::context::Context;
 use crate::grid::{self, Codes, Grid, with_constant_width};
 use crate::header::{self, Content, Header};
 use crate::random::Key;
-use crate::rotation::Rotation;
+use crate::rotation::{Rotation, Tables};
 use crate::settings::Scale;
 use crate::simd::{LANES, Vector, inlined, rarely};
-use crate::trellis::{self, Levels};
 use crate::vectors::{self, Dot, ORDINARY_ENERGY, Values, power_of_two, store, zeros};
 use crate::weights::Weights;
 
@@ -20,7 +19,6 @@ pub struct BlockCodec<'a, const N: usize> {
     key: Key,
     rotation: Rotation<'a, N>,
     weights: Weights<'a, N>,
-    trellis: bool,
 }
 
 /// What is the same for all blocks of `N` vectors that a hop compresses.
@@ -69,9 +67,9 @@ impl<const N: usize> Outgoing<'_, N> {
 
 impl<'a, const N: usize> BlockCodec<'a, N> {
     #[inline(always)]
-    pub fn new(context: Context<'a>, key: Key, weights: Weights<'a, N>) -> Self {
-        let rotation = Rotation::new(context.tables, key);
-        Self { key, rotation, weights, trellis: context.settings.trellis }
+    pub fn new(tables: &'a Tables, key: Key, weights: Weights<'a, N>) -> Self {
+        let rotation = Rotation::new(tables, key);
+        Self { key, rotation, weights }
     }
 
     /// Writes `message`. Values that are not finite give a message of zeros.
@@ -119,16 +117,7 @@ impl<'a, const N: usize> BlockCodec<'a, N> {
         let scale = if outgoing.content != Content::Fresh || scale == Scale::LeastError {
             rarely();
             let levels = V::call(inlined!(move || with_constant_width!(const BITS = bits; {
-                let codes = Codes::<V, N, BITS>::read(packed);
-                if BITS <= 2 && self.trellis {
-                    let (levels, mut energy) = (Levels::<V, N, BITS>::new(codes.word()), Dot::new());
-                    for i in 0..N {
-                        energy.add(levels.get(i), levels.get(i));
-                    }
-                    energy.total()
-                } else {
-                    codes.energy()
-                }
+                Codes::<V, N, BITS>::read(packed).energy()
             })));
             overlap / (gain * levels)
         } else {
@@ -148,19 +137,6 @@ impl<'a, const N: usize> BlockCodec<'a, N> {
         packed: &mut [u8],
     ) -> f32 {
         let packed = &mut packed[..grid::packed_len(N, BITS as u8)];
-        if BITS <= 2 && self.trellis {
-            let (mut values, mut overlap) = (zeros::<V, N>(), Dot::new());
-            let inverse = V::splat(grid.inverse);
-            self.rotation
-                .last_pass(block, inlined!(|i, rotated: V| values[i] = rotated.mul(inverse)));
-            let word = trellis::search::<V, N, BITS>(&values);
-            Codes::<V, N, BITS>::from_word(word).write(packed);
-            let levels = Levels::<V, N, BITS>::new(word);
-            for i in 0..N {
-                overlap.add(levels.get(i), values[i]);
-            }
-            return overlap.total() / grid.inverse;
-        }
         let mut codes = Codes::<V, N, BITS>::new();
         let mut overlap = V::splat(0.0);
         self.rotation.last_pass(
@@ -183,7 +159,7 @@ impl<'a, const N: usize> BlockCodec<'a, N> {
         scratch: &mut [V; N],
         mut sink: impl FnMut(usize, V, V),
     ) {
-        unpack(self.rotation, self.trellis, &message[header::LEN..], bits, scratch);
+        unpack(self.rotation, &message[header::LEN..], bits, scratch);
         self.rotation.undo_first_pass(
             scratch,
             inlined!(|i, vector, signs| {
@@ -216,7 +192,6 @@ impl<'a, const N: usize> BlockCodec<'a, N> {
 #[inline(always)]
 fn unpack<V: Vector, const N: usize>(
     rotation: Rotation<'_, N>,
-    trellis: bool,
     packed: &[u8],
     bits: u8,
     block: &mut [V; N],
@@ -226,12 +201,7 @@ fn unpack<V: Vector, const N: usize>(
         inlined!(move |block| {
             with_constant_width!(const BITS = bits; {
                 let codes = Codes::<V, N, BITS>::read(packed);
-                if BITS <= 2 && trellis {
-                    let levels = Levels::<V, N, BITS>::new(codes.word());
-                    rotation.undo_last_pass(block, inlined!(|i| levels.get(i)));
-                } else {
-                    rotation.undo_last_pass(block, inlined!(|i| codes.levels(i)));
-                }
+                rotation.undo_last_pass(block, inlined!(|i| codes.levels(i)));
             });
             rotation.undo_middle_pass(block);
         }),

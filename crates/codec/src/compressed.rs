@@ -40,7 +40,7 @@ impl<const N: usize> Kernel for Sum<'_, N> {
         for (index, ((residual, staged), message)) in blocks.enumerate() {
             let number = run.first_block + index;
             let (_, weights) = weigher.next_block::<V, N>(true);
-            let coder = BlockCodec::new(context, context.key.child(number as u64), weights);
+            let coder = BlockCodec::new(context.tables, context.key.child(number as u64), weights);
 
             prefetch_ahead(residual);
             let input = if children.is_empty() {

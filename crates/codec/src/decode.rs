@@ -84,7 +84,7 @@ impl<const N: usize> Kernel for Compressed<'_, '_, N> {
         for (index, message) in messages.enumerate() {
             let key = context.key.child((run.first_block + index) as u64);
             let (segments, weights) = weigher.next_block::<V, N>(false);
-            let coder = BlockCodec::new(context, key, weights);
+            let coder = BlockCodec::new(context.tables, key, weights);
             let header = Header::read(message);
             if header.is_zero() {
                 sink.write::<V, N>(index, inlined!(|_| V::splat(0.0)));

@@ -58,7 +58,7 @@ pub(crate) use with_constant_width;
 #[derive(Clone, Copy)]
 pub struct Grid {
     spacing: f32,
-    pub inverse: f32,
+    inverse: f32,
 }
 
 impl Grid {
@@ -80,17 +80,6 @@ impl<V: Vector, const N: usize, const BITS: u32> Codes<V, N, BITS> {
         // `quantize` leaves the anchor's bits on each code. Starting from these cancels them.
         let [a, b, c, d] = const { anchors(N, BITS) };
         Self { words: [V::splat_bits(a), V::splat_bits(b), V::splat_bits(c), V::splat_bits(d)] }
-    }
-
-    /// For a block whose codes fit in one word a lane.
-    #[inline(always)]
-    pub fn from_word(word: V) -> Self {
-        Self { words: [word; 4] }
-    }
-
-    #[inline(always)]
-    pub fn word(&self) -> V {
-        self.words[0]
     }
 
     /// Quantizes `values` as the block's vector `i`, and returns the levels.

@@ -56,7 +56,6 @@ mod spikes;
 mod stage;
 mod state;
 mod tally;
-mod trellis;
 mod vectors;
 mod weights;
 

@@ -36,8 +36,6 @@ pub struct Settings {
     /// Whether the Hadamard transform is followed by turns through random angles. Without them, a
     /// block that a few values dominate is biased.
     pub turns: bool,
-    /// Whether widths of 1 and 2 bits use trellis-coded quantization.
-    pub trellis: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -66,7 +64,6 @@ impl Settings {
             scales_rate: 0.02,
             scales_floor: 0.001,
             turns: true,
-            trellis: false,
         })
     }
 
@@ -110,7 +107,6 @@ impl Settings {
             "row_column_scales" => self.row_column_scales = switch()?,
             "scales_rate" => self.scales_rate = fraction()?,
             "scales_floor" => self.scales_floor = number(1e-4, 1.0, "between 0.0001 and 1")?,
-            "trellis" => self.trellis = switch()?,
             "turns" => self.turns = switch()?,
             _ => return Err(SettingsError::UnknownKey(key.to_owned())),
         }

@@ -58,15 +58,3 @@ fn measures_are_the_energies_of_the_step() {
         assert!((measure.sum_energy / energy(&sums) - 1.0).abs() < 1e-4);
     }
 }
-
-#[test]
-fn the_trellis_quantizer_has_less_error() {
-    for (bits, most) in [(1, 0.93), (2, 0.87)] {
-        let [with, without] = ["on", "off"].map(|trellis| {
-            let settings = tuned(bits, &[("trellis", trellis), ("feedback", "0")]);
-            Ring::new(Tree::flat(1, bits), vec![tensor(&[1 << 18])], settings).gaussian_step(1.0)
-        });
-        println!("{bits} bits: {with} against {without}");
-        assert!(with < most * without);
-    }
-}

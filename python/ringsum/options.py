@@ -9,7 +9,7 @@ class Compression(TypedDict, total=False):
     """The same on every worker, except for `threads`."""
 
     tensor_bits: Mapping[str, int] | None
-    """Other widths than `bits` for some tensors, by name. Give Muon's matrices 4."""
+    """Other widths than `bits` for some tensors, by name."""
     schedule: str | None
     """`auto` (the default), `nested`, `direct`, or the classic `flat` ring."""
     tuning: Mapping[str, object] | None

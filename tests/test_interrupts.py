@@ -181,12 +181,11 @@ def test_a_gradient_is_stale_if_the_interrupted_call_replaced_the_model(
     job: Job, alarm: list[bool]
 ) -> None:
     loaded = threading.Event()
+    timer = threading.Timer(0.3, os.kill, (os.getpid(), signal.SIGUSR1))
 
     def load(_: bytes) -> None:
         if not loaded.is_set():
-            # The ring cannot let it in, so it is still in the call when this comes.
-            job.coordinator.close()
-            threading.Timer(0.3, os.kill, (os.getpid(), signal.SIGUSR1)).start()
+            timer.start()
             loaded.set()
 
     callbacks = {"save_state": lambda: b"model", "load_state": load}
@@ -198,9 +197,14 @@ def test_a_gradient_is_stale_if_the_interrupted_call_replaced_the_model(
             list(others[0].catch_up())
 
     job.start(donate)
-    with pytest.raises(Interrupt):
-        alarm.append(True)
-        late.allreduce(filled(1))
+    # The ring cannot let it back in, so it is still in its call when the signal comes.
+    job.coordinator.close()
+    try:
+        with pytest.raises(Interrupt):
+            alarm.append(True)
+            late.allreduce(filled(1))
+    finally:
+        timer.cancel()
     job.coordinator = ringsum.Coordinator(job.coordinator.url.removeprefix("ringsum://"))
     retry = job.start(late.allreduce, filled(1))
     assert isinstance(retry.exception(timeout=60), ringsum.StaleGradient)

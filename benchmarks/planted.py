@@ -38,7 +38,10 @@ BUGS = {
         "exactly once",
     ),
     "an heir adds a leaver's residual twice": Bug(
-        "ringsum/src/residual/mod.rs", "ours + *theirs", "ours + 2.0 * *theirs", "conservation"
+        "ringsum/src/residual/mod.rs",
+        "*theirs += ours",
+        "*theirs += ours + *theirs",
+        "conservation",
     ),
     "a restarted worker ignores the step that committed as it died": Bug(
         "ringsum/src/residual/mod.rs",

@@ -24,7 +24,6 @@ import ringsum
 from ringsum.lab import Fleet, Topology
 
 _TENSORS = 20
-_GIVE_UP_AFTER = 120
 
 
 @dataclass(frozen=True)
@@ -49,6 +48,7 @@ HISTORY = Row(4, 60_000_000, None, 0, 0, fault="history")
 ROWS = {
     "one-of-16": SCALED,
     "one-of-64": replace(SCALED, workers=64),
+    "eight-of-64": replace(SCALED, workers=64, victims=8),
     "one-of-256": replace(SCALED, workers=256, values=3_000_000, rate=25e6),
     "rack-of-256": replace(SCALED, workers=256, values=3_000_000, rate=25e6, victims=16),
     "no-compute": Row(5, 12_000_000, 100e6, 0, 0, fault="cut", away=10),
@@ -87,8 +87,9 @@ def work(row: Row) -> None:
 
 
 class Trial:
-    def __init__(self, row: Row) -> None:
+    def __init__(self, row: Row, give_up_after: float) -> None:
         self.row = row
+        self.give_up_after = give_up_after
         self.steps: list[tuple[int, float]] = []
         """The first worker's: how many members each had, and when it ended."""
         self.digests: dict[int, set[int]] = defaultdict(set)
@@ -104,7 +105,7 @@ class Trial:
             print(name, line, file=sys.stderr)
 
     def until(self, is_done: Callable[[], bool]) -> bool:
-        deadline = time.monotonic() + _GIVE_UP_AFTER
+        deadline = time.monotonic() + self.give_up_after
         while not is_done() and time.monotonic() < deadline:
             time.sleep(0.05)
         return is_done()
@@ -170,13 +171,14 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("rows", nargs="*", default=list(ROWS), help=", ".join(ROWS))
     parser.add_argument("--trials", type=int, default=3)
+    parser.add_argument("--give-up-after", type=float, default=120, help="seconds")
     parser.add_argument("--work", help=argparse.SUPPRESS)
     options = parser.parse_args()
     if options.work:
         return work(Row(**json.loads(options.work)))
     for name in options.rows:
         for _ in range(options.trials):
-            print(name, json.dumps(Trial(ROWS[name]).run()), flush=True)
+            print(name, json.dumps(Trial(ROWS[name], options.give_up_after).run()), flush=True)
 
 
 if __name__ == "__main__":

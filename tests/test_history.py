@@ -14,6 +14,7 @@ import numpy as np
 import psutil
 import pytest
 import ringsum
+from ringsum import sizing
 from threaded_job import Job, bits_of, gradient
 
 T = TypeVar("T")
@@ -82,3 +83,30 @@ def test_history_takes_about_one_gradient_while_a_worker_is_absent(
     tmp_path: Path, bits: int
 ) -> None:
     assert in_a_process_of_its_own(history_growth, tmp_path, bits) < 1.3
+
+
+def peak_through_faults(state_dir: Path, values: int) -> float:
+    """In bytes for each worker, besides its gradient."""
+    logging.getLogger("ringsum").setLevel(logging.ERROR)
+    shapes = {"weight": (values // 1000, 1000)}
+    calm = {"weight": np.random.default_rng(0).standard_normal(shapes["weight"], np.float32)}
+    spike = {"weight": calm["weight"] * 1000}
+    before = psutil.Process().memory_info().rss
+    with Job(state_dir) as job:
+        *others, leaver, _ = rings = job.found(4, shapes, min_workers=2, step_timeout=4)
+        for stepping, tensors in [(rings, calm)] + [([*others, leaver], calm)] * 20:
+            job.each(stepping, lambda ring, tensors=tensors: ring.allreduce(tensors))
+        for tensors in [spike, calm, calm]:
+            job.each([*others, leaver], lambda ring, tensors=tensors: ring.allreduce(tensors))
+        leaver.leave()
+    peak = re.search(r"VmHWM:\s*(\d+)", Path("/proc/self/status").read_text())
+    assert peak is not None
+    return (1024 * int(peak[1]) - before) / 4
+
+
+def test_workers_stay_within_the_peak_that_plan_and_doctor_give(tmp_path: Path) -> None:
+    values = 25_000_000
+    needed = sizing.memory(values, workers=4, state=0)
+    assert (
+        needed.usual < in_a_process_of_its_own(peak_through_faults, tmp_path, values) < needed.peak
+    )

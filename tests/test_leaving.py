@@ -11,9 +11,10 @@ from threaded_job import Job, crash, gradient, total
 
 SHAPES = {"weight": (700, 1001), "bias": (77,)}
 
+# Without history, the leaver could not come back. That must not keep it from going.
 WORKER = """
 import numpy as np, ringsum
-ring = ringsum.join({"w": (2000, 1000)})
+ring = ringsum.join({"w": (2000, 1000)}, history=0)
 gradient = {"w": np.random.default_rng().standard_normal((2000, 1000), np.float32)}
 while ring.name != "w2" or ring.next_step < 2:
     print(len(ring.allreduce(gradient).members), flush=True)

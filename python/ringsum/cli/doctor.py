@@ -27,6 +27,7 @@ def doctor(
     values: Annotated[
         float | None, typer.Option(min=1, help="The model's parameters, such as 1.2e9.")
     ] = None,
+    state_bytes: options.StateBytes = None,
     rehearse: Annotated[
         bool,
         typer.Option(
@@ -48,7 +49,7 @@ def doctor(
         *network.checks(observer, count),
         machine.retransmission(),
         machine.descriptors(workers),
-        machine.memory(count),
+        machine.memory(count, workers, state_bytes),
         residuals.room(count),
         *residuals.leftovers(),
         machine.simd(),

@@ -74,6 +74,10 @@ SlowLink = Annotated[
         parser=_rate, metavar="RATE", help="Of the last worker's link.", rich_help_panel=_NETWORK
     ),
 ]
+StateBytes = Annotated[
+    float | None,
+    typer.Option(min=0, help="Of the model and its optimizer. By default 12 a value, as in AdamW."),
+]
 RackSize = Annotated[int, typer.Option(min=1, help="Workers in a rack.", rich_help_panel=_NETWORK)]
 Oversubscription = Annotated[
     float,

@@ -5,8 +5,8 @@ from typing import Annotated
 
 import typer
 
+from ringsum import sizing
 from ringsum.cli import options
-from ringsum.doctor.machine import memory_needed
 from ringsum.forecast import FleetSpec, forecast
 
 
@@ -30,6 +30,7 @@ def plan(
     backward: Annotated[float, typer.Option(min=0, help="Seconds that the sum can overlap.")] = 0,
     bits: int = FleetSpec.bits,
     schedule: str = FleetSpec.schedule,
+    state_bytes: options.StateBytes = None,
     as_json: Annotated[bool, typer.Option("--json")] = False,
 ) -> None:
     """Predict the time of a step, and say what limits it."""
@@ -56,13 +57,16 @@ def plan(
     except ValueError as error:
         raise typer.BadParameter(str(error)) from None
     cost, exposed = step.cost, step.exposed(backward)
+    memory = sizing.memory(values, workers, bits=bits, state=state_bytes)
     if as_json:
         figures = {"seconds": step.seconds, "exposed_seconds": exposed, "floor_seconds": step.floor}
         figures |= {"core_seconds": step.core_seconds, "slowness": slowness}
+        figures |= {"memory_bytes": memory.usual, "peak_memory_bytes": memory.peak}
         typer.echo(json.dumps(figures | {"limited_by": step.limited_by, "hops": cost.hops}))
         return
 
     limits = ", ".join(f"{name} {seconds:.3g} s" for name, seconds in step.limits.items())
+    uses = ", ".join(f"{use} {size / 1e9:.2g}" for use, size in memory.parts.items())
     lines = {
         "schedule": f"{cost.schedule}: {cost.compression:.1f}x compression, {cost.hops} hops",
         "blocking call": f"{step.seconds:.3g} s, {step.seconds / step.floor:.2f}x the wire floor",
@@ -71,7 +75,8 @@ def plan(
         "a float32 ring": f"{step.floor * 32 / bits:.3g} s at best",
         "CPU": f"{step.core_seconds:.2g} core-seconds a step, at a slowness of {slowness:.2f}",
         "each worker": f"{cost.sockets} connections, and "
-        f"{memory_needed(values) / 1e9:.3g} GB beside its gradient",
+        f"{memory.usual / 1e9:.3g} GB beside its gradient",
+        "peak memory": f"{memory.peak / 1e9:.3g} GB through faults and restarts ({uses})",
     }
     for name, text in lines.items():
         typer.echo(f"{name:>14}  {text}")

@@ -11,14 +11,13 @@ import psutil
 from rich.filesize import decimal
 
 import ringsum
+from ringsum import sizing
 from ringsum.doctor.check import Check, Grade
 
 # Any worker may host the rendezvous, where all the others call. It gives callers a quarter of its
 # descriptors at a time.
 _DESCRIPTORS_A_WORKER = 2
 _LEAST_DESCRIPTORS = 1024
-# In gradients: two versions of the residual, the sums, and frames.
-_MEMORY_COPIES = 3.3
 _CGROUP = Path("/sys/fs/cgroup")
 # The socket option needs Linux 6.15, and the sysctl 6.11.
 _TCP_RTO_MIN_US = 45
@@ -37,19 +36,17 @@ def descriptors(workers: int) -> Check:
     return Check("descriptors", Grade.FAILED, found, fix)
 
 
-def memory_needed(values: float) -> int:
-    """In bytes, besides the gradient."""
-    return int(_MEMORY_COPIES * 4 * values)
-
-
-def memory(values: int | None) -> Check:
+def memory(values: int | None, workers: int, state: float | None) -> Check:
     free = _free_memory()
     if values is None:
         fix = "Give --values, the number of the model's parameters."
         return Check("memory", Grade.UNCHECKED, f"{decimal(free)} free", fix)
-    needed = memory_needed(values)
-    found = f"a worker needs {decimal(needed)} besides its gradient, and {decimal(free)} is free"
-    if needed <= free:
+    needed = sizing.memory(values, workers, state=state)
+    found = (
+        f"besides its gradient, a worker needs {decimal(needed.usual)}, and up to "
+        f"{decimal(needed.peak)} through faults and restarts; {decimal(free)} is free"
+    )
+    if needed.peak <= free:
         return Check("memory", Grade.OK, found)
     return Check("memory", Grade.FAILED, found, "Free some, or raise this container's limit.")
 

@@ -14,6 +14,8 @@ use crate::engine::Workspace;
 use crate::memory;
 use crate::rpc::Response;
 
+/// As small as the frames of history, so that the allocator gives us the memory that they leave.
+const PAGE_VALUES: usize = 1 << 13;
 const LOOK_EVERY: Duration = Duration::from_millis(20);
 
 /// This worker's part in a handoff. It has at most one at a time.
@@ -30,15 +32,17 @@ pub enum Handoff {
 pub struct Arriving {
     node: Arc<Node>,
     stamp: Stamp,
-    values: Vec<f32>,
+    /// Of `PAGE_VALUES` each, but for the last.
+    pages: Vec<Vec<f32>>,
+    received: usize,
 }
 
 impl Drop for Arriving {
     fn drop(&mut self) {
-        let (node, values) = (self.node.clone(), std::mem::take(&mut self.values));
+        let (node, pages) = (self.node.clone(), std::mem::take(&mut self.pages));
         // To free gigabytes, or to do what has waited for the merge, would hold up the network.
         self.node.runtime.spawn_blocking(move || {
-            drop(values);
+            drop(pages);
             node.update(|state, _| {
                 state.handoff = Handoff::None;
                 state.lend_history(0);
@@ -67,15 +71,18 @@ impl Node {
             }
         }
         let (total, (words, _)) = (self.layout.buffer_len(), bytes.as_chunks());
-        let is_next = |a: &Arriving| (a.stamp, a.values.len()) == (stamp, offset);
+        let is_next =
+            |a: &Arriving| (a.stamp, a.received) == (stamp, offset) && offset % PAGE_VALUES == 0;
         let Some(mut taken) =
             arriving.take().filter(|a| is_next(a) && words.len() <= total - offset)
         else {
             return Response::Later;
         };
-        taken.values.extend(words.iter().map(|&word| f32::from_ne_bytes(word)));
-        self.state.lock().lend_history(size_of_val(&taken.values[..]));
-        if taken.values.len() < total {
+        taken.received += words.len();
+        self.state.lock().lend_history(taken.received * size_of::<f32>());
+        let page = |words: &[[u8; 4]]| words.iter().map(|&word| f32::from_ne_bytes(word)).collect();
+        taken.pages.extend(words.chunks(PAGE_VALUES).map(page));
+        if taken.received < total {
             *arriving = Some(taken);
             return Response::Done;
         }
@@ -86,16 +93,16 @@ impl Node {
     }
 
     fn begin_handoff(&self, from: Incarnation, stamp: Stamp) -> Result<Arriving, Box<Response>> {
-        let (mut values, total) = (Vec::new(), self.layout.buffer_len());
-        let has_memory = memory::free_bytes().is_none_or(|free| free >= 4 * total as u64)
-            && values.try_reserve_exact(total).is_ok();
-        let state = &mut *self.state.lock();
+        let (free_bytes, state) = (memory::free_bytes(), &mut *self.state.lock());
+        let bytes = size_of::<f32>() * self.layout.buffer_len();
+        let more_bytes = bytes.saturating_sub(state.catch_up.history.bytes());
+        let has_memory = free_bytes.is_none_or(|free| free >= more_bytes as u64);
         let is_willing = has_memory && state.worker.accepts_handoff(from, stamp.version);
         match state.handoff {
             Handoff::None if is_willing && !state.worker.awaits_handoff() => {
                 let node = self.this.upgrade().expect("we are being called through it");
                 state.handoff = Handoff::Receiving;
-                Ok(Arriving { node, stamp, values })
+                Ok(Arriving { node, stamp, pages: Vec::new(), received: 0 })
             }
             Handoff::Receiving | Handoff::Merging if is_willing => Err(Response::Busy.into()),
             _ => Err(Response::Later.into()),
@@ -103,7 +110,7 @@ impl Node {
     }
 
     /// Returns whether we have proposed the handoff.
-    fn merge(&self, from: Incarnation, Arriving { stamp, values, .. }: &Arriving) -> bool {
+    fn merge(&self, from: Incarnation, Arriving { stamp, pages, .. }: &Arriving) -> bool {
         let (mut state, began) = (self.state.lock(), self.now());
         state.handoff = Handoff::Merging;
         loop {
@@ -117,11 +124,19 @@ impl Node {
             }
             self.news.wait_for(&mut state, LOOK_EVERY);
         }
+        let copy = |mut offset: usize, mut to: &mut [f32]| {
+            while !to.is_empty() {
+                let page = &pages[offset / PAGE_VALUES][offset % PAGE_VALUES..];
+                let (now, later) = to.split_at_mut(page.len().min(to.len()));
+                now.copy_from_slice(&page[..now.len()]);
+                (offset, to) = (offset + now.len(), later);
+            }
+        };
         let is_merged =
             self.rewrite_residual(&mut state, |Workspace { residual, codec, .. }| {
                 let merged = residual.holdings().merged(residual.stamp(), from, *stamp);
                 merged
-                    .map(|merged| residual.stage_sum(merged, values, codec, self.threads()))
+                    .map(|merged| residual.stage_sum(merged, copy, codec, self.threads()))
                     .is_some()
             });
         if is_merged {

@@ -185,7 +185,8 @@ impl Node {
             worker.caught_up(view.start);
         }
         let result_bytes = layout.result_len(0..layout.block_count());
-        let retention = Retention::new(size_of::<f32>() * layout.buffer_len(), config.history);
+        let gradient_bytes = size_of::<f32>() * layout.buffer_len();
+        let retention = Retention::new(gradient_bytes, config.history);
         let history = History::new(Sharding::new(result_bytes), retention);
         let mut catch_up = CatchUp::new(&worker, config.shares_model, history);
         let transfer = match worker.rank().filter(|_| config.same_start && view.members.len() > 1) {
@@ -244,7 +245,9 @@ impl Node {
                 hurry: Notify::new(),
                 serving_history: Semaphore::new(1),
                 // A step holds its whole result, and the wider messages that are on their way.
-                pool: Arc::new(Pool::new(4 * result_bytes + (16 << 20))),
+                pool: Arc::new(Pool::new(
+                    (4 * result_bytes).min(gradient_bytes / 8 * 9) + (16 << 20),
+                )),
                 epoch: Instant::now(),
                 runtime: Handle::current(),
                 stop: CancellationToken::new(),

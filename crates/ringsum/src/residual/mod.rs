@@ -153,11 +153,18 @@ impl Residual {
         self.commit();
     }
 
-    /// Writes the sum of the current version and a leaving worker's to the spare slot.
-    pub fn stage_sum(&mut self, stamp: Stamp, leavers: &[f32], codec: &Codec, threads: usize) {
+    /// Writes the sum of the current version and a leaving worker's to the spare slot. `copy` fills
+    /// a slice with the leaver's values, from a given offset on.
+    pub fn stage_sum(
+        &mut self,
+        stamp: Stamp,
+        copy: impl Fn(usize, &mut [f32]) + Sync,
+        codec: &Codec,
+        threads: usize,
+    ) {
         self.stage(stamp, codec, threads, |part, new, ours| {
-            let sums = ours.iter().zip(&leavers[part]).map(|(ours, theirs)| ours + *theirs);
-            new.iter_mut().zip(sums).for_each(|(new, sum)| *new = sum);
+            copy(part.start, new);
+            new.iter_mut().zip(ours).for_each(|(theirs, ours)| *theirs += ours);
         });
     }
 

@@ -1,0 +1,49 @@
+"""The most memory that a worker needs besides its gradient. docs/running-a-fleet.md explains it."""
+
+from dataclasses import dataclass
+
+# All in gradients. After a spike, one step's messages are as large as the gradient itself.
+_RESIDUAL = 2
+_SUMS = 1
+_WIDEST_MESSAGES = 1.3
+_HISTORY = 1
+_SKIPPED_STEPS = 2
+
+# Below these, a buffer is sized for quick steps and not by the gradient.
+_LEAST_HISTORY_BYTES = 16 << 20
+_LEAST_SKIPPED_BYTES = 64 << 20
+# Threads, connections, and what a returning worker fetches ahead.
+_FIXED_BYTES = 96 << 20
+_FEWEST_WORKERS_THAT_SKIP = 34
+_MOST_DONORS = 256
+
+ADAMW_STATE_BYTES_PER_VALUE = 12
+
+
+@dataclass(frozen=True)
+class Memory:
+    usual: int
+    """In bytes, while all is well."""
+    parts: dict[str, int]
+    """The most bytes that each use can take."""
+
+    @property
+    def peak(self) -> int:
+        return sum(self.parts.values())
+
+
+def memory(values: float, workers: int, *, bits: int = 2, state: float | None = None) -> Memory:
+    """`state` is the bytes of the model and its optimizer. By default they are AdamW's."""
+    gradient = 4 * values
+    state = ADAMW_STATE_BYTES_PER_VALUE * values if state is None else state
+    may_skip = workers >= _FEWEST_WORKERS_THAT_SKIP
+    parts = {
+        "residual": _RESIDUAL * gradient,
+        "sums": _SUMS * gradient,
+        "messages": _WIDEST_MESSAGES * gradient + _FIXED_BYTES,
+        "history": max(_HISTORY * gradient, _LEAST_HISTORY_BYTES),
+        "skipped steps": may_skip * max(_SKIPPED_STEPS * gradient, _LEAST_SKIPPED_BYTES),
+        "snapshot": min(state, 2 * state / min(max(workers - 1, 1), _MOST_DONORS)),
+    }
+    usual = (_RESIDUAL + _SUMS + 0.1 + bits / 32) * gradient
+    return Memory(int(usual), {use: int(size) for use, size in parts.items() if size})

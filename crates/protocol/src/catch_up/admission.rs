@@ -77,7 +77,10 @@ impl Admission {
         if let Stage::Checked = self.stage {
             let Some(candidate) = candidate() else { return self.rest(CHECK_AGAIN_AFTER, outbox) };
             // All candidates ask the same member, so that one view change admits them all.
-            let members = view.members.iter().map(|member| member.worker.clone());
+            // It should be one that knows the ring's pace.
+            let mut members = Vec::from_iter(&view.members);
+            members.sort_by_key(|member| member.version.counted != view.start.last_sum);
+            let members = members.into_iter().map(|member| member.worker.clone());
             let admit = Query::Admit { candidate, ring: view.ring };
             self.stage = Stage::Asking(Hedge::new(admit, members));
         }

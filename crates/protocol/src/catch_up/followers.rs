@@ -20,6 +20,8 @@ const MOST_SIBLINGS: usize = 8;
 const JUST_COMMITTED: Duration = Duration::from_millis(50);
 /// The shortest of their periods is taken for the ring's, since a fault may have stretched some.
 const COMMITS_KEPT: usize = 4;
+/// A ring that has not committed for this many periods is taken to be idle.
+const IDLE_AFTER_PERIODS: u32 = 4;
 
 struct Follower {
     peer: Peer,
@@ -34,6 +36,9 @@ pub struct Followers {
     /// When we saw the latest rounds commit, the last of them first.
     commits: VecDeque<Duration>,
     next_round: u64,
+    /// When the view began, unless a round has committed since.
+    entered_view: Option<Duration>,
+    ring: Option<RingId>,
 }
 
 impl Followers {
@@ -79,6 +84,15 @@ impl Followers {
         if std::mem::replace(&mut self.next_round, round) != round {
             self.commits.truncate(COMMITS_KEPT - 1);
             self.commits.push_front(now);
+            self.entered_view = None;
+        }
+        // The pace of a replay is not the ring's.
+        if worker.rank().is_none() {
+            self.commits.clear();
+        }
+        let ring = worker.view().ring;
+        if self.ring.replace(ring) != Some(ring) {
+            self.entered_view = Some(now);
         }
         if self.has_applicants() && (worker.is_stopped() || !self.expects_commit(now)) {
             for (candidate, ring) in std::mem::take(&mut self.applicants).into_values() {
@@ -91,8 +105,12 @@ impl Followers {
     fn expects_commit(&self, now: Duration) -> bool {
         let commits = &self.commits;
         let period = commits.iter().zip(commits.iter().skip(1)).map(|(&b, &a)| b - a).min();
-        period
-            .filter(|_| commits.len() == COMMITS_KEPT)
-            .is_some_and(|period| (JUST_COMMITTED..2 * period).contains(&(now - commits[0])))
+        let Some(period) = period.filter(|_| commits.len() == COMMITS_KEPT) else { return false };
+        let idle_after = IDLE_AFTER_PERIODS * period;
+        match self.entered_view {
+            // Workers that come one after another must not keep a round from ever ending.
+            Some(entered) => now < entered + idle_after,
+            None => (JUST_COMMITTED..idle_after).contains(&(now - commits[0])),
+        }
     }
 }

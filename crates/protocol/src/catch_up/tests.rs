@@ -153,7 +153,7 @@ fn workers_of_one_machine_fetch_each_round_over_its_link_about_once() {
 #[test]
 fn a_request_for_admission_waits_for_the_next_commit_unless_that_is_overdue() {
     let seconds = Duration::from_secs_f32;
-    for (next_round, proposed_at) in [(5, 6.0), (4, 7.0)] {
+    for (next_round, proposed_at) in [(5, 6.0), (4, 9.0)] {
         let Job { mut nodes, .. } = Job::new(2, 1, 10);
         let applicant = nodes[2].0.me().clone();
         let (worker, catch_up) = &mut nodes[0];

@@ -2,9 +2,10 @@
 
 DDP uses its process group for more than gradients: a map of used parameters, and rank 0's buffers.
 A second collective would need its own commit, its own history and its own round trip. So all of it
-is in the step, as small tensors that are summed exactly. They sort first, and so are sent last.
+is in the step, as small tensors that are summed exactly. They sort first, and so are sent last, all
+but the weight: see `averages-before-the-commit.md`.
 
-| note | size | why |
+| metadata tensor | size | why |
 |---|---|---|
 | weight | 1 | the divisor, whoever the members turn out to be |
 | used | 1 a parameter | a parameter that nobody used must keep `.grad` None, or weight decay and momentum move it |
@@ -20,13 +21,9 @@ all the gradients, so we send only running statistics, and refuse any other buff
 
 **Unequal frames.** Summing the loss and dividing by the total of frames needs no pass over the
 gradient. But it changes the user's loss, and is silently wrong for a loop that accumulates without
-`no_sync`, where each `.grad` already holds an average. A weighted mean is right in both cases. It
-costs one pass, which it shares with unscaling.
+`no_sync`, where each `.grad` already holds an average. A weighted mean is right in both cases. The
+codec applies the weight as it reads, together with the unscaling.
 
 **A gap in conservation.** The ring conserves every value. But where `.grad` has no place for a sum,
 we drop it: it holds only fed-back rounding noise, of mean zero. Keeping it would take one more
 model-sized buffer that every replica agrees on. We did not measure what dropping it costs.
-
-**Copies on the CPU.** A contiguous float32 gradient with no scale or weight is read where autograd
-left it, and the division writes the average back over it. Anything else goes through one float32
-buffer for each parameter.

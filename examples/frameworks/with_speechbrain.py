@@ -14,6 +14,7 @@ from ringsum.integrations.speechbrain import Brain  # was: from speechbrain impo
 from speechbrain.lobes.features import Fbank
 from speechbrain.lobes.models.transformer.Conformer import ConformerEncoder
 from speechbrain.nnet.schedulers import NoamScheduler
+from speechbrain.processing.features import InputNormalization
 from speechbrain.utils.checkpoints import Checkpointer
 from speechbrain.utils.distributed import ddp_all_reduce
 from speechbrain.utils.epoch_loop import EpochCounter
@@ -22,7 +23,8 @@ from speechbrain.utils.epoch_loop import EpochCounter
 class LanguageId(Brain):
     def compute_forward(self, batch, stage):
         features = self.modules.features(batch["input_values"].to(self.device))
-        hidden, _ = self.modules.encoder(self.modules.embed(features[:, ::2] / 20))
+        features = self.modules.normalize(features, epoch=self.hparams.counter.current)
+        hidden, _ = self.modules.encoder(self.modules.embed(features[:, ::2]))
         return self.modules.classify(hidden.mean(1))
 
     def compute_objectives(self, scores, batch, stage):
@@ -45,6 +47,7 @@ def main(epochs: int = 5, recordings: int = 1440, folder: Path = Path("build/spe
     torch.manual_seed(0)
     modules = {
         "features": Fbank(sample_rate=8000, n_fft=200),
+        "normalize": InputNormalization(),
         "embed": torch.nn.Linear(40, 96),
         "encoder": ConformerEncoder(2, 96, 384, 4, kernel_size=7, attention_type="regularMHA"),
         "classify": torch.nn.Linear(96, len(LANGUAGES)),
@@ -53,7 +56,7 @@ def main(epochs: int = 5, recordings: int = 1440, folder: Path = Path("build/spe
     brain = LanguageId(
         modules,
         partial(torch.optim.AdamW, lr=1e-4, eps=1e-6),
-        {"noam": noam, "sorting": "ascending"},
+        {"counter": counter, "noam": noam, "sorting": "ascending"},
         {"grad_accumulation_factor": 2, "noprogressbar": True, "distributed_backend": "gloo"},
         Checkpointer(folder, {**modules, "counter": counter, "noam": noam}),
     )

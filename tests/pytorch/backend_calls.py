@@ -58,6 +58,10 @@ with pytest.raises(ringsum.torch.Unsupported, match="every rank alive"):
     dist.send(torch.ones(1), (RANK + 1) % 3)
 with pytest.raises(ringsum.torch.Unsupported, match="one group"):
     dist.new_group([RANK], use_local_synchronization=True)
+with pytest.raises(ringsum.torch.Unsupported, match="no group on another"):
+    dist.new_group(backend="gloo")
+with pytest.raises(ringsum.torch.Unsupported, match="DataParallel instead"):
+    torch.nn.parallel.DistributedDataParallel(torch.nn.Linear(2, 2))
 
 dist.barrier()
 if RANK == 0:

@@ -12,6 +12,8 @@ import speechbrain as sb
 import torch
 from speechbrain.dataio.batch import PaddedBatch
 from speechbrain.dataio.dataset import DynamicItemDataset
+from speechbrain.nnet.schedulers import NoamScheduler
+from speechbrain.processing.features import InputNormalization
 from speechbrain.utils import checkpoints
 from speechbrain.utils.distributed import MainProcessContext, ddp_prevent_block
 from speechbrain.utils.epoch_loop import EpochCounter
@@ -79,6 +81,8 @@ class Brain(sb.Brain):
         self.init_optimizers()
         optimizers = [*(self.optimizers_dict or {}).values()] or [self.optimizer]
         model = self._job.wrap(self.modules, optimizers, scaler=self.scaler)
+        # So that a worker that replays can leave out the backward pass.
+        self.compute_forward: Any = functools.partial(model.call, self.compute_forward)
         self._loader = Loader(
             model,
             self._plain_loader,
@@ -148,15 +152,18 @@ class _SavedLoader:
 
 
 class _Recipe:
-    """Gives a joiner the recipe's counters, and its schedulers, which are not PyTorch's."""
+    """Gives a joiner what SpeechBrain keeps outside any `state_dict`: counters, its own kinds of
+    scheduler, and the statistics by which features are normalized."""
 
     def __init__(self, brain: Brain) -> None:
         self._brain = brain
-        module = sb.nnet.schedulers.__name__
+        hparams = vars(brain.hparams) if getattr(brain, "hparams", None) else {}
+        parts = [*brain.modules.modules(), *(hparams[name] for name in sorted(hparams))]
+        self._normalizers = [each for each in parts if isinstance(each, InputNormalization)]
         self._schedulers = {
             name: each
-            for name, each in sorted(vars(brain.hparams).items() if brain.hparams else ())
-            if any(kind.__module__ == module for kind in type(each).__mro__)
+            for name, each in sorted(hparams.items())
+            if any(kind.__module__ == NoamScheduler.__module__ for kind in type(each).__mro__)
         }
 
     def state_dict(self) -> dict[str, Any]:
@@ -164,16 +171,24 @@ class _Recipe:
             kinds = (int, float, list, torch.Tensor, type(None))
             return {key: value for key, value in vars(each).items() if isinstance(value, kinds)}
 
-        schedulers = {name: plain(each) for name, each in self._schedulers.items()}
+        scheduled = {name: plain(each) for name, each in self._schedulers.items()}
         counters = [
             self._brain.optimizer_step,
             self._brain._epochs.current,
             self._brain._epochs.limit,
         ]
-        return {"counters": counters, "schedulers": schedulers}
+        # As copies, since a joiner's tensors are written in place. The counts may differ a little.
+        statistics = [
+            [torch.as_tensor(each.count).clone(), each.glob_mean.clone(), each.glob_std.clone()]
+            for each in self._normalizers
+        ]
+        return {"counters": counters, "schedulers": scheduled, "statistics": statistics}
 
     def load_state_dict(self, state: Mapping[str, Any]) -> None:
         brain = self._brain
         brain.optimizer_step, brain._epochs.current, brain._epochs.limit = state["counters"]
         for name, each in self._schedulers.items():
             vars(each).update(state["schedulers"][name])
+        for each, (count, *moments) in zip(self._normalizers, state["statistics"], strict=True):
+            each.count = count.item()
+            each.glob_mean, each.glob_std = (moment.to(brain.device) for moment in moments)

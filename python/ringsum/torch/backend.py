@@ -89,6 +89,11 @@ class Group(dist.ProcessGroup):
     def allgather(  # type: ignore[override]
         self, outputs: list[list[Tensor]], inputs: list[Tensor], opts: Any = None
     ) -> Any:
+        if private.is_inside_ddp():
+            raise Unsupported(
+                "the ringsum backend is for small collectives, and DistributedDataParallel would "
+                "send gradients through it; wrap the model in ringsum.torch.DataParallel instead"
+            )
         for index, tensor in enumerate(inputs):
             self._gather(outputs[index] if outputs else [], tensor)
         return private.finished_work(outputs[0] if outputs else [])
@@ -104,7 +109,8 @@ class Group(dist.ProcessGroup):
     def _refuse(self, *_: Any, **__: Any) -> NoReturn:
         raise Unsupported(
             "the ringsum backend has all_reduce, reduce, broadcast, all_gather, gather and "
-            "barrier. Make this call from those, since it would need every rank alive"
+            "barrier. Other calls need every rank alive, and so does torch.distributed.checkpoint: "
+            "save the weights on one worker, and model.ringsum_state on each"
         )
 
     send = recv = recv_anysource = scatter = alltoall = alltoall_base = _refuse
@@ -180,8 +186,8 @@ def _create(_store: object, rank: int, size: int, timeout: timedelta) -> Group:
     if dist.is_initialized():
         if not isinstance(world := dist.group.WORLD, Group) or size != world.size():
             raise Unsupported(
-                "the ringsum backend has one group, of all the workers; make it the default group, "
-                'and for some of the ranks call new_group(backend="gloo")'
+                "the ringsum backend has one group, the default one, of all the workers. For some "
+                "of them, gather from all and pick out theirs"
             )
         return Group(rank, size, world.collectives)
     if len(_of_models) > 1:

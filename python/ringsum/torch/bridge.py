@@ -10,7 +10,8 @@ from numpy.typing import NDArray
 from torch import Tensor
 
 from ringsum.outputs import Outputs
-from ringsum.torch.memory import allocate, as_array, count_users
+from ringsum.torch.memory import allocate, as_array
+from ringsum.torch.private import count_users
 
 Arrival = Callable[[NDArray[Any]], None]
 

@@ -11,6 +11,7 @@ import torch
 from torch import nn
 
 from ringsum.step import Array
+from ringsum.torch import private
 from ringsum.torch.packing import bytes_of
 from ringsum.torch.support import Unsupported
 
@@ -38,7 +39,7 @@ class Buffers:
     def marks(self) -> dict[str, tuple[int, int]]:
         """Differs once a buffer that is not shared has been written to or replaced."""
         buffers = {name: getattr(*place) for name, place in self._constant.items()}
-        return {name: (id(buffer), buffer._version) for name, buffer in buffers.items()}
+        return {name: (id(buffer), private.version(buffer)) for name, buffer in buffers.items()}
 
     def check_unchanged(self, marks: dict[str, tuple[int, int]]) -> None:
         if changed := [name for name, mark in self.marks().items() if mark != marks[name]]:

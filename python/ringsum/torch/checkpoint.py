@@ -17,6 +17,7 @@ from torch import Tensor, nn
 from ringsum.checkpoint import check_same_step
 from ringsum.ring import Ring
 from ringsum.step import Array
+from ringsum.torch import private
 
 logger = logging.getLogger("ringsum")
 
@@ -57,7 +58,7 @@ class RingsumState:
         self._awaits_state = False
         """The script has loaded weights, and so far nothing of ours."""
         _states[module] = weakref.ref(self)
-        self.hook = module._register_load_state_dict_pre_hook(_before_loading, with_module=True)
+        self.hook = private.before_loading(module, _before_loading)
 
     def save(self, folder: str | os.PathLike[str]) -> None:
         """Writes this worker's file, whole or not at all. It is on disk when this returns."""

@@ -15,7 +15,7 @@ import torch
 from ringsum.errors import BadInput
 from ringsum.ring import Ring
 from ringsum.step import Step
-from ringsum.torch import backward
+from ringsum.torch import private
 from ringsum.torch.checkpoint import Counter
 
 
@@ -50,11 +50,11 @@ class Pass:
     """A backward pass that has begun to hand in gradients."""
 
     def __init__(self) -> None:
-        self._task, self._call = backward.task(), call_of_backward()
+        self._task, self._call = private.task(), call_of_backward()
 
     def is_current(self) -> bool:
         """False in a later one. Reentrant checkpointing runs several tasks in one call."""
-        return backward.task() == self._task or call_of_backward() is self._call
+        return private.task() == self._task or call_of_backward() is self._call
 
 
 def call_of_backward() -> FrameType | None:

@@ -20,7 +20,8 @@ from torch import Tensor
 from ringsum.outputs import Outputs, Piece
 from ringsum.torch import background
 from ringsum.torch.bridge import Arrival, Bridge
-from ringsum.torch.memory import NUMPY_DTYPES, allocate, as_array, count_users
+from ringsum.torch.memory import NUMPY_DTYPES, allocate, as_array
+from ringsum.torch.private import count_users
 
 # Enough that the uploader's own delays do not stop the decoding, and for any one chunk.
 _LEAST_OUTBOX_BYTES, _MOST_OUTBOX_BYTES = 4 << 20, 128 << 20

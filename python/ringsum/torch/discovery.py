@@ -13,6 +13,7 @@ from torch.amp.grad_scaler import GradScaler
 from torch.optim import Optimizer
 from torch.optim.lr_scheduler import LRScheduler
 
+from ringsum.torch import private
 from ringsum.torch.support import Unsupported
 
 _searching = threading.Lock()
@@ -39,7 +40,7 @@ def find_schedulers(optimizers: Sequence[Optimizer]) -> list[LRScheduler]:
     """In an order that is the same in every process."""
     live = _live(LRScheduler)
     # SequentialLR and ChainedScheduler save and load their parts themselves.
-    parts = [part for scheduler in live for part in getattr(scheduler, "_schedulers", ())]
+    parts = [part for scheduler in live for part in private.parts_of(scheduler)]
     found = []
     for optimizer in optimizers:
         ours = [

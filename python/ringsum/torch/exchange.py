@@ -14,6 +14,7 @@ from ringsum.errors import BadInput, Error, OutcomeUnknown, StaleGradient, StepA
 from ringsum.joining import join
 from ringsum.ring import Pending
 from ringsum.step import Array, Step
+from ringsum.torch import private
 from ringsum.torch.bridge import Bridge, HostBridge
 from ringsum.torch.cuda import CudaDevice
 from ringsum.torch.device import DeviceBridge
@@ -135,7 +136,7 @@ class Exchange:
         self._added.add(parameter)
         if counts := self._row_counts.get(parameter):
             rows = np.zeros(len(parameter) + 1, np.float32)
-            rows[gradient._indices()[0].cpu().numpy() if gradient.is_sparse else -1] = 1
+            rows[private.rows_of(gradient).cpu().numpy() if gradient.is_sparse else -1] = 1
             self._hand_in(counts, 1.0, rows)
         if gradient.is_sparse:
             gradient = gradient.detach().to_dense()

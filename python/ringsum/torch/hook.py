@@ -10,7 +10,6 @@ from typing import Any
 import torch
 import torch.distributed as dist
 from torch import Tensor
-from torch._C._distributed_c10d import GradBucket
 from torch.amp.grad_scaler import GradScaler
 from torch.futures import Future
 from torch.nn.parallel import DistributedDataParallel
@@ -22,6 +21,7 @@ from ringsum.torch.discovery import find_scaler, unwrap
 from ringsum.torch.exchange import Exchange
 from ringsum.torch.memory import allocate
 from ringsum.torch.overflows import note_overflow
+from ringsum.torch.private import GradBucket
 from ringsum.torch.support import Unsupported
 from ringsum.torch.widths import choose_bits, watch_optimizers, widths_of
 

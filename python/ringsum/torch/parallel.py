@@ -19,7 +19,7 @@ from torch.optim import Optimizer
 
 from ringsum.errors import BadInput
 from ringsum.step import Array, Step
-from ringsum.torch import backend, backward, claims
+from ringsum.torch import backend, claims, private
 from ringsum.torch.buffers import Buffers
 from ringsum.torch.checkpoint import RingsumState
 from ringsum.torch.delivery import Delivery, Pass, call_of_backward
@@ -89,7 +89,7 @@ class DataParallel(nn.Module):
         self._replica = Replica(module, optimizers, schedulers, scaler, also, self._on_load)
         self._shared_buffers = Buffers(module, shared_buffers)
         self._checks_replicas = check_replicas
-        self._graph_splitter = backward.GraphSplitter(self._summed)
+        self._graph_splitter = private.GraphSplitter(self._summed)
 
         self._weight = 1.0
         self._forward_syncs = True
@@ -141,10 +141,18 @@ class DataParallel(nn.Module):
 
     @torch.compiler.disable(recursive=False)
     def forward(self, *args: Any, **kwargs: Any) -> Any:
+        return self.call(self.module, *args, **kwargs)
+
+    def call(self, function: Callable[..., Any], /, *args: Any, **kwargs: Any) -> Any:
+        """Makes a forward pass of `function`, for a script that uses the module's parts directly.
+
+        That works without this too, but a worker that is behind then replays at the cost of whole
+        backward passes, and may never catch up.
+        """
         marks = self._before_forward()
         self._graph_splitter.start()
         try:
-            outputs = _call(self.module, args, kwargs)
+            outputs = _call(function, args, kwargs)
         finally:
             self._graph_splitter.stop()
         return self._after_forward(outputs, (args, kwargs), marks)
@@ -197,9 +205,8 @@ class DataParallel(nn.Module):
     def _save_to_state_dict(self, destination: Any, prefix: str, keep_vars: bool) -> None:
         """The step goes with the layers' versions, which `torch.save` keeps and no key shows."""
         self._recover()
-        if hasattr(destination, "_metadata"):
-            weights = self.ringsum_state.digest()
-            destination._metadata[prefix[:-1]] |= {"step": self._replica.step, "weights": weights}
+        weights = self.ringsum_state.digest()
+        private.add_metadata(destination, prefix, {"step": self._replica.step, "weights": weights})
 
     def _load_from_state_dict(self, state: Any, prefix: str, metadata: Any, *rest: Any) -> None:
         self._recover()
@@ -264,7 +271,7 @@ class DataParallel(nn.Module):
     @torch.compiler.disable
     def _before_forward(self) -> dict[str, tuple[int, int]]:
         self._start()
-        if torch.is_grad_enabled() and not backward.is_running():
+        if torch.is_grad_enabled() and not private.is_running():
             self._pass = None  # If it raised, it would keep that pass's graph alive.
             self._forward_syncs = self.require_backward_grad_sync
             self.ringsum_state.check_weights()
@@ -276,7 +283,7 @@ class DataParallel(nn.Module):
         self._shared_buffers.check_unchanged(marks)
         if self._takes_part:
             return outputs
-        return backward.cut_off(outputs, inputs, self._on_gradient)
+        return private.cut_off(outputs, inputs, self._on_gradient)
 
     @torch.compiler.disable
     def _on_gradient(self, leaf: Tensor) -> None:
@@ -297,7 +304,7 @@ class DataParallel(nn.Module):
         self.ringsum_state.check_weights()
         self._pass = Pass()
         self._objection = Unsupported(_NOT_SUMMED)
-        backward.call_at_end(self._finish)
+        private.call_at_end(self._finish)
         self._look_for_missed()
         if self._takes_part:
             is_void = self._is_stale or self._claims.is_idle(self._replica.step)
@@ -359,7 +366,7 @@ class DataParallel(nn.Module):
             updated = {parameter for group in groups for parameter in group["params"]}
             gradients = {p: self._exchange.overflowed(p) for p in self._summed if p in updated}
         for parameter in self._summed:
-            backward.set_gradient(parameter, gradients.get(parameter))
+            private.set_gradient(parameter, gradients.get(parameter))
         self._claims.note(self._replica.step, outcome)
         self.collectives.pin()
 
@@ -401,6 +408,6 @@ class DataParallel(nn.Module):
             raise self._objection
 
 
-def _call(module: nn.Module, args: Any, kwargs: Any) -> Any:
+def _call(function: Callable[..., Any], args: Any, kwargs: Any) -> Any:
     """Where `torch.compile` starts tracing, if it was given the wrapper."""
-    return module(*args, **kwargs)
+    return function(*args, **kwargs)

@@ -1,31 +1,174 @@
-"""What the backend needs of `torch.distributed` that it does not make public."""
+"""All that ringsum uses of PyTorch's private parts, so that a new release breaks only this file.
+
+First comes what it needs of autograd, then of tensors and modules, then of `torch.distributed`.
+"""
 
 import importlib
 import io
 import os
 import pickle
 import sys
-from collections.abc import Iterator, Sequence
+import traceback
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass
 from types import FrameType
-from typing import Any
+from typing import Any, cast
 from urllib.parse import parse_qsl, urlparse
 
 import torch
 from torch import Tensor
-from torch._C._distributed_c10d import HashStore, _create_work_from_future
+from torch._C._distributed_c10d import GradBucket as GradBucket
+from torch._C._distributed_c10d import Store, _create_work_from_future
 from torch.distributed import distributed_c10d
 from torch.futures import Future
+from torch.nn.parallel import DistributedDataParallel
+from torch.utils._pytree import tree_leaves, tree_map_only
 
 from ringsum.settings import SettingError, launcher_rank
+from ringsum.torch.support import Unsupported
 
 _FRAMES_SEARCHED = 12
+# The last part's sum is exposed, and each cut costs the compiler some fusion.
+_GRAPH_PARTS = 32
+# The compiler accepts no less, and DDP uses no more.
+_LEAST_PART_BYTES, _MOST_PART_BYTES = 1 << 20, 25 << 20
+
+
+def task() -> int:
+    """Tells backward passes apart."""
+    return torch._C._current_graph_task_id()
+
+
+def is_running() -> bool:
+    return task() != -1
+
+
+def call_at_end(callback: Callable[[], None]) -> None:
+    """Calls back just before the script's `backward()`, which must be running, returns."""
+
+    def at_end() -> None:
+        # Reentrant checkpointing runs a backward pass of its own inside a node of the script's.
+        outer = torch._C._current_autograd_node()
+        if outer is None:
+            callback()
+        else:
+            outer.register_hook(lambda *_: call_at_end(callback))
+
+    torch.autograd.Variable._execution_engine.queue_callback(at_end)
+
+
+@contextmanager
+def unnoticed(tensors: Iterable[torch.Tensor]) -> Iterator[None]:
+    """Graphs that have saved these tensors still run, although the block changes them in place."""
+    with ExitStack() as stack:
+        for tensor in tensors:
+            stack.enter_context(torch.autograd.grad_mode._unsafe_preserve_version_counter(tensor))
+        yield
+
+
+def cut_off(outputs: Any, inputs: Any, reached: Callable[[torch.Tensor], None]) -> Any:
+    """The same outputs, but a backward pass ends at them and calls `reached`."""
+    if any(isinstance(leaf, torch.Tensor) and leaf.requires_grad for leaf in tree_leaves(inputs)):
+        return outputs  # The script may ask for their gradients.
+
+    def cut(output: torch.Tensor) -> torch.Tensor:
+        if not output.requires_grad:
+            return output
+        leaf = output.detach().requires_grad_()
+        leaf.register_post_accumulate_grad_hook(reached)
+        return leaf.clone()  # A leaf may not be changed in place, and an output may.
+
+    return tree_map_only(torch.Tensor, cut, outputs)
+
+
+def set_gradient(parameter: torch.Tensor, gradient: torch.Tensor | None) -> None:
+    """Keeps `.grad` the same tensor where it can, since a script may hold on to it."""
+    old = parameter.grad
+    if old is gradient:
+        return
+    if old is None or gradient is None or old.is_sparse or gradient.is_sparse or old.requires_grad:
+        parameter.grad = gradient
+    elif old._is_view():
+        old.copy_(gradient)  # Autograd's own are never views, so this is in the script's buffer.
+    else:
+        old.data = gradient
+
+
+class GraphSplitter:
+    """Has `torch.compile` cut a model's graph into parts, as it does under DDP.
+
+    A graph yields all its gradients at once, so a single one would leave nothing to overlap. The
+    compiler asks DDP's class for the wrapper that is running, and reads only its bucket size.
+    """
+
+    def __init__(self, parameters: Iterable[torch.Tensor]) -> None:
+        size = sum(parameter.nbytes for parameter in parameters) // _GRAPH_PARTS
+        self.bucket_bytes_cap = min(max(size, _LEAST_PART_BYTES), _MOST_PART_BYTES)
+
+    @torch.compiler.disable
+    def start(self) -> None:
+        if DistributedDataParallel._active_ddp_module is None:
+            DistributedDataParallel._active_ddp_module = cast(DistributedDataParallel, self)
+
+    @torch.compiler.disable
+    def stop(self) -> None:
+        if cast(object, DistributedDataParallel._active_ddp_module) is self:
+            DistributedDataParallel._active_ddp_module = None
+
+
+def count_users(tensor: Tensor) -> int:
+    """How many tensors share this one's memory, itself included."""
+    storage = tensor.untyped_storage()
+    return int(torch._C._storage_Use_Count(storage._cdata)) - 1
+
+
+def version(tensor: Tensor) -> int:
+    """Grows whenever the tensor is written to."""
+    return tensor._version
+
+
+def rows_of(sparse: Tensor) -> Tensor:
+    """Without coalescing it, so some may repeat."""
+    return sparse._indices()[0]
+
+
+def parts_of(scheduler: object) -> Sequence[object]:
+    """The schedulers inside a SequentialLR or a ChainedScheduler."""
+    return getattr(scheduler, "_schedulers", ())
+
+
+def before_loading(module: torch.nn.Module, hook: Callable[..., None]) -> Any:
+    """The hook is given the module first. The public form of this needs PyTorch 2.5."""
+    return module._register_load_state_dict_pre_hook(hook, with_module=True)
+
+
+def add_metadata(state_dict: Any, prefix: str, values: dict[str, Any]) -> None:
+    """Puts them with a module's version, which `torch.save` keeps and no key shows."""
+    if hasattr(state_dict, "_metadata"):
+        state_dict._metadata[prefix[:-1]] |= values
 
 
 def finished_work(tensors: Sequence[Tensor]) -> Any:
     future: Future[list[Tensor]] = Future()
     future.set_result(list(tensors))
     return _create_work_from_future(future)
+
+
+class _NoStore(Store):
+    """Other backends would wait in it for ranks that cannot reach it."""
+
+    def _refuse(self, *_: object) -> Any:
+        raise Unsupported(
+            "beside the ringsum backend there can be no group on another, where one dead worker "
+            "would end all. If you must have one, make that the default group, and use "
+            "model.collectives for calls that should survive"
+        )
+
+    set = get = add = wait = check = compare_set = _refuse  # type: ignore[assignment]
+
+
+_NO_STORE = _NoStore()
 
 
 def skip_rendezvous_for(backend: str) -> None:
@@ -36,11 +179,11 @@ def skip_rendezvous_for(backend: str) -> None:
     def replace(scheme: str) -> None:
         usual = handlers[scheme]
 
-        def handler(url: str, **options: Any) -> Iterator[tuple[HashStore, int, int]]:
+        def handler(url: str, **options: Any) -> Iterator[tuple[Store, int, int]]:
             caller = _enclosing("init_process_group")
             if caller is None or caller.f_locals["backend"] != backend:
                 return usual(url, **options)  # type: ignore[no-any-return]
-            return iter([(HashStore(), *rank_and_size(url))])
+            return iter([(_NO_STORE, *rank_and_size(url))])
 
         handlers[scheme] = handler
 
@@ -93,6 +236,12 @@ def enclosing_object_gather() -> Tensor | None:
     """The bytes of this worker's object, if we were called by a gather of objects."""
     frame = _enclosing("all_gather_object", "gather_object")
     return None if frame is None else frame.f_locals["input_tensor"]
+
+
+def is_inside_ddp() -> bool:
+    """Whether a DistributedDataParallel that is being made has called us."""
+    frames = (frame for frame, _ in traceback.walk_stack(None))
+    return any(frame.f_code is DistributedDataParallel.__init__.__code__ for frame in frames)
 
 
 def _enclosing(*functions: str) -> FrameType | None:

@@ -16,7 +16,7 @@ from torch.optim import Optimizer
 from ringsum.errors import Error
 from ringsum.state import Buffer
 from ringsum.step import Array
-from ringsum.torch import backward
+from ringsum.torch import private
 from ringsum.torch.discovery import find_scaler, find_schedulers
 from ringsum.torch.packing import Path, Unpacking, bytes_of, pack
 from ringsum.torch.support import Unsupported
@@ -69,7 +69,7 @@ class Replica:
         self.hooks = [
             module.register_state_dict_pre_hook(_before_saving),
             *(each.register_state_dict_pre_hook(_before_saving) for each in optimizers),
-            module._register_load_state_dict_pre_hook(_before_loading, with_module=True),
+            private.before_loading(module, _before_loading),
         ]
 
     @property
@@ -164,7 +164,7 @@ class Replica:
         weights = self._module.state_dict()  # For the layers' versions, which it carries unseen.
         weights.update(state["module"])
         # The script may yet run backward through an earlier forward pass. It will not count.
-        with backward.unnoticed([*self._module.parameters(), *self._module.buffers()]):
+        with private.unnoticed([*self._module.parameters(), *self._module.buffers()]):
             self._module.load_state_dict(weights)
         for optimizer, saved in zip(self.optimizers, state["optimizers"], strict=True):
             optimizer.load_state_dict(saved)

@@ -37,7 +37,7 @@ class SetUp:
         self._answers: defaultdict[str, list[Gathered]] = defaultdict(list)
         self._recorded: set[object] = set()
         if ring is None:
-            settings = resolve(tuning={}, shares_model=False, same_start=False, **given)
+            settings = resolve(**given)
             self.name = settings.name
             self.ring = self._own_ring = self._find_job(settings)
         else:

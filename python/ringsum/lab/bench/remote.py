@@ -29,7 +29,7 @@ class RemoteFleet:
     """Meets the others through the job's store, so it needs no settings beyond a trainer's."""
 
     def __init__(self) -> None:
-        settings = resolve(tuning={}, shares_model=False, same_start=False)
+        settings = resolve()
         self.workers, self._name = settings.workers, settings.name
         self._secret = settings.secret or ""
         self._listener = socket.create_server((worker.own_address(), 0))

@@ -56,3 +56,6 @@ takes real signals as well. Each of these was a wrong guess of ours:
   and a second `leave` said that the ring was closed.
 - The small collectives moved on to their next index before they had decoded the answer. A retry then joined the
   *next* collective.
+
+Afterwards, three PyTorch processes trained for 400 steps with a real signal aimed at each `backward()`. They took
+1,135 interrupts between them, and ended with the same weights, bit for bit, as a run that took none.

@@ -64,3 +64,6 @@ before its first step gave 0, and now measures its file.
 The copy held the workspace, the view change waited for that while it held the node's state, and the network
 thread waited for the state, so a healthy worker went silent. The copy now takes the workspace for 2 MB at a time.
 All work that rewrites the residual goes through one function, which lets the state go first.
+
+With three processes of 2.5e8 values, `heartbeat_timeout=0.4` and one killed while another copied, the copier was
+evicted before the change and stayed after it. One run of each.

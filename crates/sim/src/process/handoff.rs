@@ -75,6 +75,10 @@ impl Process {
                 self.save_file(env);
             }
             Some(_) if self.listed => self.exit(),
+            // An earlier life's residual is settled too, once that life is no longer a member.
+            Some((_, version)) if view.absentee(&self.me.name).is_some() => {
+                self.file.settle(self.file.holdings().settle(view.run, Some(version), false));
+            }
             None if self.listed && self.trainer.is_leaving() => {
                 env.stats.hand_overs += 1;
                 self.exit_for_good(env);

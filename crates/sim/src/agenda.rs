@@ -4,10 +4,12 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use ringsum_protocol::transfer::{Response, Unreachable};
 use ringsum_protocol::{CallError, CallId, Fault, Incarnation, Peer, Query, Reply, Stored, View};
 
 use crate::checker::promise;
 use crate::packet::Packet;
+use crate::process::StateCall;
 use crate::store::Call;
 use crate::tokens::Shard;
 
@@ -35,6 +37,8 @@ pub enum Input {
     LookedUp(Option<Arc<View>>),
     Query(Peer, CallId, Query),
     Reply(CallId, Result<Reply<Shard>, CallError>),
+    StateRequest(Box<StateCall>),
+    StateResponse(Box<(StateCall, Result<Response, Unreachable>)>),
     /// The gradient of this id is ready.
     Computed(u64),
     Order(Order),

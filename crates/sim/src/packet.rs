@@ -2,7 +2,7 @@
 
 use std::rc::Rc;
 
-use ringsum_protocol::{Attempt, Message, Position, RingId};
+use ringsum_protocol::{Attempt, Message};
 
 use crate::residual::Residual;
 use crate::tokens::Token;
@@ -11,8 +11,6 @@ use crate::tokens::Token;
 pub enum Packet {
     Protocol(Message),
     Piece(Attempt, Label, Piece),
-    WantSnapshot,
-    Snapshot(RingId, Position),
     Handoff(Residual),
 }
 

@@ -83,7 +83,7 @@ impl Process {
     }
 
     /// A call has a connection of its own, so its loss breaks no link.
-    fn send_on_call(&self, to: &Peer, input: Input, env: &mut Env) {
+    pub(super) fn send_on_call(&self, to: &Peer, input: Input, env: &mut Env) {
         let fate = env.network.carry(self.host(), host_of(to.incarnation), env.now(), &mut env.rng);
         if let Fate::Arrives(at) | Fate::ArrivesTwice(_, at) = fate {
             env.agenda.at(at, Event::Process(to.incarnation, input));

@@ -158,8 +158,10 @@ impl Process {
 
         self.note(env, format_args!("is ready with round {}", attempt.round));
         let non_finite = exchange.gradient.is_some_and(|gradient| gradient.bad).into();
-        let keep_history = self.catch_up.has_joiner(env.now());
-        let summary = Summary { non_finite, keep_history, ..Summary::default() };
+        let transfer = &self.snapshots.transfer;
+        let keep_history = self.catch_up.has_joiner(env.now()) || transfer.wants_history();
+        let snapshots = transfer.demand(env.now());
+        let summary = Summary { non_finite, keep_history, snapshots, ..Summary::default() };
         self.worker.ready(Vote { result, summary }, has_abstainers, env.now());
         env.reached(Moment::Ready);
     }

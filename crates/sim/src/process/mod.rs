@@ -26,6 +26,8 @@ use crate::tokens::{Name, Outcome, Shard};
 use crate::trace::{Trace, note};
 use exchange::{Exchange, Inbox};
 use handoff::Arrived;
+pub use snapshot::Call as StateCall;
+use snapshot::Snapshots;
 use trainer::Trainer;
 
 const CHORES_EVERY: Duration = Duration::from_millis(300);
@@ -44,6 +46,7 @@ pub struct Process {
     unsettled: Option<Attempt>,
     pub catch_up: CatchUp<Shard>,
     open_calls: BTreeSet<CallId>,
+    snapshots: Snapshots,
     /// Some view has listed this incarnation.
     listed: bool,
     /// The last ring in which we were asked for admission, which that ring will stop to give.
@@ -73,6 +76,7 @@ impl Process {
             exchange: None,
             unsettled: None,
             open_calls: BTreeSet::new(),
+            snapshots: Snapshots::default(),
             listed: false,
             asked_in: None,
             wants_to_leave: false,
@@ -128,6 +132,8 @@ impl Process {
             Input::Query(from, id, query) => self.answer(&from, id, query, env),
             Input::Reply(id, reply) => self.hear_reply(id, reply, env),
             Input::LookedUp(view) => self.catch_up.looked_up(&self.worker, view.as_deref()),
+            Input::StateRequest(call) => self.take_state_request(*call, env),
+            Input::StateResponse(response) => self.take_state_response(*response, env),
             Input::Computed(id) => self.computed(id, env),
             Input::Order(order) => self.obey(order, env),
             Input::Tick(due) if due == self.next_tick => {
@@ -138,6 +144,7 @@ impl Process {
             Input::Chores => self.do_chores(env),
         }
         self.tick(env);
+        self.advance_transfer(env);
         self.advance_catch_up(env);
         self.exchange_pieces(env);
         self.tick(env);
@@ -147,9 +154,13 @@ impl Process {
         self.exchange_pieces(env);
         self.tick(env);
         self.settle_doubt(env);
+        self.advance_transfer(env);
         self.tick(env);
 
-        let deadlines = [self.worker.deadline(), self.catch_up.deadline()].into_iter().flatten();
+        let deadlines =
+            [self.worker.deadline(), self.catch_up.deadline(), self.transfer_deadline(now)]
+                .into_iter()
+                .flatten();
         let next = deadlines.fold(self.worker.next_look(), Duration::min);
         let due = next.clamp(now, now + self.worker.tick_interval());
         if due < self.next_tick {
@@ -172,8 +183,6 @@ impl Process {
         match packet {
             Packet::Protocol(message) => self.worker.receive(from, message, env.now()),
             Packet::Piece(attempt, label, piece) => _ = self.inbox.insert((attempt, label), piece),
-            Packet::WantSnapshot => self.give_snapshot(from, env),
-            Packet::Snapshot(ring, position) => self.take_snapshot(ring, position, env),
             Packet::Handoff(handoff) => self.take_handoff(from, handoff, env),
         }
     }
@@ -203,7 +212,6 @@ impl Process {
                 self.worker.suspect(peer, Fault::Gone, env.now());
             }
         }
-        self.ask_for_snapshot(env);
         self.offer_residual(env);
         let delay = env.rng.up_to(CHORES_EVERY);
         env.agenda.after(delay, Event::Process(self.id(), Input::Chores));
@@ -244,6 +252,10 @@ impl Process {
         self.inbox.retain(|(attempt, _), _| attempt.round > commit.attempt.round);
         env.stats.commits_after_stopping += u64::from(commit.summary.is_none());
         self.keep_history(commit, &outcome, env);
+        if let Some(summary) = commit.summary {
+            let (next, view) = (commit.attempt.round + 1, self.worker.view());
+            self.snapshots.transfer.committed(summary.snapshots, next, view, env.now());
+        }
         if exchange_abstained {
             self.keep_skipped(outcome, env);
         } else {

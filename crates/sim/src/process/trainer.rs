@@ -68,6 +68,10 @@ impl Trainer {
         self.backlog.len() >= BACKLOG_ROUNDS
     }
 
+    pub fn has_backlog(&self) -> bool {
+        !self.backlog.is_empty()
+    }
+
     pub fn is_leaving(&self) -> bool {
         matches!(self.state, State::Leaving)
     }

@@ -17,6 +17,7 @@ from pathlib import Path
 from typing import Any
 
 from ringsum.lab import Fleet, Topology
+from ringsum.lab.process import kill_together
 
 LONGEST_WAIT_SECONDS = 180
 CALM_STEPS = 4
@@ -128,8 +129,7 @@ def restart(row: Row, fleet: Fleet, log: Log, names: set[str]) -> str:
     calm = log.wait_for_steps(CALM_STEPS + 1)
     period = statistics.median(map(log.period, range(calm - CALM_STEPS + 1, calm + 1)))
     killed = time.time()
-    for name in names:
-        fleet.workers[name].kill()
+    kill_together([fleet.workers[name] for name in names])
     for name in names:
         fleet.workers[name].wait()
         fleet.workers[name].start()
@@ -153,6 +153,9 @@ def restart(row: Row, fleet: Fleet, log: Log, names: set[str]) -> str:
         f"{back / copy:.2f} ({back:.1f} s); others lost {sum(delays):.2f} s in {len(steps)} steps "
         f"of {period:.2f} s, at most {max(delays):.2f} s in one; {evicted} others missed a step"
     )
+    if max(delays) > 1:
+        sizes = (log.commits[step]["members"] for step in steps)
+        text += "; delay/members: " + " ".join(map("{:.1f}/{}".format, delays, sizes))
     if row.kind != "pytorch":
         return text
     usual = max(e["peak"] for e in log.events["step"] if calm - CALM_STEPS < e["number"] <= calm)

@@ -147,7 +147,7 @@ impl SharedState for Zeros {
         Ok(())
     }
 
-    fn write(&mut self, _: u64, bytes: &[u8]) -> Result<(), CallerError> {
+    fn write(&mut self, _: u64, bytes: Vec<u8>) -> Result<(), CallerError> {
         assert!(bytes.iter().all(|&byte| byte == 0), "an altered chunk was loaded");
         Ok(())
     }

@@ -127,9 +127,9 @@ class Access:
             ours = self._prepared.nbytes
             raise Error(f"the job's state has {total_bytes} bytes, and this worker's has {ours}")
 
-    def write(self, start: int, data: bytes) -> None:
+    def write(self, start: int, values: Bytes) -> None:
         assert self._prepared is not None
-        self._prepared.write(start, np.frombuffer(data, np.uint8))
+        self._prepared.write(start, values)
 
     def finish(self) -> None:
         self._prepared = None

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use numpy::PyReadonlyArray1;
+use numpy::{PyArray1, PyReadonlyArray1};
 use pyo3::exceptions::PyException;
 use pyo3::prelude::*;
 use pyo3::types::PyBytes;
@@ -55,8 +55,10 @@ impl SharedState for Access<'_> {
         self.call(|access| access.call_method1("prepare", (header, total_bytes)).map(drop))
     }
 
-    fn write(&mut self, offset: u64, bytes: &[u8]) -> Result<(), CallerError> {
-        self.call(|access| access.call_method1("write", (offset, bytes)).map(drop))
+    fn write(&mut self, offset: u64, bytes: Vec<u8>) -> Result<(), CallerError> {
+        self.call(|access| {
+            access.call_method1("write", (offset, PyArray1::from_vec(access.py(), bytes))).map(drop)
+        })
     }
 
     fn finish(&mut self) -> Result<(), CallerError> {

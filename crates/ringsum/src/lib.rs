@@ -31,6 +31,7 @@ mod report;
 mod residual;
 mod ring;
 mod rpc;
+mod slice_memory;
 mod status;
 mod timeline;
 

@@ -172,5 +172,4 @@ class OnDevice:
         return self._raw[start:stop].cpu().numpy()
 
     def write(self, start: int, values: Bytes) -> None:
-        # PyTorch warns of an array that cannot be written to.
-        self._raw[start : start + len(values)].copy_(torch.from_numpy(values.copy()))
+        self._raw[start : start + len(values)].copy_(torch.from_numpy(values))

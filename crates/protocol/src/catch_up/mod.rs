@@ -41,6 +41,8 @@ use crate::worker::Worker;
 
 /// A caller that waits in a call shows itself ten times as often.
 const CALLER_PRESENT_FOR: Duration = Duration::from_secs(1);
+/// After this many, the ring waits for the next one.
+const MOST_OUTRUN_SNAPSHOTS: u32 = 2;
 
 /// What only the driver knows of this worker.
 pub trait Local {
@@ -73,6 +75,8 @@ pub struct CatchUp<S> {
     me: Peer,
     /// The caller can load a model, and so can use a snapshot from any round.
     shares_model: bool,
+    /// Snapshots in a row whose following steps were gone by the time that they had been loaded.
+    outrun_snapshots: u32,
     base: Base,
     /// A snapshot from before this round would only lead us to one that we cannot replay.
     useless_before: u64,
@@ -103,6 +107,7 @@ impl<S: Shard> CatchUp<S> {
         Self {
             me: worker.me().clone(),
             shares_model,
+            outrun_snapshots: 0,
             base: if worker.rank().is_some() { Base::Own } else { Base::Lacking },
             useless_before: 0,
             target: Position::default(),
@@ -188,10 +193,15 @@ impl<S: Shard> CatchUp<S> {
 
     /// The earliest round as of which a snapshot would do, if one is to be fetched now.
     pub fn snapshot_wanted(&self, worker: &Worker) -> Option<u64> {
-        // Without a model to load, a newcomer needs only the codec's state at its first step.
-        let is_of_use = (self.shares_model || worker.rank().is_some()) && !self.is_leaving;
+        let is_of_use = (!self.is_admitted_first() || worker.rank().is_some()) && !self.is_leaving;
         let is_named = self.unchecked_namesake(worker.view()).is_none();
         (self.needs_snapshot() && is_of_use && is_named).then_some(self.useless_before)
+    }
+
+    /// Whether the ring is to admit us, and wait while we fetch a snapshot of its very first round.
+    /// Without a model that is only the codec's state. With one, it is the last resort.
+    fn is_admitted_first(&self) -> bool {
+        !self.shares_model || self.outrun_snapshots >= MOST_OUTRUN_SNAPSHOTS
     }
 
     /// Gives up replaying, for a snapshot as of `round` or later.
@@ -226,6 +236,12 @@ impl<S: Shard> CatchUp<S> {
         let Position { round, step, .. } = worker.position();
         if self.shares_model {
             self.outbox.warn(format!("fetching a copy of the model, since {why} step {step}"));
+            self.outrun_snapshots += u32::from(self.base == Base::Snapshot);
+            if self.outrun_snapshots == MOST_OUTRUN_SNAPSHOTS {
+                let line = "the members keep fewer steps than pass while the model is fetched, so \
+                            the ring will wait for this copy; a larger history would spare it that";
+                self.outbox.warn(line.to_owned());
+            }
             self.want_snapshot(round + 1);
         } else {
             self.replay = Replay::new(self.history.sharding());
@@ -291,6 +307,7 @@ impl<S: Shard> CatchUp<S> {
         self.tracker.advance_search(&mut self.outbox);
         if self.is_caught_up(worker) {
             (self.base, self.gap, self.ring) = (Base::Own, Gap::default(), None);
+            self.outrun_snapshots = 0;
             return;
         }
         let view = worker.view().clone();
@@ -366,7 +383,7 @@ impl<S: Shard> CatchUp<S> {
         let (view, round, now) = (worker.view(), worker.position().round, self.outbox.now);
         let unfetched = self.target.round.saturating_sub(round + self.replay.rounds_ready());
         let is_close = match self.base {
-            Base::Lacking => !self.shares_model,
+            Base::Lacking => self.is_admitted_first(),
             _ => self.gap.is_narrow(round, unfetched, self.history.sharding()),
         };
         // A ring that cannot go on needs us, however we have behaved.

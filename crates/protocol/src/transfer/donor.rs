@@ -43,6 +43,9 @@ pub struct Donor {
     is_describing: bool,
     /// The state was fit for slicing when we last looked.
     is_large: bool,
+    /// Its size then, and whether a joiner has come since, for whom it is worth another look.
+    state_bytes: u64,
+    is_size_stale: bool,
     copies_made: u64,
     failure: Option<(Duration, String)>,
     last_request: Option<Duration>,
@@ -111,8 +114,8 @@ impl Snapshot {
         let Manifest { outline, holders, .. } = &self.manifest;
         match holders {
             Holders::Sponsor | Holders::Founders => outline.total_bytes > SMALL_STATE_BYTES,
-            Holders::Members(view) => {
-                Slices::new(outline.chunks(), view.members.len(), 0).count() < YIELD_BELOW_DONORS
+            Holders::Members(members) => {
+                Slices::new(outline.chunks(), members.len(), 0).count() < YIELD_BELOW_DONORS
             }
         }
     }
@@ -129,6 +132,10 @@ impl Donor {
 
     pub fn joiners(&self) -> impl Iterator<Item = (&Peer, Progress)> {
         self.joiners.iter().map(|joiner| (&joiner.peer, joiner.progress))
+    }
+
+    pub fn is_copy_due(&self) -> bool {
+        !self.due.is_empty() || self.snapshots.iter().any(|snapshot| !snapshot.to_copy.is_empty())
     }
 
     pub fn held_bytes(&self) -> u64 {
@@ -179,23 +186,33 @@ impl Donor {
         let awaited = self.due.iter().filter(|_| !self.joiners.is_empty()).map(|&(round, _)| round);
         Demand {
             take: self.is_large && self.unmet_wishes(now).any(|wish| !wish.whole),
+            state_mib: if self.joiners.is_empty() { 0 } else { (self.state_bytes >> 20) as u32 },
             keep_from: rounds.chain(awaited).min(),
         }
     }
 
-    /// The members of `view` have committed the round before `next_round`.
-    pub fn committed(&mut self, demand: Demand, next_round: u64, view: &Arc<View>, now: Duration) {
+    /// The members of `view` have committed the round before `next_round`. Returns whether we are
+    /// now to copy a slice.
+    pub fn committed(
+        &mut self,
+        demand: Demand,
+        next_round: u64,
+        view: &Arc<View>,
+        now: Duration,
+    ) -> bool {
         let is_kept = |round| demand.keep_from.is_some_and(|from| round >= from);
         self.snapshots.retain(|snapshot| snapshot.is_whole() || is_kept(snapshot.manifest.round()));
         self.due.retain(|&(round, _)| is_kept(round));
-        if demand.take && self.snapshots.len() + self.due.len() < MOST_SNAPSHOTS {
+        let is_due = demand.take && self.snapshots.len() + self.due.len() < MOST_SNAPSHOTS;
+        if is_due {
             self.due.push((next_round, view.clone()));
             self.last_request = Some(now);
         }
+        is_due
     }
 
     fn joiner(&mut self, peer: &Peer, now: Duration) -> &mut Joiner {
-        self.last_request = Some(now);
+        self.is_size_stale |= self.last_request.replace(now).is_none();
         self.joiners.retain(|joiner| joiner.peer.name != peer.name || joiner.peer == *peer);
         let known = self.joiners.iter().position(|joiner| joiner.peer == *peer);
         let index = known.unwrap_or_else(|| {
@@ -247,7 +264,7 @@ impl Donor {
             {
                 let holders = match wish.whole {
                     true => Holders::Sponsor,
-                    false => Holders::Members(context.view.clone()),
+                    false => Holders::members_of(context.view),
                 };
                 (Some(Manifest { id: outline.digest(), outline: outline.clone(), holders }), false)
             }
@@ -335,7 +352,7 @@ impl Donor {
             && self.joiners.iter().filter_map(|j| j.wish).any(|wish| self.is_in_time(&wish, call))
             && self.is_large;
 
-        if is_due || wants_whole || wants_in_place {
+        if is_due || wants_whole || wants_in_place || (self.is_size_stale && !wishes.is_empty()) {
             let Some(outline) = self.open.clone() else { return Some(self.describe()) };
             if is_due {
                 let (_, view) = self.due.remove(0);
@@ -372,7 +389,8 @@ impl Donor {
             ours[1].clear();
             earlier.spare.drain(..).for_each(|index| _ = earlier.chunks.remove(&index));
         }
-        let manifest = Manifest { id: outline.digest(), outline, holders: Holders::Members(view) };
+        let manifest =
+            Manifest { id: outline.digest(), outline, holders: Holders::members_of(&view) };
         self.hold(manifest, ours, context.now);
     }
 
@@ -384,6 +402,7 @@ impl Donor {
 
     /// Notes what the state is like. Returns whether it was we who asked.
     pub fn described(&mut self, outline: &Arc<Outline>) -> bool {
+        (self.state_bytes, self.is_size_stale) = (outline.total_bytes, false);
         self.is_large = outline.is_in_place && outline.total_bytes > SMALL_STATE_BYTES;
         let was_asked = std::mem::take(&mut self.is_describing);
         self.open = was_asked.then(|| outline.clone());

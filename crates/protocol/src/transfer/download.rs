@@ -3,7 +3,7 @@
 //! A chunk comes from a *relay* if there is one: a worker that is fetching the same snapshot, and
 //! passes on what it has. Otherwise it comes from the member that keeps it, or from its spare.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use super::layout::{Slices, TwoTrees};
@@ -33,6 +33,8 @@ pub enum Route {
 pub struct Download {
     pub manifest: Manifest,
     route: Route,
+    /// Those that keep slices, by their rank at the time, unless they have left since.
+    members: Vec<Option<Peer>>,
     sources: Sources,
     pending: BTreeSet<usize>,
     refused: BTreeSet<(usize, Incarnation)>,
@@ -59,11 +61,19 @@ enum Choice<'a> {
 }
 
 impl Download {
-    pub fn new(manifest: Manifest, route: Route, now: Duration) -> Self {
+    pub fn new(manifest: Manifest, route: Route, Context { view, now, .. }: &Context) -> Self {
+        let known = view.members.iter().map(|member| &member.worker);
+        let known = known.chain(view.absent.iter().map(|absentee| &absentee.worker));
+        let known = BTreeMap::from_iter(known.map(|peer| (peer.incarnation, peer)));
+        let members = match &manifest.holders {
+            Holders::Members(all) => all.iter().map(|m| known.get(m).copied().cloned()).collect(),
+            Holders::Sponsor | Holders::Founders => Vec::new(),
+        };
         let count = manifest.outline.chunks().count();
         Self {
             manifest,
             route,
+            members,
             sources: Sources::default(),
             pending: (0..count).collect(),
             refused: BTreeSet::new(),
@@ -73,7 +83,7 @@ impl Download {
             digests: vec![None; count],
             done_bytes: 0,
             is_prepared: false,
-            progressed: now,
+            progressed: *now,
             is_stranded: false,
             has_met_difference: false,
         }
@@ -120,15 +130,13 @@ impl Download {
 
     fn holders(&self, index: usize) -> Vec<&Peer> {
         let Route::Donors { sponsor, .. } = &self.route else { return Vec::new() };
-        match &self.manifest.holders {
-            Holders::Sponsor | Holders::Founders => vec![sponsor],
-            Holders::Members(view) => {
-                let chunks = self.manifest.outline.chunks();
-                let slices = Slices::new(chunks, view.members.len(), self.manifest.round());
-                let [first, spare] = slices.holders(index).map(|rank| &view.members[rank].worker);
-                vec![first, spare, sponsor]
-            }
+        if self.members.is_empty() {
+            return vec![sponsor];
         }
+        let chunks = self.manifest.outline.chunks();
+        let slices = Slices::new(chunks, self.members.len(), self.manifest.round());
+        let holders = slices.holders(index).into_iter().flat_map(|rank| &self.members[rank]);
+        holders.chain([sponsor]).collect()
     }
 
     fn choose(&self, index: usize, context: &Context) -> Choice<'_> {

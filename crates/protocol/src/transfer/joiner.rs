@@ -90,7 +90,6 @@ impl Joiner {
 
     /// Nothing is fetched unless the caller `is_present`, since only it can write the chunks.
     pub fn tick(&mut self, is_present: bool, context: &Context, outbox: &mut Outbox) {
-        let now = context.now;
         self.wish.not_before = context.wanted.unwrap_or(self.wish.not_before);
         if let Some(broadcast) = &mut self.broadcast {
             broadcast.tick(context, outbox);
@@ -98,7 +97,7 @@ impl Joiner {
                 (broadcast.is_equal(), &self.download, broadcast.manifest.clone())
             {
                 let route = Route::Trees(broadcast.ancestors.clone());
-                self.begin_download(manifest, route, now);
+                self.begin_download(manifest, route, context);
             }
         }
         if !is_present || context.wanted.is_none() {
@@ -128,10 +127,10 @@ impl Joiner {
         }
     }
 
-    fn begin_download(&mut self, manifest: Manifest, route: Route, now: Duration) {
-        self.download = Some(Download::new(manifest, route, now));
-        let (next, next_log) = (now + REPORT_EVERY, now + REPORT_EVERY);
-        self.reports = Reports { next, next_log, ..Reports::default() };
+    fn begin_download(&mut self, manifest: Manifest, route: Route, context: &Context) {
+        self.download = Some(Download::new(manifest, route, context));
+        let next = context.now + REPORT_EVERY;
+        self.reports = Reports { next, next_log: next, ..Reports::default() };
     }
 
     fn give_up_download(&mut self, outbox: &mut Outbox) {
@@ -189,7 +188,7 @@ impl Joiner {
                     && (*ring == context.view.ring || self.is_first_model(manifest))
                 {
                     self.search = None;
-                    self.accept(manifest.clone(), from, relay.clone(), now);
+                    self.accept(manifest.clone(), from, relay.clone(), context);
                 } else if let Some(search) = &mut self.search {
                     search.answered(from, if_stuck, &answer, now);
                 }
@@ -220,14 +219,14 @@ impl Joiner {
         matches!(manifest.holders, Holders::Founders) && self.founders.is_some()
     }
 
-    fn accept(&mut self, manifest: Manifest, from: &Peer, relay: Option<Peer>, now: Duration) {
+    fn accept(&mut self, manifest: Manifest, from: &Peer, relay: Option<Peer>, context: &Context) {
         match (self.is_first_model(&manifest), &mut self.broadcast, &mut self.download) {
             (true, Some(_), Some(download)) => download.add_ancestor(from),
             (true, Some(broadcast), None) => broadcast.adopt(manifest, from),
             _ => {
                 self.broadcast = None;
                 let route = Route::Donors { sponsor: from.clone(), relay };
-                self.begin_download(manifest, route, now);
+                self.begin_download(manifest, route, context);
             }
         }
     }

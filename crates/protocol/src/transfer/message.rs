@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::layout::Chunks;
-use crate::view::{Peer, Position, RingId, View};
+use crate::view::{Incarnation, Peer, Position, RingId, View};
 
 /// Nothing is allocated on the word of a larger size.
 const LARGEST_STATE_BYTES: u64 = 1 << 42;
@@ -70,10 +70,16 @@ pub struct Manifest {
 pub enum Holders {
     /// The member that offers it has it all.
     Sponsor,
-    /// Each member of this view has its slice, and the spare of another.
-    Members(Arc<View>),
+    /// Each of these, in the order of their ranks, has its slice and the spare of another.
+    Members(Arc<[Incarnation]>),
     /// It is the first model, which the job's first members pass on to one another.
     Founders,
+}
+
+impl Holders {
+    pub(super) fn members_of(view: &View) -> Self {
+        Self::Members(view.members.iter().map(|member| member.worker.incarnation).collect())
+    }
 }
 
 impl Manifest {
@@ -87,7 +93,7 @@ impl Manifest {
         let Self { outline, holders, .. } = self;
         outline.digest == outline.compute_digest()
             && outline.total_bytes <= LARGEST_STATE_BYTES
-            && !matches!(holders, Holders::Members(view) if view.members.is_empty())
+            && !matches!(holders, Holders::Members(members) if members.is_empty())
     }
 
     pub(super) fn round(&self) -> u64 {
@@ -193,6 +199,8 @@ pub enum Unreachable {
 pub struct Demand {
     /// Every member is to copy its slice before its caller sees the next round.
     pub take: bool,
+    /// About how large the state is, so that memory for a slice can be made ready meanwhile.
+    pub state_mib: u32,
     /// The round of the oldest snapshot that is still in use.
     pub keep_from: Option<u64>,
 }
@@ -200,6 +208,7 @@ pub struct Demand {
 impl Demand {
     pub fn merge(self, other: Self) -> Self {
         let keep_from = self.keep_from.into_iter().chain(other.keep_from).min();
-        Self { take: self.take || other.take, keep_from }
+        let state_mib = self.state_mib.max(other.state_mib);
+        Self { take: self.take || other.take, state_mib, keep_from }
     }
 }

@@ -75,6 +75,10 @@ pub enum Output {
         ticket: u64,
         response: Response,
     },
+    /// A hint that [`Task::Copy`] will need about this much memory in the coming step.
+    Reserve {
+        bytes: u64,
+    },
     Notice(Notice),
     /// Everyone that held the first model has died, so the job must start anew.
     FirstModelLost,
@@ -238,7 +242,10 @@ impl Transfer {
 
     /// The members of `view` have committed the round before `next_round`, with this in their votes.
     pub fn committed(&mut self, demand: Demand, next_round: u64, view: &Arc<View>, now: Duration) {
-        self.donor.committed(demand, next_round, view, now);
+        if self.donor.committed(demand, next_round, view, now) && self.donor.held_bytes() == 0 {
+            let bytes = 2 * (u64::from(demand.state_mib) << 20) / view.members.len().max(2) as u64;
+            self.outbox.push(Output::Reserve { bytes });
+        }
     }
 
     /// The caller's model is part one state and part another, and must not be used.
@@ -275,6 +282,11 @@ impl Transfer {
     /// For a worker that has ended.
     pub fn drop_snapshots(&mut self) {
         self.donor = Donor::default();
+    }
+
+    /// Whether a slice is yet to be copied.
+    pub fn is_copy_due(&self) -> bool {
+        self.donor.is_copy_due()
     }
 
     /// The bytes that we keep for joiners.

@@ -54,6 +54,7 @@ use crate::log::Level;
 use crate::net::{Acceptor, Frame, Inbound, Links, Pool};
 use crate::registry::Registry;
 use crate::rpc::RpcClient;
+use crate::slice_memory::SliceMemory;
 use crate::timeline::Timeline;
 
 pub struct Node {
@@ -68,6 +69,7 @@ pub struct Node {
     /// Of chunks and background traffic.
     bytes_received: AtomicU64,
     pub timeline: Timeline,
+    pub slice_memory: SliceMemory,
     pub inbox: Inbox,
     pub outputs: Arc<Outputs>,
     /// Taken after `state`, if both are. While `state` is held, only for a moment.
@@ -235,6 +237,7 @@ impl Node {
                 background_bytes_sent: AtomicU64::new(0),
                 bytes_received: AtomicU64::new(0),
                 timeline: Timeline::default(),
+                slice_memory: SliceMemory::default(),
                 inbox: Inbox::default(),
                 outputs: workspace.outputs.clone(),
                 workspace: RwLock::new(workspace),
@@ -317,6 +320,7 @@ impl Node {
         state.backlog.clear();
         state.catch_up.history.clear();
         state.transfer.free_memory();
+        self.slice_memory.clear();
         self.stop.cancel();
         state.computing += self.work.notify_all();
         self.news.notify_all();

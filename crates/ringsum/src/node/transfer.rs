@@ -17,11 +17,14 @@ use ringsum_protocol::transfer::{
 use ringsum_protocol::{Attempt, Incarnation, Peer, Summary, View};
 use ringsum_secure::{Stream, read_value, socket_of, write_value};
 use socket2::SockRef;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::sync::{Notify, oneshot};
+use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 use tokio_util::io::InspectReader;
 
 use super::{Node, State};
+use crate::encoding::encode;
 use crate::error::Error;
 use crate::log::Level;
 use crate::net::{DialError, Purpose};
@@ -30,6 +33,7 @@ use crate::status::TransferStatus;
 const REQUEST_LIMIT_BYTES: usize = 1 << 10;
 /// A manifest holds the codec's state, which grows with the root of the model's size.
 const RESPONSE_LIMIT_BYTES: usize = 1 << 30;
+const CHUNK_LIMIT_BYTES: usize = 2 << 20;
 /// A server hangs up on a connection that has been idle for twice this long.
 const KEPT_FOR: Duration = Duration::from_secs(10);
 /// It also gives up a response after this long, which bounds the memory that a frozen joiner pins.
@@ -91,6 +95,9 @@ impl Node {
         summary: Option<&Summary>,
     ) {
         let TransferDriver { machine, earlier_codecs, .. } = &mut state.transfer;
+        if !machine.is_copy_due() {
+            self.slice_memory.clear();
+        }
         earlier_codecs.retain(|&round, _| round >= state.seen.round);
         if !machine.is_idle() {
             let codec = self.workspace.read().save_state(attempt.step);
@@ -128,6 +135,12 @@ impl Node {
                     if let Some(responder) = state.transfer.responders.remove(&ticket) {
                         _ = responder.send(response);
                     }
+                }
+                Output::Reserve { bytes } => {
+                    self.slice_memory.expect(bytes);
+                    self.spawn(|node| async move {
+                        _ = spawn_blocking(move || node.slice_memory.fill()).await
+                    });
                 }
                 Output::Notice(notice) => self.log_notice(notice),
                 Output::FirstModelLost => {
@@ -200,7 +213,7 @@ impl Node {
             let mut line = InspectReader::new(self.as_background(&mut stream), note);
             let mut exchange = pin!(async {
                 write_value(&mut line, request).await?;
-                read_value(&mut line, RESPONSE_LIMIT_BYTES).await
+                read_response(&mut line).await
             });
             loop {
                 match timeout(self.config.dial_timeout() + LONGEST_WAIT, &mut exchange).await {
@@ -235,7 +248,7 @@ impl Node {
                     response.await.ok()?
                 }
             };
-            timeout(LONGEST_RESPONSE, write_value(&mut line, &response)).await.ok()?.ok()?;
+            timeout(LONGEST_RESPONSE, write_response(&mut line, response)).await.ok()?.ok()?;
         }
     }
 
@@ -296,4 +309,36 @@ impl Node {
         };
         self.say(level, line);
     }
+}
+
+/// A chunk's bytes follow its response as they are, so that neither end copies them.
+async fn write_response(
+    line: &mut (impl AsyncWrite + Unpin),
+    mut response: Response,
+) -> io::Result<()> {
+    let Response::Chunk(chunk) = &mut response else { return write_value(line, &response).await };
+    let bytes = std::mem::take(&mut chunk.bytes);
+    let head = encode(&response);
+    let lengths = [head.len(), bytes.len()].map(|len| (len as u32).to_le_bytes());
+    line.write_all(&[&lengths[0][..], &head, &lengths[1]].concat()).await?;
+    line.write_all(&bytes).await?;
+    line.flush().await
+}
+
+async fn read_response(line: &mut (impl AsyncRead + Unpin)) -> io::Result<Response> {
+    let mut response = read_value(line, RESPONSE_LIMIT_BYTES).await?;
+    if let Response::Chunk(chunk) = &mut response {
+        let len = line.read_u32_le().await? as usize;
+        if len > CHUNK_LIMIT_BYTES {
+            return Err(io::ErrorKind::InvalidData.into());
+        }
+        let (mut bytes, mut rest) = (Vec::with_capacity(len), line.take(len as u64));
+        while bytes.len() < len {
+            if rest.read_buf(&mut bytes).await? == 0 {
+                return Err(io::ErrorKind::UnexpectedEof.into());
+            }
+        }
+        chunk.bytes = bytes.into();
+    }
+    Ok(response)
 }

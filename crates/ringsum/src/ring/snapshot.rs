@@ -11,13 +11,9 @@ use xxhash_rust::xxh3::Xxh3;
 
 use super::{Caller, POLL_EVERY, Ring};
 use crate::error::{CallerError, Error};
-use crate::floats::Floats;
 use crate::log::Level;
-use crate::memory;
 use crate::node::State;
-
-/// A copy of more than this is checked against the free memory, and given huge pages.
-const LARGE_COPY_BYTES: u64 = 4 << 20;
+use crate::slice_memory::{PIECE_BYTES, SliceMemory};
 
 /// The caller's model, as it stands after the last step that it was given: a header, and a run of
 /// bytes that is read and written in place.
@@ -28,7 +24,7 @@ pub trait SharedState {
     fn read(&mut self, bytes: Range<u64>, sink: Sink<'_>) -> Result<(), CallerError>;
     /// Makes room for another worker's state, whose bytes can then be written and read.
     fn prepare(&mut self, header: &[u8], total_bytes: u64) -> Result<(), CallerError>;
-    fn write(&mut self, offset: u64, bytes: &[u8]) -> Result<(), CallerError>;
+    fn write(&mut self, offset: u64, bytes: Vec<u8>) -> Result<(), CallerError>;
     /// Every byte has been written.
     fn finish(&mut self) -> Result<(), CallerError>;
     /// The call is ending, so what was described need no longer be kept.
@@ -63,7 +59,7 @@ impl SharedState for NoState {
         Ok(())
     }
 
-    fn write(&mut self, _: u64, _: &[u8]) -> Result<(), CallerError> {
+    fn write(&mut self, _: u64, _: Vec<u8>) -> Result<(), CallerError> {
         Ok(())
     }
 
@@ -93,11 +89,16 @@ impl Ring {
             let Some(task) = machine.next_task(seen, has_handed_in, &context) else { break };
 
             let loads = matches!(task, Task::Prepare(_) | Task::Write { .. } | Task::Finish { .. });
+            let finishes = if let Task::Finish { outline, .. } = &task {
+                Some(outline.position)
+            } else {
+                None
+            };
             if loads {
                 state.submission = None;
             }
             let codec = matches!(task, Task::Describe).then(|| self.node.codec_as_seen(state));
-            let perform = || self.perform(&task, seen, codec.flatten(), caller.state());
+            let perform = || self.perform(task, seen, codec.flatten(), caller.state());
             let result = MutexGuard::unlocked(state, perform);
             let (outcome, raised) = match result {
                 Ok(outcome) => (outcome, None),
@@ -113,8 +114,8 @@ impl Ring {
                     (Outcome::Failed(error.to_string()), None)
                 }
             };
-            if let (Task::Finish { outline, .. }, None) = (&task, &raised) {
-                self.adopt(state, outline.position)?;
+            if let (Some(position), None) = (finishes, &raised) {
+                self.adopt(state, position)?;
             }
             state.transfer.machine.done(outcome, self.node.now());
             self.node.advance_transfer(state);
@@ -130,12 +131,12 @@ impl Ring {
 
     fn perform(
         &self,
-        task: &Task,
+        task: Task,
         seen: Position,
         codec: Option<Bytes>,
         model: &mut dyn SharedState,
     ) -> Result<Outcome, CallerError> {
-        Ok(match *task {
+        Ok(match task {
             Task::Describe => {
                 let codec = codec.ok_or_else(|| failure("its codec has moved on"))?;
                 let Description { header, total_bytes, is_in_place } = model.describe()?;
@@ -154,21 +155,22 @@ impl Ring {
                 }
                 Outcome::Hashed(hasher.digest())
             }
-            Task::Copy { id, chunks, ref indices } => {
-                Outcome::Copied { id, chunks: copy(model, id, chunks, indices)? }
-            }
+            Task::Copy { id, chunks, ref indices } => Outcome::Copied {
+                id,
+                chunks: copy(model, &self.node.slice_memory, id, chunks, indices)?,
+            },
             Task::Read { id, chunks, index } => {
-                Outcome::Read(copy(model, id, chunks, &[index])?.remove(0))
+                Outcome::Read(copy(model, &self.node.slice_memory, id, chunks, &[index])?.remove(0))
             }
             Task::Prepare(ref outline) => {
                 model.prepare(&outline.header, outline.total_bytes)?;
                 Outcome::Prepared
             }
-            Task::Write { id, chunks, index, ref chunk } => {
+            Task::Write { id, chunks, index, chunk } => {
                 if chunk.bytes.len() as u64 != chunks.len(index) || !chunk.is_intact(id, index) {
                     return Ok(Outcome::Corrupt);
                 }
-                model.write(chunks.bytes(index).start, &chunk.bytes)?;
+                model.write(chunks.bytes(index).start, chunk.bytes.into())?;
                 Outcome::Written
             }
             // Equal bytes need not mean that `load_state` has nothing to do.
@@ -176,8 +178,7 @@ impl Ring {
                 let mut own = Vec::new();
                 model.read(0..outline.total_bytes, &mut |piece| own.extend_from_slice(piece))?;
                 model.prepare(&outline.header, outline.total_bytes)?;
-                model.write(0, &own)?;
-                drop(own);
+                model.write(0, own)?;
                 model.finish()?;
                 Outcome::Finished
             }
@@ -227,62 +228,38 @@ impl Ring {
     }
 }
 
-/// Memory from `mmap`, which goes back to the system as soon as a snapshot is let go.
-struct Mapped(Floats, usize);
-
-impl AsRef<[u8]> for Mapped {
-    fn as_ref(&self) -> &[u8] {
-        // SAFETY: the floats are ours alone, and nothing here writes to them.
-        bytemuck::cast_slice(unsafe { self.0.slice(0..self.1) })
-    }
-}
-
 fn copy(
     model: &mut dyn SharedState,
+    memory: &SliceMemory,
     id: u64,
     chunks: Chunks,
     indices: &[usize],
 ) -> Result<Vec<Chunk>, CallerError> {
-    let total_bytes: u64 = indices.iter().map(|&index| chunks.len(index)).sum();
-    let mut parts = Vec::with_capacity(indices.len());
-    let mut fill = |memory: &mut [u8]| -> Result<(), CallerError> {
-        let mut end = 0;
+    let size = |indices: &[usize]| indices.iter().map(|&index| chunks.len(index)).sum::<u64>();
+    memory.check_room(size(indices)).map_err(failure)?;
+    let mut copies = Vec::with_capacity(indices.len());
+    for indices in indices.chunks(PIECE_BYTES / chunks.len(0) as usize) {
+        let mut piece = memory.take(size(indices) as usize).map_err(failure)?;
+        let (room, mut end, mut parts) = (piece.bytes_mut(), 0, Vec::new());
         for &index in indices {
             let start = end;
-            model.read(chunks.bytes(index), &mut |piece| {
-                if let Some(room) = memory.get_mut(end..end + piece.len()) {
-                    room.copy_from_slice(piece);
+            model.read(chunks.bytes(index), &mut |bytes| {
+                if let Some(room) = room.get_mut(end..end + bytes.len()) {
+                    room.copy_from_slice(bytes);
                 }
-                end += piece.len();
+                end += bytes.len();
             })?;
             if (end - start) as u64 != chunks.len(index) {
                 return Err(failure("a buffer gave more or fewer bytes than it was asked for"));
             }
-            parts.push((start..end, Chunk::digest(id, index, &memory[start..end])));
+            parts.push((start..end, Chunk::digest(id, index, &room[start..end])));
         }
-        Ok(())
-    };
-    let memory = if total_bytes <= LARGE_COPY_BYTES {
-        let mut memory = Vec::new();
-        memory.try_reserve_exact(total_bytes as usize).map_err(failure)?;
-        memory.resize(total_bytes as usize, 0);
-        fill(&mut memory)?;
-        Bytes::from(memory)
-    } else {
-        // The other half is for whatever the trainer is about to allocate.
-        if let Some(free) = memory::free_bytes().filter(|free| total_bytes > free / 2) {
-            let [needed, free] = [total_bytes, free].map(|bytes| bytes / 1_000_000);
-            return Err(failure(format!("it needs {needed} MB, over half of the {free} MB free")));
-        }
-        let len = total_bytes.div_ceil(4) as usize;
-        let mut floats = Floats::zeroed(len).map_err(failure)?;
-        fill(bytemuck::cast_slice_mut(floats.all_mut()))?;
-        Bytes::from_owner(Mapped(floats, len))
-    };
-    Ok(parts
-        .into_iter()
-        .map(|(part, digest)| Chunk { bytes: memory.slice(part), digest })
-        .collect())
+        let bytes = piece.freeze();
+        copies.extend(
+            parts.into_iter().map(|(part, digest)| Chunk { bytes: bytes.slice(part), digest }),
+        );
+    }
+    Ok(copies)
 }
 
 fn failure(why: impl ToString) -> CallerError {

@@ -103,6 +103,7 @@ impl Process {
                         env,
                     );
                 }
+                Output::Reserve { .. } => {}
                 Output::Notice(notice) => self.note(env, format_args!("says {notice:?}")),
                 Output::FirstModelLost => unreachable!("founders here start with the model"),
             }

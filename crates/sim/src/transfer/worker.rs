@@ -213,6 +213,7 @@ impl World {
                     }
                     self.respond(call, bytes, response);
                 }
+                Output::Reserve { .. } => {}
                 Output::Notice(notice) => {
                     self.figures.corrupt_chunks +=
                         u64::from(matches!(notice, Notice::Corrupt { .. }));

@@ -2,6 +2,7 @@
 
 import contextlib
 import logging
+import signal
 import subprocess
 import sys
 import threading
@@ -17,7 +18,6 @@ from support import until
 from threaded_job import Job, crash
 from watching import look_until
 
-SHAPES = {"x": (8,), "stop": ()}
 VALUES = 1 << 20
 
 
@@ -59,7 +59,8 @@ class Model:
 class Training:
     """Workers that step until the block ends, and must then all hold the same model."""
 
-    def __init__(self, job: Job, workers: int, **settings: Any) -> None:
+    def __init__(self, job: Job, workers: int, values: int = 8, **settings: Any) -> None:
+        self._gradient = np.ones(values, np.float32)
         self.job, self.settings = job, {"workers": workers, "bits": 32, **settings}
         self.models = {f"w{rank}": Model(0) for rank in range(workers)}
         self.rings: dict[str, ringsum.Ring] = {}
@@ -69,7 +70,8 @@ class Training:
 
     def _train(self, name: str, **settings: Any) -> None:
         model = self.models[name]
-        ring = self.job.join(name, SHAPES, state=model, **self.settings, **settings)
+        shapes = {"x": self._gradient.shape, "stop": ()}
+        ring = self.job.join(name, shapes, state=model, **self.settings, **settings)
         self.rings[name] = ring
         while True:
             with contextlib.suppress(ringsum.StepAborted):
@@ -77,7 +79,7 @@ class Training:
                     model.apply(step)
                 time.sleep(0.02)
                 stop = np.array(self._stop.is_set(), np.float32)
-                step = ring.allreduce({"x": np.ones(8, np.float32), "stop": stop})
+                step = ring.allreduce({"x": self._gradient, "stop": stop})
                 model.apply(step)
                 self.steps.append(step.members)
                 if step.sums["stop"]:
@@ -194,6 +196,42 @@ def test_a_save_state_that_raises_on_every_member_harms_none_and_the_joiner_says
         assert job.each(rings, lambda ring: len(ring.allreduce({}).members)) == [3] * 3
     with pytest.raises(ringsum.JoinError, match="could not copy its state: MemoryError: no room"):
         joining.result()
+
+
+def test_what_a_signal_handler_raises_during_a_save_ends_the_call(job: Job) -> None:
+    def preempt(*_: object) -> None:
+        raise TimeoutError
+
+    def save() -> bytes:
+        signal.raise_signal(signal.SIGUSR1)
+        return b"model"
+
+    ring = job.join("w0", {}, workers=1, save_state=save, load_state=len)
+    joining = job.start(
+        job.join, "x0", {}, workers=1, join_timeout=5, save_state=bytes, load_state=len
+    )
+    inherited = signal.signal(signal.SIGUSR1, preempt)
+    try:
+        with pytest.raises(TimeoutError):
+            while not joining.done():
+                ring.allreduce({})
+    finally:
+        signal.signal(signal.SIGUSR1, inherited)
+
+
+def test_a_joiner_gets_in_although_the_ring_keeps_too_few_steps_for_it(
+    job: Job, caplog: pytest.LogCaptureFixture
+) -> None:
+    def outlast_the_history() -> None:
+        if joiner.bytes_written in (0, joiner.nbytes):
+            known = len(training.steps)
+            until(lambda: len(training.steps) > known + 20)
+
+    with Training(job, 2, values=3_000_000) as training:
+        joiner = Model(1)
+        joiner.before_write = outlast_the_history
+        training.add("x0", joiner)
+    assert "the ring will wait for this copy" in caplog.text
 
 
 def test_a_slow_save_state_is_waited_for_and_no_other_member_is_asked(job: Job) -> None:
@@ -350,6 +388,6 @@ def test_a_new_job_never_starts_from_a_half_loaded_model(job: Job) -> None:
     joining = job.start(job.join, "w1", {}, state=other, **settings)
     with pytest.raises(SystemExit):
         job.join("w0", {}, state=origin, **settings)
-    job.start(job.join, "w2", {}, state=Model(2), **settings)
+    job.start(job.join, "w2", {}, state=Model(2), join_timeout=15, **settings)
     with pytest.raises(ringsum.JoinError, match="half-loaded"):
         joining.result()

@@ -1,9 +1,12 @@
 """The model as a joining worker is given it: a small header, and buffers that are used in place."""
 
 import json
+import signal
 from bisect import bisect_right
 from collections.abc import Callable, Iterator, Sequence
 from itertools import accumulate
+from traceback import walk_tb
+from types import TracebackType
 from typing import Any, Protocol
 
 import numpy as np
@@ -134,6 +137,15 @@ class Access:
     def finish(self) -> None:
         self._prepared = None
         self._state.loaded()
+
+    @staticmethod
+    def is_interrupt(error: BaseException, traceback: TracebackType | None) -> bool:
+        """A failure to save is only logged, but what a signal's handler raises ends the call."""
+        handlers = (signal.getsignal(number) for number in signal.valid_signals())
+        functions = (getattr(handler, "func", handler) for handler in handlers)
+        codes = {getattr(function, "__code__", None) for function in functions}
+        is_from_handler = any(frame.f_code in codes for frame, _ in walk_tb(traceback))
+        return is_from_handler or not isinstance(error, Exception)
 
 
 class Serialized:

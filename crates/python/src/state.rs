@@ -3,7 +3,6 @@
 use std::ops::Range;
 
 use numpy::{PyArray1, PyReadonlyArray1};
-use pyo3::exceptions::PyException;
 use pyo3::prelude::*;
 use pyo3::types::PyBytes;
 use ringsum::{CallerError, Description, SharedState, Sink};
@@ -73,7 +72,12 @@ impl SharedState for Access<'_> {
     }
 
     fn is_interrupt(&self, error: &CallerError) -> bool {
-        let raised = error.downcast_ref::<PyErr>();
-        raised.is_some_and(|error| Python::attach(|py| !error.is_instance_of::<PyException>(py)))
+        let Some(error) = error.downcast_ref::<PyErr>() else { return false };
+        let ask = |py: Python<'_>| {
+            let arguments = (error.value(py), error.traceback(py));
+            self.object.bind(py).call_method1("is_interrupt", arguments)?.is_truthy()
+        };
+        // If the question itself raises, a signal has come meanwhile.
+        Python::attach(ask).unwrap_or(true)
     }
 }

@@ -51,7 +51,12 @@ pub struct Failure {
 }
 
 pub fn simulate(seed: u64, trace: Trace) -> Result<Stats, Failure> {
-    panic::catch_unwind(|| world::World::run(seed, trace)).map_err(|panic| {
+    catch(seed, || world::World::run(seed, trace))
+}
+
+/// Turns the panic of a run into its failure.
+pub fn catch<T>(seed: u64, run: impl FnOnce() -> T + panic::UnwindSafe) -> Result<T, Failure> {
+    panic::catch_unwind(run).map_err(|panic| {
         let text = panic.downcast_ref::<&str>().copied();
         let message = panic.downcast_ref::<String>().map(String::as_str).or(text);
         Failure { seed, message: message.unwrap_or_default().to_owned() }

@@ -3,7 +3,7 @@
 use std::process::ExitCode;
 
 use clap::Parser;
-use ringsum_sim::{Failure, Trace, simulate, sweep, transfer};
+use ringsum_sim::{Failure, Trace, catch, simulate, sweep, transfer};
 
 #[derive(Parser)]
 #[command(about)]
@@ -49,8 +49,10 @@ fn main() -> ExitCode {
         }
         Command::Transfer { schedules, first_seed, trace } => {
             for seed in first_seed..first_seed + schedules {
-                if std::panic::catch_unwind(|| transfer::simulate(seed, trace)).is_err() {
-                    println!("seed {seed} failed");
+                if let Err(Failure { message, .. }) =
+                    catch(seed, || transfer::simulate(seed, trace))
+                {
+                    println!("seed {seed}: {message}");
                     return ExitCode::FAILURE;
                 }
             }

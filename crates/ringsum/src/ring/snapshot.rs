@@ -83,6 +83,11 @@ impl Ring {
     ) -> Result<bool, Error> {
         let began = Instant::now();
         while state.failure.is_none() {
+            // To describe the state we read the workspace, which we must not wait for under the lock.
+            if state.residual_is_busy && !state.transfer.machine.is_idle() {
+                self.node.news.wait_for(state, POLL_EVERY / 10);
+                return Ok(true);
+            }
             let (seen, is_origin) = (state.seen, state.transfer.machine.is_origin());
             let has_handed_in = state.submission.as_ref().is_some_and(|s| s.finished.is_some());
             let (machine, context) = state.transfer_in_context(&self.node);

@@ -1,0 +1,76 @@
+# State transfer in slices
+
+## The problem
+
+The state was one `bytes` object, which one donor saved, copied and sent against fixed timeouts. Our scaled
+benchmarks had left the state tiny, so no timeout ever fired. Measured from outside at `3c3dbe4`, and not repeated
+by us: with a copy time of 4 s, the first step came after 104 s at 32 workers, and never at 128. With a save of 15 s,
+35 donors stalled in turn and the joiner gave up. A donor out of memory died, and so did each next one.
+
+## How members agree on the instant
+
+| option | for | against |
+|---|---|---|
+| The joiner asks each member to copy at a future round. | No change to the commit. | It must reach 1,000 members before that round comes. Steps may take a millisecond or a minute. |
+| **A flag in the vote** (chosen). | No race, and one message from the joiner. Joiners share a snapshot without trying. The same field lets it go. | A ring that is stuck commits nothing. |
+
+Only the second was built. A stuck ring needs a second path, but a cheap one: its models do not change, so chunks
+are read from them in place, by the code that relays the first model. That is the usual case for a job with
+`min_workers=workers`.
+
+**A lost slice.** We keep a spare of each, which doubles a donor's copy. Starting over would cost a copy time for
+each death, and a rack's failure is just when joiners come. The spare is a quarter to three quarters of the way round
+the ring, so in another rack, and moves with the round, so that two members short of memory cannot spoil every try.
+
+**Bytes callbacks are not sliced.** Two equal models may pickle differently, and asking all members to serialize at
+once could run them all out of memory at once. For the same reason slices are combined only if whole headers are
+equal. Comparing the buffers' lengths would not notice two moments of one shape in another order.
+
+## The broadcast
+
+| option | copy times | why not |
+|---|--:|---|
+| a chain | 1 + workers / chunks | 1,000 workers need chunks of 3 kB in a scaled job, and 4 million requests |
+| one binary tree | 2 | the whole allowance |
+| the routes of a step's result | 1 | the origin must first scatter, and a death changes every route |
+| **two trees, numbered in order** | 1 + depth x window / chunks | chosen |
+
+Those are estimates, and only the last was built. A parent that answers "not yet" is waited for, however long:
+turning to its source is what made the old tree collapse onto its root.
+
+## PyTorch
+
+A restarted script wraps its model, and only then makes its scheduler and loads its old checkpoint. We used to keep
+the received bytes and load them again, which is a second copy of the state. Deferring the fetch to the first forward
+pass would be simplest, but the constructor is documented to return the job's weights. So we fetch at once, keep
+references and not copies, turn the model's `load_state_dict` into a no-op until training starts, and compare
+checksums then. Any other change costs a second transfer, and never a wrong model.
+
+## What the simulator found
+
+It runs the real machine in two worlds: with the real commit and view change and a state of a few chunks, and with a
+modelled ring and states up to 14.4 GB.
+
+- Two members that had fallen behind each took the other for a relay of the slice that it used to keep, and waited for
+  ever (seed 184). A request now says whether it is for a relay.
+- A rack of 16 took 4.0 copies through its uplink, since requests that wait are not answered in the order of their
+  arrival, and the chain of relays had several heads. It takes under 2 now.
+- With little history and few survivors, the steps after a snapshot were always gone by the time that it had arrived,
+  and the joiner looped for ever (6 of 20,000 schedules). A model with a large frozen part would do the same. After two
+  tries the ring now waits for the joiner.
+
+## Wrong guesses
+
+- That copying a slice is cheap. The page faults are not: a member took 3.0 s over 1.2 GB on our loaded machine. The vote
+  now carries the state's size, and memory is made ready during the forward pass.
+- That `load_state` need not be called where hashes agree. A test relied on it, and a script may. It is called with the
+  worker's own bytes.
+- The first benchmark killed its 50 workers one after another, waiting for each, and then measured a step of 14 s.
+
+
+## Not done
+
+- A joiner behind a slow link slows those of its rack that take from it.
+- Weights that are partly equal, such as a shared backbone under random heads, are sent whole.
+- A digest is made when a chunk leaves the donor's model. Damage to that model itself is for the replicas' own check.
+- The device path was tested through its interface, and not on a GPU.

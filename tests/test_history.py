@@ -15,7 +15,10 @@ import psutil
 import pytest
 import ringsum
 from ringsum import sizing
+from support import needs_root
 from threaded_job import Job, bits_of, gradient
+
+from benchmarks import returns
 
 T = TypeVar("T")
 
@@ -110,3 +113,10 @@ def test_workers_stay_within_the_peak_that_plan_and_doctor_give(tmp_path: Path) 
     assert (
         needed.usual < in_a_process_of_its_own(peak_through_faults, tmp_path, values) < needed.peak
     )
+
+
+@needs_root
+def test_workers_that_share_a_link_and_were_evicted_together_all_return() -> None:
+    # If each of the four fetched every step for itself, they would fall ever further behind.
+    figures = returns.Trial(returns.SHARED, give_up_after=120).run()
+    assert figures["over after"] is not None

@@ -135,12 +135,17 @@ impl<S: Shard> History<S> {
     pub(crate) fn cache(&mut self, number: usize, shard: S) {
         let next_round = shard.round() + 1;
         self.spare.insert(number, shard);
-        self.trim(next_round);
+        // These are whole results, which no promise of so many rounds had in mind.
+        self.trim_to(next_round, 0);
     }
 
     fn trim(&mut self, next_round: u64) {
+        self.trim_to(next_round, self.retention.rounds.unwrap_or(0));
+    }
+
+    fn trim_to(&mut self, next_round: u64, promised_rounds: u64) {
         let budget = self.retention.budget_bytes.saturating_sub(self.lent_bytes);
-        let promised_from = next_round.saturating_sub(self.retention.rounds.unwrap_or(0));
+        let promised_from = next_round.saturating_sub(promised_rounds);
         loop {
             let [primary, spare] = [&self.primary, &self.spare]
                 .map(|tier| tier.oldest_round().filter(|&round| round < promised_from));

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use ringsum_protocol::{Incarnation, Peer, Proposal, Reason, View};
 
-use super::{Node, State};
+use super::{Handoff, Node, State};
 use crate::log::{Level, some_of};
 
 /// A wait that goes on is logged again this often.
@@ -23,6 +23,7 @@ pub struct Watch {
     dropped_leavers: Vec<(Peer, Instant)>,
     stopped_since: Option<Duration>,
     complained: Option<Instant>,
+    told_of_replay: Option<Instant>,
     advertised: Option<Instant>,
     warned_of_schedule: bool,
 }
@@ -64,6 +65,7 @@ impl Node {
                     state.worker.look(&state.links.samples(), now);
                 }
                 self.complain(state);
+                self.tell_of_replay(state);
                 self.write_off_the_long_absent(state, now);
                 (
                     state.worker.tick_interval().min(state.worker.next_look().saturating_sub(now)),
@@ -93,6 +95,16 @@ impl Node {
         };
         if is_due(&mut state.watch.complained, REMIND_EVERY) {
             self.say(Level::Warning, complaint);
+        }
+    }
+
+    fn tell_of_replay(&self, state: &mut State) {
+        let (step, goal) = (state.worker.position().step, state.catch_up.target().step);
+        if step >= goal || state.catch_up.needs_snapshot() || state.handoff == Handoff::Leaving {
+            return state.watch.told_of_replay = Some(Instant::now());
+        }
+        if is_due(&mut state.watch.told_of_replay, REMIND_EVERY) {
+            self.say(Level::Info, format!("catching up: at step {step}, and the ring at {goal}"));
         }
     }
 

@@ -10,6 +10,7 @@ use tokio::time::{sleep, timeout};
 use super::wait_limit::WaitLimit;
 use super::{Caller, Model, POLL_EVERY, Ring};
 use crate::error::Error;
+use crate::log::Level;
 use crate::net::BULK_BYTES;
 use crate::node::{Handoff, Node};
 use crate::rpc::{Request, Response, shuffled};
@@ -17,6 +18,7 @@ use crate::rpc::{Request, Response, shuffled};
 /// How long a recipient has to get its view written, before another is tried.
 const RECIPIENT_TIMEOUT: Duration = Duration::from_secs(5);
 const OFFER_AGAIN_AFTER: Duration = Duration::from_millis(50);
+const LOG_EVERY: Duration = Duration::from_secs(5);
 const PART_VALUES: usize = BULK_BYTES / size_of::<f32>();
 
 impl Ring {
@@ -95,13 +97,19 @@ async fn is_anyone_leaving(node: &Node) -> bool {
 
 /// Offers the residual to one member after another. Ends once that has long made no progress.
 async fn offer_residual(node: Arc<Node>) {
-    let (mut progressed, mut furthest) = (Instant::now(), 0);
+    let (mut progressed, mut logged, mut furthest) = (Instant::now(), Instant::now(), 0);
     while progressed.elapsed() < 2 * node.config.refuse_after() {
         let view = node.state.lock().worker.view().clone();
         let Some(&recipient) = shuffled(&view, node.me()).first() else { return };
         let on_progress = |offset| {
             if offset > furthest {
                 (progressed, furthest) = (Instant::now(), offset);
+            }
+            if logged.elapsed() >= LOG_EVERY {
+                logged = Instant::now();
+                let (name, percent) =
+                    (&recipient.name, 100 * offset / node.layout.buffer_len().max(1));
+                node.say(Level::Info, format!("handing the residual to {name}: {percent}% sent"));
             }
         };
         match send_residual(&node, recipient, on_progress).await {

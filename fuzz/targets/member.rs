@@ -39,7 +39,7 @@ fuzz_target!(|bytes: &[u8]| {
     let mut member = Worker::new(me, timing, Arc::new(view), now);
     while member.poll().is_some() {}
 
-    worker.set_can_abstain(true);
+    member.set_can_abstain(true);
 
     while let Ok((event, rest)) = postcard::take_from_bytes(bytes) {
         bytes = rest;

@@ -13,7 +13,7 @@ use crate::error::Error;
 use crate::log::Level;
 use crate::net::BULK_BYTES;
 use crate::node::{Handoff, Node};
-use crate::rpc::{Request, Response, shuffled};
+use crate::rpc::{Request, Response, RpcClient, shuffled};
 
 /// How long a recipient has to get its view written, before another is tried.
 const RECIPIENT_TIMEOUT: Duration = Duration::from_secs(5);
@@ -138,9 +138,11 @@ async fn send_residual(
     mut on_progress: impl FnMut(usize),
 ) -> Option<Response> {
     let stamp = node.workspace.try_read()?.residual.stamp()?;
+    // The recipient takes all parts on one connection, so no other call may borrow it.
+    let rpc = RpcClient::new(node.rpc.identity.clone());
     for offset in (0..node.layout.buffer_len().max(1)).step_by(PART_VALUES) {
         let request = Request::Handoff { stamp, offset, bytes: part(node, stamp, offset)? };
-        match node.rpc.call(recipient, &request).await.ok()? {
+        match rpc.call(recipient, &request).await.ok()? {
             Response::Done => on_progress(offset),
             refusal => return Some(refusal),
         }

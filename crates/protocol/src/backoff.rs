@@ -5,8 +5,10 @@ use std::time::Duration;
 /// A worker that is evicted again within this time of its return waits longer each time.
 const FLAPPING_WITHIN: Duration = Duration::from_secs(60);
 const LONGEST_WAIT: Duration = Duration::from_secs(15);
-/// Each pause starts the wait again, but a worker is not kept from its share of the data for ever.
-const LONGEST_ABSENCE: Duration = Duration::from_secs(120);
+/// Each pause or outage starts the wait again, but a worker is not kept from its share of the data for ever.
+const LONGEST_ABSENCE: Duration = Duration::from_secs(60);
+/// An evicted worker hears from the ring ten times a second, unless its network has failed again.
+const OUT_OF_TOUCH_AFTER: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug, Default)]
 pub struct Backoff {
@@ -14,6 +16,7 @@ pub struct Backoff {
     evictions: u32,
     evicted: Duration,
     paused: Duration,
+    heard_ring: Duration,
 }
 
 impl Backoff {
@@ -31,6 +34,12 @@ impl Backoff {
         self.paused = now;
     }
 
+    pub fn hear_ring(&mut self, now: Duration) {
+        if now >= std::mem::replace(&mut self.heard_ring, now) + OUT_OF_TOUCH_AFTER {
+            self.note_pause(now);
+        }
+    }
+
     pub fn is_over(&self, now: Duration) -> bool {
         let wait = Duration::from_secs((1 << self.evictions.saturating_sub(1).min(8)) - 1);
         now >= self.evicted.max(self.paused) + wait.min(LONGEST_WAIT)
@@ -42,19 +51,30 @@ impl Backoff {
 mod tests {
     use super::*;
 
-    #[test]
-    fn a_worker_that_pauses_every_two_seconds_is_in_the_ring_for_few_of_its_pauses() {
+    /// The seconds at which a worker that fails at every third one stalls its ring.
+    fn stalls(
+        fail: impl Fn(&mut Backoff, Duration),
+        run: impl Fn(&mut Backoff, Duration),
+    ) -> Vec<u64> {
         let (mut backoff, mut is_member, mut stalls) = (Backoff::default(), true, Vec::new());
-        for second in 0..240 {
-            let now = Duration::from_secs(second);
-            if second % 2 == 0 {
-                backoff.note_pause(now);
-                stalls.extend(std::mem::take(&mut is_member).then_some(second));
+        backoff.enter_ring(true, Duration::ZERO);
+        for tenth in 0..1_200 {
+            let now = Duration::from_millis(100 * tenth);
+            if now.as_secs().is_multiple_of(3) {
+                fail(&mut backoff, now);
+                stalls.extend(std::mem::take(&mut is_member).then_some(now.as_secs()));
             } else {
-                is_member = backoff.is_over(now);
+                run(&mut backoff, now);
+                is_member |= backoff.is_over(now);
             }
             backoff.enter_ring(is_member, now);
         }
-        assert_eq!(stalls, [0, 2, 4, 6, 128]);
+        stalls
+    }
+
+    #[test]
+    fn a_flapping_worker_stalls_the_ring_three_times_and_then_once_a_minute() {
+        assert_eq!(stalls(Backoff::note_pause, |_, _| {}), [0, 3, 6, 69], "its process");
+        assert_eq!(stalls(|_, _| {}, Backoff::hear_ring), [0, 3, 6, 69], "its network");
     }
 }

@@ -426,6 +426,7 @@ impl<S: Shard> CatchUp<S> {
         if self.tracker.reply(id, &reply, worker.view(), &mut self.outbox)
             && let Some(state) = state
         {
+            worker.backoff.hear_ring(now);
             return self.hear_ring(worker, RingState { view: None, ..state.clone() });
         }
         let view = worker.view();

@@ -136,7 +136,7 @@ pub struct Worker {
     lateness: Option<Lateness>,
     detector: Detector,
     skipping: Skipping,
-    backoff: Backoff,
+    pub(crate) backoff: Backoff,
     non_finite: NonFinite,
     proposals: Vec<Proposal>,
     norms: Norms,

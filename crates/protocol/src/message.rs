@@ -22,6 +22,13 @@ pub struct Message {
     pub(crate) body: Body,
 }
 
+impl Message {
+    /// Another follows it soon, so nothing waits for this one.
+    pub fn is_heartbeat(&self) -> bool {
+        matches!(self.body, Body::Heartbeat { .. })
+    }
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Body {
     /// Up the tree. `norm` is that of the sender's staged residual, in case the sender dies.

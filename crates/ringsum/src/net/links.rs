@@ -15,6 +15,7 @@ use super::acceptor::{DialError, Identity, Purpose};
 use super::frame::{self, Frame};
 use super::link::{Link, Listen};
 use super::meter::Reading;
+use super::tail_probe::TailProbe;
 
 /// A link to a worker that is no longer a neighbour is closed once unused for this long.
 const LINGER: Duration = Duration::from_secs(5);
@@ -40,6 +41,7 @@ pub struct Links<L> {
     peers: HashMap<Incarnation, Vec<Watched>>,
     /// Those that we send chunks to in this ring.
     sinks: HashSet<Incarnation>,
+    pub tail_probe: Arc<TailProbe>,
     identity: Identity,
     listener: Weak<L>,
     runtime: Handle,
@@ -47,7 +49,8 @@ pub struct Links<L> {
 
 impl<L: Listen> Links<L> {
     pub fn new(identity: Identity, listener: Weak<L>, runtime: Handle) -> Self {
-        Self { peers: HashMap::new(), sinks: HashSet::new(), identity, listener, runtime }
+        let (peers, sinks, tail_probe) = Default::default();
+        Self { peers, sinks, tail_probe, identity, listener, runtime }
     }
 
     pub fn accept(&mut self, peer: Incarnation, stream: Stream) {
@@ -86,7 +89,7 @@ impl<L: Listen> Links<L> {
         self.peers.entry(peer).or_default().push(watched);
     }
 
-    fn link(&self, peer: Incarnation) -> Option<&Link> {
+    fn link(&self, peer: Incarnation) -> Option<&Arc<Link>> {
         Some(&self.peers.get(&peer)?.first()?.link)
     }
 
@@ -95,6 +98,9 @@ impl<L: Listen> Links<L> {
         if let Some(link) = self.link(to) {
             link.used.store(true, Relaxed);
             link.send_control(frame::message(message));
+            if !message.is_heartbeat() {
+                self.tail_probe.note_send(link);
+            }
         }
     }
 
@@ -102,6 +108,7 @@ impl<L: Listen> Links<L> {
         self.connect(to);
         if let Some(link) = self.link(to.incarnation) {
             link.send_chunk(frame);
+            self.tail_probe.note_send(link);
         }
     }
 

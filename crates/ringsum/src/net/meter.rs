@@ -41,6 +41,10 @@ impl Meter {
         })
     }
 
+    pub fn awaits_ack(&self) -> bool {
+        self.0.lock().and_then(|(socket, _)| read(socket)).is_some_and(|i| i.tcpi_unacked > 0)
+    }
+
     /// The longest round trip that TCP expects. Only acknowledgements move it, so a partition does
     /// not.
     pub fn longest_round_trip(&self) -> Duration {

@@ -8,6 +8,7 @@ mod frame;
 mod link;
 mod links;
 mod meter;
+mod tail_probe;
 
 pub use acceptor::{Acceptor, DialError, Identity, Inbound, Purpose};
 pub use frame::{Frame, Label, Pass, Pool};

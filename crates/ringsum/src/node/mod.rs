@@ -265,6 +265,8 @@ impl Node {
         });
         node.spawn(|node| async move { node.serve(acceptor).await });
         node.spawn(|node| async move { node.keep_time().await });
+        let tail_probe = node.state.lock().links.tail_probe.clone();
+        node.spawn(|_| async move { tail_probe.run().await });
         node.spawn(|node| async move { node.keep_deadlines().await });
         node.spawn(|node| async move { node.collect_tensors().await });
         node.spawn(|node| async move { node.time_catch_up().await });

@@ -14,6 +14,7 @@ import subprocess
 import sys
 from collections.abc import Iterator
 from contextlib import contextmanager
+from dataclasses import replace
 from pathlib import Path
 
 from ringsum.lab.check import check
@@ -44,9 +45,7 @@ def hogs() -> Iterator[None]:
 
 def run(straggler_wait: str, steps: int, folder: Path) -> bool:
     shutil.rmtree(folder, ignore_errors=True)
-    with Scene(JOB, folder, seed=0) as scene:
-        for worker in scene.fleet.workers.values():
-            worker.env["RINGSUM_STRAGGLER_WAIT"] = straggler_wait
+    with Scene(replace(JOB, straggler_wait=straggler_wait), folder, seed=0) as scene:
         scene.fleet.start()
         while scene.step < steps:
             for _ in range(CALM_STEPS):

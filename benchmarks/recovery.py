@@ -53,7 +53,7 @@ ROWS = {
     "pair-cut": Row(["pair-cut"], within=5),
     "split": Row(["split"], within=5),
     "kill-with-leader": Row(["kill-with-leader"], within=8),
-    "brief-pause": Row(["brief-pause"]),
+    "brief-pause": Row(["brief-pause"], replace(SCALED, straggler_wait="inf")),
     "hang": Row(["hang"], most_trials=5),
     "slow-compute": Row(["slow-compute"], replace(SCALED, step_timeout=240), most_trials=1),
     "store-outage": Row(["store-outage"], OUTAGE, most_trials=2),

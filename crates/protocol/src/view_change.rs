@@ -182,13 +182,24 @@ impl ViewChange {
         if is_helpless { fragments.min(MOST_FRAGMENTS) as u32 } else { 1 }
     }
 
+    /// A writer stays in the ring. So if we are the end of a partition that should go, we let the
+    /// others write, even those that first wait for it to heal.
+    fn must_defer(&self, now: Duration, heartbeat_timeout: Duration) -> bool {
+        let reporters = self.reports.reporters();
+        let mut ends = self.reports.partitions(|member| reporters.contains(member)).flatten();
+        self.reports.lapsed.contains(self.me)
+            && ends.any(|end| end == self.me)
+            && self.suspected_since.is_none_or(|since| now < since + 2 * heartbeat_timeout)
+    }
+
     /// Whether to write a successor. One that is on its way to us must not be given a rival.
-    pub fn may_write(&self, now: Duration) -> bool {
+    pub fn may_write(&self, now: Duration, heartbeat_timeout: Duration) -> bool {
         let suspect = self.reports.suspects();
         let mut acks = self.reports.acks.values().flat_map(MemberSet::iter);
-        self.complete_since.is_some()
+        self.tried_store.is_some()
             && self.successor.is_none()
             && !self.is_healing(now)
+            && !self.must_defer(now, heartbeat_timeout)
             && acks.all(|b| suspect.contains(b))
     }
 

@@ -106,7 +106,7 @@ impl Worker {
 
     fn write_next_view(&mut self, version: u64, memory: StoreState, now: Duration) {
         let Phase::Stopped(change) = &self.phase else { return };
-        if !change.may_write(now) {
+        if !change.may_write(now, self.timing.heartbeat_timeout) {
             return;
         }
         let decision = Decision {
@@ -148,6 +148,42 @@ mod tests {
     use crate::reports::Fault;
     use crate::view::Quorum;
     use crate::worker::Timing;
+
+    /// Its look at the store was under way when both froze, and is answered as soon as both wake.
+    #[test]
+    fn a_member_that_wakes_to_find_itself_suspected_does_not_write_its_observer_out() {
+        let founders =
+            [("a", 0), ("b", 1)].map(|(name, id)| candidate(name, id, &[]).worker.into());
+        let view = Arc::new(bootstrap(&founders, Quorum { workers: 2, min_workers: 1 }, 0));
+        let second = Duration::from_secs(1);
+        let timing = Timing {
+            heartbeat_timeout: 3 * second,
+            step_timeout: 600 * second,
+            straggler_wait: crate::StragglerWait::Forever,
+        };
+        let [mut frozen, mut observer] = [0, 1].map(|rank| {
+            Worker::new(founders[rank].worker.clone(), timing, view.clone(), Duration::ZERO)
+        });
+        frozen.read_store(Duration::ZERO);
+        observer.suspect(frozen.me.incarnation, Fault::Silent, 3 * second);
+        observer.tick(3 * second);
+        while let Some(output) = observer.poll() {
+            if let Output::Send { message, .. } = output {
+                frozen.receive(observer.me.incarnation, message, 7 * second);
+            }
+        }
+
+        let mut writes_at = |now| {
+            frozen.tick(now);
+            let stored = Stored { version: 7, view: Some(view.clone()), may_be_rolled_back: false };
+            frozen.store_read(Ok(stored), now);
+            Vec::from_iter(frozen.outputs.drain(..))
+                .iter()
+                .any(|o| matches!(o, Output::SwapStore { .. }))
+        };
+        assert!(!writes_at(7 * second) && !writes_at(10 * second));
+        assert!(writes_at(13 * second), "it may be the only one that reaches the store");
+    }
 
     /// A swap that is delayed until the store is restored can meet the version that a rival met.
     #[test]

@@ -45,7 +45,10 @@ impl Node {
             self.flood(stream).await
         });
         let measure = async {
-            sleep(WARM_UP).await;
+            // In ticks, or a starved thread would count the filling of buffers as throughput.
+            for _ in 0..WARM_UP.div_duration_f32(TICK) as u32 {
+                sleep(TICK).await;
+            }
             Some(self.throughput().await?.max(self.throughput().await?))
         };
         tokio::select! {

@@ -88,7 +88,7 @@ def test_no_backend_finds_a_way_round_the_shaped_links(backend, bits_a_value):
 
 
 def test_workers_that_cannot_join_end_the_benchmark_with_their_reason():
-    done = subprocess.run([*RINGSUM, "bench", "-n2", "--bits=5"], capture_output=True, text=True)
+    done = subprocess.run([*RINGSUM, "bench", "-n2", "--bits=9"], capture_output=True, text=True)
     assert done.returncode == 1
     assert "of the benchmark failed" in done.stderr
     assert "bits" in done.stderr

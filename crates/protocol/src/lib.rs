@@ -42,6 +42,7 @@ mod reports;
 mod residual;
 mod set;
 mod skipping;
+mod slow_link;
 mod succession;
 mod suspicions;
 mod traffic;
@@ -65,6 +66,7 @@ pub use outlier::Gradients;
 pub use reports::Fault;
 pub use residual::{Holdings, Settlement, Stamp};
 pub use skipping::{Role, StragglerWait};
+pub use slow_link::{Probe, SlowLink};
 pub use traffic::{Flow, Traffic};
 pub use view::{
     Absentee, Attempt, Incarnation, Member, Peer, Position, Quorum, Reason, ResidualVersion,

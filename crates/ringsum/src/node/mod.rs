@@ -28,8 +28,8 @@ use parking_lot::{Condvar, Mutex, MutexGuard, RwLock};
 use ringsum_codec::{Layout, Measure};
 use ringsum_protocol::transfer::Transfer;
 use ringsum_protocol::{
-    CatchUp, History, Incarnation, Peer, Position, Retention, Sharding, Summary, View, Worker,
-    WriteOff,
+    CatchUp, History, Incarnation, Peer, Position, Retention, Sharding, SlowLink, Summary, View,
+    Worker, WriteOff,
 };
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, Semaphore};
@@ -42,7 +42,6 @@ use self::inbox::Inbox;
 use self::metrics::RecentSteps;
 pub use self::settling::Settling;
 use self::skipping::Backlog;
-use self::slow_link::SlowLink;
 use self::transfer::TransferDriver;
 use self::watch::Watch;
 use crate::config::Config;

@@ -1,0 +1,158 @@
+//! Decides that this worker's link is slow, and later that it has recovered.
+//!
+//! The ring's own traffic points at a flow that holds steps up, but cannot say which end is at
+//! fault, if either. So each end probes its link, and compares that with another member's. Only a
+//! worker itself ever concludes that it is slow, and it then asks to be evicted.
+//!
+//! Workers that share a machine never do. Each would measure only its share of the link, and the
+//! ring gains nothing until all of them are out. They stay, and the status names their machine.
+
+use std::time::Duration;
+
+use crate::decide::Proposal;
+use crate::traffic::Flow;
+use crate::view::{Member, Reason, RingId};
+use crate::worker::Worker;
+
+/// Shares of the usual rate. The gap between them keeps a middling link from flapping.
+const SLOW_BELOW: f64 = 0.25;
+const HEALTHY_ABOVE: f64 = 0.5;
+/// A probe slows a step, so a bottleneck that gets no worse is looked into only this often.
+const INQUIRE_EVERY: Duration = Duration::from_secs(30);
+const RETEST_EVERY: Duration = Duration::from_secs(2);
+/// A worker that is slow again within this time must pass four times as many probes in a row.
+const RELAPSE_WITHIN: Duration = Duration::from_secs(600);
+const MOST_PASSES: u32 = 64;
+/// The usual rate is measured again at this age, in case the whole network has changed.
+const USUAL_RATE_KEPT: Duration = Duration::from_secs(60);
+
+#[derive(Default)]
+pub struct SlowLink {
+    /// The last bottleneck that anyone looked into. All members know it, so few probe at a time.
+    inquiry: Option<(RingId, Duration, Flow)>,
+    /// Whether the last round's bottleneck began or ended with us.
+    implicated: bool,
+    /// Set for as long as we hold our link to be slow.
+    finding: Option<Finding>,
+    /// When we last recovered, and how many probes that took.
+    recovered: Option<(Duration, u32)>,
+}
+
+struct Finding {
+    usual_rate: f64,
+    compared: Duration,
+    tested: Duration,
+    passes: u32,
+    passes_needed: u32,
+}
+
+/// What the driver is to measure, and hand to [`SlowLink::measured`].
+#[derive(Debug, PartialEq)]
+pub enum Probe {
+    OurLink,
+    /// Ours, and another member's for the usual rate.
+    BothLinks,
+}
+
+impl SlowLink {
+    pub fn is_slow(&self) -> bool {
+        self.finding.is_some()
+    }
+
+    /// Takes the bottleneck, if any, of a round that has just committed. Returns whether to probe
+    /// both links.
+    pub fn note_round(&mut self, worker: &Worker, bottleneck: Option<Flow>, now: Duration) -> bool {
+        let (view, Some(rank)) = (worker.view(), worker.rank()) else { return false };
+        self.implicated = bottleneck.is_some_and(|flow| [flow.from, flow.to].contains(&rank));
+        // A ring's first round also waits for its connections to open.
+        let is_first = worker.position().round <= view.start.round + 1;
+        let Some(flow) = bottleneck.filter(|_| !is_first) else { return false };
+        let is_known = |rank| view.members.get(rank).is_none_or(|member: &Member| member.slow);
+        let is_stale = self.inquiry.is_some_and(|(ring, at, last)| {
+            ring == view.ring && now < at + INQUIRE_EVERY && flow.busy_s < 2.0 * last.busy_s
+        });
+        if is_known(flow.from) || is_known(flow.to) || is_stale {
+            return false;
+        }
+        self.inquiry = Some((view.ring, now, flow));
+        let machine = view.members[rank].worker.address.ip();
+        let neighbours = view.members.iter().filter(|m| m.worker.address.ip() == machine);
+        self.implicated && neighbours.count() == 1 && !self.is_slow()
+    }
+
+    /// Takes a probe's rates, in bits a second. Returns the usual rate that ours was held against.
+    pub fn measured(&mut self, rate: f64, usual_rate: Option<f64>, now: Duration) -> Option<f64> {
+        let Some(finding) = &mut self.finding else {
+            let usual_rate = usual_rate?;
+            let relapse = self.recovered.filter(|&(at, _)| now < at + RELAPSE_WITHIN);
+            let passes_needed = relapse.map_or(1, |(_, passes)| (4 * passes).min(MOST_PASSES));
+            let finding =
+                Finding { usual_rate, compared: now, tested: now, passes: 0, passes_needed };
+            self.finding = (rate < SLOW_BELOW * usual_rate).then_some(finding);
+            return Some(usual_rate);
+        };
+        if let Some(usual_rate) = usual_rate {
+            (finding.usual_rate, finding.compared) = (usual_rate, now);
+        }
+        let usual_rate = finding.usual_rate;
+        finding.passes = if rate >= HEALTHY_ABOVE * usual_rate { finding.passes + 1 } else { 0 };
+        finding.tested = now;
+        if finding.passes >= finding.passes_needed {
+            self.recovered = Some((now, finding.passes));
+            self.finding = None;
+        }
+        Some(usual_rate)
+    }
+
+    /// Keeps our membership in line with our finding, and says when to test the link again. Call it
+    /// a few times a second while the link is slow, and once after. `is_awaited`: we are outside a
+    /// ring that cannot go on, which a probe would only slow.
+    pub fn tick(&self, worker: &mut Worker, is_awaited: bool, now: Duration) -> Option<Probe> {
+        let member = worker.rank().map(|rank| worker.view().members[rank].clone());
+        match &member {
+            Some(member) if self.is_slow() && !member.slow => worker.excuse(Reason::Slow, now),
+            Some(member) if !self.is_slow() && member.slow => {
+                worker.propose(Proposal::Recovered { of: member.worker.incarnation }, now)
+            }
+            _ => {}
+        }
+        let may_probe = member.map_or(!is_awaited, |member| member.slow && !self.implicated);
+        let finding =
+            self.finding.as_ref().filter(|f| may_probe && now >= f.tested + RETEST_EVERY)?;
+        Some(if now < finding.compared + USUAL_RATE_KEPT {
+            Probe::OurLink
+        } else {
+            Probe::BothLinks
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const USUAL: f64 = 100e6;
+
+    /// How many probes in a row at this share of the usual rate clear a link that was found slow.
+    fn probes_to_recover(link: &mut SlowLink, share: f64, now: Duration) -> Option<usize> {
+        link.measured(USUAL / 10.0, Some(USUAL), now);
+        assert!(link.is_slow());
+        (1..100).find(|_| link.measured(share * USUAL, None, now).is_some() && !link.is_slow())
+    }
+
+    #[test]
+    fn a_middling_link_is_neither_found_slow_nor_cleared() {
+        let mut link = SlowLink::default();
+        link.measured(0.4 * USUAL, Some(USUAL), Duration::ZERO);
+        assert!(!link.is_slow());
+        assert_eq!(probes_to_recover(&mut link, 0.4, Duration::ZERO), None);
+    }
+
+    #[test]
+    fn a_link_that_relapses_must_pass_ever_more_probes_until_it_has_long_been_well() {
+        let mut link = SlowLink::default();
+        let minutes = [0, 1, 2, 3, 4, 30].map(|minute| Duration::from_secs(60 * minute));
+        let probes = minutes.map(|now| probes_to_recover(&mut link, 1.0, now));
+        assert_eq!(probes, [1, 4, 16, 64, 64, 1].map(Some));
+    }
+}

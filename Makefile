@@ -68,6 +68,7 @@ accuracy: everything
 simulate: toolchain
 	cargo run --release -p ringsum-sim sweep $(or $(SCHEDULES),1000000)
 	cargo run --release -p ringsum-sim transfer $(or $(TRANSFERS),20000)
+	cargo run --release -p ringsum-sim rendezvous $(or $(SCHEDULES),1000000)
 
 # Shows that the simulator can fail: it must catch each bug that is planted in the protocol.
 planted-bugs: toolchain

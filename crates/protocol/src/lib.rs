@@ -16,7 +16,7 @@
 //! - `lateness`: who has yet to hand in a gradient.
 //! - `non_finite`: whose gradients are NaN round after round.
 //! - `skipping`: closing a round without the latest of them.
-//! - `traffic`: which flow, if any, held a turn up.
+//! - `traffic`, `slow_link`: which flow, if any, held a round up, and whether our link is to blame.
 //! - [`Worker`] joins these. Events go in, and [`Output`]s come out.
 //! - [`CatchUp`] brings a worker back into the ring, from the members' [`History`].
 //! - [`collective`], which stands apart: small exact collectives between rounds.

@@ -1,9 +1,10 @@
 //! The command line: sweep many seeds, or replay one with its trace.
 
+use std::panic::RefUnwindSafe;
 use std::process::ExitCode;
 
 use clap::Parser;
-use ringsum_sim::{Failure, Trace, catch, simulate, sweep, transfer};
+use ringsum_sim::{Failure, Trace, catch, rendezvous, simulate, sweep, transfer};
 
 #[derive(Parser)]
 #[command(about)]
@@ -33,6 +34,12 @@ enum Command {
         #[arg(long, value_enum, default_value_t = Trace::Off)]
         trace: Trace,
     },
+    /// Runs schedules of the rendezvous, and stops at the first that fails.
+    Rendezvous {
+        schedules: u64,
+        #[arg(long, default_value_t = 0)]
+        first_seed: u64,
+    },
 }
 
 fn main() -> ExitCode {
@@ -48,17 +55,26 @@ fn main() -> ExitCode {
             ExitCode::from(u8::from(!failures.is_empty()))
         }
         Command::Transfer { schedules, first_seed, trace } => {
-            for seed in first_seed..first_seed + schedules {
-                if let Err(Failure { message, .. }) =
-                    catch(seed, || transfer::simulate(seed, trace))
-                {
-                    println!("seed {seed}: {message}");
-                    return ExitCode::FAILURE;
-                }
-            }
-            println!("{schedules} passed");
-            ExitCode::SUCCESS
+            until_one_fails(first_seed, schedules, |seed| transfer::simulate(seed, trace))
+        }
+        Command::Rendezvous { schedules, first_seed } => {
+            until_one_fails(first_seed, schedules, rendezvous::simulate)
         }
         Command::Replay { seed, trace } => ExitCode::from(u8::from(simulate(seed, trace).is_err())),
     }
+}
+
+fn until_one_fails<T>(
+    first_seed: u64,
+    schedules: u64,
+    run: impl Fn(u64) -> T + RefUnwindSafe,
+) -> ExitCode {
+    let mut seeds = first_seed..first_seed + schedules;
+    if let Some(Failure { seed, message }) = seeds.find_map(|seed| catch(seed, || run(seed)).err())
+    {
+        println!("seed {seed}: {message}");
+        return ExitCode::FAILURE;
+    }
+    println!("{schedules} passed");
+    ExitCode::SUCCESS
 }

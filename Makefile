@@ -58,7 +58,7 @@ speech: everything
 
 # Takes hours, and resumes if stopped. docs/accuracy.md lists the values of STUDY.
 # BLAS gets one thread because the benchmark has its own.
-accuracy: STUDY ?= comparison
+accuracy: STUDY ?= gate
 accuracy: everything
 	scripts/install-debian $(SPEECH_PACKAGES)
 	OPENBLAS_NUM_THREADS=1 $(PYTHON) -m benchmarks.accuracy $(STUDY) \

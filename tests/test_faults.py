@@ -11,7 +11,7 @@ import pytest
 from ringsum.lab import Queue, StoreKind, Topology
 from ringsum.lab.check import Verdict, check
 from ringsum.lab.check.history import History
-from ringsum.lab.faults import nemesis
+from ringsum.lab.faults import nemesis, record
 from ringsum.lab.faults.catalogue import STAGES, kill_store
 from ringsum.lab.faults.scene import RecordedJob, Scene
 from support import needs_root
@@ -51,6 +51,13 @@ def test_leaving_workers_hand_over_their_residuals_under_load(tmp_path: Path) ->
 
 def test_a_kill_during_a_hand_over_neither_loses_nor_doubles_the_residual(tmp_path: Path) -> None:
     assert survive(LOOPBACK, ["kill-in-handoff"] * 6, tmp_path).history.write_offs == {}
+
+
+def test_faults_among_spikes_and_their_flushes_break_no_promise(tmp_path: Path) -> None:
+    faults = [*(f"kill-at-{stage}" for stage in STAGES), "leave", "pause", "slow-compute"]
+    verdict = survive(replace(SKIPPING, spikes=0.4), faults, tmp_path)
+    assert verdict.ledger.balanced_steps == len(verdict.history.steps)
+    assert "times the size of the others" in (tmp_path / record.LOG).read_text()
 
 
 def test_signals_and_forks_at_any_moment_break_no_promise(tmp_path: Path) -> None:

@@ -40,6 +40,8 @@ class RecordedJob:
     backward: float = 0.0
     """If set, `compute` is an exact forward pass, and tensors are handed in over these seconds."""
     bad_input: float = 0.02
+    spikes: float = 0.0
+    """The share of steps in which some gradient is up to 1e6 times too large."""
     light: bool = False
     """Spends next to no time on the record, which then cannot show conservation."""
     loaders: int = 0
@@ -83,6 +85,7 @@ class Scene:
         command += [f"--backward={job.backward}", f"--loaders={job.loaders}"]
         command += [f"--bad-input={job.bad_input}", *(["--light"] if job.light else [])]
         command += [f"--signals={job.signals}", f"--forks={job.forks}"]
+        command += [f"--spikes={job.spikes}"]
         env = {
             "RINGSUM_SCHEDULE": job.schedule,
             "RINGSUM_MIN_WORKERS": str(job.min_workers or job.workers // 2 + 1),

@@ -140,6 +140,9 @@ class Trainer:
         stop = self.is_ordered(Order.STOP) or self.model.step + 1 >= self.options.steps
         stop |= time.monotonic() - self.began > self.options.seconds
         tensors = dict(self.gradients.tensors)
+        if self.random.random() * len(self.ring.members) < self.options.spikes:
+            size = np.float32(10 ** self.random.uniform(1, 6))
+            tensors = {name: size * values for name, values in tensors.items()}
         tensors |= {"tickets": tickets.astype(np.float32), "stop": np.array(stop, np.float32)}
         bad = self.random.random() * len(self.ring.members) < self.options.bad_input
         self.note(
@@ -317,6 +320,7 @@ def main() -> None:
     add("--compute", type=float, default=0.0, help="mean seconds of sleep before each step")
     add("--backward", type=float, default=0.0, help="seconds over which to hand tensors in")
     add("--bad-input", type=float, default=0.02, help="the share of steps that someone spoils")
+    add("--spikes", type=float, default=0.0, help="the share of steps with a huge gradient")
     add("--loaders", type=int, default=0, help="children to fork, as a data loader does")
     add("--signals", type=float, default=0.0, help="a second; each raises from a call, if in one")
     add("--forks", type=float, default=0.0, help="a second, between any two calls")

@@ -41,6 +41,8 @@ class _Gift:
     values: Values
     is_unseen: bool = False
     """It was last changed by a step that skipped the giver, so it may hold anything."""
+    is_masked: bool = False
+    """Some step balanced both with it and without, as if it is zero, or a spike dwarfs it."""
 
 
 @dataclass
@@ -84,7 +86,8 @@ class Ledger:
             }
         for gift in self._gifts:
             # Its heir's residual may have been lost with the gift inside.
-            if not any(step >= gift.step for _, step in history.write_offs):
+            is_lost = any(step >= gift.step for _, step in history.write_offs)
+            if not is_lost and not gift.is_masked:
                 self.violations.append(f"{gift.giver} left after step {gift.step}, to no heir")
 
     def _sort_sights(self, worker: str) -> None:
@@ -165,6 +168,8 @@ class Ledger:
                 bound = (roundings + count) * _EPSILON * all_sizes
                 if (rest <= bound).all():
                     self._gifts = [gift for gift in self._gifts if gift not in gifts]
+                    for gift in pending:
+                        gift.is_masked |= bool((rest + abs(gift.values) <= bound).all())
                     share = np.divide(rest, bound, out=np.zeros_like(rest), where=bound > 0).max()
                     self.worst_share_of_bound = max(self.worst_share_of_bound, float(share))
                     return True

@@ -14,7 +14,6 @@ import numpy as np
 from . import corpora, model
 from .baselines import Float16, Float32, PowerSgd
 from .diloco import Diloco
-from .eigenbasis import Eigenbasis
 from .late import LateWorkers
 from .members import Members
 from .training import SHARD, DataParallel, Summer, Trainer, train
@@ -97,8 +96,6 @@ def _trainer(
             summer = PowerSgd(shapes, run.workers, POWERSGD_COMPRESSION, run.seed)
         case _:
             summer = stack.enter_context(Members(shapes, run.workers, **_settings(run, shapes)))
-            if run.method == "eigenbasis":
-                summer = Eigenbasis(shapes, summer, pool)
     late = LateWorkers(corpus, seed=run.seed, **run.late) if run.late else None
     return DataParallel(shapes, values, run.optimizer, summer, pool, late)
 

@@ -1,0 +1,30 @@
+# Naming late members without flooding the ring
+
+## The problem
+
+With no fault at all, 600 workers that handed in over 12 s on 4 Mbit/s links lost up to 100 healthy members
+(an outside measurement). After 2 s of waiting, members gossiped two sets, who was late and who had since
+arrived, to every neighbour at every change. Each arrival is a change, so the traffic grew with the ring's size
+times its links. The inner members of the commit tree have the most links. Theirs filled, their heartbeats
+queued, and they were evicted as silent.
+
+`crates/protocol/tests/stragglers.rs` counts messages in such a round. With the gossip, and only 100 members, an
+inner member sent 3,507 and a leaf 825. The test now allows 510 and 30, at up to 2,000 members and 120 s.
+
+## Options
+
+| | |
+|---|---|
+| Gossip, but rate-limited | Bounded for each second, not for each step, and still on every link. |
+| Up the tree to the root, and down again | Few messages, but a frozen root, which is just what must be named, stops all news. |
+| **Along each edge of the tree, what is known on the sender's side** | Chosen. No member is special, so the neighbours of a frozen one still tell their own sides. Sets can shrink, so the "arrived" and "woken" sets went. |
+
+## What failed
+
+The first version made the pause between notices half as long again after each one. That bounds their number,
+but a change crosses up to six edges, and every member on the way had by then a pause of many seconds. In the test,
+names were still wrong 50 s after the last arrival. The pause is now a quarter of the time waited so far, which
+gives the same logarithmic bound, and names that are right within that time.
+
+Notices are still repeated without news, ever more rarely. A member that the others have dropped learns of
+their new view only by speaking to one of them.

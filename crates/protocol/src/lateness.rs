@@ -39,6 +39,8 @@ pub struct Notice {
     pub round: u64,
     /// A notice replaces those with lower numbers.
     sequence: u32,
+    /// For how long the round has been slow.
+    age: Duration,
     laggards: Laggards,
 }
 
@@ -81,12 +83,18 @@ impl Lateness {
         }
     }
 
-    pub fn hear(&mut self, from: usize, notice: Notice) {
+    pub fn hear(&mut self, from: usize, notice: Notice, now: Duration) {
+        self.backdate(notice.age, now);
         if let Some(edge) = self.edges.get_mut(&from)
             && notice.sequence > edge.heard.sequence
         {
             edge.heard = notice;
         }
+    }
+
+    /// The round has been slow for at least this long.
+    pub fn backdate(&mut self, age: Duration, now: Duration) {
+        self.since = self.since.min(now.saturating_sub(age));
     }
 
     pub fn laggards(&self) -> Laggards {
@@ -108,7 +116,7 @@ impl Lateness {
             return Vec::new();
         }
         let repeats = now >= self.last_sent + repeat.max((self.last_sent - self.since) / 2);
-        let (round, sequence) = (self.round, self.sequence + 1);
+        let (round, sequence, age) = (self.round, self.sequence + 1, now - self.since);
         let (mut notices, mut has_news) = (Vec::new(), false);
         for neighbour in Vec::from_iter(self.edges.keys().copied()) {
             let laggards = self.laggards_apart_from(Some(neighbour));
@@ -116,11 +124,11 @@ impl Lateness {
             let is_news = edge.told.replace(laggards.clone()).as_ref() != Some(&laggards);
             has_news |= is_news;
             if is_news || repeats {
-                notices.push((neighbour, Notice { round, sequence, laggards }));
+                notices.push((neighbour, Notice { round, sequence, age, laggards }));
             }
         }
         if has_news {
-            self.quiet_until = now + LEAST_PAUSE.max((now - self.since) / 4);
+            self.quiet_until = now + LEAST_PAUSE.max(age / 4);
         }
         if !notices.is_empty() {
             (self.sequence, self.last_sent) = (sequence, now);

@@ -58,6 +58,8 @@ struct ThisRound {
     /// How many stages the caller's gradient has reached.
     stages: usize,
     caller_waits: bool,
+    /// From when to when it has waited with no gradient.
+    sat_out: Option<(Duration, Duration)>,
     /// The caller stopped part way, and we gave the attempt up. That happens once a round at most.
     gave_up: bool,
     is_stalled: bool,
@@ -135,8 +137,13 @@ impl Participation {
         self.round.began_at
     }
 
-    pub fn await_commit(&mut self) {
+    pub fn sat_out(&self) -> Duration {
+        self.round.sat_out.map_or(Duration::ZERO, |(from, to)| to - from)
+    }
+
+    pub fn await_commit(&mut self, now: Duration) {
         self.round.caller_waits = true;
+        self.round.sat_out.get_or_insert((now, now)).1 = now;
     }
 
     /// The caller has been given the oldest skipped round, while we are at `current`.

@@ -83,7 +83,7 @@ impl Worker {
     /// Our caller has taken every earlier round, and waits for the one that we are sitting out.
     /// Call it again and again while it does.
     pub fn await_commit(&mut self, now: Duration) {
-        self.skipping.participation.await_commit();
+        self.skipping.participation.await_commit(now);
         // Nobody else may be waiting, if all the contributors hang part way.
         if self.skipping.attendance.cutoff.skipped.is_some() {
             self.handed_in.get_or_insert(now);

@@ -166,7 +166,7 @@ impl Worker {
         let current = self.lateness.as_ref().map_or(self.position.round, |late| late.round);
         if notice.round >= current && notice.fits(self.view.members.len()) {
             self.lateness.take_if(|lateness| lateness.round < notice.round);
-            self.lateness_of(notice.round, now).hear(sender, notice);
+            self.lateness_of(notice.round, now).hear(sender, notice, now);
         }
     }
 
@@ -224,8 +224,13 @@ impl Worker {
 
     fn watch_lateness(&mut self, now: Duration) {
         let slow_after = (self.timing.step_timeout / 4).min(Duration::from_secs(2));
-        if self.attempt().is_some() && self.handed_in.is_some_and(|at| now >= at + slow_after) {
-            self.lateness_of(self.position.round, now);
+        // A caller that first waited in vain for the round to go on without it has waited that too.
+        let sat_out = self.skipping.participation.sat_out();
+        let waited = self.handed_in.map(|at| now - at + sat_out);
+        if self.attempt().is_some()
+            && let Some(age) = waited.and_then(|waited| waited.checked_sub(slow_after))
+        {
+            self.lateness_of(self.position.round, now).backdate(age.min(sat_out), now);
         }
         let is_awaited = self.is_awaited();
         let Some(lateness) = &mut self.lateness else { return };

@@ -15,7 +15,7 @@ list cannot simply ride up in the votes: every member must know it before it is 
 |---|---|
 | The list rides in one chunk, as refusals do | No message, but the engine would decide what the simulator cannot see. |
 | The root counts who has begun, and announces the list; votes wait for it | Built first (`f21f217`). With 40 members and 20,000 values, it took 0%, 21% and 5% more processor time than `inf` in three pairs of runs, on a busy machine. Batching the counts with a timer was no better (21%, 34%, 18%). |
-| **That, and one bit in each chunk's header** | Chosen (`2d90e79`). Without the bit the list is empty, so nobody waits for it, and under `auto` nobody need report for three quarters of the wait. A short step costs no message. |
+| **That, and one bit in each chunk's header** | Chosen (`2d90e79`). Without the bit the list is empty, so nobody waits for it, and under `auto` nobody need report for three quarters of the wait. A short step costs no message. On an overloaded machine `auto` is still 3% to 7% slower than `inf`, probably for its heartbeats. |
 
 The bound on abstainers needs no agreement. Counts only fall, so those that abstain after a cutoff are among those
 that the root counted as missing.
@@ -33,7 +33,7 @@ name of the second. The count of restarts is now part of an attempt's name.
 
 Waiting for the others to finish before giving up would cost the wait and a whole exchange, about 0.8 s by arithmetic.
 So the count is kept at each third of the tensors, and the exchange that is done again hides behind what is left of the
-others' backward pass. A member that is behind but still moving is waited for: with LayerDrop, being behind in tensors
+others' backward pass. The mean loss is 0.59 s, and the worst 0.91. A member that is behind but still moving is waited for: with LayerDrop, being behind in tensors
 means little.
 
 ## The caller is away
@@ -63,7 +63,8 @@ After two skipped gradients a member ignores the cutoff. At first it did so with
 trainer that was ordered to stall just then, and held the ring for good. It now insists for twice its longest recent absence, and a second.
 
 The simulator also found that a member which sat a step out never started the clock on a hung contributor, and that hung
-trainers that were abstaining each cost a `step_timeout` of their own.
+trainers that were abstaining each cost a `step_timeout` of their own. The first needed a second fix: a caller that sits out a step which
+never starts cannot tell a hang from the end of the job, so the time that it sat out now counts once it does hand in.
 
 ## Dropping or carrying a late gradient
 

@@ -27,3 +27,4 @@ We did not build these:
 
 The other 20 of that campaign's 25 are no defect. A split had stalled the whole ring, and when it healed, the first
 `min_workers` to find one another went on, and the rest followed. Waiting for them would lengthen every such stall.
+[That was wrong](wrong-evictions.md): it costs a tenth of a second.

@@ -1,0 +1,36 @@
+# What a lost packet costs
+
+A step ends with thousands of short bursts, and TCP finds a loss at the end of one only by a timer. All figures are
+`ringsum bench --values 1.2e6 --rate 10mbit --loss ...`, as multiples of the wire floor. The lab drops a whole offloaded burst at a time.
+
+## The retransmission timeout
+
+64 workers, each lab on 8 cores of an idle 32-core EPYC, at f897947. One run of 100 steps a cell, so the slowest 1% is the worst step.
+Cells are the median, and the worst.
+
+| least timeout | no loss | 0.1% | 1% |
+|---|--:|--:|--:|
+| 200 ms, Linux's | 1.22, 1.29 | 1.22, 1.70 | 1.65, 7.14 |
+| 20 ms | | 1.20, 1.57 | 1.37, 1.66 |
+| **5 ms** | 1.21, 1.27 | 1.20, 1.46 | 1.35, 1.72 |
+
+We expected spurious timeouts to slow a clean network, and they did not. But both tails missed the aims, of 1.35 and 1.6.
+
+## Probing the tail
+
+The rest is not the floor of the timer. TCP waits for twice its average round trip, or for that average and four deviations, and the
+queues of a busy step inflate both. A packet behind the lost one is acknowledged after the *present* round trip, and shows the hole.
+
+A ping after every chunk would add about 8% to the bytes at this size (calculated). So a worker pings only once it has sent nothing
+for 10 ms, and only on links with unacknowledged data. With 16 workers and 0.3% loss, on two cores of a busy machine, two runs of 60 steps side by side:
+
+| | median | slowest tenth | worst |
+|---|--:|--:|--:|
+| without | 1.17, 1.17 | 1.25, 1.35 | 1.40, 1.69 |
+| **with** | 1.16, 1.17 | 1.20, 1.24 | 1.24, 1.30 |
+
+## Connections
+
+A lost SYN costs a second, and a view change makes hundreds of connections. So a dial is raced by fresh ones after 50, 150 and 350 ms, and
+every 0.4 s from then. The first is kept, or a path with a long round trip would never connect. This also mends a ring sooner when a
+partition heals. We did not measure it apart.

@@ -47,6 +47,8 @@ def main(folder):
             loss = model(samples)
             dist.all_reduce(passes := torch.tensor([index % MICRO_BATCHES, 1]), dist.ReduceOp.MAX)
             assert passes.tolist() == [index % MICRO_BATCHES, 1]
+            if os.environ.get("LATE_WORKER") == model.ring.name and index % 200 == 100:
+                time.sleep(1)
             loss.backward()
             if not model.require_backward_grad_sync:
                 continue

@@ -123,8 +123,25 @@ def test_each_sample_counts_once_through_kills_restarts_a_pause_and_a_newcomer(t
         wait_for("w0", "w0", "w1", "w2", "w3")
         (tmp_path / "epoch 1 may end").touch()
         assert fleet.wait() == 0
+    assert_each_sample_counted_once(tmp_path, workers=4)
 
-    results = [json.loads((tmp_path / f"{name}.json").read_text()) for name in names(4)]
+
+def test_the_batches_of_a_worker_that_is_skipped_are_dealt_out_again(tmp_path):
+    for epoch in range(EPOCHS):
+        (tmp_path / f"epoch {epoch} may end").touch()
+    env = {"OMP_NUM_THREADS": "1", "RINGSUM_BITS": "32", "WORLD_SIZE": "3"}
+    env |= {"RINGSUM_STRAGGLER_WAIT": "0.2", "LATE_WORKER": "w0"}
+    lines = set()
+    script = command("loader_training.py", tmp_path)
+    with Fleet(script, 3, env=env, output=lambda _, line, __: lines.add(line)) as fleet:
+        fleet.start()
+        assert fleet.wait() == 0, lines
+    assert "members w1 w2" in lines
+    assert_each_sample_counted_once(tmp_path, workers=3)
+
+
+def assert_each_sample_counted_once(folder, workers):
+    results = [json.loads((folder / f"{name}.json").read_text()) for name in names(workers)]
     assert len({(result["weights"], result["step"]) for result in results}) == 1
     steps = {}
     for result in results:

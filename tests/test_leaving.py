@@ -85,3 +85,20 @@ def test_the_ring_steps_on_while_a_residual_is_on_its_way() -> None:
         until(lambda: not fleet.workers["w2"].running)
         assert fleet.workers["w2"].returncode == 0
         assert members.count("2") >= 3
+
+
+def test_a_restarted_worker_can_leave_before_it_has_caught_up(job: Job) -> None:
+    callbacks = {"save_state": lambda: b"model", "load_state": lambda state: None}
+    *others, leaver = job.found(3, SHAPES, **callbacks)
+    job.step([*others, leaver])
+    crash(leaver)
+    joining = job.start(job.join, "w2", SHAPES, workers=3, **callbacks)
+    while not joining.done():
+        job.each(others, lambda ring: ring.begin().finish())
+    job.step(others)
+    restarted = joining.result()
+    owed = total(ring.residuals() for ring in [*others, restarted])
+    restarted.leave()
+    until(lambda: np.allclose(total(r.residuals() for r in others), owed, rtol=1e-5, atol=1e-4))
+    job.step(others)
+    assert others[0].write_offs == []

@@ -26,7 +26,7 @@ def reshard(states: Sequence[Mapping[str, Any]], rank: int, workers: int) -> dic
     """
     if not 0 <= rank < workers:
         raise ValueError(f"rank {rank} is not that of one of {workers} workers")
-    check_same_step(states)
+    states = distinct(states)
     first, ours = states[0], states[rank::workers]
     if any(isinstance(values, Mapping) for values in first["residuals"].values()):
         # PyTorch's states keep residuals by worker.
@@ -37,15 +37,29 @@ def reshard(states: Sequence[Mapping[str, Any]], rank: int, workers: int) -> dic
             for name, values in state["residuals"].items():
                 residuals[name] += values
     # Without the names, a worker takes all that it is given.
-    shared = {key: first[key] for key in first.keys() - {"worker", "workers", "lost"}}
+    shared = {key: first[key] for key in first.keys() - {"worker", "workers", "lost", "inherited"}}
     return {**shared, "residuals": residuals}
 
 
-def check_same_step(states: Sequence[Mapping[str, Any]]) -> None:
+def distinct(states: Sequence[Mapping[str, Any]]) -> list[Mapping[str, Any]]:
+    """The states of one checkpoint, without any worker whose residual is part of another's.
+
+    That worker saved and left, and its recipient saved only afterwards.
+    """
     if not states:
         raise ValueError("there is no state to load")
-    if len({(state.get("step"), state.get("codec")) for state in states}) > 1:
-        raise ValueError("these states were not all saved after the same step")
+    if len({(state.get("run"), state.get("step"), state.get("codec")) for state in states}) > 1:
+        raise ValueError("these states were not all saved after the same step of the same run")
+    gone = {w for state in states for w in state.get("inherited", ()) if w not in _savers(state)}
+    if not gone:
+        return list(states)
+    kept = [state for state in states if gone.isdisjoint(_savers(state))]
+    return [{**s, "workers": [w for w in s["workers"] if w not in gone]} for s in kept]
+
+
+def _savers(state: Mapping[str, Any]) -> list[str]:
+    """PyTorch's states keep residuals by worker."""
+    return [state["worker"]] if "worker" in state else list(state["residuals"])
 
 
 def _in_order(names: Iterable[str]) -> list[str]:

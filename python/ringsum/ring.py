@@ -19,7 +19,7 @@ from typing import Any, Literal, NamedTuple, NoReturn, cast, overload
 import numpy as np
 
 from ringsum import _core
-from ringsum.checkpoint import check_same_step, share
+from ringsum.checkpoint import distinct, share
 from ringsum.errors import BadInput, Error, OutcomeUnknown, StaleGradient
 from ringsum.growth import GrowthWatch
 from ringsum.outliers import OutlierWatch
@@ -208,7 +208,7 @@ class Ring:
             OutcomeUnknown: An interrupted call's step has committed. Fetch and apply it first.
         """
         self._check_nothing_unclaimed()
-        residual, codec, workers = self._core.checkpoint()
+        residual, codec, workers, inherited, run = self._core.checkpoint()
         if residual is None:
             logger.warning(
                 "%s: its residual is already that of a later step, so this checkpoint lacks it, "
@@ -223,6 +223,8 @@ class Ring:
             "step": self.next_step,
             "worker": self.name,
             "workers": workers,
+            "inherited": inherited,
+            "run": f"{run:016x}",
         }
 
     def load_state_dict(self, state: Mapping[str, Any] | Sequence[Mapping[str, Any]]) -> None:
@@ -232,8 +234,7 @@ class Ring:
         conserved for any number of workers. Any part of its share that a worker is not given is
         written off aloud. A worker that has `joined_late` loads nothing. Step numbers go on.
         """
-        states = [state] if isinstance(state, Mapping) else state
-        check_same_step(states)
+        states = distinct([state] if isinstance(state, Mapping) else state)
         if "worker" in states[0]:
             saved = {each["worker"]: each["residuals"] for each in states if not each["lost"]}
             ours = self._share(worker for each in states for worker in each["workers"])
@@ -271,6 +272,10 @@ class Ring:
 
     def __repr__(self) -> str:
         return f"<Ring {self.name}: step {self.next_step}, {len(self.members)} members>"
+
+    @property
+    def _is_in_call(self) -> bool:
+        return self._calling.locked()
 
     def _detach(self) -> None:
         """Ends this worker as a kill would, and so keeps its residual."""
@@ -349,7 +354,7 @@ class Ring:
         """The lock itself, since Ctrl-C could come between any Python code and its release."""
         if os.getpid() != self._pid:
             raise Error("a ring does not survive a fork; call join() in the child")
-        if self._calling.locked():
+        if self._is_in_call:
             raise Error(f"worker {self.name} is already in a call; step it from one thread at once")
         self._pending = pending
         return self._calling

@@ -3,6 +3,7 @@
 import copy
 import gc
 import itertools
+import sys
 
 import pytest
 import ringsum
@@ -11,7 +12,7 @@ import torch
 import torch.distributed.checkpoint as dcp
 from launching import SIMULATED, assert_identical
 from ringsum.torch import DataParallel, Unsupported
-from support import Interruption
+from support import Interruption, until
 from threaded_job import crash, norm_of, total
 from torch import nn
 
@@ -130,6 +131,40 @@ def test_files_of_an_earlier_save_with_more_workers_are_not_loaded(job, launch, 
     torch.testing.assert_close(owed([model]), owed(saved), rtol=1e-5, atol=1e-7)
 
 
+def assert_resumes_with(models, launch, folder):
+    (model,) = launch(1, job="last")
+    model.load_state_dict(models[0].state_dict())
+    model.ringsum_state.load(folder)
+    torch.testing.assert_close(owed([model]), owed(models), rtol=1e-5, atol=1e-7)
+    assert model.ring.write_offs == []
+
+
+def test_fewer_workers_that_save_again_before_a_step_count_no_residual_twice(job, launch, tmp_path):
+    first = train(job, launch(3, job="first"), 3)
+    job.each(first, lambda model: model.ringsum_state.save(tmp_path))
+    second = launch(2, job="second")
+    for model in second:
+        model.load_state_dict(first[0].state_dict())
+        model.ringsum_state.load(tmp_path)
+    job.each(second, lambda model: model.ringsum_state.save(tmp_path))
+    assert_resumes_with(second, launch, tmp_path)
+
+
+@pytest.mark.parametrize("leavers", [1, 2])
+def test_a_worker_that_saves_and_leaves_before_the_others_save_counts_once(
+    job, launch, tmp_path, leavers
+):
+    models = train(job, launch(3, min_workers=1), 3)
+    before = owed(models)
+    for _ in range(leavers):
+        leaver = models.pop()
+        leaver.ringsum_state.save(tmp_path)
+        leaver.ring.leave()
+        until(lambda: torch.allclose(owed(models), before, atol=1e-6))
+    job.each(models, lambda model: model.ringsum_state.save(tmp_path))
+    assert_resumes_with(models, launch, tmp_path)
+
+
 def test_a_crashed_run_does_not_poison_the_next(job, launch):
     crashed = train(job, launch(2), 3)
     job.each([model.ring for model in crashed], crash)
@@ -163,6 +198,24 @@ def test_one_worker_may_evaluate_other_weights_and_put_the_jobs_back(job, launch
     assert [model.ring.write_offs for model in train(job, models, 2)] == [[], []]
 
 
+def test_one_worker_that_evaluates_an_earlier_checkpoint_keeps_the_jobs_step(job, launch):
+    models = train(job, launch(2), 1)
+    best = copy.deepcopy(models[0].state_dict())
+    trained = copy.deepcopy(train(job, models, 2)[0].module)
+    models[0].load_state_dict(best)
+    models[0].module.load_state_dict(trained.state_dict())
+    assert [model.step for model in train(job, models, 1)] == [4, 4]
+
+
+def test_one_worker_may_evaluate_other_weights_without_no_grad(job, launch):
+    models = train(job, launch(2), 2)
+    trained = copy.deepcopy(models[0].module)
+    models[0].module.load_state_dict(START.state_dict())
+    loss(models[0])
+    models[0].module.load_state_dict(trained.state_dict())
+    assert [model.ring.write_offs for model in train(job, models, 2)] == [[], []]
+
+
 @pytest.mark.parametrize("device", ["cpu", SIMULATED])
 @pytest.mark.parametrize("repeat", ["forward and backward", "backward alone"])
 def test_an_exception_at_any_point_of_backward_loses_no_step(job, launch, repeat, device):
@@ -185,6 +238,23 @@ def test_an_exception_at_any_point_of_backward_loses_no_step(job, launch, repeat
         if not interruption.has_struck:
             break
     assert point > 100
+
+
+def test_a_handler_that_reads_the_step_at_any_point_of_backward_changes_nothing(job, launch):
+    model, peer = launch(2)
+    theirs = job.start(train, job, [peer], 3)
+    for _ in range(3):
+        value = loss(model)
+        sys.setprofile(lambda *_: model.step)
+        try:
+            value.backward()
+        finally:
+            sys.setprofile(None)
+        model.optimizer.step()
+        model.optimizer.zero_grad()
+        assert model.step == model.ring.next_step
+    theirs.result()
+    assert_identical([model.state_dict(), peer.state_dict()])
 
 
 def test_wrapping_can_be_tried_again_after_an_exception(job, launch, monkeypatch):

@@ -94,6 +94,15 @@ def test_an_old_checkpoint_that_a_restarted_script_loads_costs_no_second_transfe
     assert len(written) == 1
 
 
+def test_an_old_checkpoint_is_overridden_though_the_script_has_read_the_step(join):
+    joiner = join()
+    assert joiner.model.step > 2
+    old = copy.deepcopy(joiner.module.state_dict())
+    old["0.weight"].zero_()
+    joiner.module.load_state_dict(old)
+    joiner.step()
+
+
 def test_a_model_that_the_script_changes_after_wrapping_is_fetched_again(join, written):
     joiner = join()
     joiner.module[0].weight.data[7, 7] += 1

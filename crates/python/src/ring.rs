@@ -44,7 +44,8 @@ pub struct RawError {
     culprit: Option<(String, String, u32)>,
 }
 
-type RawCheckpoint<'py> = (Option<Bound<'py, PyArray1<f32>>>, Bound<'py, PyBytes>, Vec<String>);
+type RawCheckpoint<'py> =
+    (Option<Bound<'py, PyArray1<f32>>>, Bound<'py, PyBytes>, Vec<String>, Vec<String>, u64);
 type Names = (Arc<Vec<String>>, Py<PyTuple>);
 
 #[pyclass(frozen)]
@@ -148,10 +149,10 @@ impl Ring {
     }
 
     fn checkpoint<'py>(&self, py: Python<'py>) -> PyResult<RawCheckpoint<'py>> {
-        let Checkpoint { residual, codec, workers } =
+        let Checkpoint { residual, codec, workers, inherited, run } =
             self.callbacks.block(py, |caller| self.ring.checkpoint(caller))?;
         let residual = residual.map(|residual| PyArray1::from_vec(py, residual));
-        Ok((residual, PyBytes::new(py, &codec), workers))
+        Ok((residual, PyBytes::new(py, &codec), workers, inherited, run))
     }
 
     fn abandon_residual(&self, py: Python<'_>) -> PyResult<()> {

@@ -14,7 +14,7 @@ import numpy as np
 import torch
 from torch import Tensor, nn
 
-from ringsum.checkpoint import check_same_step
+from ringsum.checkpoint import distinct
 from ringsum.ring import Ring
 from ringsum.step import Array
 from ringsum.torch import private
@@ -88,11 +88,15 @@ class RingsumState:
             return self._load(*read_state(folder))
         if not paths:
             raise FileNotFoundError(f"{folder} holds nothing that ringsum_state.save() wrote")
+        # A run that saves again before its first step differs from the last only in being newer.
+        paths.sort(key=lambda path: path.stat().st_mtime_ns, reverse=True)
         states = [torch.load(path, "cpu", weights_only=True, mmap=True) for path in paths]
         weights = self.digest()
         best = max(states, key=lambda state: (state["weights"] == weights, state["step"]))
-        keys = ("step", "weights", "codec")
-        self.load_state_dict([s for s in states if all(s[key] == best[key] for key in keys)])
+        keys = ("run", "step", "weights", "codec")
+        self.load_state_dict(
+            [s for s in states if all(s.get(key) == best.get(key) for key in keys)]
+        )
 
     def state_dict(self) -> dict[str, Any]:
         """The residual is under this worker's name, and all else is the same on every worker."""
@@ -105,14 +109,15 @@ class RingsumState:
             # As text, since its length varies, and not every `torch.load` accepts bytes.
             "codec": base64.b64encode(state["codec"]).decode(),
             "workers": state["workers"],
+            "inherited": state["inherited"],
+            "run": state["run"],
             "residuals": {name: residual},
             "lost": {name: state["lost"]},
         }
 
     def load_state_dict(self, state: State | Sequence[State]) -> None:
         """Takes this worker's share of one worker's state, or of a list of them."""
-        states = [*map(_upgraded, [state] if isinstance(state, Mapping) else state)]
-        check_same_step(states)
+        states = distinct([*map(_upgraded, [state] if isinstance(state, Mapping) else state)])
         saved = {
             worker: residual
             for each in states
@@ -146,11 +151,19 @@ class RingsumState:
         """The weights are now a member's, and so the job's."""
         self._owner = None
 
+    def has_other_weights(self) -> bool:
+        """Whether the script has loaded weights, and has neither put these back nor trained on."""
+        return self._owner is not None and self._owner != self.digest()
+
     def check_weights(self) -> None:
         """Before a step: writes the residual off if it belongs to other weights."""
         if self._owner is None:
             return
-        if self._owner != self.digest() and not self._ring.joined_late:
+        is_replaced = self.has_other_weights()
+        if is_replaced and self._ring.joined_late and self._ring.last_outcome is None:
+            logger.warning("%s: the job is running, so its model is fetched again", self._ring.name)
+            self._ring._reload()
+        elif is_replaced and not self._ring.joined_late:
             self._ring._abandon_residual()
             if self._awaits_state:
                 logger.warning(

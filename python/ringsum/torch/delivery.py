@@ -37,9 +37,11 @@ class Delivery:
         self._outcome, self._call = self._ring.last_outcome, call
 
     def undo_if_raised(self) -> bool:
-        if self._call is None:
+        call = self._call
+        if call is None or _is_running(call):
             return False
-        if has_raised := _has_raised(self._call):
+        # Another thread that reads the step may have come here too.
+        if has_raised := _has_raised(call) and self._call is call:
             self._counter.step -= 1
             self._outcome = None
         self._call = None
@@ -69,9 +71,11 @@ def call_of_backward() -> FrameType | None:
 
 def _has_raised(frame: FrameType) -> bool:
     """A frame that has ended still knows its last instruction."""
-    if dis.opname[frame.f_code.co_code[frame.f_lasti]].startswith("RETURN"):
-        return False
-    return not any(frame in _stack(top) for top in sys._current_frames().values())
+    return not dis.opname[frame.f_code.co_code[frame.f_lasti]].startswith("RETURN")
+
+
+def _is_running(frame: FrameType) -> bool:
+    return _has_raised(frame) and any(frame in _stack(t) for t in sys._current_frames().values())
 
 
 def _stack(frame: FrameType | None) -> Iterator[FrameType]:

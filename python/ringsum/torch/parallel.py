@@ -94,15 +94,15 @@ class DataParallel(nn.Module):
         self._weight = 1.0
         self._forward_syncs = True
         self._pass: Pass | None = None
-        self._missed: Outcome | None = None
-        """The next outcome, if the others reached it without us."""
         self._sits_out = False
-        """The others are reaching it without us now. We wait for it at the end of `backward()`."""
+        """The others are making the next step without us. We wait at the end of `backward()`."""
         self._last_counted: Sequence[str] = ()
         self._is_stale = False
         """The model was replaced since the last outcome, so `.grad` may hold anything."""
         self._objection: Exception | None = None
         """What to raise if an optimizer is about to use `.grad`."""
+        self._set_aside: tuple[int, int] | None = None
+        """The digest and step of weights that the script has replaced, and may yet put back."""
 
         self._claims = claims.Claims()
         metadata = {
@@ -191,8 +191,10 @@ class DataParallel(nn.Module):
         """
         self._start()
         self.ringsum_state.check_weights()
-        outcome = self._missed or self._exchange.next_missed()
-        if outcome is not None:
+        if self._missed is None:
+            self._exchange.next_missed()
+        if (outcome := self._missed) is not None:
+            self._exchange.abandon()
             self._deliver(outcome, self._replica.fingerprint(), sys._getframe())
         return outcome is not None
 
@@ -218,6 +220,9 @@ class DataParallel(nn.Module):
             and not self.ring.joined_late
             and metadata["weights"] == self.ringsum_state.digest_in(state, prefix + "module.")
         ):
+            ours = self.ringsum_state.digest()
+            if self._set_aside is None and ours != metadata["weights"]:
+                self._set_aside = ours, self._replica.step
             self._replica.step = metadata["step"]
         super()._load_from_state_dict(state, prefix, metadata, *rest)
 
@@ -225,6 +230,8 @@ class DataParallel(nn.Module):
         raise Unsupported("a worker cannot be copied or pickled; use its .module or state_dict()")
 
     def _start(self) -> None:
+        if self.ring._is_in_call:
+            return  # A signal handler or another thread is reading the step.
         if self._replica.is_half_loaded:
             self.ring._reload()
         if not self._replica.started:
@@ -247,14 +254,19 @@ class DataParallel(nn.Module):
         """If an exception kept the ring's last outcome from the script, it is the next again."""
         if self._delivery.undo_if_raised():
             self._objection = Unsupported(_NOT_SUMMED)
-        if (owed := self._delivery.owed) is not None:
-            self._missed = owed
+        if (set_aside := self._set_aside) and set_aside[0] == self.ringsum_state.digest():
+            self._replica.step, self._set_aside = set_aside[1], None
 
     def _on_load(self) -> None:
         self.ringsum_state.note_copy()
         self.collectives.pin(is_copy=True)
-        self._is_stale = True
+        self._is_stale, self._set_aside = True, None
         self._exchange.discard()
+
+    @property
+    def _missed(self) -> Outcome | None:
+        """The next outcome, if the ring has given it to us, and we have yet to give it on."""
+        return self._delivery.owed
 
     @property
     def _takes_part(self) -> bool:
@@ -266,7 +278,7 @@ class DataParallel(nn.Module):
         if self._takes_part:
             self._sits_out = self.ring.is_sitting_out
         if self._takes_part:
-            self._missed = self._exchange.next_missed()
+            self._exchange.next_missed()
 
     @torch.compiler.disable
     def _before_forward(self) -> dict[str, tuple[int, int]]:
@@ -274,8 +286,9 @@ class DataParallel(nn.Module):
         if torch.is_grad_enabled() and not private.is_running():
             self._pass = None  # If it raised, it would keep that pass's graph alive.
             self._forward_syncs = self.require_backward_grad_sync
-            self.ringsum_state.check_weights()
-            self._look_for_missed()
+            # Until a backward pass, other weights may be there only to be evaluated.
+            if not self.ringsum_state.has_other_weights():
+                self._look_for_missed()
         return self._shared_buffers.marks()
 
     @torch.compiler.disable
@@ -313,13 +326,12 @@ class DataParallel(nn.Module):
     @torch.compiler.disable
     def _finish(self) -> None:
         self._pass = None
-        if self._sits_out and self._missed is None:
-            self._missed = self._exchange.next_missed()
-            if self._missed is None:
-                # The step wants us after all, and this pass has no gradient for it.
-                self._sits_out, self._is_stale = False, True
-                self._exchange.begin(0, self._replica.loss_scale())
+        if self._sits_out and self._missed is None and self._exchange.next_missed() is None:
+            # The step wants us after all, and this pass has no gradient for it.
+            self._sits_out, self._is_stale = False, True
+            self._exchange.begin(0, self._replica.loss_scale())
         if self._missed is not None:
+            self._exchange.abandon()  # Since an interrupted delivery, it may have been zeroed.
             self._deliver(self._missed, self._replica.fingerprint(), call_of_backward())
             return
         for parameter in self._summed:
@@ -347,8 +359,6 @@ class DataParallel(nn.Module):
 
     def _deliver(self, outcome: Outcome, fingerprint: Array, call: FrameType | None) -> None:
         self._objection = Unsupported(_NOT_SUMMED)
-        if outcome is self._missed:
-            self._exchange.abandon()  # Since an interrupted delivery, it may have been zeroed.
         gradients: dict[Tensor, Tensor] = {}
         if isinstance(outcome, Step):
             if self._checks_replicas:
@@ -370,13 +380,13 @@ class DataParallel(nn.Module):
         self._claims.note(self._replica.step, outcome)
         self.collectives.pin()
 
-        self._weight, self._missed, self._is_stale = 1.0, None, False
+        self._weight, self._set_aside, self._is_stale = 1.0, None, False
         self._sits_out = False
         self.last_step = outcome if isinstance(outcome, Step) else None
         if isinstance(outcome, BadInput) and self._replica.scaler is None:
             self._objection = None
             self._delivery.note(None)
-            raise outcome
+            raise BadInput(*outcome.args)  # The ring keeps its own, which must get no traceback.
         self._delivery.note(call)
         self._objection = outcome if isinstance(outcome, BadInput) else None
 

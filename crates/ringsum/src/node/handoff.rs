@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use ringsum_protocol::{Incarnation, Merge, Proposal, Stamp};
+use ringsum_protocol::{Incarnation, Merge, Peer, Proposal, Stamp};
 use tokio::task::spawn_blocking;
 
 use super::{Node, Settling, State};
@@ -31,6 +31,9 @@ pub enum Handoff {
 /// A leaving worker's residual, while it arrives.
 pub struct Arriving {
     node: Arc<Node>,
+    leaver: String,
+    /// The life under which the view lists it. That is an earlier one if the leaver has restarted.
+    from: Incarnation,
     stamp: Stamp,
     /// Of `PAGE_VALUES` each, but for the last.
     pages: Vec<Vec<f32>>,
@@ -57,12 +60,12 @@ impl Node {
     pub(super) async fn take_handoff(
         &self,
         arriving: &mut Option<Arriving>,
-        from: Incarnation,
+        leaver: &Peer,
         (stamp, offset): (Stamp, usize),
         bytes: &[u8],
     ) -> Response {
         if offset == 0 {
-            match self.begin_handoff(from, stamp) {
+            match self.begin_handoff(leaver, stamp) {
                 Ok(begun) => *arriving = Some(begun),
                 Err(refusal) => {
                     *arriving = None;
@@ -86,23 +89,32 @@ impl Node {
             *arriving = Some(taken);
             return Response::Done;
         }
-        match spawn_blocking(move || taken.node.merge(from, &taken)).await {
+        match spawn_blocking(move || taken.node.merge(&taken)).await {
             Ok(true) => Response::Done,
             _ => Response::Later,
         }
     }
 
-    fn begin_handoff(&self, from: Incarnation, stamp: Stamp) -> Result<Arriving, Box<Response>> {
+    fn begin_handoff(&self, leaver: &Peer, stamp: Stamp) -> Result<Arriving, Box<Response>> {
         let (free_bytes, state) = (memory::free_bytes(), &mut *self.state.lock());
         let bytes = size_of::<f32>() * self.layout.buffer_len();
         let more_bytes = bytes.saturating_sub(state.catch_up.history.bytes());
         let has_memory = free_bytes.is_none_or(|free| free >= more_bytes as u64);
+        let from =
+            state.worker.view().absentee(&leaver.name).map_or(leaver, |a| &a.worker).incarnation;
         let is_willing = has_memory && state.worker.accepts_handoff(from, stamp.version);
         match state.handoff {
             Handoff::None if is_willing && !state.worker.awaits_handoff() => {
                 let node = self.this.upgrade().expect("we are being called through it");
                 state.handoff = Handoff::Receiving;
-                Ok(Arriving { node, stamp, pages: Vec::new(), received: 0 })
+                Ok(Arriving {
+                    node,
+                    leaver: leaver.name.clone(),
+                    from,
+                    stamp,
+                    pages: Vec::new(),
+                    received: 0,
+                })
             }
             Handoff::Receiving | Handoff::Merging if is_willing => Err(Response::Busy.into()),
             _ => Err(Response::Later.into()),
@@ -110,7 +122,7 @@ impl Node {
     }
 
     /// Returns whether we have proposed the handoff.
-    fn merge(&self, from: Incarnation, Arriving { stamp, pages, .. }: &Arriving) -> bool {
+    fn merge(&self, &Arriving { ref leaver, from, stamp, ref pages, .. }: &Arriving) -> bool {
         let (mut state, began) = (self.state.lock(), self.now());
         state.handoff = Handoff::Merging;
         loop {
@@ -134,10 +146,14 @@ impl Node {
         };
         let is_merged =
             self.rewrite_residual(&mut state, |Workspace { residual, codec, .. }| {
-                let merged = residual.holdings().merged(residual.stamp(), from, *stamp);
-                merged
-                    .map(|merged| residual.stage_sum(merged, copy, codec, self.threads()))
-                    .is_some()
+                let ours = residual.stamp();
+                let Some((ours, merged)) = ours.zip(residual.holdings().merged(ours, from, stamp))
+                else {
+                    return false;
+                };
+                residual.stage_sum(merged, copy, codec, self.threads());
+                residual.inherited.note(ours.version, merged.version, leaver);
+                true
             });
         if is_merged {
             state.worker.propose(Proposal::Handoff { from, version: stamp.version }, self.now());

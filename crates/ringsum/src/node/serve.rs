@@ -30,12 +30,11 @@ impl Node {
     }
 
     async fn take_calls(&self, peer: Peer, line: Stream) -> Option<()> {
-        let from = peer.incarnation;
         let (mut line, mut handoff) = (self.as_background(line), None);
         loop {
             let reply = match next_request(&mut line).await? {
                 Request::Handoff { stamp, offset, bytes } => {
-                    self.take_handoff(&mut handoff, from, (stamp, offset), &bytes).await
+                    self.take_handoff(&mut handoff, &peer, (stamp, offset), &bytes).await
                 }
                 Request::CatchUp(query) => {
                     self.answer_query(&peer, query, &mut line).await?;

@@ -2,6 +2,7 @@
 //!
 //! The protocol's [`Holdings`] decides which counts. This only reads and writes them.
 
+mod inherited;
 mod slot;
 
 use std::fs::{self, DirBuilder};
@@ -14,6 +15,7 @@ use parking_lot::Mutex;
 use ringsum_codec::Codec;
 use ringsum_protocol::{Attempt, Holdings, ResidualVersion, Settlement, Stamp};
 
+use self::inherited::Inherited;
 use self::slot::{Home, Slot};
 use crate::config::Config;
 use crate::encoding::digest;
@@ -30,6 +32,7 @@ pub struct Residual {
     current: Option<usize>,
     /// As in [`Holdings::checkpoint`].
     checkpoint: u64,
+    pub inherited: Inherited,
 }
 
 impl Residual {
@@ -66,7 +69,13 @@ impl Residual {
                 first.remove();
             }
         })?;
-        Ok(Self { slots: [first, second], current: None, checkpoint: 0, home })
+        Ok(Self {
+            slots: [first, second],
+            current: None,
+            checkpoint: 0,
+            home,
+            inherited: Inherited::default(),
+        })
     }
 
     pub fn holdings(&self) -> Holdings {
@@ -134,7 +143,7 @@ impl Residual {
         codec: &Codec,
         fill: impl FnOnce(&mut [f32]),
     ) {
-        self.checkpoint = checkpoint;
+        (self.checkpoint, self.inherited) = (checkpoint, Inherited::default());
         let Some(stamp) = stamp else { return };
         self.rewrite(Stamp { checkpoint, ..stamp }, codec, fill);
         let replaced = self.spare();

@@ -20,6 +20,10 @@ pub struct Checkpoint {
     pub codec: Vec<u8>,
     /// Every worker that has a residual.
     pub workers: Vec<String>,
+    /// Workers that have left since the last step, and whose residuals are part of this one.
+    pub inherited: Vec<String>,
+    /// Differs from one launch of a job to the next.
+    pub run: u64,
 }
 
 impl Ring {
@@ -43,12 +47,19 @@ impl Ring {
             let codec = self.node.codec_at_seen(state, &*self.node.workspace.try_read()?);
             Some(Ok((state.seen, state.worker.view().clone(), codec)))
         })?;
-        let (residual, stamp) = self.copy_residual(caller)?;
+        let (residual, stamp, inherited) = self.copy_residual(caller)?;
         let is_ahead = stamp.and_then(|s| s.version.counted).is_some_and(|c| c.round >= seen.round);
         let members = view.members.iter().map(|member| &member.worker);
         let workers = members.chain(view.absent.iter().map(|absentee| &absentee.worker));
         let workers = workers.map(|worker| worker.name.clone()).collect();
-        Ok(Checkpoint { residual: (!is_ahead).then_some(residual), codec, workers })
+        let (residual, inherited) = (!is_ahead).then_some((residual, inherited)).unzip();
+        Ok(Checkpoint {
+            residual,
+            codec,
+            workers,
+            inherited: inherited.unwrap_or_default(),
+            run: view.run,
+        })
     }
 
     /// Every member has replaced its weights, and has no residual to go with the new ones.
@@ -122,11 +133,18 @@ impl Ring {
     }
 
     /// Starts again if the residual changes meanwhile.
-    fn copy_residual(&self, caller: &mut dyn Caller) -> Result<(Vec<f32>, Option<Stamp>), Error> {
+    fn copy_residual(
+        &self,
+        caller: &mut dyn Caller,
+    ) -> Result<(Vec<f32>, Option<Stamp>, Vec<String>), Error> {
         let mut copy = vec![0.0; self.layout().buffer_len()];
         loop {
             self.wait(caller, Model::Unknown, |state| state.is_settled().then_some(Ok(())))?;
-            let stamp = self.node.workspace.read().residual.stamp();
+            let (stamp, inherited) = {
+                let residual = &self.node.workspace.read().residual;
+                let stamp = residual.stamp();
+                (stamp, stamp.map(|stamp| residual.inherited.leavers_in(stamp.version)))
+            };
             let is_whole = copy.chunks_mut(SLICE_VALUES).enumerate().all(|(index, slice)| {
                 let residual = &self.node.workspace.read().residual;
                 match residual.values() {
@@ -136,7 +154,7 @@ impl Ring {
                 residual.stamp() == stamp
             });
             if is_whole {
-                return Ok((copy, stamp));
+                return Ok((copy, stamp, inherited.unwrap_or_default()));
             }
             caller.check_interrupt().map_err(Error::Caller)?;
         }

@@ -279,3 +279,24 @@ def test_straggler_wait_must_make_sense_and_be_the_same_everywhere(job: Job) -> 
     job.join("w0", workers=1, straggler_wait=0.5)
     with pytest.raises(ringsum.JoinError, match=r"straggler_wait is inf here and 0\.5 on w0"):
         job.join("w1", workers=1, straggler_wait="inf")
+
+
+def test_a_member_that_has_been_skipped_can_fetch_the_model_again(job: Job) -> None:
+    """As `DataParallel` does for a joiner whose script has written over its copy."""
+    loaded: list[bytes] = []
+    callbacks = {"save_state": lambda: b"model", "load_state": loaded.append}
+    *others, late = rings = job.found(4, straggler_wait=WAIT_S, min_workers=3, **callbacks)
+    job.step(rings)
+    step_without(job, rings, late)
+
+    def reload() -> None:
+        late._reload()
+        list(late.catch_up())
+
+    reloading = job.start(reload)
+    while not reloading.done():
+        job.each(others, lambda ring: ring.allreduce(gradient_of(ring)))
+    reloading.result()
+    assert loaded == [b"model"]
+    steps = job.each(others, lambda ring: ring.allreduce(gradient_of(ring)))
+    assert bits_of(steps[0].sums) in [bits_of(step.sums) for step in late.catch_up()]

@@ -94,12 +94,14 @@ def test_an_old_checkpoint_that_a_restarted_script_loads_costs_no_second_transfe
     assert len(written) == 1
 
 
-def test_an_old_checkpoint_is_overridden_though_the_script_has_read_the_step(join):
+@pytest.mark.parametrize("factor", [0, 1])
+def test_an_old_checkpoint_is_overridden_though_the_script_has_read_the_step(join, factor):
     joiner = join()
     assert joiner.model.step > 2
     old = copy.deepcopy(joiner.module.state_dict())
-    old["0.weight"].zero_()
+    old["0.weight"] *= factor
     joiner.module.load_state_dict(old)
+    joiner.optimizer.param_groups[0]["lr"] = 0.02
     joiner.step()
 
 

@@ -153,17 +153,16 @@ class RingsumState:
 
     def has_other_weights(self) -> bool:
         """Whether the script has loaded weights, and has neither put these back nor trained on."""
-        return self._owner is not None and self._owner != self.digest()
+        return self._owner is not None and (self._needs_copy() or self._owner != self.digest())
 
     def check_weights(self) -> None:
         """Before a step: writes the residual off if it belongs to other weights."""
         if self._owner is None:
             return
-        is_replaced = self.has_other_weights()
-        if is_replaced and self._ring.joined_late and self._ring.last_outcome is None:
+        if self._needs_copy():
             logger.warning("%s: the job is running, so its model is fetched again", self._ring.name)
             self._ring._reload()
-        elif is_replaced and not self._ring.joined_late:
+        elif self.has_other_weights() and not self._ring.joined_late:
             self._ring._abandon_residual()
             if self._awaits_state:
                 logger.warning(
@@ -173,6 +172,10 @@ class RingsumState:
                     self._ring.name,
                 )
         self._owner, self._awaits_state = None, False
+
+    def _needs_copy(self) -> bool:
+        """Whether a load overwrites a joiner's copy: its schedule, if not its weights."""
+        return bool(self._counter) and self._ring.joined_late and self._ring.last_outcome is None
 
     def _load(self, header: State, read: Reader, share: Sequence[str] | None = None) -> None:
         def residual(worker: str) -> dict[str, Array] | None:

@@ -10,6 +10,7 @@ use crate::commit_tree::{self, Votes};
 use crate::decide::{Proposal, version_of};
 use crate::message::Body;
 use crate::reports::{Fault, Progress, Report, Reports};
+use crate::skipping::Role;
 use crate::succession::{Standing, Successor, check_acks};
 use crate::suspicions::Suspicion;
 use crate::view::{Incarnation, Position, Reason, View};
@@ -40,6 +41,18 @@ impl Worker {
                 change.gossip.has_news |= reports.suspicions.raise(Suspicion { suspect, observer });
             }
         }
+    }
+
+    /// A member can take a snapshot only from the start of its ring. If this ring has gone beyond
+    /// that, or may yet without our caller, ends it and returns false.
+    pub fn make_way_for_snapshot(&mut self, now: Duration) -> bool {
+        let has_moved =
+            self.position.round > self.view.start.round || self.role() == Role::Abstains;
+        let must_wait = self.rank().is_some() && (has_moved || self.progress != Progress::Partial);
+        if must_wait {
+            self.stop(now);
+        }
+        !must_wait
     }
 
     /// Asks to be evicted from the next ring.

@@ -26,10 +26,16 @@ pub struct Checkpoint {
     pub run: u64,
 }
 
+struct ResidualCopy {
+    values: Vec<f32>,
+    stamp: Option<Stamp>,
+    inherited: Vec<String>,
+}
+
 impl Ring {
     /// A copy of the residual that counts, as far as this worker knows.
     pub fn residual(&self, caller: &mut dyn Caller) -> Result<Vec<f32>, Error> {
-        Ok(self.copy_residual(caller)?.0)
+        Ok(self.copy_residual(caller)?.values)
     }
 
     /// The state that belongs to the caller's model.
@@ -47,12 +53,12 @@ impl Ring {
             let codec = self.node.codec_at_seen(state, &*self.node.workspace.try_read()?);
             Some(Ok((state.seen, state.worker.view().clone(), codec)))
         })?;
-        let (residual, stamp, inherited) = self.copy_residual(caller)?;
+        let ResidualCopy { values, stamp, inherited } = self.copy_residual(caller)?;
         let is_ahead = stamp.and_then(|s| s.version.counted).is_some_and(|c| c.round >= seen.round);
         let members = view.members.iter().map(|member| &member.worker);
         let workers = members.chain(view.absent.iter().map(|absentee| &absentee.worker));
         let workers = workers.map(|worker| worker.name.clone()).collect();
-        let (residual, inherited) = (!is_ahead).then_some((residual, inherited)).unzip();
+        let (residual, inherited) = (!is_ahead).then_some((values, inherited)).unzip();
         Ok(Checkpoint {
             residual,
             codec,
@@ -133,10 +139,7 @@ impl Ring {
     }
 
     /// Starts again if the residual changes meanwhile.
-    fn copy_residual(
-        &self,
-        caller: &mut dyn Caller,
-    ) -> Result<(Vec<f32>, Option<Stamp>, Vec<String>), Error> {
+    fn copy_residual(&self, caller: &mut dyn Caller) -> Result<ResidualCopy, Error> {
         let mut copy = vec![0.0; self.layout().buffer_len()];
         loop {
             self.wait(caller, Model::Unknown, |state| state.is_settled().then_some(Ok(())))?;
@@ -154,7 +157,11 @@ impl Ring {
                 residual.stamp() == stamp
             });
             if is_whole {
-                return Ok((copy, stamp, inherited.unwrap_or_default()));
+                return Ok(ResidualCopy {
+                    values: copy,
+                    stamp,
+                    inherited: inherited.unwrap_or_default(),
+                });
             }
             caller.check_interrupt().map_err(Error::Caller)?;
         }

@@ -8,6 +8,7 @@ use parking_lot::Mutex;
 use ringsum_protocol::{Incarnation, Peer};
 use ringsum_secure::{Listener, random};
 
+use super::wait_limit::WaitLimit;
 use super::{Caller, Model, POLL_EVERY, Ring};
 use crate::config::Config;
 use crate::descriptors;
@@ -93,6 +94,16 @@ impl Ring {
     pub fn reload(&self, caller: &mut dyn Caller) -> Result<(), Error> {
         self.withdraw(&mut self.node.state.lock());
         self.node.update(|state, _| state.catch_up.want_snapshot(state.seen.round));
+        let mut limit = WaitLimit::new(&self.node.config);
+        self.wait(caller, Model::Unknown, |state| {
+            if state.worker.make_way_for_snapshot(self.node.now()) {
+                let round = state.worker.position().round;
+                state.catch_up.want_snapshot(round);
+                return Some(Ok(()));
+            }
+            self.node.follow_up(state);
+            limit.reached(state).map(Err)
+        })?;
         self.wait_for_state(Instant::now(), caller)
     }
 

@@ -18,6 +18,7 @@ from typing import Any
 
 from ringsum.lab import Fleet, Topology
 from ringsum.lab.process import kill_together
+from ringsum.lab.topology import Queue
 
 LONGEST_WAIT_SECONDS = 180
 CALM_STEPS = 4
@@ -35,6 +36,7 @@ class Row:
     values: int = 3_000_000
     rate: float = 25e6
     oversubscription: float = 1
+    queue: Queue = Queue.PRIORITY
     scattered: bool = False
     """Those that restart are spread over the racks, and do not fill them."""
 
@@ -45,6 +47,7 @@ class Row:
 THOUSAND = Row(1000, (50,), values=1_200_000, rate=10e6, scattered=True)
 ROWS = {
     "8": Row(8),
+    "8-fifo": Row(8, queue=Queue.FIFO),
     "16": Row(16),
     "16-bytes": Row(16, (1, 4), kind="bytes"),
     "64": Row(64),
@@ -104,7 +107,10 @@ class Log:
 def measure(row: Row, trials: int) -> Iterator[str]:
     worker = str(Path(__file__).with_name("worker.py"))
     command = [sys.executable, worker, row.kind, str(row.values), row.weights]
-    topology, log = Topology(row.rate, oversubscription=row.oversubscription), Log()
+    topology, log = (
+        Topology(row.rate, oversubscription=row.oversubscription, queue=row.queue),
+        Log(),
+    )
     with Fleet(command, row.workers, topology=topology, output=log.note) as fleet:
         fleet.start()
         log.wait_for_steps(1)

@@ -38,6 +38,23 @@ equal. Comparing the buffers' lengths would not notice two moments of one shape 
 Those are estimates, and only the last was built. A parent that answers "not yet" is waited for, however long:
 turning to its source is what made the old tree collapse onto its root.
 
+## Giving the step the link first
+
+With few donors, a joiner takes a seventh or more of each one's link. A donor can hold its chunks back while a step is
+on the wire, for at most as long as its link was idle before. Eight workers, one restart, three trials each, on a machine
+at a load of 65, so only rough. "Without" is `YIELD_BELOW_DONORS = 4`.
+
+| host queue | | others lost (s) | counted again (copy times) |
+|---|---|--:|--:|
+| with priorities | **with** | -0.11, 0.37, 0.48 | 2.02 to 2.07 |
+| | without | 0.17, 0.32, 0.63 | 1.91 to 2.03 |
+| first in, first out | **with** | 0.42, 0.68, 1.00 | 1.89 to 1.93 |
+| | without | 0.67, 0.79, 1.08 | 1.73 to 1.90 |
+
+The difference is within the noise. A low socket priority does the same job where the queue has bands. We kept it for the
+lone donor of a serialized state, where a joiner would take over half of the link: at 16 workers the others then lost
+0.31 s to one restart and 0.26 s to four. We did not measure that case without it.
+
 ## PyTorch
 
 A restarted script wraps its model, and only then makes its scheduler and loads its old checkpoint. We used to keep

@@ -120,18 +120,29 @@ class Training:
 
 
 @contextlib.contextmanager
-def held_up(model: Model) -> Iterator[None]:
-    """The block runs while `model` has been given some of its bytes, and not all."""
-    reached, resumed = threading.Event(), threading.Event()
-    model.before_write = lambda: model.bytes_written and (reached.set(), resumed.wait())
+def joining(training: Training, name: str, *, relays: bool = False) -> Iterator[Model]:
+    """The block runs while the joiner has some of its bytes, and not all.
+
+    One that `relays` then goes slowly until another has taken a chunk from it.
+    """
+    model, reached, resumed = Model(1), threading.Event(), threading.Event()
+
+    def hold_up() -> None:
+        if model.bytes_written:
+            reached.set()
+            resumed.wait()
+            time.sleep(0.2 * (relays and not model.bytes_read))
+
+    model.before_write = hold_up
+    training.add(name, model)
     try:
         until(reached.is_set)
-        yield
+        yield model
     finally:
         resumed.set()
 
 
-def paced(seed: int, seconds: float = 0.002) -> Model:
+def paced(seed: int, seconds: float) -> Model:
     model = Model(seed)
     model.before_write = lambda: time.sleep(seconds)
     return model
@@ -140,8 +151,7 @@ def paced(seed: int, seconds: float = 0.002) -> Model:
 def test_each_member_copies_only_its_slice_and_a_spare_for_several_joiners(job: Job) -> None:
     with Training(job, 8) as training:
         members = list(training.models.values())
-        first = training.add("x0", paced(1))
-        with held_up(first):
+        with joining(training, "x0", relays=True) as first:
             second = training.add("x1", Model(2))
             until(lambda: "x1" in training.downloading())
     assert [member.bytes_read for member in members] == [first.nbytes // 4] * 8
@@ -151,8 +161,7 @@ def test_each_member_copies_only_its_slice_and_a_spare_for_several_joiners(job: 
 
 def test_a_donor_that_dies_in_mid_transfer_costs_only_its_slice(job: Job) -> None:
     with Training(job, 6) as training:
-        joiner = training.add("x0", paced(1))
-        with held_up(joiner):
+        with joining(training, "x0") as joiner:
             training.kill("w0")
             until(lambda: "w0" not in training.steps[-1])
     assert joiner.bytes_written == joiner.nbytes
@@ -160,8 +169,7 @@ def test_a_donor_that_dies_in_mid_transfer_costs_only_its_slice(job: Job) -> Non
 
 def test_a_joiner_starts_over_if_a_slice_and_its_spare_are_both_lost(job: Job) -> None:
     with Training(job, 6, min_workers=2) as training:
-        joiner = training.add("x0", paced(1))
-        with held_up(joiner):
+        with joining(training, "x0") as joiner:
             for name in ("w2", "w3", "w4", "w5"):
                 training.kill(name)
             until(lambda: len(training.steps[-1]) == 2)
@@ -191,11 +199,11 @@ def test_a_save_state_that_raises_on_every_member_harms_none_and_the_joiner_says
 
     callbacks = {"save_state": save, "load_state": len}
     rings = job.found(3, {}, **callbacks)
-    joining = job.start(job.join, "x0", {}, workers=3, join_timeout=3, **callbacks)
-    while not joining.done():
+    pending = job.start(job.join, "x0", {}, workers=3, join_timeout=3, **callbacks)
+    while not pending.done():
         assert job.each(rings, lambda ring: len(ring.allreduce({}).members)) == [3] * 3
     with pytest.raises(ringsum.JoinError, match="could not copy its state: MemoryError: no room"):
-        joining.result()
+        pending.result()
 
 
 def test_what_a_signal_handler_raises_during_a_save_ends_the_call(job: Job) -> None:
@@ -207,13 +215,13 @@ def test_what_a_signal_handler_raises_during_a_save_ends_the_call(job: Job) -> N
         return b"model"
 
     ring = job.join("w0", {}, workers=1, save_state=save, load_state=len)
-    joining = job.start(
+    pending = job.start(
         job.join, "x0", {}, workers=1, join_timeout=5, save_state=bytes, load_state=len
     )
     inherited = signal.signal(signal.SIGUSR1, preempt)
     try:
         with pytest.raises(TimeoutError):
-            while not joining.done():
+            while not pending.done():
                 ring.allreduce({})
     finally:
         signal.signal(signal.SIGUSR1, inherited)
@@ -268,9 +276,8 @@ def test_a_chunk_that_goes_bad_on_its_way_is_fetched_from_another(
     job: Job, caplog: pytest.LogCaptureFixture
 ) -> None:
     with Training(job, 4) as training:
-        relay = training.add("x0", paced(1, 0.01))
-        relay.read = lambda start, stop: Model.read(relay, start, stop) ^ np.uint8(start == 0)
-        with held_up(relay):
+        with joining(training, "x0", relays=True) as relay:
+            relay.read = lambda start, stop: Model.read(relay, start, stop) ^ np.uint8(start == 0)
             second = training.add("x1", Model(2))
             until(lambda: "x1" in training.downloading())
     assert "a part of the model from x0 does not match its digest" in caplog.text
@@ -293,6 +300,25 @@ def test_a_transfer_may_outlast_join_timeout_and_shows_its_progress(
         status = look_until(observer, lambda s: any(t.done_bytes for t in s.transfers))
         assert [(t.worker, t.total_bytes) for t in status.transfers] == [("x0", joiner.nbytes)]
     assert "x0: fetching the model of step" in caplog.text
+
+
+def test_a_joiner_that_gets_no_further_gives_up_and_warns_of_its_model(job: Job) -> None:
+    donor, joiner = Model(0), Model(1)
+    ring = job.join("w0", {}, workers=1, state=donor)
+    pending = job.start(job.join, "x0", {}, workers=1, state=joiner, join_timeout=3)
+
+    def spoil_the_rest() -> None:
+        if joiner.bytes_written:
+            raise MemoryError
+
+    # The ring does not step, so its member reads each chunk in place.
+    donor.before_read = spoil_the_rest
+    while not pending.done():
+        list(ring.catch_up())
+        time.sleep(0.001)
+    with pytest.raises(ringsum.JoinError, match="half overwritten"):
+        pending.result()
+    assert joiner.loads == 0
 
 
 def test_a_list_of_arrays_is_a_state(job: Job) -> None:
@@ -385,9 +411,9 @@ def test_a_new_job_never_starts_from_a_half_loaded_model(job: Job) -> None:
             raise SystemExit
 
     origin.before_read = die
-    joining = job.start(job.join, "w1", {}, state=other, **settings)
+    pending = job.start(job.join, "w1", {}, state=other, **settings)
     with pytest.raises(SystemExit):
         job.join("w0", {}, state=origin, **settings)
     job.start(job.join, "w2", {}, state=Model(2), join_timeout=15, **settings)
     with pytest.raises(ringsum.JoinError, match="half-loaded"):
-        joining.result()
+        pending.result()

@@ -8,7 +8,7 @@ import ringsum
 import torch
 from launching import assert_identical
 from ringsum.state import Access
-from ringsum.torch import DataParallel
+from ringsum.torch import DataParallel, packing
 from support import until
 from torch import nn
 from torch.optim.lr_scheduler import StepLR
@@ -81,6 +81,11 @@ def test_weights_and_moments_arrive_in_the_tensors_that_training_goes_on_with(jo
     moments = [joiner.optimizer.state[weight][key] for key in ("exp_avg", "exp_avg_sq")]
     assert len(written) == 1
     assert {tensor.data_ptr() for tensor in (weight, *moments)} <= written[0]
+
+
+def test_tensors_that_numpy_cannot_reach_are_copied_chunk_by_chunk(join, monkeypatch):
+    monkeypatch.setattr(packing, "_buffer", packing.OnDevice)
+    join()
 
 
 def test_an_old_checkpoint_that_a_restarted_script_loads_costs_no_second_transfer(join, written):

@@ -150,6 +150,10 @@ struct Call {
 }
 
 impl Call {
+    fn is_recent(&self, now: Duration) -> bool {
+        self.ended.is_none_or(|ended| now < ended + RETRIED_WITHIN)
+    }
+
     fn is_stuck(&self, context: &Context) -> bool {
         context.position.round == self.seen.round
             && (context.is_blocked || context.now >= self.since + STUCK_AFTER)
@@ -300,9 +304,7 @@ impl Transfer {
             self.joiner = Some(Joiner::new(now));
         }
         if let Some(joiner) = &mut self.joiner {
-            let is_recent = |ended| now < ended + RETRIED_WITHIN;
-            let is_present =
-                self.call.as_ref().is_some_and(|call| call.ended.is_none_or(is_recent));
+            let is_present = self.call.as_ref().is_some_and(|call| call.is_recent(now));
             joiner.tick(is_present, context, &mut self.outbox);
         }
         self.donor.tick(context);
@@ -342,6 +344,9 @@ impl Transfer {
             Request::Offer { wish, .. } => return self.donor.offer(from, wish, call, context),
             Request::Chunk { as_relay: true, .. } => Response::Lacking,
             Request::Chunk { id, round, index, .. } => {
+                // A caller that polls is in a call only for moments, but is soon back.
+                let polls = |call: &&Call| call.is_recent(context.now) && call.is_stuck(context);
+                let call = call.or(self.call.as_ref().filter(polls));
                 return self.donor.chunk((id, round, index), call, context);
             }
             Request::Progress { id, progress } => {
@@ -379,9 +384,7 @@ impl Transfer {
         context: &Context,
     ) -> Option<Task> {
         let now = context.now;
-        let last = self.call.take().filter(|call| {
-            call.seen == seen && call.ended.is_none_or(|ended| now < ended + RETRIED_WITHIN)
-        });
+        let last = self.call.take().filter(|call| call.seen == seen && call.is_recent(now));
         let since = last.map_or(now, |call| call.since);
         let call = self.call.insert(Call { seen, has_handed_in, since, ended: None });
 

@@ -42,14 +42,16 @@ impl Ring {
         let (mut progressed, mut is_half_loaded) = (Instant::now(), false);
         loop {
             let ring = Self::start(config, progressed + config.join_timeout, caller)?;
-            let state = ring.node.state.lock();
-            let keeps_own = state.transfer.machine.is_origin() || !state.catch_up.needs_snapshot();
-            drop(state);
+            let (is_founder, keeps_own) = {
+                let state = ring.node.state.lock();
+                let keeps_own =
+                    state.transfer.machine.is_origin() || !state.catch_up.needs_snapshot();
+                (state.worker.rank().is_some(), keeps_own)
+            };
             if is_half_loaded && keeps_own {
                 return Err(Error::Join(HALF_LOADED.to_owned()));
             }
-            // To be in the first view is progress, and so is each byte of a model.
-            if ring.node.state.lock().worker.rank().is_some() {
+            if is_founder {
                 progressed = Instant::now();
             }
             match ring.wait_for_state(progressed, caller) {

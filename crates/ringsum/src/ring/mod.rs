@@ -184,8 +184,8 @@ impl Ring {
                 state.catch_up.caller_is_here(self.node.now());
             }
             let is_busy = at_rest && self.transfer_state(state, caller)?;
-            if at_rest && state.transfer.machine.is_loading() {
-                self.check_loading(state, began);
+            if at_rest && self.must_go_on_loading(state, began) {
+                // Any result would have the caller use, or come back to, half a model.
             } else if !is_busy && let Some(result) = check(state) {
                 return result;
             }

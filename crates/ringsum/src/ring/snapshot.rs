@@ -207,16 +207,21 @@ impl Ring {
         Ok(())
     }
 
-    /// Fails a worker that is left with half a model, and can get no further.
-    pub(super) fn check_loading(&self, state: &mut State, call_began: Instant) {
-        if self.is_without_progress(state, call_began) {
+    /// Whether a call is in the middle of loading a model. A worker that is left with half of one,
+    /// and can get no further, fails.
+    pub(super) fn must_go_on_loading(&self, state: &mut State, call_began: Instant) -> bool {
+        let machine = &state.transfer.machine;
+        let (is_loading, is_half_loaded) = (machine.is_loading(), machine.is_half_loaded());
+        let is_stalled = is_loading && self.is_without_progress(state, call_began);
+        if is_stalled && is_half_loaded {
             let seconds = self.node.config.join_timeout.as_secs_f64();
             let error = format!(
                 "no part of the model has come for {seconds} s, and this worker's own is half \
                  overwritten; do not use or save it, but restart this worker"
             );
-            self.node.fail(state, Error::Failed(error));
+            self.node.fail(state, Error::Join(error));
         }
+        is_half_loaded || (is_loading && !is_stalled)
     }
 
     /// Whether no transfer has moved for `join_timeout`, counted from `since` at the earliest.

@@ -74,7 +74,9 @@ modelled ring and states up to 14.4 GB.
   arrival, and the chain of relays had several heads. It takes under 2 now.
 - With little history and few survivors, the steps after a snapshot were always gone by the time that it had arrived,
   and the joiner looped for ever (6 of 20,000 schedules). A model with a large frozen part would do the same. After two
-  tries the ring now waits for the joiner.
+  tries the ring now waits for the joiner. That in turn failed in 2 of 100,000: members took 2 s to think themselves stuck, and
+  `step_timeout` evicted the joiner first. A request from a member now shows that the ring is stuck, and a member
+  whose model keeps coming is not idle.
 
 ## Wrong guesses
 

@@ -160,19 +160,17 @@ def test_each_member_copies_only_its_slice_and_a_spare_for_several_joiners(job: 
 
 
 def test_a_donor_that_dies_in_mid_transfer_costs_only_its_slice(job: Job) -> None:
-    with Training(job, 6) as training:
-        with joining(training, "x0") as joiner:
-            training.kill("w0")
-            until(lambda: "w0" not in training.steps[-1])
+    with Training(job, 6) as training, joining(training, "x0") as joiner:
+        training.kill("w0")
+        until(lambda: "w0" not in training.steps[-1])
     assert joiner.bytes_written == joiner.nbytes
 
 
 def test_a_joiner_starts_over_if_a_slice_and_its_spare_are_both_lost(job: Job) -> None:
-    with Training(job, 6, min_workers=2) as training:
-        with joining(training, "x0") as joiner:
-            for name in ("w2", "w3", "w4", "w5"):
-                training.kill(name)
-            until(lambda: len(training.steps[-1]) == 2)
+    with Training(job, 6, min_workers=2) as training, joining(training, "x0") as joiner:
+        for name in ("w2", "w3", "w4", "w5"):
+            training.kill(name)
+        until(lambda: len(training.steps[-1]) == 2)
     assert joiner.bytes_written > joiner.nbytes
     assert joiner.loads == 1
 
@@ -234,12 +232,15 @@ def test_a_joiner_gets_in_although_the_ring_keeps_too_few_steps_for_it(
         if joiner.bytes_written in (0, joiner.nbytes):
             known = len(training.steps)
             until(lambda: len(training.steps) > known + 20)
+        elif joiner.bytes_written > 2 * joiner.nbytes:
+            time.sleep(0.06)  # It is a member by now, and this makes it outlast step_timeout.
 
-    with Training(job, 2, values=3_000_000) as training:
+    with Training(job, 2, values=3_000_000, step_timeout=5) as training:
         joiner = Model(1)
         joiner.before_write = outlast_the_history
         training.add("x0", joiner)
     assert "the ring will wait for this copy" in caplog.text
+    assert "evicted" not in caplog.text
 
 
 def test_a_slow_save_state_is_waited_for_and_no_other_member_is_asked(job: Job) -> None:
@@ -275,11 +276,10 @@ def test_members_whose_headers_differ_are_never_mixed(
 def test_a_chunk_that_goes_bad_on_its_way_is_fetched_from_another(
     job: Job, caplog: pytest.LogCaptureFixture
 ) -> None:
-    with Training(job, 4) as training:
-        with joining(training, "x0", relays=True) as relay:
-            relay.read = lambda start, stop: Model.read(relay, start, stop) ^ np.uint8(start == 0)
-            second = training.add("x1", Model(2))
-            until(lambda: "x1" in training.downloading())
+    with Training(job, 4) as training, joining(training, "x0", relays=True) as relay:
+        relay.read = lambda start, stop: Model.read(relay, start, stop) ^ np.uint8(start == 0)
+        second = training.add("x1", Model(2))
+        until(lambda: "x1" in training.downloading())
     assert "a part of the model from x0 does not match its digest" in caplog.text
     assert second.bytes_written == second.nbytes
 

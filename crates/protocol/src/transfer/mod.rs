@@ -146,6 +146,8 @@ struct Call {
     seen: Position,
     has_handed_in: bool,
     since: Duration,
+    /// A member has asked for the model, so no step can commit until it has that.
+    awaits_member: bool,
     ended: Option<Duration>,
 }
 
@@ -156,7 +158,7 @@ impl Call {
 
     fn is_stuck(&self, context: &Context) -> bool {
         context.position.round == self.seen.round
-            && (context.is_blocked || context.now >= self.since + STUCK_AFTER)
+            && (context.is_blocked || self.awaits_member || context.now >= self.since + STUCK_AFTER)
     }
 }
 
@@ -336,6 +338,11 @@ impl Transfer {
         if let Some(reply) = self.joiner.as_ref().and_then(|j| j.reply(from, *request, context)) {
             return reply;
         }
+        if let (Some(call), Request::Offer { .. } | Request::Chunk { .. }) =
+            (&mut self.call, request)
+        {
+            call.awaits_member |= context.view.rank_of(from.incarnation).is_some();
+        }
         let call = self.call.as_ref().filter(|call| call.ended.is_none());
         let is_stuck = call.is_some_and(|call| call.is_stuck(context));
         Reply::Now(match *request {
@@ -385,8 +392,10 @@ impl Transfer {
     ) -> Option<Task> {
         let now = context.now;
         let last = self.call.take().filter(|call| call.seen == seen && call.is_recent(now));
-        let since = last.map_or(now, |call| call.since);
-        let call = self.call.insert(Call { seen, has_handed_in, since, ended: None });
+        let (since, awaits_member) =
+            last.map_or((now, false), |call| (call.since, call.awaits_member));
+        let call =
+            self.call.insert(Call { seen, has_handed_in, since, awaits_member, ended: None });
 
         if self.joiner.is_none() {
             return self.donor.next_task(call, context).or_else(|| self.serve(context));

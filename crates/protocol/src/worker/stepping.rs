@@ -183,6 +183,11 @@ impl Worker {
         is_away && self.lateness.as_ref().is_some_and(is_long)
     }
 
+    /// Our caller was still making progress with loading the model `at` this time, and so not idle.
+    pub fn note_loading(&mut self, at: Duration) {
+        self.lateness.iter_mut().for_each(|lateness| lateness.loading_moved = at);
+    }
+
     /// Whether a slow round is waiting for our caller.
     fn is_awaited(&self) -> bool {
         let is_in = self.handed_in.is_some() || self.role() == Role::Abstains;
@@ -235,7 +240,8 @@ impl Worker {
         let is_awaited = self.is_awaited();
         let Some(lateness) = &mut self.lateness else { return };
         lateness.own.late = is_awaited.then_some(self.rank).into_iter().collect();
-        if is_awaited && now + slow_after >= lateness.since + self.timing.step_timeout {
+        let since = lateness.since.max(lateness.loading_moved + slow_after);
+        if is_awaited && now + slow_after >= since + self.timing.step_timeout {
             return self.excuse(Reason::Idle, now);
         }
         for (neighbour, notice) in lateness.notices(now, slow_after) {

@@ -122,6 +122,9 @@ impl Node {
         }
         let (machine, context) = state.transfer_in_context(self);
         machine.tick(&context);
+        if let Some(at) = machine.progressed().filter(|_| context.wanted.is_some()) {
+            state.worker.note_loading(at);
+        }
         while let Some(output) = state.transfer.machine.poll() {
             match output {
                 Output::Ask { to, request, ticket } => self.spawn(|node| async move {

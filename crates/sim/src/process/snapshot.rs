@@ -89,6 +89,11 @@ impl Process {
             let outcome = self.perform(task, seen, env);
             self.snapshots.transfer.done(outcome, now);
         }
+        if let Some(at) =
+            self.snapshots.transfer.progressed().filter(|_| self.catch_up.needs_snapshot())
+        {
+            self.worker.note_loading(at);
+        }
         while let Some(output) = self.snapshots.transfer.poll() {
             match output {
                 Output::Ask { to, request, ticket } => {

@@ -63,7 +63,19 @@ a view change.
 
 ## Measured
 
-SPIKES
+At 256 real members (`8981d18`). A *bad* step has twice the usual error, and step 1 is the first with ordinary
+input. *Without flushes* is the new local rule alone, and not the old one. At 8 members the last bad steps were the same.
+
+| the spike | last bad step | without flushes | extra bytes, in steps' worth |
+|---|---:|---:|---:|
+| 5 times, on all workers | none | none | 0 |
+| 30 times | 1 | 11 | 2.5 |
+| 300 times | 1 | 40 or more | 12.6 |
+| 300 times, decaying over 6 steps | 1 | 38 | 15.0 |
+| 1e6 times, on one worker | 1 | 40 or more | 12.6 |
+| 1e6 times, on all, decaying over 6 steps | 2 | 40 or more | 27.6 |
+
+In ordinary training flushes hardly show: the gate's compression at 256 workers is 14.2x, as before.
 
 ## What is left
 

@@ -57,7 +57,7 @@ def case(task: str, optimizer: str, rate: float, **changes: Any) -> Run:
 
 
 def cases(rates: Iterable[float], **changes: Any) -> list[Run]:
-    """Each rate is the best for float32, as the study `rates` found it."""
+    """Each rate is the best for float32, on a grid with steps of 1.5 to 2."""
     kinds = [(task, name) for name in ("adamw", "muon") for task in ("speech", "text")]
     kinds.append(("speech", "sgd"))
     return [case(*kind, rate, **changes) for kind, rate in zip(kinds, rates, strict=True)]
@@ -97,7 +97,7 @@ def fewer_steps(runs: Iterable[Run], seeds: int) -> list[Row]:
 
 
 def diloco(run: Run, workers: int, rate: float, outer_momentum: float) -> list[Row]:
-    """Every 7 steps in float16 is 14x. Both rates were tuned for it, on one seed."""
+    """Every 7 steps in float16 is 14x. Its rates and momentum were tuned at the small batch."""
     settings = {"period": 7, "outer_rate": 1, "outer_momentum": outer_momentum}
     label = f"DiLoCo, {workers} workers, batch {run.batch}"
     return rows([run], 3, label, method="diloco", settings=settings, workers=workers, rate=rate)
@@ -117,10 +117,12 @@ def by_name(*lists: list[Row]) -> list[Row]:
 
 SHORT_ADAMW = case("speech", "adamw", 0.012, workers=64, batch=64, steps=150)
 SHORT_MUON = case("text", "muon", 0.01, workers=8, width=128, steps=60)
-ONE_BIT_FOR_MATRICES = {
+NARROW_QKV = {"tensor_bits": {"*.qkv.weight": 1}}
+SMALL_TENSORS = ["*.bias", "*norm.weight", "positions", "input.weight"]
+BEST_AT_25X = {
     "schedule": "direct",
     "bits": 1,
-    "tensor_bits": dict.fromkeys(["*.bias", "*norm.weight", "positions", "input.weight"], 4),
+    "tensor_bits": dict.fromkeys(SMALL_TENSORS, 4) | {"output.weight": 2},
 }
 ABLATIONS = {"scale": "least-error", "row_column_scales": False, "turns": False}
 
@@ -181,17 +183,14 @@ STUDIES = {
         "More compression than the defaults",
         by_name(
             ring(SMALL_ADAMW, 10, "`direct`, 2 bits", schedule="direct"),
-            ring(SMALL_ADAMW, 10, "`nested`, 1 bit", bits=1),
+            ring(SMALL_ADAMW, 10, "`direct`, `qkv` at 1 bit", schedule="direct", **NARROW_QKV),
+            ring(MEDIUM_ADAMW, 6, "`qkv` at 1 bit", **NARROW_QKV),
+            ring(LARGEST[:1], 3, "`qkv` at 1 bit", **NARROW_QKV),
             ring(SMALL_ADAMW, 10, "`direct`, 1 bit", schedule="direct", bits=1),
             ring(MEDIUM_ADAMW, 6, "`direct`, 1 bit", schedule="direct", bits=1),
-            ring(MEDIUM_ADAMW, 6, "`direct`, 1 bit, small tensors at 4", **ONE_BIT_FOR_MATRICES),
-            ring(SMALL_ADAMW, 10, "`direct`, 1 bit, small tensors at 4", **ONE_BIT_FOR_MATRICES),
-            *(
-                ring(MEDIUM_ADAMW, 6, f"`{name}` at 1 bit", tensor_bits={f"*.{name}.weight": 1})
-                for name in ("qkv", "up", "down")
-            ),
-            ring(LARGEST[:1], 3, "`qkv` at 1 bit", tensor_bits={"*.qkv.weight": 1}),
             ring(LARGEST[:1], 3, "`direct`, 1 bit", schedule="direct", bits=1),
+            ring(MEDIUM_ADAMW, 6, "the same, with more at the ends", **BEST_AT_25X),
+            ring(LARGEST[:1], 3, "the same, with more at the ends", **BEST_AT_25X),
         ),
     ),
     "late": Study(

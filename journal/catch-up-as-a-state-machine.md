@@ -74,7 +74,32 @@ cannot chain view changes inside one step.
 
 We did not build a member that receives results before it contributes, which would hide that fetch in small rings too.
 
-RESULTS
+## Measured
+
+`make returns`, with all rows at once on one EPYC of 32 cores: three runs of each commit, in turn. Workers are paused or
+cut off for 10 to 14 s. The first three rows are the reference job scaled down, with 1.5 s of compute. Ranges are of all runs.
+
+| | | `3c3dbe4` | `a0c740d` |
+|---|---|--:|--:|
+| one of 16 returns | the others' longest step | 2.1 to 3.0 s | 1.8 s |
+| | all that they lose | 0.5 to 1.5 s | 0.2 s at most |
+| one of 64 | longest step | 2.1 to 3.0 s | 2.0 to 2.3 s |
+| | back after | 4.7 to 4.8 s | 7.0 to 8.3 s |
+| 16 of 256 | longest step | 3.0 to 3.3 s | 2.0 to 2.3 s |
+| | all that they lose | 1.9 to 2.4 s | 0.3 to 0.5 s |
+| | back after | 5.6 to 7.3 s | 7.7 to 8.2 s |
+| one of 5, with no compute | back after | 21 to 23 s | 11 to 20 s |
+| four on one link, of 12, with compute at half the step | back after | not in 28 s | 7.5 to 8.1 s |
+| | all that the others lose | | 1.1 to 1.8 s |
+| history: 4 workers, 60e6 values, one silent | a survivor's growth, in gradients | 7.8 to 8.3 | 0.75 |
+
+No other worker was evicted in any run. In rings that skip, a worker counts again a step or two later than it did: it
+waits for a commit, and is not waited for in its first round.
+
+**The losses are rough.** They are taken against the usual step before the fault, and on these few cores that was
+slower and less steady at the later commit: 1.6 to 1.9 s against 1.55 at 16 workers, 2.0 to 2.3 against 1.7 at 64, and
+1.7 to 1.9 against 1.6 at 256. Some losses came out below zero. We did not find the cause, and much else changed between
+the two commits. The longest step needs no baseline.
 
 ## Left as it is
 

@@ -25,7 +25,14 @@ Two workers of 300e6 values on loopback, with 0.3 s of compute, on a machine at 
 | `3c3dbe4` | 6.6 to 8.8 s | 0.38 s |
 | with the leaver out first | 0.39 to 0.47 s | 0.39 s |
 
-RESULTS
+The reference job scaled down, at 16 workers, where the copy needs 3.8 s of a link (`make returns ROWS=leave`, on an EPYC):
+
+| | the others' longest step | their usual step | all that they lose | `leave()` takes |
+|---|--:|--:|--:|--:|
+| `3c3dbe4` | 5.0 to 5.5 s | 1.55 s | 3.4 to 3.9 s | 6.5 to 6.9 s |
+| `a0c740d` | 2.2 to 2.6 s | 1.7 s | 0.7 to 2.0 s | 7.8 to 9.0 s |
+
+We take what is still lost to be the copy's share of the recipient's link, over several steps. It does not yield to the ring.
 
 ## What went wrong on the way
 

@@ -91,26 +91,32 @@ impl<const N: usize> Kernel for Compressed<'_, '_, N> {
                 continue;
             }
 
-            // A block of extreme scale comes out as zeros at first, and is then decoded again.
             let scale = header.ordinary_scale();
-            let factor = V::splat(scale.unwrap_or(0.0));
+            let (factor, after) = (V::splat(scale.unwrap_or(0.0)), V::splat(sink.factor));
             let mut energy = V::splat(0.0);
-            coder.expand(
-                message,
-                bits,
-                &mut scratch,
-                inlined!(|i, shape, signs| {
-                    sums.0[i] = shape.mul(signs).mul(factor).to_array();
-                    let square = shape.mul(shape);
-                    squares.0[i] = square.to_array();
-                    energy = energy.add(square);
-                }),
-            );
-            if scale.is_none() {
-                rarely();
-                sums.0 = store(&coder.values::<V>(message, bits));
+            let mut decode = inlined!(|i: usize, shape: V, signs: V| {
+                let square = shape.mul(shape);
+                squares.0[i] = square.to_array();
+                energy = energy.add(square);
+                shape.mul(signs).mul(factor)
+            });
+            if let Some(lines) = scale.and(sink.float32_lines::<N>(index)) {
+                let write = inlined!(|i: usize, shape, signs| decode(i, shape, signs)
+                    .mul(after)
+                    .stream(&mut lines[i]));
+                coder.expand(message, bits, &mut scratch, write);
+            } else {
+                let keep = inlined!(
+                    |i: usize, shape, signs| sums.0[i] = decode(i, shape, signs).to_array()
+                );
+                coder.expand(message, bits, &mut scratch, keep);
+                // A block of extreme scale has come out as zeros, and is decoded again.
+                if scale.is_none() {
+                    rarely();
+                    sums.0 = store(&coder.values::<V>(message, bits));
+                }
+                sink.write::<V, N>(index, inlined!(|i| V::load(&sums.0[i])));
             }
-            sink.write::<V, N>(index, inlined!(|i| V::load(&sums.0[i])));
 
             let shape = Shape { squares: &squares.0, energy: energy.sum(), scale: header.scale() };
             sum_energy += shape.block_energy();

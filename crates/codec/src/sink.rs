@@ -25,6 +25,13 @@ impl Sink<'_> {
         Self { dtype: Dtype::Float32, bytes: &mut [], factor: 1.0 }
     }
 
+    /// Block number `index`, if it can be streamed to as it is decoded. The caller applies `factor`.
+    #[inline(always)]
+    pub(crate) fn float32_lines<const N: usize>(&mut self, index: usize) -> Option<&mut [Line; N]> {
+        let bytes = self.bytes.chunks_exact_mut(size_of::<[Line; N]>()).nth(index)?;
+        bytemuck::try_from_bytes_mut(bytes).ok().filter(|_| self.dtype == Dtype::Float32)
+    }
+
     /// Writes as much of block number `index` as there is room for. `block` gives its vectors.
     #[inline(always)]
     pub(crate) fn write<V: Vector, const N: usize>(

@@ -84,3 +84,6 @@ would leave a small model in one part, so ours are 1/32 of the model, from 1 to 
   network's thread. With 64 workers on 32 cores that is probably most of what is exposed.
 - The benchmark sleeps for its compute, and reuses its gradients' memory. A real backward pass on the CPU
   frees a gradient's pages in each step: under the wrapper inside `backward()`, and otherwise in `zero_grad`.
+- **The first sink made AVX2 slower.** It passed every block through a buffer, and the blocking NumPy call took 3 to 9% more
+  CPU than at `3c3dbe4`, in three noisy pairs of runs. Aligned float32 is now streamed as it is decoded again. The machine was
+  too busy to show more than that decode's share is about what it was, and the published table is from before this.

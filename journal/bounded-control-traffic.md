@@ -28,3 +28,8 @@ gives the same logarithmic bound, and names that are right within that time.
 
 Notices are still repeated without news, ever more rarely. A member that the others have dropped learns of
 their new view only by speaking to one of them.
+
+## With real processes
+
+One run of 320 workers on 4 Mbit/s links, handing in over 12 s, on four busy cores: nobody was evicted, and an inner member of the
+tree sent 70 and 82 kB in those steps, heartbeats and gradients included. The full 600 (`make uneven ROWS=spread-out`) have not been run.

@@ -36,6 +36,10 @@ So the count is kept at each third of the tensors, and the exchange that is done
 others' backward pass. The mean loss is 0.59 s, and the worst 0.91. A member that is behind but still moving is waited for: with LayerDrop, being behind in tensors
 means little.
 
+At first an abstainer stayed one through a restart. A real-fault test then stuck in 2 of 17 runs: two members that were a
+moment late had used up all that could be skipped, and a third stalled part way, while both sat on finished gradients. A
+member that holds a round up for 2 s now calls a last restart, in which everyone decides afresh.
+
 ## The caller is away
 
 The late caller may still be reading the last sums, and a stall of 30 s spans 20 steps.
@@ -82,6 +86,17 @@ A pilot with float32 sums and one seed. Validation loss above that with nobody l
 | rare data, drop | +0.02% | +0.24% |
 | rare data, carry | +0.18% | +0.44% |
 
-We had expected carrying to win where the late data differs. It lost all four: a gradient that is two steps old does more
+Through a real ring at 2 bits, over three seeds, against float32 with nobody late:
+
+| | speech | text |
+|---|--:|--:|
+| nobody late | +0.15% ± 0.07 | +0.07% ± 0.08 |
+| by chance, drop | +0.33% ± 0.04 | +0.17% ± 0.09 |
+| by chance, carry | +0.39% ± 0.05 | +0.25% ± 0.14 |
+| rare data, drop | +0.38% ± 0.07 | +0.27% ± 0.14 |
+| rare data, carry | +0.46% ± 0.03 | +0.31% ± 0.20 |
+
+We had expected carrying to win where the late data differs. It lost all eight, if by less than the seeds differ on text,
+and it fails the gate of 0.4% in one. It seems that a gradient that is two steps old does more
 harm than a missing one. Dropping also needs no memory, and leaves "absent from `step.members`" meaning "never counts". Carrying
 was therefore built only in the benchmark (`6cb0ae2`), where it stays as a row to compare with.

@@ -118,6 +118,23 @@ def test_a_stall_part_way_through_a_gradient_counts_none_of_it(
     assert step.report.attempts == 2 and "ring 2" not in caplog.text
 
 
+def test_a_worker_that_sits_out_is_called_back_if_another_stalls_part_way(
+    job: Job, rings: list[ringsum.Ring]
+) -> None:
+    resting, stalled = rings[3], rings[1]
+    step_without(job, rings, resting)
+    next(resting.catch_up())
+    pending = stalled.begin()
+    pending.add("weight", gradient_of(stalled)["weight"])
+
+    def train(ring: ringsum.Ring) -> ringsum.Step:
+        assert list(ring.catch_up()) == []
+        return ring.allreduce(gradient_of(ring))
+
+    steps = job.each([rings[0], rings[2], resting], train)
+    assert {*map(seen, steps)} == {seen(pending.finish())} and steps[0].skipped == ("w1",)
+
+
 @pytest.mark.parametrize("catches_up", [True, False])
 def test_a_worker_that_is_always_late_is_named_and_not_starved(
     job: Job, catches_up: bool, caplog: pytest.LogCaptureFixture

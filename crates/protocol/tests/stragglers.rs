@@ -212,3 +212,15 @@ fn by_default_a_quick_round_costs_no_message_but_its_votes_and_commit() {
     assert_eq!(ring.commit(), Some(vec![]));
     assert_eq!(ring.sent.iter().sum::<usize>(), 2 * 299);
 }
+
+#[test]
+fn an_abstainer_that_has_a_gradient_by_now_makes_way_for_a_member_that_stalls_part_way() {
+    let mut ring = Ring::new(40, StragglerWait::Auto);
+    ring.workers[7].supply(1, 1, 10, ring.now);
+    ring.hand_in_over(TICK, &[7, 30]);
+    ring.wait(Duration::from_secs(1));
+    assert_eq!(ring.workers[30].role(), Role::Abstains);
+    ring.workers[30].hand_in(ring.now);
+    ring.wait(Duration::from_secs(3));
+    assert_eq!(ring.commit(), Some(vec![7]));
+}

@@ -21,7 +21,8 @@ const EXACT_UP_TO: u32 = 32;
 const BATCH: Duration = Duration::from_millis(20);
 
 /// Each restart costs the ring all that it had sent. A chunk's header has two bits for the count.
-pub const MOST_RESTARTS: u8 = 3;
+/// In this one, even the members that abstain decide afresh.
+pub const LAST_RESTART: u8 = 3;
 
 /// One count: of a round, after so many restarts of its attempt.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -102,6 +102,14 @@ impl Participation {
         }
     }
 
+    /// After the last restart, nobody abstains without a new cutoff, and an unfinished gradient
+    /// begins again only with its next tensor. Returns whether our caller's is whole.
+    pub fn decide_afresh(&mut self) -> bool {
+        (self.role, self.rests) = (Role::Undecided, false);
+        self.round.is_stalled = (1..STAGES).contains(&self.round.stages);
+        self.round.stages == STAGES
+    }
+
     pub fn forbid_skipping(&mut self) {
         self.round.needs_all = true;
     }
@@ -217,10 +225,14 @@ impl Participation {
     /// When to give up an attempt that has part of our gradient. A caller that is slow but moving
     /// is waited for, since all that has been sent would have to be sent again.
     pub fn give_up_at(&self, cutoff: &Cutoff) -> Option<Duration> {
-        let is_behind =
-            self.role == Role::Contributes && self.round.stages < cutoff.stages.min(STAGES);
-        let at = self.allowed(self.active_at.saturating_add(cutoff.wait));
-        at.filter(|_| is_behind && !self.round.gave_up)
+        let is_behind = self.round.stages < cutoff.stages && !self.round.gave_up;
+        self.stalled_at(cutoff.wait).filter(|_| is_behind)
+    }
+
+    /// When our unfinished gradient will have stood still for long enough to be given up.
+    pub fn stalled_at(&self, wait: Duration) -> Option<Duration> {
+        let is_part_way = self.role == Role::Contributes && self.round.stages < STAGES;
+        self.allowed(self.active_at.saturating_add(wait)).filter(|_| is_part_way)
     }
 
     pub fn give_up(&mut self) {

@@ -8,7 +8,7 @@ use crate::commit_tree::{self, Vote};
 use crate::message::Body;
 use crate::reports::Progress;
 use crate::set::MemberSet;
-use crate::skipping::{Attendance, Count, Cutoff, Epoch, MOST_RESTARTS, Pace, Participation, Role};
+use crate::skipping::{Attendance, Count, Cutoff, Epoch, LAST_RESTART, Pace, Participation, Role};
 use crate::view::Reason;
 
 /// A caller waits for a round that has yet to start for two usual rounds, and this much more.
@@ -134,6 +134,8 @@ impl Worker {
             if self.give_up_at().is_some_and(|at| at <= now) {
                 self.skipping.participation.give_up();
                 self.restart(self.restarts() + 1);
+            } else if self.is_in_the_way(now) {
+                self.restart(LAST_RESTART);
             }
             let (rank, wait, attempt) = (self.rank, self.straggler_wait(), self.attempt());
             let Skipping { participation, attendance, .. } = &mut self.skipping;
@@ -154,7 +156,18 @@ impl Worker {
 
     fn give_up_at(&self) -> Option<Duration> {
         let Skipping { participation, attendance, .. } = &self.skipping;
-        participation.give_up_at(&attendance.cutoff).filter(|_| self.restarts() < MOST_RESTARTS)
+        participation.give_up_at(&attendance.cutoff).filter(|_| self.restarts() + 1 < LAST_RESTART)
+    }
+
+    /// Whether we have stalled part way and long hold the round up, though it might skip us if
+    /// those that abstain were to take part after all.
+    fn is_in_the_way(&self, now: Duration) -> bool {
+        let Skipping { participation, attendance, .. } = &self.skipping;
+        let some_abstain = attendance.cutoff.skipped.as_ref().is_some_and(|set| set.len() > 0);
+        (some_abstain || self.restarts() > 0)
+            && self.restarts() < LAST_RESTART
+            && self.is_awaited()
+            && participation.stalled_at(self.straggler_wait()).is_some_and(|at| at <= now)
     }
 
     /// Starts the attempt over. Only a member that has yet to finish its gradient sets this off, so
@@ -162,6 +175,9 @@ impl Worker {
     fn restart(&mut self, restarts: u8) {
         self.progress = Progress::Partial;
         self.skipping.participation.restart();
+        if restarts == LAST_RESTART && !self.skipping.participation.decide_afresh() {
+            self.handed_in = None;
+        }
         self.open_attendance(Epoch { restarts, ..self.skipping.attendance.epoch });
         self.send_count();
         self.send_cutoff(commit_tree::children(self.rank, self.view.members.len()));
@@ -199,7 +215,7 @@ impl Worker {
         let ours = self.skipping.attendance.epoch;
         let is_ready =
             self.skipping.held_vote.is_some() || matches!(self.progress, Progress::Ready(_));
-        let is_open = self.may_skip() && !self.is_stopped() && epoch.restarts <= MOST_RESTARTS;
+        let is_open = self.may_skip() && !self.is_stopped() && epoch.restarts <= LAST_RESTART;
         if is_open && !is_ready && epoch.round == ours.round && epoch.restarts > ours.restarts {
             self.restart(epoch.restarts);
         }

@@ -189,7 +189,7 @@ impl Worker {
     }
 
     /// Whether a slow round is waiting for our caller.
-    fn is_awaited(&self) -> bool {
+    pub(super) fn is_awaited(&self) -> bool {
         let is_in = self.handed_in.is_some() || self.role() == Role::Abstains;
         let lacks_ours = |round| !is_in || round != self.position.round;
         !self.is_stopped() && self.lateness.as_ref().is_some_and(|late| lacks_ours(late.round))

@@ -38,7 +38,7 @@ means little.
 
 At first an abstainer stayed one through a restart. A real-fault test then stuck in 2 of 17 runs: two members that were a
 moment late had used up all that could be skipped, and a third stalled part way, while both sat on finished gradients. A
-member that holds a round up for 2 s now calls a last restart, in which everyone decides afresh.
+member that holds a round up for 2 s now calls a last restart, whether or not it has begun, in which everyone decides afresh.
 
 ## The caller is away
 

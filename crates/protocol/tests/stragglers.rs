@@ -224,3 +224,15 @@ fn an_abstainer_that_has_a_gradient_by_now_makes_way_for_a_member_that_stalls_pa
     ring.wait(Duration::from_secs(3));
     assert_eq!(ring.commit(), Some(vec![7]));
 }
+
+#[test]
+fn a_member_that_rests_makes_way_for_one_that_stalls_before_it_begins() {
+    let mut ring = Ring::new(40, StragglerWait::Auto);
+    ring.hand_in_over(TICK, &[30]);
+    ring.wait(Duration::from_secs(1));
+    assert_eq!(ring.commit(), Some(vec![30]));
+    ring.workers[30].take_skipped(ring.now);
+    ring.hand_in_over(TICK, &[7]);
+    ring.wait(Duration::from_secs(4));
+    assert_eq!(ring.commit(), Some(vec![7]));
+}

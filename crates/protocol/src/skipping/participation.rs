@@ -225,14 +225,14 @@ impl Participation {
     /// When to give up an attempt that has part of our gradient. A caller that is slow but moving
     /// is waited for, since all that has been sent would have to be sent again.
     pub fn give_up_at(&self, cutoff: &Cutoff) -> Option<Duration> {
-        let is_behind = self.round.stages < cutoff.stages && !self.round.gave_up;
-        self.stalled_at(cutoff.wait).filter(|_| is_behind)
+        let is_behind = self.role == Role::Contributes && self.round.stages < cutoff.stages;
+        self.stalled_at(cutoff.wait).filter(|_| is_behind && !self.round.gave_up)
     }
 
     /// When our unfinished gradient will have stood still for long enough to be given up.
     pub fn stalled_at(&self, wait: Duration) -> Option<Duration> {
-        let is_part_way = self.role == Role::Contributes && self.round.stages < STAGES;
-        self.allowed(self.active_at.saturating_add(wait)).filter(|_| is_part_way)
+        let is_unfinished = self.role != Role::Abstains && self.round.stages < STAGES;
+        self.allowed(self.active_at.saturating_add(wait)).filter(|_| is_unfinished)
     }
 
     pub fn give_up(&mut self) {

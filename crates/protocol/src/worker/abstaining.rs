@@ -159,13 +159,14 @@ impl Worker {
         participation.give_up_at(&attendance.cutoff).filter(|_| self.restarts() + 1 < LAST_RESTART)
     }
 
-    /// Whether we have stalled part way and long hold the round up, though it might skip us if
-    /// those that abstain were to take part after all.
+    /// Whether our caller has stalled and long holds the round up, though the round might skip us
+    /// if those that abstain were to take part after all.
     fn is_in_the_way(&self, now: Duration) -> bool {
-        let Skipping { participation, attendance, .. } = &self.skipping;
-        let some_abstain = attendance.cutoff.skipped.as_ref().is_some_and(|set| set.len() > 0);
-        (some_abstain || self.restarts() > 0)
+        let Skipping { participation, attendance, some_may_rest, .. } = &self.skipping;
+        let some_abstain = attendance.cutoff.skipped.as_ref().map(|set| set.len() > 0);
+        (some_abstain.unwrap_or(*some_may_rest) || self.restarts() > 0)
             && self.restarts() < LAST_RESTART
+            && self.attempt().is_some()
             && self.is_awaited()
             && participation.stalled_at(self.straggler_wait()).is_some_and(|at| at <= now)
     }

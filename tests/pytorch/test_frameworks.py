@@ -2,12 +2,14 @@
 
 import queue
 import shutil
+from contextlib import suppress
 
 import pytest
 import torch
 from framework_training import EXAMPLES, on_ddp
 from launching import assert_identical, command
 from ringsum.lab import Fleet
+from ringsum.lab.process import Process
 
 # A file of each checkpoint that only the worker who writes the model makes.
 CHECKPOINTS = {
@@ -18,7 +20,7 @@ CHECKPOINTS = {
     "transformers": "checkpoint-*/model.safetensors",
 }
 
-pytestmark = pytest.mark.parametrize("framework", CHECKPOINTS)
+EPOCHS = 12
 
 
 def fleet_of(framework, mode, workers, folder, epochs, output=print, **env):
@@ -34,37 +36,53 @@ def results(folder, workers):
     return [torch.load(folder / f"w{rank}.pt") for rank in range(workers)]
 
 
-def test_a_killed_rank_0_and_a_paused_worker_end_with_the_same_weights(tmp_path, framework):
-    wanted, epochs = queue.SimpleQueue(), 12
+def train_through_faults(framework, mode, workers, folder, bring_back, **env):
+    """`bring_back` names the workers, in the order in which they go, and what to do to each."""
+    wanted = queue.SimpleQueue()
 
     def watch(worker, line):
         print(worker, line)
         if line.startswith("bring back"):
             wanted.put(line.split()[-1])
 
-    def wait_until_wanted(name):
-        while True:
-            assert fleet.workers["w1"].running
-            try:
-                if wanted.get(timeout=0.1) == name:
-                    return fleet.workers[name]
-            except queue.Empty:
-                pass
-
-    with fleet_of(framework, "faults", 3, tmp_path, epochs, watch) as fleet:
+    with fleet_of(framework, mode, workers, folder, EPOCHS, watch, **env) as fleet:
         fleet.start()
-        wait_until_wanted("w0").start()
-        wait_until_wanted("w2").resume()
+        for name, action in bring_back.items():
+            asked = None
+            while asked != name:
+                assert fleet.workers["w1"].running
+                with suppress(queue.Empty):
+                    asked = wanted.get(timeout=0.1)
+            action(fleet.workers[name])
         assert fleet.wait() == 0
-    ends = results(tmp_path, 3)
+    ends = results(folder, workers)
     assert_identical([end["state"] for end in ends])
+    assert {end["steps"][-1] for end in ends} == {6 * EPOCHS}
+    # Some epochs ended while rank 0 was away.
+    assert len([*(folder / "saved").glob(CHECKPOINTS[framework])]) == EPOCHS
+    return ends
+
+
+@pytest.mark.parametrize("framework", ["lightning", "transformers"])
+def test_a_worker_too_far_behind_to_replay_moves_to_the_jobs_epoch(tmp_path, framework):
+    """These two count steps and epochs themselves."""
+    env = {"RINGSUM_BITS": "32", "RINGSUM_MIN_WORKERS": "1"}
+    paused, _ = train_through_faults(
+        framework, "long-pause", 2, tmp_path, {"w0": Process.resume}, **env
+    )
+    assert len(paused["steps"]) < 6 * EPOCHS - 12
+
+
+@pytest.mark.parametrize("framework", CHECKPOINTS)
+def test_a_killed_rank_0_and_a_paused_worker_end_with_the_same_weights(tmp_path, framework):
+    bring_back = {"w0": Process.start, "w2": Process.resume}
+    ends = train_through_faults(framework, "faults", 3, tmp_path, bring_back)
     assert ends[1]["returns"] >= 2
     print("compression", ends[1]["compression"])
     assert ends[1]["compression"] > 10
-    # Rank 0 was dead at the end of the first epoch.
-    assert len([*(tmp_path / "saved").glob(CHECKPOINTS[framework])]) == epochs
 
 
+@pytest.mark.parametrize("framework", CHECKPOINTS)
 def test_at_32_bits_it_matches_ddp_and_resumes_where_it_was(tmp_path, framework):
     assert on_ddp((EXAMPLES / f"with_{framework}.py").read_text())[1] in (1, 2, 3)
 

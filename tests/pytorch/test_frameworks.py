@@ -7,7 +7,7 @@ from contextlib import suppress
 import pytest
 import torch
 from framework_training import EXAMPLES, on_ddp
-from launching import assert_identical, command
+from launching import assert_identical, command, run
 from ringsum.lab import Fleet
 from ringsum.lab.process import Process
 
@@ -21,6 +21,7 @@ CHECKPOINTS = {
 }
 
 EPOCHS = 12
+FIXED_STEPS = ["lightning", "transformers"]
 
 
 def fleet_of(framework, mode, workers, folder, epochs, output=print, **env):
@@ -57,13 +58,15 @@ def train_through_faults(framework, mode, workers, folder, bring_back, **env):
         assert fleet.wait() == 0
     ends = results(folder, workers)
     assert_identical([end["state"] for end in ends])
-    assert {end["steps"][-1] for end in ends} == {6 * EPOCHS}
+    (last_step,) = {end["steps"][-1] for end in ends}
+    # The others' epochs get more steps, for the batches that were lost.
+    assert last_step == 6 * EPOCHS if framework in FIXED_STEPS else last_step > 6 * EPOCHS
     # Some epochs ended while rank 0 was away.
     assert len([*(folder / "saved").glob(CHECKPOINTS[framework])]) == EPOCHS
     return ends
 
 
-@pytest.mark.parametrize("framework", ["lightning", "transformers"])
+@pytest.mark.parametrize("framework", FIXED_STEPS)
 def test_a_worker_too_far_behind_to_replay_moves_to_the_jobs_epoch(tmp_path, framework):
     """These two count steps and epochs themselves."""
     env = {"RINGSUM_BITS": "32", "RINGSUM_MIN_WORKERS": "1"}
@@ -99,3 +102,7 @@ def test_at_32_bits_it_matches_ddp_and_resumes_where_it_was(tmp_path, framework)
     last = max(saved.glob(CHECKPOINTS[framework]), key=lambda path: (len(str(path)), path))
     last.unlink() if last.parent == saved else shutil.rmtree(last.parent)
     assert_identical([ours, train("ringsum")])
+
+
+def test_what_is_not_supported_is_refused_before_the_first_step():
+    run(1, "framework_refusals.py")

@@ -16,7 +16,7 @@ use crate::rng::Rng;
 const ROUNDS: u64 = 3;
 const CALLS_A_ROUND: u64 = 2;
 const TICK: Duration = Duration::from_millis(20);
-/// Callers never hang here, so a wait that only this ends is a failure.
+/// No caller that must be waited for hangs here, so a wait that only this ends is a failure.
 const NEVER: Duration = Duration::from_secs(1 << 30);
 
 struct Process {
@@ -26,6 +26,8 @@ struct Process {
     next: Key,
     has_called: bool,
     is_dead: bool,
+    /// Its caller, which missed the last step, does nothing until the other members have finished.
+    is_stalled: bool,
     frozen_until: Duration,
 }
 
@@ -87,6 +89,7 @@ impl World {
             next: Key { round: 0, index: 0 },
             has_called: false,
             is_dead: false,
+            is_stalled: false,
             frozen_until: Duration::ZERO,
         };
         Self {
@@ -168,8 +171,13 @@ impl World {
             {
                 process.machine.note_delivered(key.round, Some(counted.contains(&index)));
                 process.next = Key { round: key.round + 1, index: 0 };
+                process.is_stalled = !counted.contains(&index) && self.rng.percent(30);
             }
-        } else if key.round < ROUNDS && !process.has_called && self.rng.percent(50) {
+        } else if key.round < ROUNDS
+            && !process.has_called
+            && !process.is_stalled
+            && self.rng.percent(50)
+        {
             process.machine.contribute(key, vec![index as u8, key.index as u8], now);
             process.has_called = true;
         } else if process.has_called {
@@ -236,6 +244,10 @@ impl World {
                 self.fault();
             }
             self.commit();
+            let mut members = self.members().into_iter().map(|index| &self.processes[index]);
+            if members.all(|p| p.is_dead || p.is_stalled || p.next.round == ROUNDS) {
+                self.processes.iter_mut().for_each(|process| process.is_stalled = false);
+            }
             for index in 0..self.processes.len() {
                 if self.is_running(index) {
                     self.run_process(index);

@@ -1,5 +1,6 @@
 """Accelerate: import `Accelerator` from here, and loop over `train_loader.epochs(n)`."""
 
+import logging
 import os
 from collections.abc import Mapping, Sequence
 from typing import Any
@@ -16,6 +17,8 @@ from ringsum.integrations.job import Job, check_version, overriding
 from ringsum.torch import DataParallel, Loader, Unsupported
 
 check_version("accelerate")
+
+logger = logging.getLogger("ringsum")
 
 _PLAIN = (DistributedType.NO, DistributedType.MULTI_CPU, DistributedType.MULTI_GPU)
 _LOADER_FILE = "loader.pt"
@@ -131,8 +134,16 @@ class Accelerator(accelerate.Accelerator):
 
     def _load(self, _models: object, folder: str) -> None:
         self._loaded_from = folder
-        if self._loader is not None and os.path.exists(path := os.path.join(folder, _LOADER_FILE)):
+        if self._loader is None:
+            return
+        if os.path.exists(path := os.path.join(folder, _LOADER_FILE)):
             self._loader.load_state_dict(torch.load(path, weights_only=True))
+        else:
+            logger.warning(
+                "%s does not say where in the data it was saved, so the loader starts at epoch 0; "
+                "to go on from a later step, call its resume_at(steps)",
+                folder,
+            )
 
 
 def check_accelerator(accelerator: accelerate.Accelerator) -> None:

@@ -90,6 +90,8 @@ class RingsumStrategy(Following, DDPStrategy):
         trainer = self._trainer()
         if trainer.num_training_batches % trainer.accumulate_grad_batches:
             raise Unsupported("make limit_train_batches a multiple of accumulate_grad_batches")
+        # A joiner starts at the first batch of a step, and would repeat a validation inside it.
+        trainer.val_check_batch += -trainer.val_check_batch % trainer.accumulate_grad_batches
         assert self._loader is not None
         self._follow(self._loader.steps)
 

@@ -15,7 +15,7 @@ use crate::rpc::{Request, Response, RpcClient, first_response, shuffled};
 
 const KEPT_BYTES: usize = 64 << 20;
 /// How often we look at what the caller is doing, while a collective is under way.
-const POLL_EVERY: Duration = Duration::from_millis(5);
+const POLL_EVERY: Duration = Duration::from_millis(20);
 const MEMBERS_TRIED: usize = 8;
 
 #[derive(Serialize, Deserialize)]

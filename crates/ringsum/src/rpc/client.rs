@@ -23,7 +23,8 @@ const LIMIT_BYTES: usize = 80 << 20;
 const BULK_STALL: Duration = Duration::from_secs(15);
 /// A caller that stays silent for this long is hung up on.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
-const LINES_KEPT: usize = 32;
+/// A collective may need three at once to each of 17 neighbours.
+const LINES_KEPT: usize = 64;
 
 /// Makes calls, and keeps a few lines open for the next ones.
 pub struct RpcClient {

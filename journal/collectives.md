@@ -1,0 +1,78 @@
+# Small collectives that survive faults
+
+Tried with five frameworks, compression worked in all, and a killed worker was survived in none. Each keeps a Gloo
+group for metrics and barriers. We needed calls that give every caller one answer, never wait for a worker that is
+dead, replaying or skipped, and work from a script's first line, before there is a model and so a ring.
+
+## Where the agreement comes from
+
+Only the last was built. The others fell on paper.
+
+| option | against |
+|---|---|
+| a round of the gradient ring | Its layout is fixed at `join`, and it needs every member's caller. History would hold rounds that a joiner's script never calls. |
+| a second, tiny ring for the job's life | Two failure detectors that can disagree. A worker that replays in the first ring is a member of the second that never calls. Gathers need a slot for each worker, of a fixed size. |
+| compare-and-swap in the store | 256 workers would poll it at every logged step, and its outage would stop training. It may also forget. |
+| the first member answers | If it dies after answering some, the rest get another answer. |
+| **Paxos over the commit tree, with every live member as the quorum** | two trips up and down the tree, and 500 lines |
+
+A collective is named by the round before it and its index since. So a worker that replays asks for the very
+answers that the others got, and a mistake in a script is forgotten at the next step. A member's own thread says "no
+contribution" unless its caller counted in the last step and has not begun the next. That one rule covers dead,
+replaying, skipped and new workers, and calls that only some ranks make.
+
+**The dead are left out without a view change.** Otherwise two workers with `min_workers=2` deadlock: the survivor
+waits in a barrier for a view that needs the restarted worker, which waits for a copy of a model that is not at rest.
+
+## What the simulation found
+
+It runs the real state machine under loss, duplication, reordering, deaths, pauses and views that are learned late.
+It found two bugs within a second, before any socket was used.
+
+- An evicted worker woke, found the rest of its stale view dead, and answered alone, while their successors had given
+  another answer. A member is now left out only after the store, read afterwards, still lists us.
+- A root that had dropped an old answer opened that collective afresh, and waited for offers from children that were
+  still at the acceptance. A dropped answer is now "forgotten" at once.
+
+A third failure was the model's own: it gave a worker a step before the view of that step. After those, 200,000 seeds
+and 1.18 million collectives passed. `scripts/plant-bugs collective` plants five bugs in it. Waiting for a worker that
+replays escaped at first, since it only cost time. Callers that missed a step now stall until the rest have finished.
+
+## What real scripts found
+
+- **A replayed step is taken from the ring during the forward pass**, and given to the script in the backward pass.
+  Lightning logs a metric between the two, so a replaying worker asked for the next round's answer, and was told that it
+  had made the wrong call. The wrapper now pins the round that the script has seen.
+- PyTorch sends an object as two collectives, sizes and then bytes. A worker that waits in the first and is killed is in one
+  and not the other, so all would unpickle a truncated buffer. Both now go in the first. That needs the caller's frame, as
+  does skipping the store that `init_process_group` opens on rank 0. Replacing PyTorch's functions would be plainer, and
+  would miss every `from torch.distributed import ...` made before ours.
+- With two callers left, "most others" is a tie, and the restarted worker's mistake could have ended the healthy one. Ties go
+  to the older process.
+
+## What a missing worker's place holds
+
+| | chosen | not chosen |
+|---|---|---|
+| in a gather | a copy of another's, so means stay fair and sizes stay valid | zeros, which bias a mean and cannot be unpickled; `None`, which Accelerate would iterate over |
+| in a sum | nothing | scaling up, which would make a count no longer exact |
+| as a broadcast's source | the first that is there, with a warning | raising on all, which is the one death that ends the job |
+
+Scatter is refused, and with it `torch.distributed.checkpoint`: a missing rank's share of the writing would be left out
+of a checkpoint that looked whole.
+
+## Cost
+
+A sum of one number, against a step of eight values, in ms: the median of 30, with all workers on 4 cores of an overloaded
+machine. So these show CPU time and not latency, and only roughly.
+
+| workers | | sum | step |
+|--:|---|--:|--:|
+| 4 | as first built | 2.6 | 2.2 |
+| 16 | | 12 | 8 |
+| 100 | | 189, 209, 255 | 82, 78, 99 |
+| 100 | keeping 64 connections and not 32, and polling every 20 ms and not 5 | 87, 100, 116 | 69, 83, 92 |
+
+The two changes were not measured apart. Every member is sent every contribution, so the bytes grow as the square of the
+workers: about 5 MB in all for a scalar at 256, by arithmetic. Reducing in the tree would mend that, but the protocol would
+have to know types. It was not measured on separate machines.

@@ -24,7 +24,7 @@ demo: build
 test: everything
 	scripts/install-debian $(LAB_PACKAGES) $(SPEECH_PACKAGES) chromium etcd-client openssl
 	cargo test --workspace
-	$(PYTHON) -m pytest -n $(TEST_JOBS) -ra
+	$(PYTHON) -m pytest -n $(TEST_JOBS) --dist worksteal -ra
 
 lint: everything
 	cargo fmt --all --check

@@ -84,7 +84,28 @@ modelled ring and states up to 14.4 GB.
   now carries the state's size, and memory is made ready during the forward pass.
 - That `load_state` need not be called where hashes agree. A test relied on it, and a script may. It is called with the
   worker's own bytes.
-- The first benchmark killed its 50 workers one after another, waiting for each, and then measured a step of 14 s.
+- The first run at 1,000 workers had a step that was 14 s late. Three things changed before the next, in which the worst was
+  1.2 s: the benchmark stopped killing its 50 workers one after another, manifests stopped carrying the whole view, and
+  late applicants are held until a commit. We do not know which it was.
+
+## Measured
+
+The table is in [the docs](../docs/state-transfer.md#measured). The rows of 256 without oversubscription, and the first run
+of 1,000 and of PyTorch, are of `dddfe7c`, whose benchmark killed the rack one worker at a time. The second runs, and
+the oversubscribed row, are of `7391060`. The old code was not run beside them, since it cannot run this benchmark.
+
+The outside scripts, on a busy machine: 32 workers with equal weights made their first step in 3 s (104 s before). With a
+save of 15 s, one member saved once and the joiner was in after 16 s. Under a limit of memory that used to kill all four
+survivors, none died.
+
+What misses, and our reading of why:
+
+- **PyTorch takes 2.6 to 3.2 copy times.** Its steps took 2.6 s, and the agreed round is one and a half steps away. With
+  seven donors, chunks also wait for each exchange. Then each replayed step costs a whole step of the optimizer.
+- **A rack behind 4:1 uplinks costs the others 4.1 s**, of which 3.7 s fell in the four steps after the second
+  of the 16 was admitted. The rest were still fetching through the uplink that those two now needed. Admitting a rack
+  together should cure it.
+- **1,000 workers start in 11.6 to 14.7 s**, against 5.5 s at 256. They kept about 27 of the 32 cores busy.
 
 
 ## Not done

@@ -209,7 +209,7 @@ class Ring:
         """
         self._check_nothing_unclaimed()
         residual, codec, workers, inherited, run = self._core.checkpoint()
-        if residual is None:
+        if residual is None and self.name in workers:
             logger.warning(
                 "%s: its residual is already that of a later step, so this checkpoint lacks it, "
                 "and resuming will write it off. Take state_dict() straight after a step",
@@ -301,9 +301,11 @@ class Ring:
         codec: bytes | None,
         workers: Sequence[str],
         read: Callable[[str], Mapping[str, Array] | None],
+        *,
+        is_job_wide: bool = False,
     ) -> None:
         """Makes the residual the sum of those that these workers saved."""
-        if self.joined_late:
+        if self.joined_late and not is_job_wide:
             return logger.warning(
                 "%s: the job is running, so it overrides the checkpoint", self.name
             )

@@ -36,8 +36,8 @@ def launch(job):
         models.append(model)
         return model
 
-    yield lambda workers, **settings: job.each(
-        range(workers), lambda rank: worker(rank, workers, settings)
+    yield lambda workers, ranks=None, **settings: job.each(
+        ranks or range(workers), lambda rank: worker(rank, workers, settings)
     )
     job.each(models, DataParallel.close)
 
@@ -165,6 +165,28 @@ def test_a_worker_that_saves_and_leaves_before_the_others_save_counts_once(
     assert_resumes_with(models, launch, tmp_path)
 
 
+@pytest.mark.parametrize("has_saved", [True, False])
+def test_a_worker_that_left_and_came_back_does_not_save_zeros_for_its_earlier_life(
+    job, launch, tmp_path, has_saved
+):
+    *others, leaver = models = train(job, launch(3), 3)
+    saved, weights = owed(models), copy.deepcopy(leaver.state_dict())
+    job.each(models if has_saved else others, lambda model: model.ringsum_state.save(tmp_path))
+    leaver.ring.leave()
+    stepping = job.start(train, job, others[:1], 1)  # Which gives out a copy, and cannot commit.
+    (returned,) = launch(3, ranks=[2])
+    assert returned.step == 3
+    returned.ringsum_state.save(tmp_path)
+    job.each([*others, returned], DataParallel.close)
+    stepping.exception()
+
+    (model,) = launch(1, job="last")
+    model.load_state_dict(weights)
+    model.ringsum_state.load(tmp_path)
+    assert [lost.worker for lost in model.ring.write_offs] == ([] if has_saved else ["w2"])
+    assert torch.allclose(owed([model]), saved, atol=1e-6) == has_saved
+
+
 def test_a_crashed_run_does_not_poison_the_next(job, launch):
     crashed = train(job, launch(2), 3)
     job.each([model.ring for model in crashed], crash)
@@ -188,6 +210,29 @@ def test_a_residual_is_written_off_when_the_weights_are_not_those_that_made_it(j
     for model, norm in zip(models, norms, strict=True):
         assert not any(parameter.grad.any() for parameter in model.parameters())
         assert [w[:2] for w in model.ring.write_offs] == [(model.ring.name, pytest.approx(norm))]
+
+
+@pytest.mark.parametrize("has_state", [False, True])
+def test_a_newcomer_that_has_yet_to_count_rolls_back_with_the_rest(
+    job, launch, tmp_path, has_state
+):
+    first = train(job, launch(2, straggler_wait=1.0), 1)
+    job.each(first, lambda model: model.ringsum_state.save(tmp_path))
+    weights = copy.deepcopy(first[0].state_dict())
+    train(job, first, 2)
+    stepping = job.start(train, job, first[:1], 1)  # Which gives out a copy, and waits.
+    (newcomer,) = launch(2, ranks=[2], straggler_wait=1.0)
+    train(job, first[1:], 1)
+    stepping.result()
+    assert train(job, [newcomer], 1)[0].ring.joined_late
+
+    models = [*first, newcomer]
+    for model in models:
+        model.load_state_dict(weights)
+        if has_state:
+            model.ringsum_state.load(tmp_path)
+    assert [model.step for model in train(job, models, 3)] == [4, 4, 4]
+    assert_identical([model.state_dict() for model in models])
 
 
 def test_one_worker_may_evaluate_other_weights_and_put_the_jobs_back(job, launch):

@@ -2,6 +2,7 @@
 
 import copy
 import threading
+import weakref
 
 import pytest
 import ringsum
@@ -14,6 +15,9 @@ from torch import nn
 from torch.optim.lr_scheduler import StepLR
 
 WIDTH = 320  # With AdamW's moments, large enough to be sent in slices.
+
+rings = weakref.WeakValueDictionary()
+"""By the thread that steps each."""
 
 
 class Trainer:
@@ -32,6 +36,7 @@ class Trainer:
         self.optimizer.zero_grad()
 
     def train_until_all_count(self):
+        rings[threading.current_thread()] = self.model.ring
         while not self.model.last_step or len(self.model.last_step.members) < 3:
             self.step()
 
@@ -115,6 +120,18 @@ def test_a_model_that_the_script_changes_after_wrapping_is_fetched_again(join, w
     joiner.module[0].weight.data[7, 7] += 1
     joiner.step()
     assert len(written) == 2
+
+
+def test_a_handler_may_look_at_the_residual_while_its_worker_gives_out_a_copy(join, monkeypatch):
+    read = Access.read
+
+    def handler_strikes(access, *args):
+        if ring := rings.get(threading.current_thread()):
+            ring.residuals()
+        return read(access, *args)
+
+    monkeypatch.setattr(Access, "read", handler_strikes)
+    join().step()
 
 
 def test_a_half_loaded_model_can_be_neither_saved_nor_trained(join, monkeypatch):

@@ -65,6 +65,11 @@ class RingsumState:
         path = Path(folder, _FILES.format(quote(self._ring.name, safe="")))
         path.parent.mkdir(parents=True, exist_ok=True)
         state, draft = self.state_dict(), path.with_suffix(".draft")
+        if state["lost"][self._ring.name] and path.exists():
+            # As when a worker that has left comes back, and replays a step that it has saved.
+            earlier = torch.load(path, "cpu", weights_only=True, mmap=True)
+            if _is_same_save(earlier, state):
+                return
         with draft.open("wb") as file:
             torch.save(state, file)
             file.flush()
@@ -93,10 +98,7 @@ class RingsumState:
         states = [torch.load(path, "cpu", weights_only=True, mmap=True) for path in paths]
         weights = self.digest()
         best = max(states, key=lambda state: (state["weights"] == weights, state["step"]))
-        keys = ("run", "step", "weights", "codec")
-        self.load_state_dict(
-            [s for s in states if all(s.get(key) == best.get(key) for key in keys)]
-        )
+        self.load_state_dict([state for state in states if _is_same_save(state, best)])
 
     def state_dict(self) -> dict[str, Any]:
         """The residual is under this worker's name, and all else is the same on every worker."""
@@ -151,6 +153,10 @@ class RingsumState:
         """The weights are now a member's, and so the job's."""
         self._owner = None
 
+    def is_overridden(self) -> bool:
+        """Whether a load is that of a restarted script's set-up. Later, the others make it too."""
+        return self._ring.joined_late and self._ring.last_outcome is None
+
     def has_other_weights(self) -> bool:
         """Whether the script has loaded weights, and has neither put these back nor trained on."""
         return self._owner is not None and (self._needs_copy() or self._owner != self.digest())
@@ -162,7 +168,7 @@ class RingsumState:
         if self._needs_copy():
             logger.warning("%s: the job is running, so its model is fetched again", self._ring.name)
             self._ring._reload()
-        elif self.has_other_weights() and not self._ring.joined_late:
+        elif self.has_other_weights() and not self.is_overridden():
             self._ring._abandon_residual()
             if self._awaits_state:
                 logger.warning(
@@ -175,7 +181,7 @@ class RingsumState:
 
     def _needs_copy(self) -> bool:
         """Whether a load overwrites a joiner's copy: its schedule, if not its weights."""
-        return bool(self._counter) and self._ring.joined_late and self._ring.last_outcome is None
+        return bool(self._counter) and self.is_overridden()
 
     def _load(self, header: State, read: Reader, share: Sequence[str] | None = None) -> None:
         def residual(worker: str) -> dict[str, Array] | None:
@@ -190,8 +196,10 @@ class RingsumState:
         counter = self._counter and self._counter()
         if share is None:
             share = self._ring._share(header["workers"])
-        self._ring._restore(base64.b64decode(header["codec"]), share, residual)
-        if not self._ring.joined_late:
+        is_job_wide = not self.is_overridden()
+        codec = base64.b64decode(header["codec"])
+        self._ring._restore(codec, share, residual, is_job_wide=is_job_wide)
+        if is_job_wide:
             self._owner = header.get("weights")
             if counter and "step" in header:
                 counter.step = header["step"]
@@ -200,6 +208,10 @@ class RingsumState:
 def _before_loading(module: nn.Module, *_: object) -> None:
     if state := _states.get(module, lambda: None)():
         state.note_loading()
+
+
+def _is_same_save(one: State, other: State) -> bool:
+    return all(one.get(key) == other.get(key) for key in ("run", "step", "weights", "codec"))
 
 
 def _upgraded(state: State) -> State:

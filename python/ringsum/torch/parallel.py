@@ -217,7 +217,7 @@ class DataParallel(nn.Module):
         # `torch.distributed.checkpoint` loads in place, beside metadata that is of other weights.
         elif (
             "step" in metadata
-            and not self.ring.joined_late
+            and not self.ringsum_state.is_overridden()
             and metadata["weights"] == self.ringsum_state.digest_in(state, prefix + "module.")
         ):
             ours = self.ringsum_state.digest()

@@ -1,6 +1,6 @@
 //! Reading and restoring the state that a checkpoint needs.
 
-use ringsum_protocol::Stamp;
+use ringsum_protocol::{ResidualVersion, Stamp};
 
 use super::wait_limit::WaitLimit;
 use super::{Caller, Model, Ring};
@@ -14,7 +14,8 @@ const SLICE_VALUES: usize = 1 << 19;
 
 pub struct Checkpoint {
     /// This worker's own, laid out as [`Ring::layout`] says. `None` if it has been changed by a step
-    /// that the caller has yet to be given, and so does not belong to the caller's model.
+    /// that the caller has yet to be given, and so does not belong to the caller's model,
+    /// or if this worker has yet to have one.
     pub residual: Option<Vec<f32>>,
     /// The same on every member.
     pub codec: Vec<u8>,
@@ -55,10 +56,18 @@ impl Ring {
         })?;
         let ResidualCopy { values, stamp, inherited } = self.copy_residual(caller)?;
         let is_ahead = stamp.and_then(|s| s.version.counted).is_some_and(|c| c.round >= seen.round);
-        let members = view.members.iter().map(|member| &member.worker);
-        let workers = members.chain(view.absent.iter().map(|absentee| &absentee.worker));
-        let workers = workers.map(|worker| worker.name.clone()).collect();
-        let (residual, inherited) = (!is_ahead).then_some((values, inherited)).unzip();
+        // A newcomer's zeros must not stand in for what an earlier life of it held at this step.
+        let is_new = |version: ResidualVersion| version.is_unused() && !version.is_first();
+        let has_none = stamp.is_none_or(|s| is_new(s.version)) && values.iter().all(|&v| v == 0.0);
+        let members = view.members.iter().map(|member| (&member.worker, member.version));
+        let workers = members.chain(view.absent.iter().map(|a| (&a.worker, a.version)));
+        let workers =
+            workers.filter(|&(worker, version)| match worker.name == self.node.config.name {
+                true => !(is_new(version) && has_none),
+                false => !(is_new(version) && seen.round <= view.start.round),
+            });
+        let workers = workers.map(|(worker, _)| worker.name.clone()).collect();
+        let (residual, inherited) = (!is_ahead && !has_none).then_some((values, inherited)).unzip();
         Ok(Checkpoint {
             residual,
             codec,

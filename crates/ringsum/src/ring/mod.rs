@@ -164,9 +164,12 @@ impl Ring {
     ) -> Result<T, Error> {
         let mut state = self.node.state.lock();
         let result = self.keep_waiting(&mut state, caller, model, check);
-        state.transfer.machine.call_ended(self.node.now());
-        drop(state);
-        caller.state().release();
+        // Any other call may come from a signal handler or a thread, in the middle of one of these.
+        if model == Model::AtRest {
+            state.transfer.machine.call_ended(self.node.now());
+            drop(state);
+            caller.state().release();
+        }
         result
     }
 

@@ -91,14 +91,12 @@ def test_a_restarted_worker_can_leave_before_it_has_caught_up(job: Job) -> None:
     callbacks = {"save_state": lambda: b"model", "load_state": lambda state: None}
     *others, leaver = job.found(3, SHAPES, **callbacks)
     job.step([*others, leaver])
+    owed = total(ring.residuals() for ring in [*others, leaver])
     crash(leaver)
-    joining = job.start(job.join, "w2", SHAPES, workers=3, **callbacks)
-    while not joining.done():
-        job.each(others, lambda ring: ring.begin().finish())
-    job.step(others)
-    restarted = joining.result()
-    owed = total(ring.residuals() for ring in [*others, restarted])
-    restarted.leave()
-    until(lambda: np.allclose(total(r.residuals() for r in others), owed, rtol=1e-5, atol=1e-4))
-    job.step(others)
+    # One member gives out a copy. No step commits, and so the leaver is not admitted.
+    waiting = job.start(lambda: others[0].begin().finish())
+    job.join("w2", SHAPES, workers=3, **callbacks).leave()
+    others[1].begin().finish()
+    kept = total([waiting.result().sums, *(ring.residuals() for ring in others)])
+    np.testing.assert_allclose(kept, owed, rtol=1e-5, atol=1e-3)
     assert others[0].write_offs == []

@@ -123,6 +123,13 @@ def a_new_launch_keeps_the_last_ones_residual(forgery: Forgery) -> None:
     next(entry for entry in run if entry["kind"] == "residual").update(earlier)
 
 
+def a_new_launch_keeps_the_very_residual_that_was_written_off(forgery: Forgery) -> None:
+    step = max(entry["step"] for entry in forgery.all("restored"))
+    run, _ = forgery.find(forgery.all("restored", "w1", step=step)[0])
+    earlier = [sight for sight in forgery.all("residual", "w1") if sight["time"] < run[0]["time"]]
+    next(entry for entry in run if entry["kind"] == "residual").update(earlier[-1])
+
+
 def a_harmless_fault_removes_a_worker(forgery: Forgery) -> None:
     forgery.all("begin", fault="kill")[0]["promise"] = "removes nobody"
 
@@ -155,6 +162,7 @@ def the_job_never_recovers(forgery: Forgery) -> None:
         (a_residual_is_lost_in_silence, "conservation"),
         (a_residual_appears_though_nobody_left, "conservation"),
         (a_new_launch_keeps_the_last_ones_residual, "conservation"),
+        (a_new_launch_keeps_the_very_residual_that_was_written_off, "conservation"),
         (a_resumed_worker_takes_anothers_share, "checkpoints conserve"),
         (one_member_is_not_told_of_a_write_off, "write-offs are told to all"),
         (a_harmless_fault_removes_a_worker, "recovery"),
@@ -195,6 +203,28 @@ def a_sum_is_off_while_a_worker_is_away(forgery: Forgery, late: str, number: int
         step["sums"] = pack(unpack(step["sums"]) * 1.001)
 
 
+def add_a_leaver(forgery: Forgery, *sights: Entry) -> None:
+    """It leaves before the first step, and no worker takes its residual in."""
+    path = record.run_path(next(iter(forgery.files)).parent, "w3")
+    start = forgery.all("start")[0] | {"worker": "w3"}
+    forgery.files[path] = [entry | {"time": 0} for entry in (start, *sights, {"kind": "left"})]
+
+
+def a_handoff_is_lost_long_before_a_spike(forgery: Forgery, late: str, number: int) -> None:
+    sight = next(sight for sight in forgery.all("residual", late) if sight["norm"])
+    sight = sight | {"step": 0, "model": "its own"}
+    add_a_leaver(forgery, sight | {"kind": "saved"}, sight | {"kind": "restored"})
+    steps = forgery.all("step", number=number)
+    submission = forgery.all("submit", min({"w0", "w1"} - {late}), step=number)[-1]
+    for entry, key in [(submission, "gradient"), *((step, "sums") for step in steps)]:
+        entry[key] = pack(unpack(entry[key]) + 1e9)
+
+
+def a_sum_is_off_long_after_an_unseen_handoff(forgery: Forgery, late: str, number: int) -> None:
+    add_a_leaver(forgery)
+    a_sum_is_off_while_a_worker_is_away(forgery, late, number)
+
+
 def a_worker_is_always_skipped(forgery: Forgery, late: str, number: int) -> None:
     for submission in forgery.all("submit", late):
         submission["behind"] = 0
@@ -208,6 +238,8 @@ def a_worker_is_always_skipped(forgery: Forgery, late: str, number: int) -> None
         (a_skipped_gradient_counts, "exactly once"),
         (workers_disagree_on_who_was_skipped, "agreement"),
         (a_sum_is_off_while_a_worker_is_away, "conservation"),
+        (a_handoff_is_lost_long_before_a_spike, "conservation"),
+        (a_sum_is_off_long_after_an_unseen_handoff, "conservation"),
         (a_worker_is_always_skipped, "nobody is starved"),
     ],
 )

@@ -18,6 +18,8 @@ use crate::trace::{Brief, note};
 const INSPECT_EVERY: Duration = Duration::from_millis(100);
 /// Each worker that was away may need a ring of its own, and a step in it.
 const HEALING_BOUND: Duration = Duration::from_secs(20);
+/// The documented bound is on a new ring's first step. Its second must follow within this long.
+const SECOND_STEP_BOUND: Duration = Duration::from_secs(5);
 
 pub enum Act {
     Faults,
@@ -233,10 +235,11 @@ impl World {
     fn inspect_recovery(&mut self, fault: Lasting, watch: Watch, bound: Duration) {
         let waited = self.env.now() - watch.since;
         let ring = self.env.checker.last_sum().map(|(sum, _)| sum.ring);
-        if self.has_stepped(watch) || ring != watch.ring {
+        if self.has_stepped(watch) {
             self.env.stats.slowest_recovery = self.env.stats.slowest_recovery.max(waited);
             self.act = Act::Over;
         } else {
+            let bound = if ring == watch.ring { bound } else { bound + SECOND_STEP_BOUND };
             promise!(
                 "recovery",
                 waited < bound,

@@ -39,10 +39,13 @@ class _Gift:
     giver: str
     step: int
     values: Values
+    left_at: float
     is_unseen: bool = False
     """It was last changed by a step that skipped the giver, so it may hold anything."""
     is_masked: bool = False
     """Some step balanced both with it and without, as if it is zero, or a spike dwarfs it."""
+    is_overdue: bool = False
+    """Every possible heir has been balanced without it, so it can neither hide nor excuse now."""
 
 
 @dataclass
@@ -77,10 +80,14 @@ class Ledger:
             self._lost_at[worker].append(number)
         for worker in history.runs:
             self._sort_sights(worker)
+            self._check_launches(worker)
+        deadlines = {gift: self._deadline(gift) for gift in self._gifts}
 
         carried = {worker: self._follow(worker, _BEFORE_ANY_STEP) for worker in history.runs}
         for number, step in history.steps.items():
             self._balance(number, step, carried)
+            for gift in self._gifts:
+                gift.is_overdue |= number >= deadlines[gift] and not self._span.steps
             carried |= {
                 worker: self._follow(worker, number) for worker in [*step.counted, *step.skipped]
             }
@@ -108,7 +115,7 @@ class Ledger:
             if entry["kind"] == "left" or (leaving and entry.get("norm") == 0):
                 sights = self._sights[worker, version]
                 values = unpack(sights[-1]["values"]) if sights else _ZERO
-                self._gifts.append(_Gift(worker, version, values, is_unseen=not sights))
+                self._gifts.append(_Gift(worker, version, values, entry["time"], not sights))
                 self.hand_overs += 1
                 sights.append({"kind": "left"})
             if entry["kind"] in ("leaving", "left", "residual"):
@@ -122,10 +129,27 @@ class Ledger:
                 self._sights[worker, version].append(entry)
         self._counted_in[worker] = sorted(self._counted_in[worker] + skips)
 
+    def _check_launches(self, worker: str) -> None:
+        """A new launch begins with nothing, even if nobody saw what the last one ended with."""
+        for run in self._history.runs[worker]:
+            sights = [entry for entry in run if entry["kind"] in ("residual", "restored")]
+            is_founder = any(sight["kind"] == "restored" for sight in sights)
+            if is_founder and sights[0]["kind"] == "residual" and sights[0]["norm"]:
+                self.violations.append(f"{worker} brought a residual into a new launch")
+
     def _next_count(self, worker: str, version: int) -> float:
         counts = self._counted_in[worker]
         later = bisect_right(counts, version)
         return counts[later] if later < len(counts) else math.inf
+
+    def _deadline(self, gift: _Gift) -> float:
+        """The step by which every other worker has taken part since the giver left."""
+        submissions = (entry for _, entry in self._history.entries("submit"))
+        begun = [entry["step"] for entry in submissions if entry["time"] <= gift.left_at]
+        first_after = max(begun, default=_BEFORE_ANY_STEP) + 1
+        heirs = self._history.runs.keys() - {gift.giver}
+        counts = (self._next_count(heir, first_after) for heir in heirs)
+        return max(filter(math.isfinite, counts), default=math.inf)
 
     def _write_off(self, worker: str, version: int) -> int | None:
         end = self._next_count(worker, version)
@@ -169,11 +193,12 @@ class Ledger:
                 if (rest <= bound).all():
                     self._gifts = [gift for gift in self._gifts if gift not in gifts]
                     for gift in pending:
-                        gift.is_masked |= bool((rest + abs(gift.values) <= bound).all())
+                        fits = bool((rest + abs(gift.values) <= bound).all())
+                        gift.is_masked |= fits and not gift.is_overdue
                     share = np.divide(rest, bound, out=np.zeros_like(rest), where=bound > 0).max()
                     self.worst_share_of_bound = max(self.worst_share_of_bound, float(share))
                     return True
-        unseen = [gift for gift in due if gift.is_unseen][:1]
+        unseen = [gift for gift in due if gift.is_unseen and not gift.is_overdue][:1]
         self._gifts = [gift for gift in self._gifts if gift not in unseen]
         return bool(unseen)
 

@@ -324,3 +324,26 @@ a network and etcd. Its 25 checked jobs, of 3 to 17 workers, made 22,510 steps b
 | `test_faults.py`, `test_slow_links.py` | Only new tests and a renamed class. The checker has not changed. |
 | the simulator's regression seeds | As strict: each of the 17 fails with its own bug planted, and passes without. |
 | two seeds became unit tests | Each fails with its bug, as do the other four rare ones. One of those is the bug that the last audit found uncovered. They test the rule, and no longer a whole run. |
+
+## The fault tests that changed after `861c6aa`
+
+Judged by a reviewer who had written none of them. Each forgery named here passed the checker before its fix, and is now in `test_checker.py`.
+
+| changed test | verdict |
+|---|---|
+| steps that skip a worker are balanced together | Follows from skipping. Errors that cancel within such a span cannot be seen. In four records all 792 steps were balanced, and each of 101 doubled sums was caught. |
+| a leaver's unseen residual explains one change | **Laxer; tightened.** It excused a wrong sum at any later time. It now lapses once every other worker has taken part in a step. Until then it still excuses any one change. None of 25 real handoffs needed it. |
+| a handoff that is zero, or that a spike dwarfs, needs no heir | **Laxer; tightened** by the same deadline. Any later spike excused a lost handoff. |
+| a checkpoint replaces a residual | **A hole; closed.** A new launch could begin with the very residual that it wrote off. It showed when an older forgery went uncaught once, since its worker had been killed between a step and its look at the residual. |
+| the simulator's lasting fault ends at a new ring's first step | **Laxer; tightened.** It used to need two steps, so a ring that hung after one would pass. The second must now follow within 5 s. Found by reading; no bug was planted. |
+| the simulator's bound, and three cases added to the documented one | Stricter for most faults than twice the timeout and 5 s. The cases weaken the written promise, and say so. Several pair partitions now get a bound each, which can be more than before. |
+| `ringsum check` holds the bound | Stricter: no test held it before. But with 8 s of allowance only gross delays fail, and an election gets 6 s where the guarantees say 1 to 2. |
+| `is_dead_end` does not count a member that lacks its snapshot | Wider, and rightly: nobody is left with the model. It trusts the member's own `needs_snapshot`. |
+| the two tests in which all workers restart, and the simulator's `bootstrapped` | Follow from a documented change: a new run begins. They now check each write-off's norm on every member. |
+| `history=128` for the hung trainer | As strict: it was the default. The smaller new default is documented. |
+| `brief-pause` only in rings that wait | Follows from a documented change: a ring that may skip evicts a frozen worker in about 0.3 s. `test_bypass.py` covers those. |
+| the checker allows five skips in a row | New, and looser than the documented two. The always-late test holds that figure: it fails with three planted. |
+| the always-late and full-backlog tests | As strict as the documents. The backlog grew to 256 MiB, and its test keeps the same slack of one step. |
+| `stall` in place of `slow-compute` among spikes | Right. With 2e6 values, a trainer that hung for half of `step_timeout` was evicted at step 167, which only a full backlog can cause. That is [documented](../docs/late-workers.md), and no other promise broke. So `slow-compute` suits a ring that skips only while the backlog has room. |
+| a gradient is stale after an interrupted call | As strict: the same assertions, and the store now goes down before the call. |
+| slow links at both timeouts; no bystander in a split; a NaN under `ddp_hook` | Stricter, stricter, and a documented change. |

@@ -347,3 +347,5 @@ Judged by a reviewer who had written none of them. Each forgery named here passe
 | `stall` in place of `slow-compute` among spikes | Right. With 2e6 values, a trainer that hung for half of `step_timeout` was evicted at step 167, which only a full backlog can cause. That is [documented](../docs/late-workers.md), and no other promise broke. So `slow-compute` suits a ring that skips only while the backlog has room. |
 | a gradient is stale after an interrupted call | As strict: the same assertions, and the store now goes down before the call. |
 | slow links at both timeouts; no bystander in a split; a NaN under `ddp_hook` | Stricter, stricter, and a documented change. |
+| `test_frameworks.py`, `loader_training.py` | Stricter: every old assertion stays, and all must end at one step. |
+| the collectives' simulation shows a view before its steps, and readmits only a worker that knows it is out | Faithful to the protocol, by reading alone. It is a new test. After any fault it accepts a forgotten answer. |

@@ -45,6 +45,12 @@ impl Meter {
         self.0.lock().and_then(|(socket, _)| read(socket)).is_some_and(|i| i.tcpi_unacked > 0)
     }
 
+    /// Whether it has ever resent a packet that the peer did not then report as a duplicate.
+    pub fn has_lost_packets(&self) -> bool {
+        let info = self.0.lock().and_then(|(socket, _)| read(socket));
+        info.is_some_and(|info| info.tcpi_total_retrans > info.tcpi_dsack_dups)
+    }
+
     /// The longest round trip that TCP expects. Only acknowledgements move it, so a partition does
     /// not.
     pub fn longest_round_trip(&self) -> Duration {

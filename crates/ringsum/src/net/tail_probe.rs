@@ -6,6 +6,7 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -24,10 +25,18 @@ pub struct TailProbe {
     /// The links that have been sent on since the last look.
     recent: Mutex<HashMap<Incarnation, Arc<Link>>>,
     wake: Notify,
+    is_enabled: AtomicBool,
 }
 
 impl TailProbe {
+    pub fn enable(&self, is_enabled: bool) {
+        self.is_enabled.store(is_enabled, Relaxed);
+    }
+
     pub fn note_send(&self, link: &Arc<Link>) {
+        if !self.is_enabled.load(Relaxed) {
+            return;
+        }
         let mut recent = self.recent.lock();
         if recent.is_empty() {
             self.wake.notify_one();

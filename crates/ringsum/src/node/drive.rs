@@ -72,10 +72,7 @@ impl Node {
             }
             Output::Commit(commit) => self.commit(state, commit),
             Output::Ring(view) => self.enter_ring(state, view),
-            Output::Ping => {
-                let State { links, worker, .. } = state;
-                links.ping(|peer| worker.neighbours().any(|w| w.incarnation == peer));
-            }
+            Output::Ping => self.keep_links_alive(state),
             Output::Silent(peer) => {
                 state.links.disconnect(peer);
                 self.suspect(state, peer, Fault::Silent, self.now());

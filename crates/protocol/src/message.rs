@@ -5,10 +5,10 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::commit_tree::Vote;
+use crate::detector::Heartbeat;
 use crate::lateness::Notice;
 use crate::norms::Norm;
 use crate::reports::Reports;
-use crate::set::MemberSet;
 use crate::skipping::{Count, Cutoff, Epoch};
 use crate::succession::Successor;
 use crate::view::{RingId, View};
@@ -25,7 +25,7 @@ pub struct Message {
 impl Message {
     /// Another follows it soon, so nothing waits for this one.
     pub fn is_heartbeat(&self) -> bool {
-        matches!(self.body, Body::Heartbeat { .. })
+        matches!(self.body, Body::Heartbeat(_))
     }
 }
 
@@ -45,10 +45,8 @@ pub enum Body {
     },
     /// Along the tree, either way, once a round is slow.
     Waiting(Notice),
-    /// To the sender's watch group, with those of it whose heartbeats the sender misses.
-    Heartbeat {
-        overdue: MemberSet,
-    },
+    /// To the sender's watch group.
+    Heartbeat(Heartbeat),
     /// The sender's residual has changed between two rounds, or it has new neighbours.
     Norm(Norm),
     Stopped(Arc<Reports>),

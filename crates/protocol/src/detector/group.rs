@@ -5,6 +5,8 @@
 
 use std::collections::BTreeMap;
 
+use serde::{Deserialize, Serialize};
+
 use crate::set::MemberSet;
 use crate::view::Incarnation;
 
@@ -12,6 +14,14 @@ const SIZE: usize = 4;
 /// Members that are a quarter of the ring apart often exchange chunks, behind which a heartbeat
 /// would wait. So each quarter's members are shifted by this many ranks against the last's.
 const SHIFT: usize = 5;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Heartbeat {
+    /// Those of the group whose heartbeats the sender misses.
+    pub overdue: MemberSet,
+    /// How many heartbeats the sender will leave out before its next.
+    pub omits: u8,
+}
 
 #[derive(Clone, Debug)]
 pub struct Group {
@@ -22,8 +32,8 @@ pub struct Group {
 #[derive(Clone, Debug)]
 struct Other {
     incarnation: Incarnation,
-    /// Whom its last heartbeat named. `None` until the first, since it may still be dialling.
-    misses: Option<MemberSet>,
+    /// `None` until the first, since it may still be dialling.
+    last: Option<Heartbeat>,
 }
 
 impl Group {
@@ -32,7 +42,7 @@ impl Group {
         let groups = (members.len() / SIZE).max(1);
         let group_of = |rank: usize| (rank + rank / groups * SHIFT) % groups;
         let ranks = (0..members.len()).filter(|&r| r != me && group_of(r) == group_of(me));
-        let other = |rank: usize| (rank, Other { incarnation: members[rank], misses: None });
+        let other = |rank: usize| (rank, Other { incarnation: members[rank], last: None });
         Self { others: ranks.map(other).collect() }
     }
 
@@ -40,29 +50,25 @@ impl Group {
         self.others.keys().copied()
     }
 
-    pub fn hear(&mut self, sender: usize, misses: MemberSet) {
+    pub fn hear(&mut self, sender: usize, heartbeat: Heartbeat) {
         if let Some(other) = self.others.get_mut(&sender) {
-            other.misses = Some(misses);
+            other.last = Some(heartbeat);
         }
     }
 
-    /// Whether we expect heartbeats from `peer`.
-    pub fn watches(&self, peer: Incarnation) -> bool {
-        self.others.values().any(|other| other.incarnation == peer && other.misses.is_some())
-    }
-
-    /// Of those that we expect heartbeats from.
-    pub fn ranks_where(&self, matches: impl Fn(Incarnation) -> bool) -> MemberSet {
-        let watched = self.others.iter().filter(|(_, other)| other.misses.is_some());
-        watched.filter(|(_, other)| matches(other.incarnation)).map(|(&rank, _)| rank).collect()
+    /// The members that we expect heartbeats from, each with its rank and its last.
+    pub fn watched(&self) -> impl Iterator<Item = (usize, Incarnation, &Heartbeat)> {
+        let others = self.others.iter();
+        others.filter_map(|(&rank, other)| Some((rank, other.incarnation, other.last.as_ref()?)))
     }
 
     /// Those of the `overdue` that all the others miss too, if with us they are half of the group.
     pub fn confirm(&self, overdue: &MemberSet) -> MemberSet {
         let witnesses = || self.others.iter().filter(|&(&rank, _)| !overdue.contains(rank));
         let is_enough = witnesses().count() >= (self.others.len() / 2).max(1);
-        let names =
-            |witness: &Other, rank| witness.misses.as_ref().is_some_and(|m| m.contains(rank));
+        let names = |witness: &Other, rank| {
+            witness.last.as_ref().is_some_and(|last| last.overdue.contains(rank))
+        };
         let is_confirmed = |&rank: &usize| witnesses().all(|(_, witness)| names(witness, rank));
         overdue.iter().filter(|_| is_enough).filter(is_confirmed).collect()
     }

@@ -12,13 +12,17 @@ mod jitter;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-pub use self::group::Group;
+pub use self::group::{Group, Heartbeat};
 use self::jitter::Jitter;
 use crate::set::MemberSet;
 use crate::view::Incarnation;
 
 /// How often the members of a watch group send one another heartbeats.
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(50);
+/// Where jitter has stretched the timeout, they are sent less often, since a busy machine feels
+/// their cost. There are always this many to a timeout.
+const HEARTBEATS_PER_TIMEOUT: u32 = 5;
+const MOST_OMITTED: u8 = 3;
 /// All other links are only pinged, this often in each `heartbeat_timeout`.
 const PINGS_PER_TIMEOUT: u32 = 10;
 /// However long the timeout, a peer that is silent for twice this can be named in the log.
@@ -50,6 +54,8 @@ struct Silence {
     worst_lasted: Duration,
     /// Less than `worst_lasted`, if round trips are long.
     counted: Duration,
+    /// The part of `lasted` that its last heartbeat announced. `None` unless we watch the peer.
+    excused: Option<Duration>,
 }
 
 /// What one look at the links has found.
@@ -77,6 +83,7 @@ pub struct Detector {
     change_jitter: Jitter,
     /// Nobody is overdue until a few seconds of steps have shown what is usual.
     warm_from: Option<Duration>,
+    heartbeats_to_omit: u8,
     looked: Duration,
     pinged: Duration,
 }
@@ -93,6 +100,7 @@ impl Detector {
             step_jitter: Jitter::default(),
             change_jitter: Jitter::default(),
             warm_from: None,
+            heartbeats_to_omit: 0,
             looked: now,
             pinged: now,
         }
@@ -111,10 +119,23 @@ impl Detector {
         self.group.as_ref()
     }
 
-    pub fn hear_heartbeat(&mut self, sender: usize, overdue: MemberSet) {
+    pub fn hear_heartbeat(&mut self, sender: usize, heartbeat: Heartbeat) {
         if let Some(group) = &mut self.group {
-            group.hear(sender, overdue);
+            group.hear(sender, heartbeat);
         }
+    }
+
+    /// What to send to the watch group after a look, if anything.
+    pub fn heartbeat(&mut self) -> Option<Heartbeat> {
+        let overdue = self.overdue();
+        if self.heartbeats_to_omit > 0 && overdue.len() == 0 {
+            self.heartbeats_to_omit -= 1;
+            return None;
+        }
+        let interval = self.step_jitter.timeout() / HEARTBEATS_PER_TIMEOUT;
+        let looks = interval.div_duration_f32(HEARTBEAT_INTERVAL).round() as u8;
+        self.heartbeats_to_omit = looks.saturating_sub(1).min(MOST_OMITTED);
+        Some(Heartbeat { overdue, omits: self.heartbeats_to_omit })
     }
 
     pub fn ping_interval(&self) -> Duration {
@@ -144,9 +165,14 @@ impl Detector {
             let last = before.get(&peer).copied().unwrap_or_default();
             let lasted = silent_for.min(last.lasted + ran_for);
             let worst_lasted = worst_silent_for.min(last.worst_lasted + ran_for);
-            if lasted < last.lasted && self.group().is_some_and(|group| group.watches(peer)) {
-                delay = delay.max(last.lasted.saturating_sub(HEARTBEAT_INTERVAL));
+            if lasted < last.lasted
+                && let Some(excused) = last.excused
+            {
+                delay = delay.max(last.lasted.saturating_sub(HEARTBEAT_INTERVAL + excused));
             }
+            let mut watched = self.group.iter().flat_map(Group::watched);
+            let omits = watched.find(|&(_, other, _)| other == peer).map(|(.., beat)| beat.omits);
+            let excused = omits.map(|omits| HEARTBEAT_INTERVAL * u32::from(omits));
             let stretch = round_trip.div_duration_f64(LONG_ROUND_TRIP).clamp(1.0, MOST_STRETCH);
             let counted = worst_lasted.div_f64(stretch);
             if counted >= self.heartbeat_timeout / 3 {
@@ -155,7 +181,7 @@ impl Detector {
             if counted >= limit {
                 silent.push(peer);
             } else {
-                self.links.insert(peer, Silence { lasted, worst_lasted, counted });
+                self.links.insert(peer, Silence { lasted, worst_lasted, counted, excused });
             }
         }
         match self.is_changing_view {
@@ -193,7 +219,9 @@ impl Detector {
         let is_warm = self.warm_from.is_some_and(|from| self.looked >= from);
         let Some(group) = self.group().filter(|_| is_warm) else { return MemberSet::default() };
         let timeout = self.timeout();
-        group.ranks_where(|peer| self.links.get(&peer).is_some_and(|link| link.lasted >= timeout))
+        let is_late = |link: &Silence| link.excused.is_some_and(|e| link.lasted >= timeout + e);
+        let late = group.watched().filter(|(_, peer, _)| self.links.get(peer).is_some_and(is_late));
+        late.map(|(rank, ..)| rank).collect()
     }
 
     /// The peers that have been quiet for longer than any pause between pings.

@@ -22,7 +22,7 @@ impl Watcher {
         let mut watcher =
             Self { detector: Detector::new(TIMEOUT, now), now, heard, round_trip, ping_age };
         watcher.detector.enter_view(group, now);
-        (1..4).for_each(|rank| watcher.detector.hear_heartbeat(rank, MemberSet::default()));
+        (1..4).for_each(|rank| watcher.detector.hear_heartbeat(rank, Heartbeat::default()));
         watcher.detector.note_commit();
         watcher.run(ms(5_000), &[]);
         watcher
@@ -154,6 +154,31 @@ fn the_delays_of_a_view_change_lengthen_the_timeout_only_in_view_changes() {
 }
 
 #[test]
+fn heartbeats_thin_out_on_a_busy_machine_until_someone_is_overdue() {
+    let mut watcher = Watcher::in_group();
+    let sent = |w: &mut Watcher| (0..12).filter_map(|_| w.detector.heartbeat()).count();
+    assert_eq!(sent(&mut watcher), 12);
+    for _ in 0..2 {
+        watcher.now = watcher.detector.next_look() + ms(200);
+        watcher.look(&[]);
+    }
+    assert_eq!(sent(&mut watcher), 3);
+    watcher.time_until_overdue();
+    assert_eq!(sent(&mut watcher), 12);
+}
+
+#[test]
+fn heartbeats_that_a_peer_said_it_would_omit_are_neither_jitter_nor_overdue() {
+    let mut watcher = Watcher::in_group();
+    watcher.detector.hear_heartbeat(1, Heartbeat { omits: 3, ..Heartbeat::default() });
+    for _ in 0..5 {
+        watcher.run(ms(200), &[1]);
+        watcher.look(&[]);
+    }
+    assert_eq!(watcher.time_until_overdue(), ms(250 + 150));
+}
+
+#[test]
 fn a_member_whose_own_timers_run_late_gives_the_others_longer() {
     let mut watcher = Watcher::in_group();
     for _ in 0..2 {
@@ -167,9 +192,9 @@ fn a_member_whose_own_timers_run_late_gives_the_others_longer() {
 fn a_member_is_bypassed_only_once_the_rest_of_its_group_miss_it() {
     let mut watcher = Watcher::in_group();
     watcher.time_until_overdue();
-    watcher.detector.hear_heartbeat(2, MemberSet::from_iter([1]));
+    watcher.detector.hear_heartbeat(2, Heartbeat { overdue: MemberSet::from_iter([1]), omits: 0 });
     assert_eq!(watcher.confirmed(), []);
-    watcher.detector.hear_heartbeat(3, MemberSet::from_iter([1]));
+    watcher.detector.hear_heartbeat(3, Heartbeat { overdue: MemberSet::from_iter([1]), omits: 0 });
     assert_eq!(watcher.confirmed(), [1]);
 }
 

@@ -46,11 +46,11 @@ impl Worker {
     }
 
     fn send_heartbeats(&mut self) {
+        let Some(heartbeat) = self.detector.heartbeat() else { return };
         let Some(group) = self.detector.group() else { return };
         let dead = self.dead();
-        let overdue = self.detector.overdue();
         for rank in Vec::from_iter(group.ranks().filter(|&rank| !dead.contains(rank))) {
-            self.send(rank, Body::Heartbeat { overdue: overdue.clone() });
+            self.send(rank, Body::Heartbeat(heartbeat.clone()));
         }
     }
 

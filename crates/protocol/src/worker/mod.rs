@@ -345,8 +345,8 @@ impl Worker {
             }
             (Body::Successor(successor), Some(_)) => self.acknowledge(successor, now),
             (Body::Waiting(notice), Some(sender)) => self.hear_notice(sender, notice, now),
-            (Body::Heartbeat { overdue }, Some(sender)) => {
-                self.detector.hear_heartbeat(sender, overdue);
+            (Body::Heartbeat(heartbeat), Some(sender)) => {
+                self.detector.hear_heartbeat(sender, heartbeat);
             }
             (Body::Refute, Some(sender)) => self.hear_refutation(sender),
             (Body::Stopped(reports), Some(sender)) => self.hear_reports(sender, &reports, now),

@@ -15,11 +15,6 @@ impl Worker {
         self.detector.next_look()
     }
 
-    /// How often [`Output::Ping`] comes.
-    pub fn ping_interval(&self) -> Duration {
-        self.detector.ping_interval()
-    }
-
     /// Takes a sample for each peer that the driver has an open connection to.
     pub fn look(&mut self, samples: &[LinkSample], now: Duration) {
         let findings = self.detector.look(samples, now);

@@ -65,8 +65,6 @@ pub struct Link {
     heard: Mutex<Instant>,
     /// Set by all traffic but pings, and cleared by whoever watches the link.
     pub(super) used: AtomicBool,
-    /// Set by every write, and cleared by [`ping_if_idle`](Self::ping_if_idle).
-    has_sent: AtomicBool,
 }
 
 impl Link {
@@ -80,7 +78,6 @@ impl Link {
             carries_chunks: AtomicBool::new(carries_chunks),
             heard: Mutex::new(Instant::now()),
             used: AtomicBool::new(true),
-            has_sent: AtomicBool::new(false),
         }
     }
 
@@ -99,13 +96,6 @@ impl Link {
 
     pub(super) fn ping(&self) {
         self.send_control(frame::ping());
-    }
-
-    /// Pings, unless something has been written since the last call.
-    pub(super) fn ping_if_idle(&self) {
-        if !self.has_sent.swap(false, Relaxed) {
-            self.ping();
-        }
     }
 
     pub(super) fn send_chunk(&self, frame: Frame) {
@@ -192,7 +182,6 @@ impl Link {
                 IoSlice::advance_slices(&mut rest, written);
             }
             writer.flush().await?;
-            self.has_sent.store(true, Relaxed);
             batch.clear();
         }
     }

@@ -149,29 +149,23 @@ impl<L: Listen> Links<L> {
         self.sinks.iter().filter_map(|&peer| Some((peer, self.link(peer)?.meter.take()?)))
     }
 
-    /// Pings the open links that have sent nothing since the last call, its pings included. So no
-    /// link is silent for longer than two of the intervals between calls.
-    pub fn ping_idle(&self) {
-        self.all().filter(|link| link.is_open()).for_each(|link| link.ping_if_idle());
-    }
-
-    /// Probes cost a busy machine many wake-ups, so they wait until the network has lost something.
-    pub fn probe_if_lossy(&self) {
-        self.tail_probe.enable(self.all().any(|link| link.meter.has_lost_packets()));
-    }
-
-    fn all(&self) -> impl Iterator<Item = &Arc<Link>> {
-        self.peers.values().flatten().map(|watched| &watched.link)
-    }
-
-    /// Closes the links that have long been neither used nor needed.
-    pub fn prune(&mut self, is_needed: impl Fn(Incarnation) -> bool) {
+    /// Pings every open link, and closes those that are no longer needed.
+    pub fn ping(&mut self, is_needed: impl Fn(Incarnation) -> bool) {
         self.retain(|Watched { link, used, .. }| {
             if link.used.swap(false, Relaxed) || !link.is_open() || is_needed(link.peer) {
                 *used = Instant::now();
             }
+            if link.is_open() {
+                link.ping();
+            }
             used.elapsed() < LINGER
         });
+    }
+
+    /// Probes cost a busy machine many wake-ups, so they wait until the network has lost something.
+    pub fn probe_if_lossy(&self) {
+        let mut links = self.peers.values().flatten();
+        self.tail_probe.enable(links.any(|watched| watched.link.meter.has_lost_packets()));
     }
 
     /// One for each peer that has an open link.
@@ -179,7 +173,8 @@ impl<L: Listen> Links<L> {
         // Links that carry chunks see a queue grow, while one with a ping at the back of that
         // queue has yet to learn anything.
         let busy_round_trip = LazyCell::new(|| {
-            let busy = self.all().filter(|link| link.carries_chunks.load(Relaxed));
+            let links = self.peers.values().flatten().map(|watched| &watched.link);
+            let busy = links.filter(|link| link.carries_chunks.load(Relaxed));
             busy.map(|link| link.meter.longest_round_trip()).max().unwrap_or_default()
         });
         let sample = |links: &Vec<Watched>| {

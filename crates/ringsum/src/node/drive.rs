@@ -72,7 +72,11 @@ impl Node {
             }
             Output::Commit(commit) => self.commit(state, commit),
             Output::Ring(view) => self.enter_ring(state, view),
-            Output::Ping => self.keep_links_alive(state),
+            Output::Ping => {
+                let State { links, worker, .. } = state;
+                links.ping(|peer| worker.neighbours().any(|w| w.incarnation == peer));
+                links.probe_if_lossy();
+            }
             Output::Silent(peer) => {
                 state.links.disconnect(peer);
                 self.suspect(state, peer, Fault::Silent, self.now());

@@ -79,19 +79,6 @@ impl Node {
         }
     }
 
-    /// Sees that every link sends something in each ping interval. Any frame will do, so checking
-    /// twice in an interval spares the busy links their pings.
-    pub(super) fn keep_links_alive(&self, State { links, worker, .. }: &mut State) {
-        links.prune(|peer| worker.neighbours().any(|w| w.incarnation == peer));
-        links.probe_if_lossy();
-        links.ping_idle();
-        let halfway = worker.ping_interval() / 2;
-        self.spawn(|node| async move {
-            tokio::time::sleep(halfway).await;
-            node.state.lock().links.ping_idle();
-        });
-    }
-
     fn complain(&self, state: &mut State) {
         let (step, awaited) = (state.worker.position().step, state.worker.awaited());
         let silent = state.worker.silent();

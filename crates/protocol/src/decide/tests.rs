@@ -231,6 +231,20 @@ fn a_hand_over_takes_effect_only_for_the_version_that_counts() {
 }
 
 #[test]
+fn a_handoff_is_not_repeated_for_a_leaver_that_is_back_with_an_unused_residual() {
+    let ring = Stopped::at_start_of(Stopped::new(3, 2).view).reporting(&[Progress::Partial; 2]);
+    let handoff = Proposal::Handoff { from: Incarnation(2), version: ring.version() };
+    let mut ring = ring.admitting(candidate("c", 2, &[]));
+    ring.proposals.push(handoff.clone());
+    let handed = ring.next();
+    assert!(names(&handed) == "abc" && handed.members[0].version.handoffs != 0);
+
+    let mut ring = Stopped::at_start_of(handed.clone()).reporting(&[Progress::Partial; 3]);
+    ring.proposals.push(handoff);
+    assert_eq!(ring.next().members, handed.members);
+}
+
+#[test]
 fn newcomers_may_replace_a_dead_majority_but_not_a_silent_one() {
     let ring = Stopped::new(3, 2).reporting(&[READY]).admitting(candidate("x", 10, &[]));
     assert_eq!(ring.decide(StoreState::Current), Err(Blocked::TooManySilent { silent: 2 }));

@@ -13,6 +13,8 @@ mod detecting;
 mod leaving;
 mod stepping;
 mod storing;
+#[cfg(test)]
+mod tests;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;

@@ -1,0 +1,122 @@
+//! Guards that few simulated schedules reach. `make planted-bugs` shows that each test can fail.
+
+use super::*;
+use crate::decide::bootstrap;
+use crate::decide::tests::candidate;
+use crate::reports::Fault;
+use crate::succession::{Standing, Successor};
+use crate::view::Quorum;
+
+const SECOND: Duration = Duration::from_secs(1);
+
+/// Of a, b, c and d. One may go on alone, so only all four can restore a store.
+fn first_view() -> View {
+    let founders = [("a", 0), ("b", 1), ("c", 2), ("d", 3)];
+    let founders = founders.map(|(name, id)| candidate(name, id, &[]).worker.into());
+    bootstrap(&founders, Quorum { workers: 4, min_workers: 1 }, 0)
+}
+
+fn second_view(nonce: u32) -> View {
+    View { ring: RingId { number: 2, nonce }, ..first_view() }
+}
+
+fn member_a(view: View) -> Worker {
+    let timing = Timing {
+        heartbeat_timeout: SECOND,
+        step_timeout: 600 * SECOND,
+        straggler_wait: StragglerWait::Forever,
+    };
+    Worker::new(view.members[0].worker.clone(), timing, Arc::new(view), Duration::ZERO)
+}
+
+fn stored(view: View, may_be_rolled_back: bool) -> Result<Stored, String> {
+    Ok(Stored { version: 7, view: Some(Arc::new(view)), may_be_rolled_back })
+}
+
+/// Takes the outputs, and returns the messages among them.
+fn sent(worker: &mut Worker) -> Vec<(Incarnation, Body)> {
+    let messages = worker.outputs.drain(..).filter_map(|output| match output {
+        Output::Send { to, message } => Some((to, message.body)),
+        _ => None,
+    });
+    messages.collect()
+}
+
+#[test]
+fn a_member_acknowledges_only_the_first_of_two_rivals() {
+    let mut a = member_a(first_view());
+    for nonce in [1, 2] {
+        let view = Arc::new(second_view(nonce));
+        a.acknowledge(Successor { view, standing: Standing::MaybeRolledBack }, SECOND);
+    }
+    let acks = &a.stop(SECOND).unwrap().reports.acks;
+    assert_eq!(Vec::from_iter(acks.keys().copied()), [second_view(1).ring]);
+}
+
+#[test]
+fn a_member_that_catches_up_after_stopping_reports_again() {
+    let start = Position { round: 5, step: 5, ..Position::default() };
+    let mut a = member_a(View { start, ..second_view(1) });
+    a.stop(SECOND);
+    a.tick(SECOND);
+    sent(&mut a);
+
+    a.caught_up(start);
+    a.tick(2 * SECOND);
+    let tells = |body: &Body| matches!(body, Body::Stopped(all) if all.latest() == Some(start));
+    assert!(sent(&mut a).iter().any(|(_, body)| tells(body)));
+}
+
+#[test]
+fn only_a_read_that_began_after_a_proposal_lets_it_stop_the_ring() {
+    let mut a = member_a(first_view());
+    a.read_store(Duration::ZERO);
+    let admit = Proposal::Admit { candidate: candidate("e", 4, &[]), ring: a.view.ring };
+    a.propose(admit, Duration::ZERO);
+
+    let mut stops_at = |now| {
+        a.store_read(stored(first_view(), false), now);
+        a.tick(now);
+        a.is_stopped()
+    };
+    assert!(!stops_at(SECOND), "the store may have gone down since it was asked");
+    assert!(stops_at(2 * SECOND));
+}
+
+#[test]
+fn a_minority_writes_no_view_to_a_store_that_may_have_lost_one() {
+    let writes = |may_be_rolled_back| {
+        let mut a = member_a(first_view());
+        (1..4).for_each(|id| a.suspect(Incarnation(id), Fault::Silent, Duration::ZERO));
+        for now in (0..10).map(|seconds| seconds * SECOND) {
+            a.tick(now);
+            a.store_read(stored(first_view(), may_be_rolled_back), now);
+        }
+        a.outputs.iter().any(|output| matches!(output, Output::SwapStore { .. }))
+    };
+    assert!(writes(false) && !writes(true));
+}
+
+#[test]
+fn a_minority_enters_no_view_from_a_store_that_may_have_lost_its_rival() {
+    let ring_after_reading = |may_be_rolled_back| {
+        let mut a = member_a(first_view());
+        a.read_store(SECOND);
+        a.store_read(stored(second_view(1), may_be_rolled_back), SECOND);
+        a.view.ring.number
+    };
+    assert_eq!([false, true].map(ring_after_reading), [2, 1]);
+}
+
+#[test]
+fn a_leaver_tells_all_its_neighbours_that_the_next_view_has_taken_effect() {
+    let mut a = member_a(first_view());
+    a.meet(1..4);
+    sent(&mut a);
+
+    let mut next = second_view(1);
+    next.members.remove(0);
+    a.offer(Arc::new(next), SECOND);
+    let told = sent(&mut a).into_iter().filter(|(_, body)| matches!(body, Body::Announce));
+    assert_eq!(BTreeSet::from_iter(told.map(|(to, _)| to.0)), BTreeSet::from([1, 2, 3]));
+}

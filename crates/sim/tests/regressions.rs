@@ -30,4 +30,5 @@ regressions! {
     backers_on_two_sides_of_dead_members_meet: 568,
     a_request_for_a_member_does_not_stop_the_ring_while_the_store_is_down: 2,
     an_answer_to_an_earlier_read_does_not_vouch_for_the_store: 89_666,
+    a_newcomer_without_a_model_may_start_after_a_round_that_no_caller_has_seen: 154_718,
 }

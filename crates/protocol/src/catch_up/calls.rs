@@ -75,3 +75,23 @@ impl Hedge {
         Some(self.open.remove(index).1)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::decide::tests::candidate;
+
+    #[test]
+    fn a_hedged_request_goes_on_past_any_number_of_dead_workers() {
+        let asked_when_all_fail_with = |error| {
+            let peers = (0..20).map(|id| candidate("w", id, &[]).worker);
+            let (mut hedge, mut outbox) = (Hedge::new(Query::Ping, peers), Outbox::default());
+            while hedge.advance(&mut outbox) {
+                hedge.close(CallId(outbox.calls), Some(&error));
+            }
+            outbox.actions.len()
+        };
+        assert_eq!(asked_when_all_fail_with(CallError::Gone), 20);
+        assert_eq!(asked_when_all_fail_with(CallError::Silent), MOST_ASKED);
+    }
+}

@@ -29,6 +29,8 @@ pub struct Checker {
     contributions: BTreeMap<Attempt, BTreeMap<Name, Contribution>>,
     /// The first sight that any caller had of each round.
     rounds: BTreeMap<u64, Rc<Outcome>>,
+    /// Rounds that a newcomer was told to start after, though its donor's caller had yet to see them.
+    passed_over: BTreeMap<u64, Rc<Outcome>>,
     /// The next round and step that each caller must see.
     expected: BTreeMap<Incarnation, (u64, u64)>,
     /// The ledger after each sum, the latest last.
@@ -97,12 +99,26 @@ impl Checker {
         self.expected.insert(caller, (position.round, position.step));
     }
 
+    /// In a job that shares no model, a newcomer may see a later round before anyone sees this one.
+    pub fn passed_over(&mut self, outcome: &Rc<Outcome>) {
+        self.passed_over.insert(outcome.attempt.round, outcome.clone());
+    }
+
     pub fn delivered(&mut self, caller: Incarnation, outcome: &Rc<Outcome>) {
         let Attempt { round, step, .. } = outcome.attempt;
         let next = (round + 1, step + u64::from(outcome.sum.is_some()));
         let expected = self.expected.insert(caller, next).unwrap_or_default();
         promise!("no gaps", expected == (round, step), "{caller:?} saw {round} for {expected:?}");
 
+        let later = self.passed_over.split_off(&round);
+        for earlier in std::mem::replace(&mut self.passed_over, later).values() {
+            self.check_round(caller, earlier);
+        }
+        self.check_round(caller, outcome);
+    }
+
+    fn check_round(&mut self, caller: Incarnation, outcome: &Rc<Outcome>) {
+        let round = outcome.attempt.round;
         if let Some(first) = self.rounds.get(&round) {
             promise!("agreement", first == outcome, "{caller:?} saw {outcome:?}, not {first:?}");
             return;

@@ -168,7 +168,10 @@ impl Process {
             let response = match self.catch_up.is_caught_up(&self.worker)
                 && position.round >= wish.not_before
             {
-                true => Response::Offer { manifest, ring, relay: None },
+                true => {
+                    self.trainer.backlog().for_each(|unseen| env.checker.passed_over(unseen));
+                    Response::Offer { manifest, ring, relay: None }
+                }
                 false => Response::Unready,
             };
             return self.send_on_call(

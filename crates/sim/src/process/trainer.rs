@@ -68,6 +68,10 @@ impl Trainer {
         self.backlog.len() >= BACKLOG_ROUNDS
     }
 
+    pub fn backlog(&self) -> impl Iterator<Item = &Rc<Outcome>> {
+        self.backlog.iter()
+    }
+
     pub fn has_backlog(&self) -> bool {
         !self.backlog.is_empty()
     }

@@ -151,3 +151,42 @@ def test_workers_that_found_no_checkpoint_fail_aloud_and_do_not_outvote_one_that
     job.start(resumed.allreduce, gradient(SHAPES, 0))
     for error in job.errors(others, lambda ring: ring.allreduce(gradient(SHAPES, 0))):
         assert "other workers have loaded a checkpoint" in str(error)
+
+
+@pytest.mark.parametrize("end", [ringsum.Ring.leave, crash])
+def test_the_share_of_a_worker_that_goes_just_before_a_rollback_is_written_off(
+    job: Job, end: Any
+) -> None:
+    states = saved_by(job, 6)
+    *others, victim = rings = job.found(3)
+    job.step(rings)
+    end(victim)
+    until(lambda: all(len(ring.members) == 2 for ring in others))
+    job.each(others, lambda ring: ring.load_state_dict(states))
+    job.step(others)
+    for ring in others:
+        assert {lost.worker for lost in ring.write_offs if math.isnan(lost.norm)} == {"w2", "w5"}
+
+
+def test_resharding_writes_off_the_residuals_that_it_is_not_given(job: Job) -> None:
+    first, second, *_ = saved_by(job, 4)
+    states, rings = [first, {**second, "lost": True}], job.found(2)
+    for rank, ring in enumerate(rings):
+        ring.load_state_dict(ringsum.reshard(states, rank, 2))
+    assert sorted(lost.worker for ring in rings for lost in ring.write_offs) == ["w1", "w2", "w3"]
+
+
+def test_a_saved_residual_that_is_handed_on_twice_counts_once(job: Job) -> None:
+    rings = job.found(3, job="saved", min_workers=1)
+    job.step(rings)
+    states = {ring.name: ring.state_dict() for ring in rings}
+    saved = total(state["residuals"] for state in states.values())
+    leaver, *others = rings
+    leaver.leave()
+    until(lambda: any(ring.state_dict()["inherited"] for ring in others))
+    last, heir = sorted(others, key=lambda ring: len(ring.state_dict()["inherited"]))
+    heir.leave()
+    until(lambda: len(last.members) == 1)
+    states[last.name] = last.state_dict()
+    (resumed,) = resume(job, list(states.values()), 1)
+    np.testing.assert_allclose(total([resumed.residuals()]), saved, rtol=1e-5, atol=1e-4)

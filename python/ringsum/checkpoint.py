@@ -27,10 +27,11 @@ def reshard(states: Sequence[Mapping[str, Any]], rank: int, workers: int) -> dic
     if not 0 <= rank < workers:
         raise ValueError(f"rank {rank} is not that of one of {workers} workers")
     states = distinct(states)
-    first, ours = states[0], states[rank::workers]
+    first, ours, missing = states[0], states[rank::workers], _missing(states)
     if any(isinstance(values, Mapping) for values in first["residuals"].values()):
         # PyTorch's states keep residuals by worker.
-        residuals = {name: each for state in ours for name, each in state["residuals"].items()}
+        saved = (each for state in ours for each in state["residuals"].items())
+        residuals = {name: each for name, each in saved if name not in missing}
     else:
         residuals = {name: np.zeros_like(values) for name, values in first["residuals"].items()}
         for state in ours:
@@ -38,7 +39,7 @@ def reshard(states: Sequence[Mapping[str, Any]], rank: int, workers: int) -> dic
                 residuals[name] += values
     # Without the names, a worker takes all that it is given.
     shared = {key: first[key] for key in first.keys() - {"worker", "workers", "lost", "inherited"}}
-    return {**shared, "residuals": residuals}
+    return {**shared, "residuals": residuals, "missing": missing[rank::workers]}
 
 
 def distinct(states: Sequence[Mapping[str, Any]]) -> list[Mapping[str, Any]]:
@@ -55,6 +56,15 @@ def distinct(states: Sequence[Mapping[str, Any]]) -> list[Mapping[str, Any]]:
         return list(states)
     kept = [state for state in states if gone.isdisjoint(_savers(state))]
     return [{**s, "workers": [w for w in s["workers"] if w not in gone]} for s in kept]
+
+
+def _missing(states: Sequence[Mapping[str, Any]]) -> list[str]:
+    """The workers that had a residual, which none of these states holds."""
+    missing = {w for s in states for w in (*s.get("workers", ()), *s.get("missing", ()))}
+    for state in states:
+        lost = state.get("lost")
+        missing -= {w for w in _savers(state) if not (lost[w] if isinstance(lost, dict) else lost)}
+    return _in_order(missing)
 
 
 def _savers(state: Mapping[str, Any]) -> list[str]:

@@ -240,7 +240,7 @@ class Ring:
             ours = self._share(worker for each in states for worker in each["workers"])
         else:
             saved = {str(index): each["residuals"] for index, each in enumerate(states)}
-            ours = list(saved)
+            ours = [*saved, *(name for each in states for name in each.get("missing", ()))]
         self._restore(states[0].get("codec"), ours, saved.get)
 
     def leave(self) -> None:
@@ -290,8 +290,10 @@ class Ring:
     def _share(self, saved: Iterable[str]) -> list[str]:
         # Unlike the current members, these are the same on every worker whenever it looks.
         saved, ours = list(saved), self._last_members
-        if ours is self._founders and not self.joined_late:
-            for gone in set(ours).difference(self._core.founders()):
+        if not self.joined_late:
+            # Until the first step, a worker that is away may yet come back and load its share.
+            present = self._core.founders() if ours is self._founders else self._core.members()
+            for gone in set(ours).difference(present, [self.name]):
                 for worker in share(saved, gone, ours):
                     self._core.write_off(worker, math.nan, f"{gone} was to load it, and has gone")
         return share(saved, self.name, ours)

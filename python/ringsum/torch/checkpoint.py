@@ -127,7 +127,8 @@ class RingsumState:
             if not each.get("lost", {}).get(worker)
         }
         if "workers" not in states[0]:
-            return self._load(states[0], saved.get, share=list(saved))
+            missing = [worker for each in states for worker in each.get("missing", ())]
+            return self._load(states[0], saved.get, share=[*saved, *missing])
         workers = {worker for each in states for worker in each["workers"]}
         self._load({**states[0], "workers": workers}, saved.get)
 

@@ -31,7 +31,8 @@ pub enum Handoff {
 /// A leaving worker's residual, while it arrives.
 pub struct Arriving {
     node: Arc<Node>,
-    leaver: String,
+    /// The leaver, and those whose residuals it had taken over.
+    leavers: Vec<String>,
     /// The life under which the view lists it. That is an earlier one if the leaver has restarted.
     from: Incarnation,
     stamp: Stamp,
@@ -62,10 +63,11 @@ impl Node {
         arriving: &mut Option<Arriving>,
         leaver: &Peer,
         (stamp, offset): (Stamp, usize),
+        inherited: Vec<String>,
         bytes: &[u8],
     ) -> Response {
         if offset == 0 {
-            match self.begin_handoff(leaver, stamp) {
+            match self.begin_handoff(leaver, stamp, inherited) {
                 Ok(begun) => *arriving = Some(begun),
                 Err(refusal) => {
                     *arriving = None;
@@ -95,7 +97,12 @@ impl Node {
         }
     }
 
-    fn begin_handoff(&self, leaver: &Peer, stamp: Stamp) -> Result<Arriving, Box<Response>> {
+    fn begin_handoff(
+        &self,
+        leaver: &Peer,
+        stamp: Stamp,
+        inherited: Vec<String>,
+    ) -> Result<Arriving, Box<Response>> {
         let (free_bytes, state) = (memory::free_bytes(), &mut *self.state.lock());
         let bytes = size_of::<f32>() * self.layout.buffer_len();
         let more_bytes = bytes.saturating_sub(state.catch_up.history.bytes());
@@ -109,7 +116,7 @@ impl Node {
                 state.handoff = Handoff::Receiving;
                 Ok(Arriving {
                     node,
-                    leaver: leaver.name.clone(),
+                    leavers: [inherited, vec![leaver.name.clone()]].concat(),
                     from,
                     stamp,
                     pages: Vec::new(),
@@ -122,7 +129,7 @@ impl Node {
     }
 
     /// Returns whether we have proposed the handoff.
-    fn merge(&self, &Arriving { ref leaver, from, stamp, ref pages, .. }: &Arriving) -> bool {
+    fn merge(&self, &Arriving { ref leavers, from, stamp, ref pages, .. }: &Arriving) -> bool {
         let (mut state, began) = (self.state.lock(), self.now());
         state.handoff = Handoff::Merging;
         loop {
@@ -152,7 +159,7 @@ impl Node {
                     return false;
                 };
                 residual.stage_sum(merged, copy, codec, self.threads());
-                residual.inherited.note(ours.version, merged.version, leaver);
+                residual.inherited.note(ours.version, merged.version, leavers);
                 true
             });
         if is_merged {

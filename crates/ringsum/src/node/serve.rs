@@ -33,8 +33,8 @@ impl Node {
         let (mut line, mut handoff) = (self.as_background(line), None);
         loop {
             let reply = match next_request(&mut line).await? {
-                Request::Handoff { stamp, offset, bytes } => {
-                    self.take_handoff(&mut handoff, &peer, (stamp, offset), &bytes).await
+                Request::Handoff { stamp, inherited, offset, bytes } => {
+                    self.take_handoff(&mut handoff, &peer, (stamp, offset), inherited, &bytes).await
                 }
                 Request::CatchUp(query) => {
                     self.answer_query(&peer, query, &mut line).await?;

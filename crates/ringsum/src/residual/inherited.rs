@@ -10,10 +10,9 @@ use ringsum_protocol::ResidualVersion;
 pub struct Inherited(Vec<(ResidualVersion, Vec<String>)>);
 
 impl Inherited {
-    /// `merged` is the sum of `current` and the residual of `leaver`.
-    pub fn note(&mut self, current: ResidualVersion, merged: ResidualVersion, leaver: &str) {
-        let mut leavers = self.leavers_in(current);
-        leavers.push(leaver.to_owned());
+    /// `merged` is the sum of `current` and the residuals of `leavers`.
+    pub fn note(&mut self, current: ResidualVersion, merged: ResidualVersion, leavers: &[String]) {
+        let leavers = [&self.leavers_in(current), leavers].concat();
         self.0.retain(|(version, _)| *version == current);
         self.0.push((merged, leavers));
     }

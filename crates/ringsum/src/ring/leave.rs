@@ -137,11 +137,16 @@ async fn send_residual(
     recipient: &Peer,
     mut on_progress: impl FnMut(usize),
 ) -> Option<Response> {
-    let stamp = node.workspace.try_read()?.residual.stamp()?;
+    let (stamp, inherited) = {
+        let residual = &node.workspace.try_read()?.residual;
+        let stamp = residual.stamp()?;
+        (stamp, residual.inherited.leavers_in(stamp.version))
+    };
     // The recipient takes all parts on one connection, so no other call may borrow it.
     let rpc = RpcClient::new(node.rpc.identity.clone());
     for offset in (0..node.layout.buffer_len().max(1)).step_by(PART_VALUES) {
-        let request = Request::Handoff { stamp, offset, bytes: part(node, stamp, offset)? };
+        let bytes = part(node, stamp, offset)?;
+        let request = Request::Handoff { stamp, inherited: inherited.clone(), offset, bytes };
         match rpc.call(recipient, &request).await.ok()? {
             Response::Done => on_progress(offset),
             refusal => return Some(refusal),

@@ -33,6 +33,8 @@ pub enum Request {
     /// The next part of the residual of a worker that is leaving.
     Handoff {
         stamp: Stamp,
+        /// Workers whose residuals the leaver has itself taken over since its last step.
+        inherited: Vec<String>,
         offset: usize,
         bytes: ByteBuf,
     },

@@ -190,3 +190,20 @@ def test_a_saved_residual_that_is_handed_on_twice_counts_once(job: Job) -> None:
     states[last.name] = last.state_dict()
     (resumed,) = resume(job, list(states.values()), 1)
     np.testing.assert_allclose(total([resumed.residuals()]), saved, rtol=1e-5, atol=1e-4)
+
+
+def test_a_recipient_that_restarts_before_it_saves_counts_no_residual_twice(job: Job) -> None:
+    leaver, heir, other = rings = job.found(3, job="saved", min_workers=1)
+    job.step(rings)
+    states = [leaver.state_dict()]
+    leaver.leave()
+    until(lambda: heir.state_dict()["inherited"] or other.state_dict()["inherited"])
+    heir, other = (heir, other) if heir.state_dict()["inherited"] else (other, heir)
+    crash(heir)
+    until(lambda: len(other.members) == 1)
+    restarted = job.join(heir.name, job="saved", workers=3, min_workers=1)
+    states += [other.state_dict(), restarted.state_dict()]
+    (resumed,) = resume(job, states, 1)
+    kept = total(state["residuals"] for state in states[:2])
+    np.testing.assert_allclose(total([resumed.residuals()]), kept, rtol=1e-5, atol=1e-4)
+    assert heir.name in [lost.worker for lost in resumed.write_offs]

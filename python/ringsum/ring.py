@@ -211,8 +211,9 @@ class Ring:
         residual, codec, workers, inherited, run = self._core.checkpoint()
         if residual is None and self.name in workers:
             logger.warning(
-                "%s: its residual is already that of a later step, so this checkpoint lacks it, "
-                "and resuming will write it off. Take state_dict() straight after a step",
+                "%s: its residual is already that of a later step, or is from before a restart, so "
+                "this checkpoint lacks it, and resuming will write it off. Take state_dict() "
+                "straight after a step",
                 self.name,
             )
         size = max((end for _, end in self._places), default=0)

@@ -69,13 +69,9 @@ impl Residual {
                 first.remove();
             }
         })?;
-        Ok(Self {
-            slots: [first, second],
-            current: None,
-            checkpoint: 0,
-            home,
-            inherited: Inherited::default(),
-        })
+        let inherited =
+            Inherited::from_earlier_life(first.stamp().into_iter().chain(second.stamp()));
+        Ok(Self { slots: [first, second], current: None, checkpoint: 0, home, inherited })
     }
 
     pub fn holdings(&self) -> Holdings {

@@ -15,7 +15,7 @@ const SLICE_VALUES: usize = 1 << 19;
 pub struct Checkpoint {
     /// This worker's own, laid out as [`Ring::layout`] says. `None` if it has been changed by a step
     /// that the caller has yet to be given, and so does not belong to the caller's model,
-    /// or if this worker has yet to have one.
+    /// or if this worker has yet to have one, or has restarted and cannot say whose it includes.
     pub residual: Option<Vec<f32>>,
     /// The same on every member.
     pub codec: Vec<u8>,
@@ -67,7 +67,13 @@ impl Ring {
                 false => !(is_new(version) && seen.round <= view.start.round),
             });
         let workers = workers.map(|(worker, _)| worker.name.clone()).collect();
-        let (residual, inherited) = (!is_ahead && !has_none).then_some((values, inherited)).unzip();
+        // It may hold that of a worker that saved this step and left, which would then count twice.
+        let is_ambiguous = stamp.is_some_and(|stamp| {
+            stamp.version.counted.is_none_or(|counted| Some(counted) == seen.last_sum)
+                && self.node.workspace.read().residual.inherited.is_unknown(stamp)
+        });
+        let (residual, inherited) =
+            (!is_ahead && !has_none && !is_ambiguous).then_some((values, inherited)).unzip();
         Ok(Checkpoint {
             residual,
             codec,

@@ -2,6 +2,7 @@
 
 import copy
 import threading
+import weakref
 
 import pytest
 import ringsum
@@ -306,3 +307,21 @@ def test_a_compiled_model_yields_gradients_before_its_backward_pass_has_ended(jo
     model.close()
     assert "graph" in events[: events.index("gradient")]
     assert "graph" in events[events.index("gradient") :]
+
+
+@pytest.mark.parametrize("place", [SIMULATED])
+def test_zero_grad_after_an_interrupt_frees_no_gradient_that_the_uploader_may_be_reading(
+    wrap, place
+):
+    model, _ = wrap(Given(layers=2), 2)
+    last = model.module.weights[1]
+
+    def interrupt():
+        raise KeyboardInterrupt
+
+    with pytest.raises(KeyboardInterrupt):
+        model([torch.ones_like(last)] * 2, interrupt).backward()
+    model._exchange.bridge.flush()  # A download holds it too, but only until it is done.
+    gradient = weakref.ref(last.grad)
+    model.zero_grad()
+    assert gradient() is not None

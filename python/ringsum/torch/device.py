@@ -68,6 +68,9 @@ class _Average:
     dtype: torch.dtype
     parameter: Tensor | None = None
     """It takes this one's `.grad`, unless something else still needs that memory."""
+    gradient: Tensor | None = None
+    """That `.grad`, held until it is placed. After Ctrl-C the script may clear it at any moment,
+    and PyTorch crashes if one thread reads `.grad` while another frees it."""
     tensor: Tensor | None = None
     flat: Tensor | None = None
     """The same, from the first upload on."""
@@ -75,11 +78,12 @@ class _Average:
     """What the first upload must wait for."""
 
     def has_gradient(self) -> bool:
-        return self.parameter is not None and self.parameter.grad is not None
+        return self.gradient is not None
 
     def take_gradient(self) -> Tensor | None:
         """Autograd may have made it a view of a tensor that the backward pass still needs."""
-        if self.parameter is None or (old := self.parameter.grad) is None or old.is_sparse:
+        old, self.gradient = self.gradient, None
+        if self.parameter is None or old is None or old.is_sparse or self.parameter.grad is not old:
             return None
         is_plain = old.dtype == self.dtype and old.is_contiguous() and not old.requires_grad
         if not is_plain or count_users(old) > 1:
@@ -107,7 +111,7 @@ class DeviceBridge(Bridge):
 
     def expect(self, name: str, parameter: Tensor, dtype: torch.dtype) -> None:
         self._device.follow_stream()
-        self._expect(name, _Average(parameter.shape, dtype, parameter))
+        self._expect(name, _Average(parameter.shape, dtype, parameter, parameter.grad))
 
     def expect_in(self, name: str, average: Tensor) -> None:
         self._device.follow_stream()

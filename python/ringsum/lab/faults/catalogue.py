@@ -177,7 +177,7 @@ def leave(scene: Scene) -> None:
 
 
 def kill_in_hand_over(scene: Scene) -> None:
-    """Of the leaver, or of a worker that may be its heir."""
+    """Of the leaver, or of a worker that may be its recipient."""
     leaver = scene.pick_worker()
     scene.order(Order.LEAVE, leaver.name)
     scene.until(lambda: (leaver.name, Order.LEAVE) in scene.obeyed, f"{leaver.name} to leave")

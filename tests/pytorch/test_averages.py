@@ -10,6 +10,7 @@ import torch
 from launching import DEVICES, NEEDS_GPU, SIMULATED, assert_identical
 from ringsum.outputs import Outputs
 from ringsum.torch import DataParallel, device, simulated
+from ringsum.torch.simulated import SimulatedDevice
 from support import until
 from threaded_job import crash
 from torch import nn
@@ -325,3 +326,23 @@ def test_zero_grad_after_an_interrupt_frees_no_gradient_that_the_uploader_may_be
     gradient = weakref.ref(last.grad)
     model.zero_grad()
     assert gradient() is not None
+
+
+def test_a_step_in_which_nobody_has_weight_gives_zeros_that_a_scaler_can_step_on(job, wrap):
+    """As at the end of an epoch, when the worker with the last batch is skipped."""
+    models = wrap(Given(), 2)
+    for model in models:
+        model.weigh(0)
+    for found in job.each(range(2), lambda r: backward(models[r], gradients(models[r], r))):
+        assert all(average is not None and not average.any() for average in found)
+
+
+def test_the_simulated_device_keeps_the_order_of_one_uploads_copies():
+    """A retry's averages may be queued together with those that they replace."""
+    device, values = SimulatedDevice(1e12), 1 << 21
+    pinned, target = torch.cat([torch.zeros(values), torch.ones(values)]), torch.empty(values)
+    device.pin(pinned)
+    for _ in range(20):
+        retry = (pinned[-4096:], target[-4096:])
+        device.upload([(pinned[: values - 1], target[1:]), retry], []).synchronize()
+        assert target[-4096:].all()

@@ -189,6 +189,10 @@ class Exchange:
 
     def averages(self, step: Step, loss_scale: float) -> dict[Tensor, Tensor]:
         """The average gradient of each parameter that some member used in the latest step."""
+        if not step.sums["(weight)"][0]:
+            # Nobody who counted had any data. A GradScaler fails on a step with no gradient at all.
+            self.abandon()
+            return {p: self._filled(p, 0.0) for p in self._names if p.requires_grad}
         counts = step.sums["(used)"].tolist()
         used = {
             p: name for (p, name), count in zip(self._names.items(), counts, strict=True) if count
@@ -214,7 +218,10 @@ class Exchange:
 
     def overflowed(self, parameter: Tensor) -> Tensor:
         """A gradient that makes a GradScaler skip its step."""
-        gradient = torch.full_like(parameter, torch.inf)
+        return self._filled(parameter, torch.inf)
+
+    def _filled(self, parameter: Tensor, value: float) -> Tensor:
+        gradient = torch.full_like(parameter, value)
         return _only_rows(gradient, torch.arange(1)) if parameter in self._row_counts else gradient
 
     def _open(self, loss_scale: float) -> None:

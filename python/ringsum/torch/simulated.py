@@ -98,17 +98,12 @@ class _CopyEngine:
         for event in after:
             event.synchronize()
         _sleep_until(queued + self._latency)
-        slices = [
-            (target.data_ptr() + at, source.data_ptr() + at, min(_SLICE_BYTES, source.nbytes - at))
-            for source, target in copies
-            for at in range(0, source.nbytes, _SLICE_BYTES)
-        ]
-        seconds = sum(size for _, _, size in slices) / self._rate
+        seconds = sum(source.nbytes for source, _ in copies) / self._rate
         self._busy_until = max(self._busy_until, queued + self._latency) + seconds
 
-        lanes = range(1, min(_LANES, len(slices)))
-        others = [self._lanes.submit(_move, slices[lane::_LANES]) for lane in lanes]
-        _move(slices[::_LANES])
+        ours, *rest = _by_lane(copies)
+        others = [self._lanes.submit(_move, slices) for slices in rest if slices]
+        _move(ours)
         for other in others:
             other.result()
         _sleep_until(self._busy_until)
@@ -118,6 +113,17 @@ def _run_in_order(queue: "SimpleQueue[Callable[[], None] | None]") -> None:
     while work := queue.get():
         work()
         del work  # Or it would keep its tensors, and the engine, alive.
+
+
+def _by_lane(copies: Sequence[tuple[Tensor, Tensor]]) -> list[list[tuple[int, int, int]]]:
+    """The target's address picks the lane, so that copies to the same bytes keep their order."""
+    lanes: list[list[tuple[int, int, int]]] = [[] for _ in range(_LANES)]
+    for source, target in copies:
+        start, end = target.data_ptr(), target.data_ptr() + source.nbytes
+        for stripe in range(start // _SLICE_BYTES, -(-end // _SLICE_BYTES)):
+            first, last = max(start, stripe * _SLICE_BYTES), min(end, (stripe + 1) * _SLICE_BYTES)
+            lanes[stripe % _LANES].append((first, source.data_ptr() + first - start, last - first))
+    return lanes
 
 
 def _move(slices: Sequence[tuple[int, int, int]]) -> None:

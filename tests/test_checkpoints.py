@@ -207,3 +207,19 @@ def test_a_recipient_that_restarts_before_it_saves_counts_no_residual_twice(job:
     kept = total(state["residuals"] for state in states[:2])
     np.testing.assert_allclose(total([resumed.residuals()]), kept, rtol=1e-5, atol=1e-4)
     assert heir.name in [lost.worker for lost in resumed.write_offs]
+
+
+def test_a_first_worker_that_restarts_after_another_has_gone_takes_nobody_elses_share(
+    job: Job,
+) -> None:
+    states = saved_by(job, 6)
+    first, victim, third, leaver = job.found(4, min_workers=2)
+    leaver.leave()
+    until(lambda: len(victim.members) == 3)
+    crash(victim)
+    until(lambda: len(first.members) == 2)
+    rings = [first, job.join("w1", workers=4, min_workers=2), third]
+    job.each(rings, lambda ring: ring.load_state_dict(states))
+    kept = total(states[rank]["residuals"] for rank in (0, 1, 2, 4))
+    np.testing.assert_allclose(total(r.residuals() for r in rings), kept, rtol=1e-5, atol=1e-4)
+    assert {"w3", "w5"} <= {lost.worker for ring in rings for lost in ring.write_offs}

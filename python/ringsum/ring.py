@@ -60,6 +60,7 @@ class Ring:
         """The job was under way when this worker came, and has yet to count a gradient of it."""
         self._core = core
         self._founders = core.founders()
+        self._knows_all_founders = len(self._founders) >= settings.workers
         self._last_members: Sequence[str] = self._founders
         self._tensors = sorted(shapes)
         self._index = {name: index for index, name in enumerate(self._tensors)}
@@ -297,6 +298,12 @@ class Ring:
             for gone in set(ours).difference(present, [self.name]):
                 for worker in share(saved, gone, ours):
                     self._core.write_off(worker, math.nan, f"{gone} was to load it, and has gone")
+            if ours is self._founders and not self._knows_all_founders:
+                # The others may deal among more workers, so only our own is surely ours.
+                for worker in set(saved).difference(ours):
+                    why = "unless another worker has loaded it; the first ring changed meanwhile"
+                    self._core.write_off(worker, math.nan, why)
+                saved = [worker for worker in saved if worker in ours]
         return share(saved, self.name, ours)
 
     def _restore(

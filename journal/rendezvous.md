@@ -17,6 +17,8 @@ fails, and otherwise within 20 s of the last fault. 600,000 schedules passed at 
 written over one that nobody had entered.
 
 So we expected to find the overrun here, and did not. The other half of start-up, the spread of the first model, has been replaced.
+Its tests with a paused first member were then repeated as they had been, 18 at once on two cores. Five of 216 hung. All five began within seconds of when
+the shell that had started them exited, and in each the paused worker was never heard from again, so we take it to have been hung up, which we did not see. With the shell kept, 144 repeats of that test passed, the slowest in 16 s.
 
 Reading the code shows one race that no schedule reached. A host writes the first view and is paused at once, while a
 worker that the view does not list already hosts a full roster. It may then write a second. The workers split between two runs, and

@@ -97,6 +97,7 @@ def test_a_restarted_worker_can_leave_before_it_has_caught_up(job: Job) -> None:
     waiting = job.start(lambda: others[0].begin().finish())
     job.join("w2", SHAPES, workers=3, **callbacks).leave()
     others[1].begin().finish()
+    assert waiting.result().members == ("w0", "w1")
     kept = total([waiting.result().sums, *(ring.residuals() for ring in others)])
-    np.testing.assert_allclose(kept, owed, rtol=1e-5, atol=1e-3)
+    np.testing.assert_allclose(kept, owed, rtol=1e-5, atol=1e-4)
     assert others[0].write_offs == []

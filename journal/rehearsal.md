@@ -1,0 +1,18 @@
+# The rehearsal
+
+**The problem.** Each benchmark tested one thing with the rest made easy, so a job that could not start had a page of good figures.
+
+The rehearsal is a PyTorch script that uses only the public interface. Its model sleeps for its compute and yields fresh, uneven gradients, and AdamW really steps.
+An exact parameter carries random tickets, so `ringsum check` can tell whose gradients counted, and the model's digest is of the real weights.
+We left residuals out of the record: copying one after every step costs a worker more than its step does.
+
+| | commit | goodput | largest losses |
+|---|---|--:|---|
+| 8 workers, 3.5 minutes, a busy machine | before the new state transfer and skipping | 53% | the start, 40 s; the slow link, 21 s; a restart, 19 s |
+| 48 workers, 5 minutes, a busy machine | with both | 78% | the spike, 12 s; the slow link, 9 s; the start, 8 s |
+| 64 workers, 12 minutes, a machine of its own | `f3e596c` | 90.4% | the rack, 13 s; the spike, 11 s; the start, 7 s |
+
+The rows differ in size and length, and are no comparison. In the first, racks of two behind 4:1 uplinks had half a link each, which no real fleet has.
+
+**What we had not expected:** the spike costs more than three dead machines. Its flush steps travel at 32 and 8 bits, which at this scale takes 9 and 6 s.
+That is the price of [ending a spike within three steps](after-a-spike.md). Neither it nor the rack has been attacked yet.

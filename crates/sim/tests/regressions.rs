@@ -26,4 +26,5 @@ regressions! {
     a_request_for_admission_does_not_stop_the_ring_while_the_store_is_down: 4,
     a_newcomer_does_not_take_eight_dead_members_for_a_dead_job: 7_910,
     a_newcomer_without_a_model_may_start_after_a_round_that_no_caller_has_seen: 154_718,
+    a_newcomer_does_not_wait_for_a_round_that_only_a_dead_member_committed: 323_798,
 }

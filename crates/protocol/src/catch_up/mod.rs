@@ -382,8 +382,13 @@ impl<S: Shard> CatchUp<S> {
         let Some(ring) = &self.ring else { return };
         let (view, round, now) = (worker.view(), worker.position().round, self.outbox.now);
         let unfetched = self.target.round.saturating_sub(round + self.replay.rounds_ready());
+        // Whoever told us of a later round may have died. The rest then commit it only in the next
+        // view, which may need us.
+        let has_all_there_is = ring.blocked.is_some()
+            && (ring.position.round.max(view.start.round)..self.target.round).contains(&round);
         let is_close = match self.base {
             Base::Lacking => self.is_admitted_first(),
+            _ if has_all_there_is => true,
             _ => self.gap.is_narrow(round, unfetched, self.history.sharding()),
         };
         // A ring that cannot go on needs us, however we have behaved.

@@ -11,7 +11,26 @@ the rest must survive. Each schedule draws from only a few kinds of fault, so th
 
 ## Numbers
 
-`make simulate`, seeds 0 to 999,999, on the final protocol (`46d67a7`). **None fails, and none is cut short.**
+The latest sweeps, with skipping, state transfer and the failure detector in the model:
+
+| commit | seeds | passed | failed |
+|---|---|---|---|
+| `a3e46ee` | 0 to 219,999 | 219,999 | 154718 |
+| `3d785ae` | 220,000 to 399,999 | 179,999 | 323798 |
+| with both fixes | 0 to 49,999 | 50,000 | none |
+| `a3e46ee`, `transfer` | 0 to 4,999 | 5,000 | none |
+| `a3e46ee`, `rendezvous` | 0 to 199,999 | 200,000 | none |
+
+- **323798 was real: the job stalled for ever.** A restarted worker heard of round 3 from the only member that had
+  committed round 2, which then died. The worker waited for that round's history before it would ask for admission. The
+  survivor could commit the round only in the next view, which needed that worker. Now a worker that has all that a
+  blocked ring can give it asks at once.
+- **154718 was the checker's mistake.** With no shared model, a newcomer starts at its donor's round, although the
+  donor's skipped caller has yet to see the one before. The checker took rounds in the order in which callers first saw
+  them. It now checks those passed over first.
+
+The million has not been repeated. The rest of this section is from `make simulate`, seeds 0 to 999,999, at `46d67a7`.
+**None failed, and none was cut short.**
 Until [etcd had witnesses](an-old-etcd.md), 205 runs were excused and one failed.
 
 An earlier sweep (`b672cd6`) had one run that took 15 GB and did not end in four minutes. It was seed 109226: 308
@@ -100,10 +119,19 @@ on an old store, goes on from an earlier step than its files show.
 
 ## Planted bugs
 
-`make planted-bugs` plants 34 in a temporary copy, and all are caught: the fixes above undone, and others,
+`make planted-bugs` plants 54 in a temporary copy, and at `3d785ae` all were caught: the fixes above undone, and others,
 among them a double count (caught at seed 45), a residual applied on abort (0) and a commit without all
-votes (355). The simulator catches 28, each by the promise that it is meant to break. Unit tests catch
-the other six, which schedules reach too rarely or not at all.
+votes (10,537). The simulator catches 32, each by the promise that it is meant to break. Unit tests catch
+the other 22, and two of the 32 as well.
+
+Seven that were the simulator's to catch **escaped 25,000 schedules**, and are now caught by unit tests, which no
+change of seeds can blunt: a late worker that never insists, two successors acknowledged, a writer that cuts itself
+off, an unreported catch-up, an earlier read that vouches for the store, no back-off, and an old store believed about
+the next ring. The old seeds of these in `regressions.rs` had come to mean other runs, and are gone.
+
+"A handoff takes effect twice" escapes too, because its guard in `Worker::enter` is now redundant. A proposal names
+the leaver's version, and a leaver that comes back is `opened` in a later ring, so `is_current` drops the proposal
+anyway. The planted bug now breaks `opened`, and a unit test catches that.
 
 ## Fuzzers
 

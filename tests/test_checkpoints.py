@@ -223,3 +223,46 @@ def test_a_first_worker_that_restarts_after_another_has_gone_takes_nobody_elses_
     kept = total(states[rank]["residuals"] for rank in (0, 1, 2, 4))
     np.testing.assert_allclose(total(r.residuals() for r in rings), kept, rtol=1e-5, atol=1e-4)
     assert {"w3", "w5"} <= {lost.worker for ring in rings for lost in ring.write_offs}
+
+
+def pass_on(job: Job, leaver: ringsum.Ring, name: str) -> ringsum.Ring:
+    """A newcomer called `name` joins the only member, which then leaves."""
+    heir = job.join(name, job="saved", workers=2, min_workers=1)
+    list(heir.catch_up())
+    until(lambda: len(leaver.members) == 2)
+    leaver.leave()
+    until(lambda: len(heir.members) == 1)
+    return heir
+
+
+def test_a_worker_that_returns_and_inherits_its_own_residual_saves_it_once(job: Job) -> None:
+    first, second = rings = job.found(2, job="saved", min_workers=1)
+    job.step(rings)
+    saved = total(ring.residuals() for ring in rings)
+    first.leave()
+    until(lambda: second.state_dict()["inherited"])
+    states = [second.state_dict()]
+    states.append(pass_on(job, second, first.name).state_dict())
+    (resumed,) = resume(job, states, 1)
+    np.testing.assert_allclose(total([resumed.residuals()]), saved, rtol=1e-5, atol=1e-4)
+    assert not resumed.write_offs
+
+
+def test_a_recipient_that_restarts_and_leaves_counts_no_residual_twice(job: Job) -> None:
+    leaver, heir, other = rings = job.found(3, job="saved", min_workers=1)
+    job.step(rings)
+    states = [leaver.state_dict()]
+    leaver.leave()
+    until(lambda: heir.state_dict()["inherited"] or other.state_dict()["inherited"])
+    heir, other = (heir, other) if heir.state_dict()["inherited"] else (other, heir)
+    crash(heir)
+    until(lambda: len(other.members) == 1)
+    restarted = job.join(heir.name, job="saved", workers=3, min_workers=1)
+    list(restarted.catch_up())
+    restarted.leave()
+    until(lambda: len(other.members) == 1)
+    states.append(other.state_dict())
+    (resumed,) = resume(job, states, 1)
+    kept = total([states[0]["residuals"]])
+    np.testing.assert_allclose(total([resumed.residuals()]), kept, rtol=1e-5, atol=1e-4)
+    assert other.name in [lost.worker for lost in resumed.write_offs]

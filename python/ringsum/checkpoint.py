@@ -51,10 +51,15 @@ def distinct(states: Sequence[Mapping[str, Any]]) -> list[Mapping[str, Any]]:
         raise ValueError("there is no state to load")
     if len({(state.get("run"), state.get("step"), state.get("codec")) for state in states}) > 1:
         raise ValueError("these states were not all saved after the same step of the same run")
-    gone = {w for state in states for w in state.get("inherited", ()) if w not in _savers(state)}
-    if not gone:
+    heirs = [(s, {tuple(each) for each in s["inherited"]}) for s in states if s.get("inherited")]
+    if not heirs:
         return list(states)
-    kept = [state for state in states if gone.isdisjoint(_savers(state))]
+    gone = {name for _, leavers in heirs for name, _ in leavers}
+    # A worker that left may be back, and hold anyone's, so recipients are told apart by what they
+    # hold. A residual is passed on whole: of two that have a part in common, the larger is later.
+    kept = [s for s, leavers in heirs if not any(leavers < other for _, other in heirs)]
+    kept += [s for s in states if not s.get("inherited") and gone.isdisjoint(_savers(s))]
+    gone -= {worker for state in kept for worker in _savers(state)}
     return [{**s, "workers": [w for w in s["workers"] if w not in gone]} for s in kept]
 
 

@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use pyo3::prelude::*;
 use pyo3::types::{PyBytes, PyTuple};
 use pyo3::{PyTraverseError, PyVisit};
-use ringsum::{Caller, Checkpoint, Error, Floats, Gradient, Report, Step};
+use ringsum::{Caller, Checkpoint, Error, Floats, Gradient, Leaver, Report, Step};
 
 use crate::arrays::Borrowed;
 use crate::caller::{Callbacks, to_python};
@@ -45,7 +45,7 @@ pub struct RawError {
 }
 
 type RawCheckpoint<'py> =
-    (Option<Bound<'py, PyArray1<f32>>>, Bound<'py, PyBytes>, Vec<String>, Vec<String>, u64);
+    (Option<Bound<'py, PyArray1<f32>>>, Bound<'py, PyBytes>, Vec<String>, Vec<Leaver>, u64);
 type Names = (Arc<Vec<String>>, Py<PyTuple>);
 
 #[pyclass(frozen)]

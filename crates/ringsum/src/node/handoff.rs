@@ -12,6 +12,7 @@ use tokio::task::spawn_blocking;
 use super::{Node, Settling, State};
 use crate::engine::Workspace;
 use crate::memory;
+use crate::residual::Leaver;
 use crate::rpc::Response;
 
 /// As small as the frames of history, so that the allocator gives us the memory that they leave.
@@ -32,7 +33,7 @@ pub enum Handoff {
 pub struct Arriving {
     node: Arc<Node>,
     /// The leaver, and those whose residuals it had taken over.
-    leavers: Vec<String>,
+    leavers: Option<Vec<Leaver>>,
     /// The life under which the view lists it. That is an earlier one if the leaver has restarted.
     from: Incarnation,
     stamp: Stamp,
@@ -63,7 +64,7 @@ impl Node {
         arriving: &mut Option<Arriving>,
         leaver: &Peer,
         (stamp, offset): (Stamp, usize),
-        inherited: Vec<String>,
+        inherited: Option<Vec<Leaver>>,
         bytes: &[u8],
     ) -> Response {
         if offset == 0 {
@@ -101,7 +102,7 @@ impl Node {
         &self,
         leaver: &Peer,
         stamp: Stamp,
-        inherited: Vec<String>,
+        inherited: Option<Vec<Leaver>>,
     ) -> Result<Arriving, Box<Response>> {
         let (free_bytes, state) = (memory::free_bytes(), &mut *self.state.lock());
         let bytes = size_of::<f32>() * self.layout.buffer_len();
@@ -114,9 +115,10 @@ impl Node {
             Handoff::None if is_willing && !state.worker.awaits_handoff() => {
                 let node = self.this.upgrade().expect("we are being called through it");
                 state.handoff = Handoff::Receiving;
+                let own = (leaver.name.clone(), stamp.version.opened);
                 Ok(Arriving {
                     node,
-                    leavers: [inherited, vec![leaver.name.clone()]].concat(),
+                    leavers: inherited.map(|earlier| [earlier, vec![own]].concat()),
                     from,
                     stamp,
                     pages: Vec::new(),
@@ -159,7 +161,7 @@ impl Node {
                     return false;
                 };
                 residual.stage_sum(merged, copy, codec, self.threads());
-                residual.inherited.note(ours.version, merged.version, leavers);
+                residual.inherited.note(ours, merged.version, leavers.as_deref());
                 true
             });
         if is_merged {

@@ -16,6 +16,7 @@ use ringsum_codec::Codec;
 use ringsum_protocol::{Attempt, Holdings, ResidualVersion, Settlement, Stamp};
 
 use self::inherited::Inherited;
+pub use self::inherited::Leaver;
 use self::slot::{Home, Slot};
 use crate::config::Config;
 use crate::encoding::digest;

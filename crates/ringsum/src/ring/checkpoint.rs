@@ -7,6 +7,7 @@ use super::{Caller, Model, Ring};
 use crate::engine::Workspace;
 use crate::error::Error;
 use crate::node::State;
+use crate::residual::Leaver;
 
 /// The residual is copied this many values at a time, so that a commit or a view change waits for
 /// the workspace for a millisecond or two at most.
@@ -15,14 +16,14 @@ const SLICE_VALUES: usize = 1 << 19;
 pub struct Checkpoint {
     /// This worker's own, laid out as [`Ring::layout`] says. `None` if it has been changed by a step
     /// that the caller has yet to be given, and so does not belong to the caller's model,
-    /// or if this worker has yet to have one, or has restarted and cannot say whose it includes.
+    /// or if this worker has yet to have one, or cannot say whose it includes, after a restart.
     pub residual: Option<Vec<f32>>,
     /// The same on every member.
     pub codec: Vec<u8>,
     /// Every worker that has a residual.
     pub workers: Vec<String>,
     /// Workers that have left since the last step, and whose residuals are part of this one.
-    pub inherited: Vec<String>,
+    pub inherited: Vec<Leaver>,
     /// Differs from one launch of a job to the next.
     pub run: u64,
 }
@@ -30,7 +31,7 @@ pub struct Checkpoint {
 struct ResidualCopy {
     values: Vec<f32>,
     stamp: Option<Stamp>,
-    inherited: Vec<String>,
+    inherited: Vec<Leaver>,
 }
 
 impl Ring {

@@ -140,7 +140,8 @@ async fn send_residual(
     let (stamp, inherited) = {
         let residual = &node.workspace.try_read()?.residual;
         let stamp = residual.stamp()?;
-        (stamp, residual.inherited.leavers_in(stamp.version))
+        let is_known = !residual.inherited.is_unknown(stamp);
+        (stamp, is_known.then(|| residual.inherited.leavers_in(stamp.version)))
     };
     // The recipient takes all parts on one connection, so no other call may borrow it.
     let rpc = RpcClient::new(node.rpc.identity.clone());

@@ -14,6 +14,7 @@ pub use self::client::{RpcClient, answer, next_request};
 pub use self::hedge::{first_response, shuffled};
 use crate::history::WireShard;
 use crate::node::{CollectiveRequest, SetUpLog};
+use crate::residual::Leaver;
 use crate::status::{Metrics, RendezvousStatus, TransferStatus};
 
 #[derive(Serialize, Deserialize)]
@@ -33,8 +34,9 @@ pub enum Request {
     /// The next part of the residual of a worker that is leaving.
     Handoff {
         stamp: Stamp,
-        /// Workers whose residuals the leaver has itself taken over since its last step.
-        inherited: Vec<String>,
+        /// Workers whose residuals the leaver has itself taken over since its last step, if it
+        /// can name them.
+        inherited: Option<Vec<Leaver>>,
         offset: usize,
         bytes: ByteBuf,
     },

@@ -64,3 +64,17 @@ slices and on skipped steps, which we did not measure here.
 
 A residual that is large beside the recipient's gradients is owed to the job all the same. It reaches the codec as a
 spike does, and is flushed in the same way.
+
+## A leaver in a checkpoint
+
+A worker may save a step and leave before its recipient saves the same step, so its residual is in two files. Each state
+therefore lists the leavers in it. The first rule dropped the file of every worker that any list named. It failed twice,
+both times found by a tester who mixed leaves and restarts between two steps:
+
+- A name is not a residual. A worker that left, returned and inherited its own was named by its recipient, and named
+  that recipient in turn, so both files were dropped. A leaver is now a name and the ring in which its residual began.
+  Residuals are only ever merged, so two lists are disjoint or one holds the other, and we keep the larger.
+- The lists are in memory only. A recipient that restarted knew that it could not save, but still handed on an empty list,
+  and its recipient's file then counted the first leaver twice. Not knowing is now handed on too, and ends in a write-off.
+
+Keeping the list in the residual's file would avoid that write-off. We have not built it.

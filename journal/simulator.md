@@ -119,10 +119,10 @@ on an old store, goes on from an earlier step than its files show.
 
 ## Planted bugs
 
-`make planted-bugs` plants 54 in a temporary copy, and at `3d785ae` all were caught: the fixes above undone, and others,
+`make planted-bugs` planted 54 in a temporary copy, and at `3d785ae` all were caught: the fixes above undone, and others,
 among them a double count (caught at seed 45), a residual applied on abort (0) and a commit without all
 votes (10,537). The simulator catches 32, each by the promise that it is meant to break. Unit tests catch
-the other 22, and two of the 32 as well.
+the other 22, and two of the 32 as well. Five more, in the collectives, were added since, and are caught at `e8e4291`.
 
 Seven that were the simulator's to catch **escaped 25,000 schedules**, and are now caught by unit tests, which no
 change of seeds can blunt: a late worker that never insists, two successors acknowledged, a writer that cuts itself

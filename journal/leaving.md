@@ -77,4 +77,7 @@ both times found by a tester who mixed leaves and restarts between two steps:
 - The lists are in memory only. A recipient that restarted knew that it could not save, but still handed on an empty list,
   and its recipient's file then counted the first leaver twice. Not knowing is now handed on too, and ends in a write-off.
 
+That fix brought a double count of its own, which a reviewer found. Not knowing was ignored in a residual that had missed the last
+step, on the guess that it could not have inherited since. It can, so it now matters until the residual next counts.
+
 Keeping the list in the residual's file would avoid that write-off. We have not built it.

@@ -266,3 +266,30 @@ def test_a_recipient_that_restarts_and_leaves_counts_no_residual_twice(job: Job)
     kept = total([states[0]["residuals"]])
     np.testing.assert_allclose(total([resumed.residuals()]), kept, rtol=1e-5, atol=1e-4)
     assert other.name in [lost.worker for lost in resumed.write_offs]
+
+
+def test_a_recipient_that_missed_the_last_step_counts_no_residual_twice(job: Job) -> None:
+    leaver, heir, other = rings = job.found(3, job="saved", min_workers=1)
+    job.step(rings)
+    leaver.leave()
+    until(lambda: heir.state_dict()["inherited"] or other.state_dict()["inherited"])
+    heir, other = (heir, other) if heir.state_dict()["inherited"] else (other, heir)
+
+    def restart(ring: ringsum.Ring) -> ringsum.Ring:
+        restarted = job.join(ring.name, job="saved", workers=3, min_workers=1)
+        list(restarted.catch_up())
+        return restarted
+
+    crash(other)
+    until(lambda: len(heir.members) == 1)
+    job.step([heir])
+    other = restart(other)
+    states = [heir.state_dict()]
+    crash(heir)
+    until(lambda: len(other.members) == 1)
+    restart(heir).leave()
+    until(lambda: len(other.members) == 1)
+    (resumed,) = resume(job, [*states, other.state_dict()], 1)
+    kept = total([states[0]["residuals"]])
+    np.testing.assert_allclose(total([resumed.residuals()]), kept, rtol=1e-5, atol=1e-4)
+    assert other.name in [lost.worker for lost in resumed.write_offs]

@@ -69,10 +69,8 @@ impl Ring {
             });
         let workers = workers.map(|(worker, _)| worker.name.clone()).collect();
         // It may hold that of a worker that saved this step and left, which would then count twice.
-        let is_ambiguous = stamp.is_some_and(|stamp| {
-            stamp.version.counted.is_none_or(|counted| Some(counted) == seen.last_sum)
-                && self.node.workspace.read().residual.inherited.is_unknown(stamp)
-        });
+        let is_ambiguous = stamp
+            .is_some_and(|stamp| self.node.workspace.read().residual.inherited.is_unknown(stamp));
         let (residual, inherited) =
             (!is_ahead && !has_none && !is_ambiguous).then_some((values, inherited)).unzip();
         Ok(Checkpoint {

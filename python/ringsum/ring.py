@@ -298,7 +298,12 @@ class Ring:
             for gone in set(ours).difference(present, [self.name]):
                 for worker in share(saved, gone, ours):
                     self._core.write_off(worker, math.nan, f"{gone} was to load it, and has gone")
-            if ours is self._founders and not self._knows_all_founders:
+            if ours is self._founders and self.name not in ours:
+                # Every member has written our share off, and the rest are not ours to judge.
+                logger.warning(
+                    "%s: it lost its place in the first ring, and loads no residual", self.name
+                )
+            elif ours is self._founders and not self._knows_all_founders:
                 # The others may deal among more workers, so only our own is surely ours.
                 for worker in set(saved).difference(ours):
                     why = "unless another worker has loaded it; the first ring changed meanwhile"

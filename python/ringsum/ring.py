@@ -59,7 +59,7 @@ class Ring:
         self.joined_late = core.rounds_seen() > 0
         """The job was under way when this worker came, and has yet to count a gradient of it."""
         self._core = core
-        self._founders = core.founders()
+        self._founders = core.first_ring()
         self._knows_all_founders = len(self._founders) >= settings.workers
         self._last_members: Sequence[str] = self._founders
         self._tensors = sorted(shapes)
@@ -295,15 +295,16 @@ class Ring:
         if not self.joined_late:
             # Until the first step, a worker that is away may yet come back and load its share.
             present = self._core.founders() if ours is self._founders else self._core.members()
-            for gone in set(ours).difference(present, [self.name]):
-                for worker in share(saved, gone, ours):
-                    self._core.write_off(worker, math.nan, f"{gone} was to load it, and has gone")
-            if ours is self._founders and self.name not in ours:
+            if ours is self._founders and self.name not in present:
                 # Every member has written our share off, and the rest are not ours to judge.
                 logger.warning(
                     "%s: it lost its place in the first ring, and loads no residual", self.name
                 )
-            elif ours is self._founders and not self._knows_all_founders:
+                return []
+            for gone in set(ours).difference(present, [self.name]):
+                for worker in share(saved, gone, ours):
+                    self._core.write_off(worker, math.nan, f"{gone} was to load it, and has gone")
+            if ours is self._founders and not self._knows_all_founders:
                 # The others may deal among more workers, so only our own is surely ours.
                 for worker in set(saved).difference(ours):
                     why = "unless another worker has loaded it; the first ring changed meanwhile"

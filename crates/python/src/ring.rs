@@ -207,6 +207,10 @@ impl Ring {
         py.detach(|| self.ring.founders())
     }
 
+    fn first_ring(&self, py: Python<'_>) -> Vec<String> {
+        py.detach(|| self.ring.first_ring())
+    }
+
     fn schedule(&self, py: Python<'_>) -> Option<String> {
         py.detach(|| self.ring.schedule()).map(|schedule| schedule.to_string())
     }

@@ -18,6 +18,8 @@ const WRITE_OFFS_KEPT: usize = 4096;
 #[derive(Default)]
 pub struct Watch {
     last_view: Option<Arc<View>>,
+    /// The job's first view, if this process saw it.
+    pub first_view: Option<Arc<View>>,
     absent_since: HashMap<Incarnation, Instant>,
     /// Workers that had stepped out to leave, and when a view dropped them.
     dropped_leavers: Vec<(Peer, Instant)>,
@@ -128,6 +130,10 @@ impl Node {
         let leavers = last.iter().flat_map(|last| leavers_in(last));
         let dropped = leavers.filter(|leaver| view.find(&leaver.name).is_none());
         watch.dropped_leavers.extend(dropped.map(|leaver| (leaver.clone(), Instant::now())));
+
+        if view.ring.number == 1 {
+            watch.first_view = Some(view.clone());
+        }
 
         let mut since = std::mem::take(&mut watch.absent_since);
         let mut evicted = Vec::<(Reason, Vec<&str>)>::new();

@@ -100,6 +100,13 @@ impl Ring {
         view.founders().map(|worker| worker.name.clone()).collect()
     }
 
+    /// All of the job's first workers, if this process saw them. If not, only [`Ring::founders`].
+    pub fn first_ring(&self) -> Vec<String> {
+        let state = self.node.state.lock();
+        let view = state.watch.first_view.as_ref().unwrap_or(state.worker.view());
+        view.founders().map(|worker| worker.name.clone()).collect()
+    }
+
     /// The schedule in use. `None` while we are not a member.
     pub fn schedule(&self) -> Option<Schedule> {
         self.node.state.lock().routing.as_ref().map(|routing| routing.schedule)

@@ -5,8 +5,10 @@ etcd 3.4.23 with default settings, three members on loopback, on a machine with 
 
 ## The library
 
-`etcd-client` generates its messages at build time, and so needs `protoc`. We use three calls, so
-their messages are declared by hand on `tonic` and `prost`, and `cargo build` is all that it takes.
+`etcd-client` generates its messages at build time, and so needs `protoc`, as would everyone who runs
+`pip install .`. At first we numbered the fields of our four calls by hand, in 122 lines. Now `protox`, a
+compiler in Rust, generates them from etcd's own definitions, and `cargo build` is still all that it takes.
+The price is 1,243 lines of those definitions in `third_party/`.
 
 ## Late requests
 

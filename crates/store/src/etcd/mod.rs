@@ -13,9 +13,10 @@ use ringsum_secure::Secret;
 use tonic::transport::Channel;
 
 pub use access::EtcdAccess;
+use messages::compare::{CompareResult, CompareTarget, TargetUnion};
 use messages::{
-    CREATE_REVISION, Compare, EQUAL, GREATER, LESS, MEMBER_LIST, MemberListResponse, PutRequest,
-    RANGE, RangeRequest, RangeResponse, RequestOp, TXN, TxnRequest, TxnResponse, VALUE,
+    Compare, MEMBER_LIST, MemberListResponse, PutRequest, RANGE, RangeRequest, RangeResponse,
+    RequestOp, TXN, TxnRequest, TxnResponse, request_op,
 };
 pub(crate) use processes::Process;
 use processes::{LiveProcesses, ProcessList};
@@ -46,20 +47,20 @@ impl Client {
     }
 
     pub async fn read(&self, key: &str) -> Result<Entry, StoreError> {
-        let request = RangeRequest { key: format!("{KEY_PREFIX}{key}") };
+        let request = RangeRequest { key: prefixed(key), ..RangeRequest::default() };
         let response: RangeResponse = self.ask(RANGE, &request).await?.value;
         let Some(found) = response.kvs.first() else {
             return Ok(Entry { version: MISSING_VERSION, serial: Serial::default(), value: None });
         };
         let (version, value) = seal::unseal(&self.secret, key, &found.value).ok_or_else(|| {
             StoreError::Denied(format!(
-                "{} in etcd was written with a different secret, or has been altered: use the \
-                 job's RINGSUM_SECRET, or for a new job a new name",
-                request.key
+                "{KEY_PREFIX}{key} in etcd was written with a different secret, or has been \
+                 altered: use the job's RINGSUM_SECRET, or for a new job a new name"
             ))
         })?;
         let cluster = response.header.map_or(0, |header| header.cluster_id);
-        let serial = Serial { cluster, created: found.create_revision, writes: found.version };
+        let (created, writes) = (found.create_revision as u64, found.version as u64);
+        let serial = Serial { cluster, created, writes };
         Ok(Entry { version, serial, value: Some(value.to_vec()) })
     }
 
@@ -75,10 +76,11 @@ impl Client {
     }
 
     pub async fn write(&self, write: &Write) -> Result<Answer<bool>, StoreError> {
-        let key = format!("{KEY_PREFIX}{}", write.key);
+        let (key, value) = (prefixed(&write.key), seal::seal(&self.secret, write));
         let compare = has_version(&key, write.over);
-        let put = PutRequest { key, value: seal::seal(&self.secret, write) };
-        let request = TxnRequest { compare, success: vec![RequestOp { request_put: Some(put) }] };
+        let put = request_op::Request::RequestPut(PutRequest { key, value, ..Default::default() });
+        let success = vec![RequestOp { request: Some(put) }];
+        let request = TxnRequest { compare, success, failure: Vec::new() };
         let answer: Answer<TxnResponse> = self.ask(TXN, &request).await?;
         Ok(Answer { value: answer.value.succeeded, repeated: answer.repeated })
     }
@@ -96,17 +98,27 @@ impl Client {
     }
 }
 
+fn prefixed(key: &str) -> Vec<u8> {
+    format!("{KEY_PREFIX}{key}").into_bytes()
+}
+
 /// Tests the version inside the value, since etcd's own revisions repeat after it loses its disks.
-fn has_version(key: &str, version: u64) -> Vec<Compare> {
-    let compare =
-        |result, target| Compare { result, target, key: key.into(), ..Compare::default() };
+fn has_version(key: &[u8], version: u64) -> Vec<Compare> {
+    let compare = |target: CompareTarget, result: CompareResult, operand| Compare {
+        result: result.into(),
+        target: target.into(),
+        key: key.into(),
+        range_end: Vec::new(),
+        target_union: Some(operand),
+    };
     if version == MISSING_VERSION {
-        return vec![Compare { create_revision: Some(0), ..compare(EQUAL, CREATE_REVISION) }];
+        let never = TargetUnion::CreateRevision(0);
+        return vec![compare(CompareTarget::Create, CompareResult::Equal, never)];
     }
     // A value starts with these bytes exactly if it sorts between them and their successor.
-    let bytes = |version: u64| Some(version.to_be_bytes().to_vec());
+    let bytes = |version: u64| TargetUnion::Value(version.to_be_bytes().to_vec());
     vec![
-        Compare { value: bytes(version), ..compare(GREATER, VALUE) },
-        Compare { value: bytes(version.saturating_add(1)), ..compare(LESS, VALUE) },
+        compare(CompareTarget::Value, CompareResult::Greater, bytes(version)),
+        compare(CompareTarget::Value, CompareResult::Less, bytes(version.saturating_add(1))),
     ]
 }

@@ -126,7 +126,7 @@ impl ProcessList {
     fn endpoints_of<'a>(&'a self, voters: &'a [Member]) -> Vec<&'a str> {
         let mut endpoints = Vec::from_iter(self.endpoints.iter().map(String::as_str));
         if endpoints.len() < voters.len() {
-            let urls = voters.iter().filter_map(|voter| voter.client_urls.first());
+            let urls = voters.iter().filter_map(|voter| voter.client_ur_ls.first());
             endpoints.extend(urls.filter_map(|url| Some(url.split_once("://")?.1)));
         }
         endpoints

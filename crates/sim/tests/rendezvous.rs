@@ -7,7 +7,7 @@ use ringsum_sim::rendezvous::{Figures, simulate};
 #[test]
 fn all_workers_soon_have_one_view_whatever_fails_meanwhile() {
     let run = |seed| catch_unwind(|| simulate(seed)).unwrap_or_else(|_| panic!("seed {seed}"));
-    let runs = Vec::from_iter((0..8_000).map(run));
+    let runs = Vec::from_iter((0..20_000).map(run));
     let reached = |is_such: fn(&&Figures) -> bool| runs.iter().filter(is_such).count();
     assert!(reached(|run| run.hosts > 2) > 100);
     assert!(reached(|run| run.refusals > 0) > 100);

@@ -104,7 +104,7 @@ def test_every_member_names_a_worker_whose_gradient_is_far_out_of_line(job, capl
 
 
 def test_a_skipped_worker_relays_a_flush_and_does_not_shift_the_blame(job):
-    rings = job.found(WORKERS, SHAPES, straggler_wait=1, min_workers=WORKERS - 1)
+    rings = job.found(WORKERS, SHAPES, straggler_wait=0.2, min_workers=WORKERS - 1)
     job.step(rings)
     late, missed = rings.pop(1), []
     for size in (1, 1e6, 1, 1):

@@ -72,7 +72,7 @@ fn history_is_at_most_one_gradient_at_any_worker_count_and_bits() {
 #[test]
 fn spare_copies_make_way_for_older_rounds() {
     // Three whole copies of each would be 12 rounds.
-    assert!(after(3, 2, 150, None).1 >= 24);
+    assert!(after(3, 2, 150, None).1 >= 25);
 }
 
 #[test]

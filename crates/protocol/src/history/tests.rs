@@ -77,6 +77,9 @@ fn spare_copies_make_way_for_older_rounds() {
 
 #[test]
 fn a_large_ring_does_not_fill_its_budget_with_rounds_that_nobody_would_replay() {
+    let (bytes, rounds) = after(64, 2, 400, None);
+    assert_eq!(rounds, 128);
+    assert!(bytes.iter().sum::<usize>() / 64 < GRADIENT_BYTES / 5 * 3);
     let (bytes, rounds) = after(64, 1, 400, None);
     assert!((128..150).contains(&rounds));
     assert!(bytes.iter().sum::<usize>() / 64 < GRADIENT_BYTES / 3);

@@ -164,7 +164,7 @@ fn a_request_for_admission_waits_for_the_next_commit_unless_that_is_overdue() {
         };
         let ring = (0..5).map(|round| tick(catch_up, round, round as f32 + 1.0)).last().unwrap();
         catch_up.followers.hold(Candidate { worker: applicant, holds: Vec::new() }, ring);
-        tick(catch_up, 4, 5.9);
+        tick(catch_up, 4, proposed_at - 0.1);
         assert!(catch_up.has_applicants());
         tick(catch_up, next_round, proposed_at);
         assert!(!catch_up.has_applicants());

@@ -33,7 +33,7 @@ class Watcher:
         self.name, self.mode = os.environ["RINGSUM_NAME"], mode
         self.steps = []
         self.model = self.optimizer = None
-        self.steps_short = self.returns = 0
+        self.steps_short = self.returns = self.batches_lost = 0
         self.compression = None
 
     def after_step(self, optimizer, *_):
@@ -51,7 +51,8 @@ class Watcher:
             if self.name == "w0":
                 os.kill(os.getpid(), signal.SIGKILL if self.mode == "faults" else signal.SIGSTOP)
 
-        if len(self.model.last_step.members) < int(os.environ["WORLD_SIZE"]):
+        if lost := int(os.environ["WORLD_SIZE"]) - len(self.model.last_step.members):
+            self.batches_lost += lost
             self.steps_short += 1
             overdue = self.steps_short - STEPS_AWAY[self.mode]
             if self.name == "w1" and overdue >= 0:
@@ -67,7 +68,7 @@ class Watcher:
         weights = [p.detach() for group in groups for p in group["params"]]
         state = {"weights": weights, "rates": [group["lr"] for group in groups]}
         seen = {"returns": self.returns, "steps": self.steps, "compression": self.compression}
-        return {"state": state, **seen}
+        return {"state": state, "batches_lost": self.batches_lost, **seen}
 
 
 def main(framework, mode, results, *options):

@@ -59,8 +59,12 @@ def train_through_faults(framework, mode, workers, folder, bring_back, **env):
     ends = results(folder, workers)
     assert_identical([end["state"] for end in ends])
     (last_step,) = {end["steps"][-1] for end in ends}
-    # The others' epochs get more steps, for the batches that were lost.
-    assert last_step == 6 * EPOCHS if framework in FIXED_STEPS else last_step > 6 * EPOCHS
+    extra, lost = last_step - 6 * EPOCHS, ends[1]["batches_lost"] / workers
+    if framework in FIXED_STEPS:
+        assert extra == 0
+    else:
+        # Lost batches come again. The first and last epoch of each absence round up to a step.
+        assert 0 < lost <= extra <= lost + 2 * ends[1]["returns"]
     # Some epochs ended while rank 0 was away.
     assert len([*(folder / "saved").glob(CHECKPOINTS[framework])]) == EPOCHS
     return ends

@@ -14,6 +14,9 @@ const VIEW_CHANGE_TIMERS: Duration = Duration::from_millis(100);
 const VIEW_CHANGE_TRIPS: u32 = 20;
 /// For survivors with no links between them to meet, times the ring's size over their number.
 const PROBING: Duration = Duration::from_millis(500);
+/// A watch group misses a member after six times the jitter, and at least this long.
+const LEAST_OVERDUE: Duration = Duration::from_millis(250);
+const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(50);
 const WRITER_HEAD_START: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -22,6 +25,8 @@ pub enum Lasting {
     Hang,
     PairPartitions,
     Pause,
+    /// A pause of one member, in a ring that may skip and has long been calm.
+    Freeze,
     Split,
     OneWaySplit,
     StoreOutage,
@@ -54,6 +59,11 @@ pub fn recovery_bound(
         // The trainer hangs once the step under way is over, and the others then compute.
         Lasting::Hang => step + scenario.compute + timing.step_timeout + view_change + step,
         Lasting::Pause => silence + if_stranded(timeout / 4) + view_change + step,
+        // The jitter of a calm ring is one trip. The group must agree, and see that the store is up.
+        Lasting::Freeze => {
+            let overdue = LEAST_OVERDUE.max(6 * trip) + HEARTBEAT_INTERVAL + 3 * trip;
+            silence.min(overdue) + view_change + step
+        }
         Lasting::Split => silence + if_stranded(timeout / 4) + writers_in_vain + view_change + step,
         // Members that cannot hear may report late, which looks like a partition that is healing.
         Lasting::OneWaySplit => {

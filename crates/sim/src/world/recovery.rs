@@ -4,7 +4,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use ringsum_protocol::{Member, RingId, View, Worker};
+use ringsum_protocol::{Member, RingId, StragglerWait, View, Worker};
 
 use super::World;
 use super::bound::{Lasting, recovery_bound};
@@ -20,10 +20,14 @@ const INSPECT_EVERY: Duration = Duration::from_millis(100);
 const HEALING_BOUND: Duration = Duration::from_secs(20);
 /// The documented bound is on a new ring's first step. Its second must follow within this long.
 const SECOND_STEP_BOUND: Duration = Duration::from_secs(5);
+/// The failure detector has forgotten the jitter of earlier faults after this long.
+const CALM_AFTER: Duration = Duration::from_secs(61);
 
 pub enum Act {
     Faults,
     Healing(Watch),
+    /// This host will freeze at this time.
+    Calming(usize, Duration),
     LastingFault(Lasting, Watch, Duration),
     Over,
 }
@@ -45,7 +49,11 @@ impl World {
             Act::Faults if self.faults_are_over() => self.begin_healing(),
             Act::Healing(watch) => self.inspect_healing(watch),
             Act::LastingFault(fault, watch, bound) => self.inspect_recovery(fault, watch, bound),
-            Act::Faults | Act::Over => {}
+            Act::Calming(victim, until) if self.env.now() >= until => {
+                self.await_recovery(Lasting::Freeze, &BTreeSet::from([victim]));
+                self.env.hosts[victim].paused = self.env.now()..Duration::MAX / 2;
+            }
+            Act::Faults | Act::Calming(..) | Act::Over => {}
         }
     }
 
@@ -199,15 +207,14 @@ impl World {
         let picks = (0..rng.within(1..=spare.max(1))).map(|_| rng.pick(staff));
         let victims = BTreeSet::from_iter(picks.flatten());
         let (one_way, forever) = (rng.percent(40), self.env.now()..Duration::MAX / 2);
-        note!(self.env, "A LASTING FAULT: {fault:?} at hosts {victims:?}");
-        let neighbours = |host: usize| {
-            let peers = self.processes[&host].worker.neighbours();
-            (host, peers.map(|peer| host_of(peer.incarnation)).collect())
-        };
-        let neighbours = staff.iter().copied().map(neighbours).collect();
-        let bound = recovery_bound(fault, &victims, &neighbours, &self.env.scenario);
-        self.act = Act::LastingFault(fault, self.watch(), bound);
-        self.env.agenda.after(bound, Event::Inspect);
+        // A calm is long to simulate, so only some pauses wait for one. Two members have no witness.
+        let may_skip = matches!(self.env.scenario.timing.straggler_wait, StragglerWait::After(_));
+        if fault == Pause && victims.len() == 1 && may_skip && staff.len() > 2 && one_way {
+            let victim = *victims.first().expect("there is one");
+            self.act = Act::Calming(victim, self.env.now() + CALM_AFTER);
+            return;
+        }
+        self.await_recovery(fault, &victims);
 
         match fault {
             Death => victims.into_iter().for_each(|victim| {
@@ -221,7 +228,9 @@ impl World {
                 let other = self.env.rng.pick(staff).expect("there are workers");
                 self.partition_pair(victim, other, forever.clone(), one_way);
             }),
-            Pause => victims.into_iter().for_each(|v| self.env.hosts[v].paused = forever.clone()),
+            Pause | Lasting::Freeze => {
+                victims.into_iter().for_each(|v| self.env.hosts[v].paused = forever.clone())
+            }
             Split | OneWaySplit => self.isolate(victims, forever, fault == OneWaySplit),
             StoreOutage => {
                 self.env.store.down_until = forever.end;
@@ -230,6 +239,19 @@ impl World {
                 self.start_in(host, self.env.checker.newest_view().clone());
             }
         }
+    }
+
+    fn await_recovery(&mut self, fault: Lasting, victims: &BTreeSet<usize>) {
+        let staff = self.staff();
+        note!(self.env, "A LASTING FAULT: {fault:?} at hosts {victims:?}");
+        let neighbours = |host: usize| {
+            let peers = self.processes[&host].worker.neighbours();
+            (host, peers.map(|peer| host_of(peer.incarnation)).collect())
+        };
+        let neighbours = staff.into_iter().map(neighbours).collect();
+        let bound = recovery_bound(fault, victims, &neighbours, &self.env.scenario);
+        self.act = Act::LastingFault(fault, self.watch(), bound);
+        self.env.agenda.after(bound, Event::Inspect);
     }
 
     fn inspect_recovery(&mut self, fault: Lasting, watch: Watch, bound: Duration) {

@@ -111,6 +111,17 @@ class Ring:
             self._pending = token = object()
         return Pending(self, token)
 
+    def request_flush(self, step: int | None = None) -> None:
+        """Asks that step number `step` be sent as float32, and so deliver every residual.
+
+        One member's request is enough. It is agreed in the step before, so ask before that one's
+        `finish`. A later request, or one that names no step, gets the earliest possible: between
+        two steps that is `next_step + 1`. Step 0 is never a flush. See `Step.flushed`.
+        """
+        if step is not None and step < 0:
+            raise ValueError(f"steps are numbered from 0, so there is no step {step} to flush")
+        self._core.request_flush(step)
+
     def divert(self, names: Set[str]) -> Outputs:
         """For `ringsum.torch`: takes these tensors out of `step.sums` for good."""
         self._sums.omit(names)
@@ -423,7 +434,8 @@ class Ring:
         report = Report(raw, self._measured, time.perf_counter() - began)
         self._growth.note(report)
         self._outliers.note(raw.number, report)
-        return Step(raw.number, raw.members, self._sums.deliver(), report, tuple(raw.skipped))
+        sums = self._sums.deliver()
+        return Step(raw.number, raw.members, sums, report, tuple(raw.skipped), raw.flushed)
 
     def _split(self, buffer: Array) -> dict[str, Array]:
         return {
@@ -464,6 +476,7 @@ class Pending:
         self._token = token
         self._added: dict[str, tuple[Array, float]] = {}
         self._refusal: tuple[str, str] | None = None
+        self._abstains = False
         self._is_withdrawn = False
         """A `finish` that raises takes the tensors back, and the next hands them in again."""
 
@@ -475,12 +488,23 @@ class Pending:
         ring = self._open()
         if name in self._added:
             self.refuse(name, "was added twice")
+        elif self._abstains:
+            self.refuse(str(name), "was added after abstain()")
         elif reason := ring._fault(name, gradient, streamed=True):
             self.refuse(str(name), reason)
         else:
             readable = ring._sums.readable(gradient)
             ring._core.add(ring._index[name], readable, factor)
             self._added[name] = readable, factor
+
+    def abstain(self) -> None:
+        """Says that this worker has no gradient, so that it is not among the step's `members`.
+
+        Call `finish` as ever. To add nothing does the same, but this also takes back what was added.
+        """
+        self._open()
+        self._abstains, self._is_withdrawn = True, self._is_withdrawn or bool(self._added)
+        self._added = {}
 
     def refuse(self, tensor: str, reason: str) -> None:
         """Makes this step a `BadInput` on every member: "tensor T of worker W <reason>"."""
@@ -489,7 +513,7 @@ class Pending:
         ring._core.refuse(*self._refusal)
 
     def finish(self) -> Step:
-        """Waits for the commit, as `allreduce` does. Tensors never added count as zero.
+        """Waits for the commit, as `allreduce` does. A tensor never added adds nothing.
 
         Where `allreduce` may be called again after an exception, so may this.
         """
@@ -502,7 +526,7 @@ class Pending:
                 self._is_withdrawn = True
                 ring._core.finish()
         self._added = {}
-        return ring._hand_over(ring._answer(began))
+        return ring._hand_over(ring._outcome(began) if self._abstains else ring._answer(began))
 
     def _hand_in_again(self, ring: Ring) -> None:
         ring._begin()

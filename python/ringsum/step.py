@@ -57,7 +57,7 @@ class Report:
     @property
     def last_in(self) -> tuple[str, float] | None:
         """The member that handed in its gradient last, and how many seconds after the first."""
-        if self._raw.summary is None:
+        if self._raw.summary is None or not self._raw.members:
             return None
         _, _, place, seconds = self._raw.summary
         return self._raw.members[place], seconds
@@ -109,4 +109,6 @@ class Step:
     """Valid until the next step begins. Copy what you want to keep."""
     report: Report
     skipped: tuple[str, ...] = ()
-    """The ring's other workers, which were late. They relayed, and added no gradient."""
+    """The ring's other workers, which were late or abstained. They relayed, and added nothing."""
+    flushed: bool = False
+    """It was asked to be a flush, and left the residuals of `members` and `skipped` at zero."""

@@ -11,7 +11,7 @@ use crate::matrix::Dimensions;
 use crate::measure::{Measure, Measures};
 use crate::random::Key;
 use crate::rotation::Tables;
-use crate::settings::Settings;
+use crate::settings::{PLAIN_BITS, Settings};
 use crate::simd::{self, Level, with_standard_floats};
 use crate::sink::Sink;
 use crate::state::{SharedState, StateError};
@@ -56,7 +56,7 @@ impl Codec {
         })
     }
 
-    /// Of the next step. Only `commit` and `load_state` change it.
+    /// Of the next step. Only its messages' lengths ever change.
     pub fn layout(&self) -> &Layout {
         &self.layout
     }
@@ -69,6 +69,14 @@ impl Codec {
     pub fn begin(&mut self) {
         self.tallies.clear();
         self.measures.clear();
+        self.layout.set_flushes(self.state.flushes());
+    }
+
+    /// As [`Codec::begin`], for a step that sends all as float32, and so leaves no residual.
+    pub fn begin_flush(&mut self) {
+        self.begin();
+        let tensors = self.layout.tensors().len();
+        self.layout.set_flushes(std::iter::repeat_n(Some(PLAIN_BITS), tensors));
     }
 
     /// Writes `job.message` and `job.staged`, and returns the checksum of the latter. A message

@@ -167,6 +167,10 @@ impl Layout {
         self.flushes.iter().any(Option::is_some)
     }
 
+    pub(crate) fn flush_bits(&self, tensor: usize) -> Option<u8> {
+        self.flushes[tensor]
+    }
+
     /// The width of a tensor's result in an ordinary step.
     pub fn usual_bits(&self, tensor: usize) -> u8 {
         let spec = &self.tensors[tensor];

@@ -98,7 +98,13 @@ impl SpikeWatch {
     }
 
     /// Takes in a committed step of a tensor whose usual width is `bits`.
-    pub fn follow(&mut self, energies: &Energies, bits: u8, settings: &Settings) {
+    pub fn follow(
+        &mut self,
+        energies: &Energies,
+        bits: u8,
+        flushed_at: Option<u8>,
+        settings: &Settings,
+    ) {
         if bits == PLAIN_BITS || settings.feedback_is_fixed() {
             return *self = Self::default();
         }
@@ -106,7 +112,8 @@ impl SpikeWatch {
         let cheap_share = grid::noise(CHEAP_FLUSH_BITS) / grid::noise(bits);
         // The gradient's energy. A rise is measured from before it, and a fall from after it.
         let mut gradient = self.latest;
-        match self.flush_bits.take() {
+        self.flush_bits = None;
+        match flushed_at {
             Some(PLAIN_BITS) => return self.residual = 0.0,
             Some(_) => self.residual = cheap_share * (fresh + drowned),
             None if fresh + drowned == 0.0 => return self.residual *= LEFT_WHEN_IDLE,

@@ -63,7 +63,8 @@ impl SharedState {
             if let (Some(matrix), Some(tally)) = (matrix, tallies.merged(tensor)) {
                 matrix.follow(tally, settings.scales_rate);
             }
-            watch.follow(&measures.energies(tensor), layout.usual_bits(tensor), settings);
+            let (bits, flush_bits) = (layout.usual_bits(tensor), layout.flush_bits(tensor));
+            watch.follow(&measures.energies(tensor), bits, flush_bits, settings);
         }
         self.update_digest();
     }

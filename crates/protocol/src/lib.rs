@@ -16,6 +16,7 @@
 //! - `lateness`: who has yet to hand in a gradient.
 //! - `non_finite`: whose gradients are NaN round after round.
 //! - `skipping`: closing a round without the latest of them.
+//! - `roll`: who added no gradient to a round, and whether the next step is a flush.
 //! - `traffic`, `slow_link`: which flow, if any, held a round up, and whether our link is to blame.
 //! - [`Worker`] joins these. Events go in, and [`Output`]s come out.
 //! - [`CatchUp`] brings a worker back into the ring, from the members' [`History`].
@@ -40,6 +41,7 @@ mod outlier;
 pub mod rendezvous;
 mod reports;
 mod residual;
+mod roll;
 mod set;
 mod skipping;
 mod slow_link;
@@ -65,6 +67,7 @@ pub use non_finite::NON_FINITE_LIMIT;
 pub use outlier::Gradients;
 pub use reports::Fault;
 pub use residual::{Holdings, Settlement, Stamp};
+pub use roll::Roll;
 pub use skipping::{Role, StragglerWait};
 pub use slow_link::{Probe, SlowLink};
 pub use traffic::{Flow, Traffic};

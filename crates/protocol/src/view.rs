@@ -42,10 +42,12 @@ pub struct Attempt {
 }
 
 /// What an attempt came to, as computed from the result's bytes alone.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct ResultDigest {
     pub digest: u64,
     pub refused: bool,
+    /// The next step is to be a flush. A refusal's word counts for nothing.
+    pub asks_flush: bool,
     /// The worker has loaded a checkpoint in this run.
     pub resumed: bool,
     /// Of the attempt. Each restart stages another residual, which must have a version of its own.
@@ -62,6 +64,8 @@ pub struct Position {
     /// The digest of the round before.
     pub digest: u64,
     pub last_sum: Option<Attempt>,
+    /// The latest step that was a flush on request, or is to be one.
+    pub flush: Option<u64>,
 }
 
 impl Position {
@@ -72,7 +76,13 @@ impl Position {
             return next;
         }
         let sum = Attempt { restarts: result.restarts, ..self.attempt(ring) };
-        Self { step: self.step + 1, last_sum: Some(sum), ..next }
+        let flush = if result.asks_flush { Some(self.step + 1) } else { self.flush };
+        Self { step: self.step + 1, last_sum: Some(sum), flush, ..next }
+    }
+
+    /// Whether the next step is a flush, which leaves the residuals of its ring exactly zero.
+    pub fn is_flush(self) -> bool {
+        self.flush == Some(self.step)
     }
 
     pub fn attempt(self, ring: RingId) -> Attempt {

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ringsum_protocol::{
-    Incarnation, Message, Output, Peer, Quorum, ResultDigest, Role, StragglerWait, Summary, Timing,
-    Vote, Worker, bootstrap,
+    Incarnation, Message, Output, Peer, Quorum, ResultDigest, Role, Roll, StragglerWait, Summary,
+    Timing, Vote, Worker, bootstrap,
 };
 
 const TICK: Duration = Duration::from_millis(50);
@@ -88,12 +88,13 @@ impl Ring {
         if self.workers.iter().any(|worker| worker.role() == Role::Undecided) {
             return None;
         }
-        let has_abstainers = self.workers.iter().any(|worker| worker.role() == Role::Abstains);
+        let mut roll = Roll::default();
+        self.workers.iter().for_each(|worker| roll.merge(&worker.roll(true)));
         for worker in &mut self.workers {
             let restarts = worker.attempt().unwrap().restarts;
-            let result = ResultDigest { digest: 0, refused: false, resumed: false, restarts };
+            let result = ResultDigest { restarts, ..ResultDigest::default() };
             worker.contributed();
-            worker.ready(Vote { result, summary: Summary::default() }, has_abstainers, self.now);
+            worker.ready(Vote { result, summary: Summary::default() }, &roll, self.now);
         }
         self.tick();
         self.skipped.pop()

@@ -25,6 +25,7 @@ struct RawStep {
     number: u64,
     members: Py<PyTuple>,
     skipped: Vec<String>,
+    flushed: bool,
     attempts: u32,
     /// For each tensor, the energies of our error, of our residual and of the sum.
     measures: Py<PyArray1<f64>>,
@@ -108,6 +109,10 @@ impl Ring {
         let (tensor, gradient) = self.borrow(tensor, gradient, factor)?;
         self.ring.add(tensor, gradient);
         Ok(())
+    }
+
+    fn request_flush(&self, py: Python<'_>, step: Option<u64>) {
+        py.detach(|| self.ring.request_flush(step));
     }
 
     fn refuse(&self, py: Python<'_>, tensor: String, reason: String) {
@@ -330,7 +335,7 @@ impl Ring {
     fn raw(
         &self,
         py: Python<'_>,
-        Step { number, members, skipped, report }: Step,
+        Step { number, members, skipped, flushed, report }: Step,
     ) -> PyResult<RawStep> {
         let known = self.names.lock().take().filter(|(known, _)| Arc::ptr_eq(known, &members));
         let tuple = match known {
@@ -351,6 +356,7 @@ impl Ring {
             number,
             members: tuple,
             skipped,
+            flushed,
             attempts,
             measures,
             summary,

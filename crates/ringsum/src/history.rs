@@ -81,7 +81,6 @@ impl Shard {
         let frame = |(index, payload): (usize, ByteBuf)| {
             let (ring, chunk) = (round.ring, first_chunk.wrapping_add(index));
             let label = Label {
-                abstained: !round.skipped.is_empty(),
                 ring,
                 round: round.number,
                 chunk,

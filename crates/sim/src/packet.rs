@@ -2,7 +2,7 @@
 
 use std::rc::Rc;
 
-use ringsum_protocol::{Attempt, Message};
+use ringsum_protocol::{Attempt, Message, Roll};
 
 use crate::residual::Residual;
 use crate::tokens::Token;
@@ -24,6 +24,6 @@ pub enum Label {
 pub struct Piece {
     /// `None` stands for bad input, which spoils every sum that it meets.
     pub tokens: Option<Rc<[Token]>>,
-    /// Some member that it has passed through added no gradient.
-    pub abstained: bool,
+    /// Of the members that it has passed through.
+    pub roll: Roll,
 }

@@ -85,7 +85,8 @@ impl ringsum_protocol::Shard for Shard {
     fn result(&self) -> ResultDigest {
         let Outcome { attempt, sum, after, .. } = &*self.outcome;
         let (digest, restarts) = (after.digest, attempt.restarts);
-        ResultDigest { digest, refused: sum.is_none(), resumed: false, restarts }
+        let asks_flush = after.is_flush() && sum.is_some();
+        ResultDigest { digest, refused: sum.is_none(), asks_flush, resumed: false, restarts }
     }
 
     fn bytes(&self) -> usize {

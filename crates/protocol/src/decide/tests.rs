@@ -3,7 +3,8 @@ use crate::reports::Fault;
 use crate::suspicions::Suspicion;
 use crate::view::{Attempt, ResultDigest};
 
-const SUM: ResultDigest = ResultDigest { digest: 7, refused: false, resumed: false, restarts: 0 };
+const SUM: ResultDigest =
+    ResultDigest { digest: 7, refused: false, asks_flush: false, resumed: false, restarts: 0 };
 const READY: Progress = Progress::Ready(SUM);
 
 pub(crate) fn candidate(name: &str, incarnation: u64, holds: &[ResidualVersion]) -> Candidate {

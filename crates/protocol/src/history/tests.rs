@@ -16,7 +16,7 @@ impl Shard for Sized {
     }
 
     fn result(&self) -> ResultDigest {
-        ResultDigest { digest: self.round, refused: false, resumed: false, restarts: 0 }
+        ResultDigest { digest: self.round, ..ResultDigest::default() }
     }
 
     fn bytes(&self) -> usize {

@@ -118,8 +118,7 @@ pub struct Attendance {
 impl Attendance {
     pub fn new(epoch: Epoch, rank: usize, members: usize, most_skipped: usize) -> Self {
         if most_skipped == 0 {
-            let cutoff = Cutoff { skipped: Some(MemberSet::default()), ..Cutoff::default() };
-            return Self { epoch, announced: cutoff.clone(), cutoff, ..Self::default() };
+            return Self::closed(epoch, MemberSet::default());
         }
         let children = commit_tree::children(rank, members);
         let sizes = children.clone().map(|child| commit_tree::subtree_size(child, members));
@@ -136,9 +135,14 @@ impl Attendance {
         }
     }
 
-    /// The result has shown that nobody abstained, so there is nothing more to count or to say.
-    pub fn close_with_all(&mut self) {
-        *self = Self::new(self.epoch, self.rank, 0, 0);
+    /// The result has shown who was `skipped`, so there is nothing more to count or to say.
+    pub fn close(&mut self, skipped: MemberSet) {
+        *self = Self::closed(self.epoch, skipped);
+    }
+
+    fn closed(epoch: Epoch, skipped: MemberSet) -> Self {
+        let cutoff = Cutoff { skipped: Some(skipped), ..Cutoff::default() };
+        Self { epoch, announced: cutoff.clone(), cutoff, ..Self::default() }
     }
 
     pub fn hear_own(&mut self, count: &Count, now: Duration) {

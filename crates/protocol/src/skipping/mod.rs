@@ -5,8 +5,7 @@
 //! trainer stalls after part of its gradient has left, the attempt first *restarts*.
 //!
 //! - `attendance`: the root of the commit tree counts who has begun, calls a cutoff when only a few
-//!   have not, and announces who abstained. If the result shows that anyone did, nobody votes
-//!   before that, so all agree on it.
+//!   have not, and announces when all the others have. The result's `roll` says who abstained.
 //! - `participation`: whether this member contributes or abstains, and how it gets back in step.
 
 mod attendance;

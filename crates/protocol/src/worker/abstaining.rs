@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use super::{Phase, Worker};
-use crate::commit_tree::{self, Vote};
+use crate::commit_tree;
 use crate::message::Body;
 use crate::reports::Progress;
 use crate::set::MemberSet;
@@ -17,12 +17,10 @@ const SLACK: Duration = Duration::from_secs(1);
 #[derive(Clone, Debug, Default)]
 pub(super) struct Skipping {
     pub participation: Participation,
-    attendance: Attendance,
+    pub attendance: Attendance,
     pace: Pace,
     /// The next round's cutoff, if it has overtaken this round's commit.
     early: Option<(Epoch, Cutoff)>,
-    /// We are ready, but may not vote until we know who abstained.
-    held_vote: Option<Vote>,
     /// The last round skipped some members, so they may be abstaining from this one already.
     some_may_rest: bool,
 }
@@ -151,7 +149,6 @@ impl Worker {
         if self.skipping.attendance.report(now) {
             self.send_count();
         }
-        self.vote_if_known(now);
     }
 
     fn give_up_at(&self) -> Option<Duration> {
@@ -214,8 +211,7 @@ impl Worker {
     /// Follows any restart that `epoch` shows, and returns whether it is now ours.
     fn join_epoch(&mut self, epoch: Epoch) -> bool {
         let ours = self.skipping.attendance.epoch;
-        let is_ready =
-            self.skipping.held_vote.is_some() || matches!(self.progress, Progress::Ready(_));
+        let is_ready = matches!(self.progress, Progress::Ready(_));
         let is_open = self.may_skip() && !self.is_stopped() && epoch.restarts <= LAST_RESTART;
         if is_open && !is_ready && epoch.round == ours.round && epoch.restarts > ours.restarts {
             self.restart(epoch.restarts);
@@ -245,23 +241,6 @@ impl Worker {
         }
     }
 
-    /// A view change may commit any attempt that all survivors are ready with. So none of them may
-    /// be ready without knowing whose gradients it holds.
-    pub(super) fn hold_vote(&mut self, vote: Vote, has_abstainers: bool, now: Duration) {
-        if !has_abstainers {
-            self.skipping.attendance.close_with_all();
-        }
-        self.skipping.held_vote = Some(vote);
-        self.vote_if_known(now);
-    }
-
-    fn vote_if_known(&mut self, now: Duration) {
-        let is_known = self.skipping.attendance.cutoff.skipped.is_some();
-        if let Some(vote) = self.skipping.held_vote.take_if(|_| is_known) {
-            self.vote(vote, now);
-        }
-    }
-
     /// Ends the count of the round that has committed, and returns who abstained from it.
     pub(super) fn close_attendance(&mut self, now: Duration) -> MemberSet {
         let Skipping { participation, attendance, pace, some_may_rest, .. } = &mut self.skipping;
@@ -282,7 +261,7 @@ impl Worker {
         self.open_attendance(Epoch { round: self.view.start.round, restarts: 0 });
         let skipping = &mut self.skipping;
         skipping.participation.enter_view(was_outside, now);
-        (skipping.early, skipping.held_vote, skipping.some_may_rest) = (None, None, false);
+        (skipping.early, skipping.some_may_rest) = (None, false);
     }
 
     fn open_attendance(&mut self, epoch: Epoch) {

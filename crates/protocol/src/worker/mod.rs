@@ -49,7 +49,7 @@ pub struct Timing {
 #[derive(Clone, Debug)]
 pub struct Commit {
     pub attempt: Attempt,
-    /// The ranks of the members that abstained, in order.
+    /// The ranks of the members that were late, in order.
     pub skipped: Vec<usize>,
     /// Over all members. `None` if we learnt of the commit other than from the vote.
     pub summary: Option<Summary>,
@@ -141,6 +141,8 @@ pub struct Worker {
     pub(crate) backoff: Backoff,
     non_finite: NonFinite,
     proposals: Vec<Proposal>,
+    /// The steps that our caller wants to be flushes.
+    flushes: BTreeSet<u64>,
     norms: Norms,
     /// The job has loaded a checkpoint, as far as we know.
     has_resumed: bool,
@@ -175,6 +177,7 @@ impl Worker {
             backoff: Backoff::default(),
             non_finite: NonFinite::default(),
             proposals: Vec::new(),
+            flushes: BTreeSet::new(),
             norms: Norms::default(),
             has_resumed: false,
             store_call: None,

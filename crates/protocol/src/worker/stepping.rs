@@ -8,6 +8,7 @@ use crate::lateness::{Lateness, Notice};
 use crate::message::Body;
 use crate::norms::Norm;
 use crate::reports::Progress;
+use crate::roll::Roll;
 use crate::skipping::Role;
 use crate::view::{Reason, ResultDigest};
 
@@ -39,14 +40,29 @@ impl Worker {
         self.progress = Progress::Sent;
     }
 
-    /// We hold all the result's bytes. The summary is of this member alone. The result must show
-    /// whether it `has_abstainers`: each marks all that it sends, and the mark is passed on.
-    pub fn ready(&mut self, vote: Vote, has_abstainers: bool, now: Duration) {
-        assert!(self.attempt().is_some() && self.progress == Progress::Sent);
-        self.hold_vote(vote, has_abstainers, now);
+    /// Asks that `step` be a flush. That is agreed in the step before it, so a request that comes
+    /// later, or names no step, gets the earliest possible. Any flush from `step` on answers it.
+    pub fn request_flush(&mut self, step: Option<u64>) {
+        self.flushes.retain(|&step| Some(step) > self.position.flush);
+        self.flushes.insert(step.unwrap_or(self.position.max(self.view.start).step));
     }
 
-    pub(super) fn vote(&mut self, vote: Vote, now: Duration) {
+    /// Our entry in the attempt's roll. Take it once our caller has finished, or we abstain.
+    pub fn roll(&self, has_gradient: bool) -> Roll {
+        let us_if = |is_so: bool| is_so.then_some(self.rank).into_iter().collect();
+        let is_late = self.role() == Role::Abstains;
+        let mut due = self.flushes.range(..=self.position.step + 1);
+        Roll {
+            late: us_if(is_late),
+            abstained: us_if(is_late || !has_gradient),
+            asks_flush: due.any(|&step| Some(step) > self.position.flush),
+        }
+    }
+
+    /// We hold all the result's bytes, and `roll` is among them. The summary is of this member alone.
+    pub fn ready(&mut self, vote: Vote, roll: &Roll, now: Duration) {
+        assert!(self.attempt().is_some() && self.progress == Progress::Sent);
+        self.skipping.attendance.close(roll.late.clone());
         self.progress = Progress::Ready(vote.result);
         self.has_resumed |= vote.result.resumed;
         self.non_finite.is_ours = vote.summary.non_finite > 0;
@@ -211,12 +227,7 @@ impl Worker {
         if self.non_finite.take_eviction() {
             return self.excuse(Reason::NonFinite, now);
         }
-        // A vote that was held may commit the round, and the next may need a decision at once.
-        let round = self.position.round;
         self.tick_skipping(now);
-        if self.position.round != round && !self.is_stopped() {
-            self.tick_skipping(now);
-        }
         let watches = self.rank < STORE_WATCHERS && now >= self.store_watched + WATCH_STORE_EVERY;
         if watches {
             self.read_store(now);

@@ -7,6 +7,7 @@ use ringsum_protocol::Attempt;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::outbox::Room;
+use super::seal::body;
 use super::{Few, Gradient, Grounds, Readable, Refusal, Routing, Workspace};
 use crate::encoding::encode;
 use crate::net::{Frame, Label, Pass, Pool};
@@ -19,8 +20,8 @@ pub struct Job {
     pub(super) routing: Arc<Routing>,
     pub(super) chunk: usize,
     pub(super) work: Work,
-    /// We do, or some member before us on this chunk's way.
-    pub(super) abstained: bool,
+    /// What goes before our message: in the seal, the roll so far.
+    pub(super) roll: Vec<u8>,
 }
 
 #[expect(clippy::large_enum_variant, reason = "a box would be an allocation for each chunk")]
@@ -101,11 +102,11 @@ impl Job {
         let extra_bits = chunk.route.parent.map_or(0, |parent| parent.extra_bits);
         let values = codec.layout().values(chunk.blocks.clone());
         let len = codec.layout().partial_sum_len(chunk.blocks.clone(), extra_bits);
-        let mut frame = pool.frame(self.label(false), len);
+        let mut frame = self.frame(false, len, pool);
 
         let messages = chunk.route.children.iter().zip(children);
-        let messages = messages
-            .map(|(hop, child)| Message { extra_bits: hop.extra_bits, bytes: child.payload() });
+        let messages =
+            messages.map(|(hop, child)| Message { extra_bits: hop.extra_bits, bytes: body(child) });
         let gradients = gradients.iter().map(|gradient| gradient.as_deref().map(Readable::source));
         let residual = workspace.residual.values().expect("a member's residual is settled");
         let encoded = codec.encode(Encode {
@@ -117,7 +118,7 @@ impl Job {
             // SAFETY: chunks are disjoint, and this is the only job that encodes this one.
             staged: unsafe { workspace.residual.staged().slice_mut(values) },
             extra_bits,
-            message: frame.payload_mut(),
+            message: &mut frame.payload_mut()[self.roll.len()..],
         });
         encoded.map(|checksum| Made::Message { frame, checksum }).map_err(
             |BadValue { tensor, cause }| {
@@ -137,8 +138,8 @@ impl Job {
 
     fn refuse(&self, refusal: &Refusal, pool: &Arc<Pool>) -> Made {
         let bytes = encode(refusal);
-        let mut frame = pool.frame(self.label(true), bytes.len());
-        frame.payload_mut().copy_from_slice(&bytes);
+        let mut frame = self.frame(true, bytes.len(), pool);
+        frame.payload_mut()[self.roll.len()..].copy_from_slice(&bytes);
         Made::Message { frame, checksum: 0 }
     }
 
@@ -150,7 +151,7 @@ impl Job {
         workspace: &Workspace,
     ) -> Made {
         let (codec, blocks) = (&workspace.codec, self.routing.chunks[self.chunk].blocks.clone());
-        let (step, bytes) = (workspace.codec_step(self.attempt.step), result.payload());
+        let (step, bytes) = (workspace.codec_step(self.attempt.step), body(result));
         match (result.label.refused, deliver) {
             (true, _) => {}
             // SAFETY: chunks are disjoint, this is the only job that decodes this one, and the run
@@ -162,17 +163,20 @@ impl Job {
         Made::Sums { digest, refusal: Refusal::in_frame(result) }
     }
 
-    fn label(&self, refused: bool) -> Label {
+    /// With room for `len` bytes after the roll.
+    fn frame(&self, refused: bool, len: usize, pool: &Arc<Pool>) -> Frame {
         let owned = self.routing.chunks[self.chunk].route.parent.is_none();
         let pass = if owned { Pass::Gather } else { Pass::Reduce };
-        Label {
+        let label = Label {
             ring: self.attempt.ring,
             round: self.attempt.round,
             restarts: self.attempt.restarts,
             chunk: self.chunk,
             pass,
             refused,
-            abstained: self.abstained,
-        }
+        };
+        let mut frame = pool.frame(label, self.roll.len() + len);
+        frame.payload_mut()[..self.roll.len()].copy_from_slice(&self.roll);
+        frame
     }
 }

@@ -9,6 +9,7 @@ mod outputs;
 mod result;
 mod routing;
 mod run;
+mod seal;
 #[cfg(test)]
 mod steady;
 mod submission;

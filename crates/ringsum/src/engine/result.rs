@@ -8,6 +8,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use ringsum_codec::{Codec, Measure};
 
 use super::Outputs;
+use super::seal::body;
 use crate::config::Config;
 use crate::net::Frame;
 
@@ -17,6 +18,7 @@ const BLOCKS_AT_ONCE: usize = 1024;
 /// A committed step in compressed form, with all that it takes to decode it later.
 pub struct StepResult {
     pub(super) codec_step: u64,
+    pub(super) is_flush: bool,
     /// From before the step was committed.
     pub(super) codec_state: Vec<u8>,
     pub frames: Vec<Frame>,
@@ -45,26 +47,29 @@ impl StepResult {
     ) -> Vec<Measure> {
         let mut codec = Codec::new(config.tensors.clone(), config.codec.clone(), 0);
         codec.load_state(&self.codec_state).expect("a codec like this one saved it");
+        begin(&mut codec, self.is_flush);
         // SAFETY: as our caller promises.
-        unsafe { decode_all(&mut codec, self.codec_step, &self.frames, outputs, threads) }
+        unsafe { decode_all(&codec, self.codec_step, &self.frames, outputs, threads) }
     }
 }
 
-/// The result is the frames' payloads, one after another, wherever they are cut.
+pub(super) fn begin(codec: &mut Codec, is_flush: bool) {
+    if is_flush { codec.begin_flush() } else { codec.begin() }
+}
+
+/// The result is the frames' values, one after another, wherever they are cut.
 ///
 /// # Safety
 /// Nobody else may be decoding to `outputs`.
 pub(super) unsafe fn decode_all(
-    codec: &mut Codec,
+    codec: &Codec,
     step: u64,
     frames: &[Frame],
     outputs: &Outputs,
     threads: usize,
 ) -> Vec<Measure> {
-    codec.begin();
     outputs.begin();
-    let (codec, result) = (&*codec, Concatenated::new(frames));
-    let layout = codec.layout();
+    let (layout, result) = (codec.layout(), Concatenated::new(frames));
     let decode = |blocks: &Range<usize>| {
         let bytes = layout.result_len(0..blocks.start)..layout.result_len(0..blocks.end);
         let room = outputs.reserve(layout.values(blocks.clone()).len());
@@ -103,7 +108,7 @@ struct Concatenated<'a>(Vec<(usize, &'a [u8])>);
 impl<'a> Concatenated<'a> {
     fn new(frames: &'a [Frame]) -> Self {
         let place = |end: &mut usize, frame: &'a Frame| {
-            Some((std::mem::replace(end, *end + frame.payload().len()), frame.payload()))
+            Some((std::mem::replace(end, *end + body(frame).len()), body(frame)))
         };
         Self(frames.iter().scan(0, place).collect())
     }

@@ -4,17 +4,15 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Instant;
 
-use ringsum_protocol::{Attempt, Incarnation};
+use ringsum_protocol::{Attempt, Incarnation, Roll};
 
 use super::job::{Done, Job, Made, Work};
 use super::routing::Chunk;
+use super::seal::{SEAL, split};
 use super::window::Window;
 use super::{Outputs, Refusal, Routing, Submission};
+use crate::encoding::encode;
 use crate::net::{Frame, Pass};
-
-/// This chunk is held back until the caller has finished. Nobody can then be ready before every
-/// caller has, and a caller can refuse its input up to the last.
-const SEAL: usize = 0;
 
 /// A frame that a correct member would not have sent.
 #[derive(Debug)]
@@ -24,6 +22,7 @@ pub struct Unexpected;
 pub struct Finished {
     pub routing: Arc<Routing>,
     pub results: Vec<Frame>,
+    pub roll: Roll,
     pub chunk_digests: Vec<u64>,
     /// Their sum.
     pub digest: u64,
@@ -165,11 +164,13 @@ impl Run {
         let (chunk, state) =
             self.routing.chunks.get(index).zip(self.chunks.get(index)).ok_or(Unexpected)?;
         let is_sender = |rank| self.routing.incarnation(rank) == from;
+        let members = self.routing.names.len();
+        let (_, body) = split(&frame).filter(|(roll, _)| roll.fits(members)).ok_or(Unexpected)?;
         let fits = |len| {
             if frame.label.refused {
                 Refusal::in_frame(&frame).is_some()
             } else {
-                frame.payload().len() == len
+                body.len() == len
             }
         };
         match frame.label.pass {
@@ -225,7 +226,11 @@ impl Run {
     }
 
     /// What others wait for comes first, then what keeps our link busy, then what only we need.
-    pub fn next_job(&mut self, submission: &Submission) -> Option<Job> {
+    pub fn next_job(
+        &mut self,
+        submission: &Submission,
+        own_roll: impl Fn() -> Roll,
+    ) -> Option<Job> {
         let (chunk, work) = match self.relays.pop_front().or_else(|| self.window.start()) {
             Some(chunk) => {
                 let Chunk { tensors, children, .. } = &self.routing.chunks[chunk];
@@ -245,9 +250,15 @@ impl Run {
                 (chunk, Work::Decode { result, deliver: self.outputs.is_some(), room })
             }
         };
-        let abstained = matches!(&work, Work::Encode { children, .. }
-            if self.abstains() || children.iter().any(|child| child.label.abstained));
-        Some(Job { attempt: self.attempt, routing: self.routing.clone(), chunk, work, abstained })
+        let roll = match &work {
+            Work::Encode { children, .. } if chunk == SEAL => {
+                let mut roll = own_roll();
+                children.iter().filter_map(split).for_each(|(theirs, _)| roll.merge(&theirs));
+                encode(&roll)
+            }
+            _ => Vec::new(),
+        };
+        Some(Job { attempt: self.attempt, routing: self.routing.clone(), chunk, work, roll })
     }
 
     /// Takes what a job made. If that staged the last piece of the residual, returns the whole's
@@ -279,9 +290,10 @@ impl Run {
     }
 
     pub fn into_finished(self) -> Finished {
-        let results = self.chunks.into_iter().filter_map(|chunk| chunk.result).collect();
+        let results = Vec::from_iter(self.chunks.into_iter().filter_map(|chunk| chunk.result));
+        let (roll, _) = split(&results[SEAL]).expect("it was checked when it came");
         let Self { routing, chunk_digests, refusal, non_finite, .. } = self;
         let digest = chunk_digests.iter().copied().fold(0, u64::wrapping_add);
-        Finished { routing, results, chunk_digests, digest, refusal, non_finite }
+        Finished { routing, results, roll, chunk_digests, digest, refusal, non_finite }
     }
 }

@@ -76,7 +76,7 @@ fn a_steady_step_allocates_nothing_for_each_chunk() {
         let (mut runs, mut sent) = (Vec::from_iter(members.iter().map(start)), Vec::new());
         while !runs.iter().all(Run::is_finished) {
             for (rank, (routing, workspace)) in members.iter().enumerate() {
-                while let Some(job) = runs[rank].next_job(&submission) {
+                while let Some(job) = runs[rank].next_job(&submission, Default::default) {
                     runs[rank].complete(job.perform(workspace, &pool));
                 }
                 sent.append(&mut runs[rank].outgoing);

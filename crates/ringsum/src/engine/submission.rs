@@ -9,6 +9,7 @@ use ringsum_codec::Source;
 use ringsum_protocol::NON_FINITE_LIMIT;
 use serde::{Deserialize, Serialize};
 
+use super::seal::body;
 use crate::net::Frame;
 
 /// One tensor's values, in the caller's own memory.
@@ -60,7 +61,7 @@ impl Refusal {
     }
 
     pub(super) fn in_frame(frame: &Frame) -> Option<Self> {
-        frame.label.refused.then(|| postcard::from_bytes(frame.payload()).ok()).flatten()
+        frame.label.refused.then(|| postcard::from_bytes(body(frame)).ok()).flatten()
     }
 }
 
@@ -78,7 +79,7 @@ impl fmt::Display for Refusal {
 pub struct Submission {
     /// The round whose weights the gradient was computed on. It never counts in another.
     pub round: u64,
-    /// By tensor. Once `finished`, a missing one counts as zero.
+    /// By tensor. Once `finished`, a missing one is absent.
     pub gradients: Vec<Option<Gradient>>,
     /// How many of them there are, and whether that has grown since the protocol was told.
     pub supplied: usize,

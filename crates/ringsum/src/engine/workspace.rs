@@ -4,9 +4,10 @@ use std::io;
 use std::sync::Arc;
 
 use ringsum_codec::{Codec, Measure};
+use ringsum_protocol::Position;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::result::decode_all;
+use super::result::{begin, decode_all};
 use super::{Outputs, StepResult};
 use crate::config::Config;
 use crate::encoding::digest;
@@ -28,6 +29,11 @@ impl Workspace {
         let residual = Residual::open(config, &codec)?;
         let outputs = Arc::new(Outputs::new(codec.layout(), config.divisor)?);
         Ok(Self { codec, step_offset: xxh3_64(config.job.as_bytes()), residual, outputs })
+    }
+
+    /// Starts an attempt at the step that comes next `at` this position.
+    pub fn begin(&mut self, at: Position) {
+        begin(&mut self.codec, at.is_flush());
     }
 
     pub fn codec_step(&self, step: u64) -> u64 {
@@ -67,19 +73,21 @@ impl Workspace {
     }
 
     /// Keeps the result of the step that the codec is about to commit.
-    pub fn step_result(&self, step: u64, frames: Vec<Frame>) -> StepResult {
+    pub fn step_result(&self, at: Position, frames: Vec<Frame>) -> StepResult {
         StepResult {
-            codec_step: self.codec_step(step),
+            codec_step: self.codec_step(at.step),
+            is_flush: at.is_flush(),
             codec_state: self.codec.save_state(),
             frames,
         }
     }
 
     /// Decodes the whole result of a step that was committed without us.
-    pub fn replay(&mut self, step: u64, result: &[Frame], threads: usize) -> Vec<Measure> {
-        let step = self.codec_step(step);
+    pub fn replay(&mut self, at: Position, result: &[Frame], threads: usize) -> Vec<Measure> {
+        let step = self.codec_step(at.step);
+        self.begin(at);
         // SAFETY: `&mut self` excludes any job.
-        let measures = unsafe { decode_all(&mut self.codec, step, result, &self.outputs, threads) };
+        let measures = unsafe { decode_all(&self.codec, step, result, &self.outputs, threads) };
         self.codec.commit();
         measures
     }

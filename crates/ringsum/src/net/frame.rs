@@ -24,7 +24,6 @@ const MESSAGE: u8 = 1;
 const CHUNK: u8 = 4;
 const GATHER: u8 = 1;
 const REFUSED: u8 = 2;
-const ABSTAINED: u8 = 8;
 /// Its top two bits count the restarts.
 const RESTARTS_SHIFT: u8 = 6;
 
@@ -43,8 +42,6 @@ pub struct Label {
     pub pass: Pass,
     /// The payload is a refusal, and not values.
     pub refused: bool,
-    /// Some member that it has passed through added no gradient.
-    pub abstained: bool,
 }
 
 /// One chunk's message or result, ready for the wire. Its clones share its bytes.
@@ -126,7 +123,6 @@ impl Pool {
         let header = frame.wire_mut();
         let gather = if label.pass == Pass::Gather { GATHER } else { 0 };
         header[0] = CHUNK | gather | if label.refused { REFUSED } else { 0 };
-        header[0] |= if label.abstained { ABSTAINED } else { 0 };
         header[0] |= label.restarts << RESTARTS_SHIFT;
         header[1..5].copy_from_slice(&(payload_bytes as u32).to_le_bytes());
         header[5..9].copy_from_slice(&label.ring.number.to_le_bytes());
@@ -171,7 +167,7 @@ pub async fn read(from: &mut (impl AsyncRead + Unpin), pool: &Arc<Pool>) -> io::
             from.read_exact(&mut bytes).await?;
             postcard::from_bytes(&bytes).map(Incoming::Message).map_err(io::Error::other)
         }
-        _ if kind & !(GATHER | REFUSED | ABSTAINED | u8::MAX << RESTARTS_SHIFT) == CHUNK => {
+        _ if kind & !(GATHER | REFUSED | u8::MAX << RESTARTS_SHIFT) == CHUNK => {
             let label = Label {
                 ring: RingId {
                     number: from.read_u32_le().await?,
@@ -182,7 +178,6 @@ pub async fn read(from: &mut (impl AsyncRead + Unpin), pool: &Arc<Pool>) -> io::
                 chunk: from.read_u32_le().await? as usize,
                 pass: if kind & GATHER == 0 { Pass::Reduce } else { Pass::Gather },
                 refused: kind & REFUSED != 0,
-                abstained: kind & ABSTAINED != 0,
             };
             let mut frame = pool.frame(label, len);
             from.read_exact(frame.payload_mut()).await?;
@@ -203,7 +198,6 @@ mod tests {
         chunk: 0,
         pass: Pass::Gather,
         refused: false,
-        abstained: false,
     };
 
     #[test]

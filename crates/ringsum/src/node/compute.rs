@@ -108,11 +108,13 @@ impl Node {
         if state.must_settle() {
             self.settle(state);
         } else {
-            let State { run: Some(run), submission, backlog, .. } = &mut **state else {
+            let State { run: Some(run), submission, backlog, worker, .. } = &mut **state else {
                 return false;
             };
             let input = if run.abstains() { Some(&backlog.nothing) } else { submission.as_ref() };
-            let Some(job) = input.and_then(|input| run.next_job(input)) else {
+            let Some(job) =
+                input.and_then(|input| run.next_job(input, || worker.roll(input.supplied > 0)))
+            else {
                 return false;
             };
             if state.computing > 0 {

@@ -181,7 +181,7 @@ impl Node {
         if workspace.residual.stamp().is_none() {
             return state.settling = Settling::Due;
         }
-        workspace.codec.begin();
+        workspace.begin(state.worker.position());
         workspace.residual.begin_staging();
         let routing = routing.for_step(workspace.codec.layout());
         drop(workspace);
@@ -275,10 +275,12 @@ impl Node {
         let result = ResultDigest {
             digest: result_digest(finished.digest, state_digest),
             refused: refusal.is_some(),
+            asks_flush: finished.roll.asks_flush,
             resumed,
             restarts: state.worker.attempt().map_or(0, |attempt| attempt.restarts),
         };
-        let waited = state.submission.as_ref().and_then(|submission| submission.finished);
+        let counted = state.submission.as_ref().filter(|submission| submission.supplied > 0);
+        let waited = counted.and_then(|submission| submission.finished);
         let waited = waited.filter(|_| state.worker.role() == Role::Contributes);
         let wait_s = waited.map(|since| since.elapsed().as_secs_f32());
         let summary = Summary {
@@ -292,29 +294,29 @@ impl Node {
             non_finite: finished.non_finite.into(),
             ..report::summarize(&measures, state.worker.position().step)
         };
-        let (number, routing) = (state.worker.position().round, &finished.routing);
+        let (position, routing) = (state.worker.position(), &finished.routing);
+        let (number, roll) = (position.round, finished.roll.clone());
         let (ring, members) = (routing.view.ring, routing.names.clone());
-        let round =
+        let mut round =
             Round { number, ring, result, members, skipped: Vec::new(), refusal, state_digest };
-        let has_abstainers = finished.results.iter().any(|frame| frame.label.abstained);
-        state.ready = Some(Ready { round, finished, measures });
+        round.skip(&roll.abstained());
+        state.ready = Some(Ready { position, round, finished, measures });
         self.timeline.mark(Activity::Ready);
-        state.worker.ready(Vote { result, summary }, has_abstainers, self.now());
+        state.worker.ready(Vote { result, summary }, &roll, self.now());
     }
 
     fn commit(&self, state: &mut State, commit: Commit) {
         let Commit { attempt, ref skipped, summary, .. } = commit;
-        let Ready { mut round, finished, measures } =
+        let Ready { position, round, finished, measures } =
             state.ready.take().expect("only the ready commit");
         assert_eq!((round.ring, round.number), (attempt.ring, attempt.round));
         let abstained = skipped.contains(&finished.routing.rank);
-        round.skip(skipped);
         failpoint::reach("decided", attempt.step);
         self.note_commit_for_transfer(state, attempt, &finished.routing.view, summary.as_ref());
         let mut result = None;
         if round.refusal.is_none() {
             let mut workspace = self.workspace.write();
-            let keep = || workspace.step_result(attempt.step, finished.results.clone());
+            let keep = || workspace.step_result(position, finished.results.clone());
             result = (abstained || self.config.divisor.is_some()).then(keep);
             workspace.residual.commit();
             workspace.codec.commit();
@@ -327,11 +329,18 @@ impl Node {
         let cut = |number| Shard::cut(&round, &finished, sharding, number);
         history.commit(&commit, (&routing.view, routing.rank), cut, self.now());
         let mut outcome = Outcome { round, measures, summary, result };
-        state.recent_steps.note(attempt.step, &outcome, &finished.routing.names, self.now());
+        state.recent_steps.note(
+            attempt.step,
+            &outcome,
+            &finished.routing.names,
+            skipped,
+            self.now(),
+        );
         // The caller knows only those that counted.
         if let Some(Summary { last_in, gradients, .. }) = &mut outcome.summary {
+            let uncounted = finished.roll.abstained();
             for named in [last_in, &mut gradients.rank] {
-                *named -= skipped.partition_point(|rank| rank < named);
+                *named -= uncounted.partition_point(|rank| rank < named);
             }
         }
         if abstained {

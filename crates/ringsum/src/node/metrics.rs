@@ -50,13 +50,16 @@ impl RecentSteps {
         step: u64,
         outcome: &Outcome,
         members: &Arc<Vec<String>>,
+        late: &[usize],
         now: Duration,
     ) {
-        for name in &outcome.round.skipped {
+        let skipped = Vec::from_iter(late.iter().map(|&rank| members[rank].clone()));
+        for name in &skipped {
             *self.skips.entry(name.clone()).or_default() += 1;
         }
         let period = now - std::mem::replace(&mut self.last_commit, now);
-        let Some(summary) = outcome.summary.filter(|_| outcome.round.refusal.is_none()) else {
+        let is_a_sum = outcome.round.refusal.is_none() && !outcome.round.members.is_empty();
+        let Some(summary) = outcome.summary.filter(|_| is_a_sum) else {
             return;
         };
         self.last_bottleneck = summary.bottleneck().or(self.last_bottleneck);
@@ -64,7 +67,6 @@ impl RecentSteps {
             self.recent.pop_front();
         }
         let sum_energy = outcome.measures.iter().map(|measure| measure.sum_energy).sum();
-        let (members, skipped) = (members.clone(), outcome.round.skipped.clone());
         let mean_wait_s = summary.total_wait_s / outcome.round.members.len() as f32;
         // With nobody late, all would have waited as long as the last to hand in usually does.
         let usual_s = skipped.first().and_then(|_| self.usual_exposed_s());
@@ -74,7 +76,7 @@ impl RecentSteps {
         self.recent.push_back(Kept {
             step,
             period,
-            members,
+            members: members.clone(),
             skipped,
             stragglers_s,
             summary,

@@ -152,6 +152,7 @@ impl State {
 }
 
 struct Ready {
+    position: Position,
     round: Round,
     finished: Finished,
     measures: Vec<Measure>,

@@ -23,6 +23,8 @@ pub struct Step {
     pub number: u64,
     pub members: Arc<Vec<String>>,
     pub skipped: Vec<String>,
+    /// It left the residuals of its `members` and its `skipped` exactly zero.
+    pub flushed: bool,
     pub report: Report,
 }
 
@@ -68,6 +70,11 @@ impl Ring {
     fn admit(&self, tensor: usize, gradient: &Gradient) {
         assert_eq!(gradient.source().value_count(), self.layout().tensor_values(tensor).len());
         self.node.timeline.mark(Activity::Add { tensor });
+    }
+
+    /// See [`Worker::request_flush`](ringsum_protocol::Worker::request_flush).
+    pub fn request_flush(&self, step: Option<u64>) {
+        self.node.state.lock().worker.request_flush(step);
     }
 
     /// Makes this round a refusal on every member. `reason` follows "tensor T of worker W".
@@ -142,7 +149,8 @@ impl Ring {
     }
 
     fn next_round(&self, state: &mut MutexGuard<'_, State>) -> Option<Result<Step, Error>> {
-        if state.outcome.is_none() {
+        let took_part = state.outcome.is_some();
+        if !took_part {
             self.node.take_skipped(state);
         }
         if state.outcome.is_none() && state.failure.is_none() {
@@ -150,11 +158,11 @@ impl Ring {
         }
         let Outcome { round, measures, summary, result } = state.outcome.take()?;
         *self.last_result.lock() = result.map(Arc::new);
-        let number = state.seen.step;
+        let (number, flushed) = (state.seen.step, state.seen.is_flush());
         assert_eq!(state.seen.round, round.number, "the caller sees rounds in order");
         state.seen = state.seen.after(round.ring, round.result);
 
-        let counted = round.members.contains(&self.node.config.name);
+        let counted = took_part || round.members.contains(&self.node.config.name);
         let counted = round.refusal.is_none().then_some(counted);
         state.collectives.machine.note_delivered(round.number, counted);
 
@@ -162,7 +170,9 @@ impl Ring {
         let report = Report::new(measures, summary, number, attempts);
         Some(match round.refusal {
             Some(refusal) => Err(Error::BadInput(refusal)),
-            None => Ok(Step { number, members: round.members, skipped: round.skipped, report }),
+            None => {
+                Ok(Step { number, members: round.members, skipped: round.skipped, flushed, report })
+            }
         })
     }
 
@@ -180,9 +190,9 @@ impl Ring {
             if round.refusal.is_some() {
                 return Ok((Vec::new(), None));
             }
-            let keep = |_| workspace.step_result(position.step, frames.clone());
+            let keep = |_| workspace.step_result(position, frames.clone());
             let result = self.node.config.divisor.map(keep);
-            Ok((workspace.replay(position.step, &frames, self.node.threads()), result))
+            Ok((workspace.replay(position, &frames, self.node.threads()), result))
         });
         let state = &mut **state;
         match measures {

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use ringsum_plan::Route;
-use ringsum_protocol::{Attempt, ResultDigest, Role, Summary, Vote};
+use ringsum_protocol::{Attempt, ResultDigest, Role, Roll, Summary, Vote};
 
 use super::Process;
 use crate::env::{Env, Moment};
@@ -92,12 +92,15 @@ impl Process {
         let theirs =
             children.iter().flat_map(|piece| &piece.tokens).flat_map(|sum| sum.iter().copied());
         let mut sum = Vec::from_iter(own.chain(theirs));
-        let rounds_off =
-            |token: &mut Token| matches!(token, Token::Crumb(_)) && env.rng.percent(30);
+        let is_flush = self.worker.position().is_flush();
+        let rounds_off = |token: &mut Token| {
+            !is_flush && matches!(token, Token::Crumb(_)) && env.rng.percent(30)
+        };
         exchange.staged.extend(sum.extract_if(.., rounds_off));
         let good = gradient.is_none_or(|gradient| !gradient.bad)
             && children.iter().all(|piece| piece.tokens.is_some());
-        let abstained = gradient.is_none() || children.iter().any(|piece| piece.abstained);
+        let mut roll = self.worker.roll(gradient.is_some());
+        children.iter().for_each(|piece| roll.merge(&piece.roll));
 
         exchange.reduced[lane] = true;
         let last = !exchange.reduced.contains(&false);
@@ -114,7 +117,7 @@ impl Process {
             self.unsettled = Some(attempt);
         }
 
-        let piece = Piece { tokens: good.then(|| sum.into()), abstained };
+        let piece = Piece { tokens: good.then(|| sum.into()), roll };
         match (route.parent, self.worker.rank()) {
             (Some(parent), Some(from)) => {
                 self.send_piece(parent.member, attempt, Label::Partial { lane, from }, piece, env);
@@ -138,7 +141,8 @@ impl Process {
     fn vote(&mut self, exchange: &mut Exchange, env: &mut Env) {
         let attempt = exchange.attempt;
         let results = || exchange.results.iter().flatten();
-        let has_abstainers = results().any(|piece| piece.abstained);
+        let mut roll = Roll::default();
+        results().for_each(|piece| roll.merge(&piece.roll));
         let pieces: Option<Vec<_>> = results().map(|piece| piece.tokens.clone()).collect();
         let mut sum = pieces.map(|pieces| pieces.concat());
         sum.iter_mut().for_each(|sum| sum.sort_unstable());
@@ -150,6 +154,7 @@ impl Process {
         let result = ResultDigest {
             digest,
             refused: sum.is_none(),
+            asks_flush: roll.asks_flush && sum.is_some(),
             resumed: false,
             restarts: attempt.restarts,
         };
@@ -162,7 +167,7 @@ impl Process {
         let keep_history = self.catch_up.has_joiner(env.now()) || transfer.wants_history();
         let snapshots = transfer.demand(env.now());
         let summary = Summary { non_finite, keep_history, snapshots, ..Summary::default() };
-        self.worker.ready(Vote { result, summary }, has_abstainers, env.now());
+        self.worker.ready(Vote { result, summary }, &roll, env.now());
         env.reached(Moment::Ready);
     }
 

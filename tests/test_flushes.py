@@ -1,0 +1,98 @@
+"""A flush on request, and what becomes of a residual whose gradient is absent."""
+
+import math
+
+import numpy as np
+import pytest
+import ringsum
+from threaded_job import SHAPES, Job, assert_conserved, bits_of, gradient, norm_of
+
+
+def train(ring: ringsum.Ring) -> ringsum.Step:
+    return ring.allreduce(gradient(SHAPES, ring.next_step, int(ring.name[1:])))
+
+
+def flushed(job: Job, rings: list[ringsum.Ring], steps: int) -> list[int]:
+    """Takes that many checked steps, and gives the numbers of the flushes among them."""
+    numbers = []
+    for _ in range(steps):
+        job.step(rings)
+        outcomes = [ring.last_outcome for ring in rings]
+        (is_flush,) = {step.flushed for step in outcomes if isinstance(step, ringsum.Step)}
+        assert {norm_of(ring) == 0 for ring in rings} == {is_flush}
+        numbers += [rings[0].next_step - 1] * is_flush
+    return numbers
+
+
+@pytest.mark.parametrize("schedule", ["direct", "nested", "flat"])
+def test_the_steps_that_any_one_member_asks_for_are_flushes(job: Job, schedule: str) -> None:
+    rings = job.found(6, schedule=schedule)
+    for rank, step in [(0, 5), (5, 2), (5, 6), (3, 5)]:
+        rings[rank].request_flush(step)
+    assert flushed(job, rings, 9) == [2, 5, 6]
+
+
+def test_a_request_that_comes_too_late_gets_the_earliest_step(job: Job) -> None:
+    rings = job.found(3)
+    rings[1].request_flush(0)
+    assert flushed(job, rings, 3) == [1]
+    rings[2].request_flush()
+    assert flushed(job, rings, 3) == [4]
+    rings[0].request_flush(4)
+    assert flushed(job, rings, 3) == []
+
+
+def test_a_request_outlives_refusals_and_the_member_that_made_it(job: Job) -> None:
+    rings = job.found(4, min_workers=3)
+    rings[3].request_flush(1)
+    for _ in range(2):
+        errors = job.errors(rings, lambda ring: train(ring) if ring.name > "w0" else refuse(ring))
+        assert all(isinstance(error, ringsum.BadInput) for error in errors)
+        if rings[0].next_step == 0:
+            assert flushed(job, rings, 1) == []
+    rings.pop().close()
+    assert flushed(job, rings, 2) == [1]
+
+
+def refuse(ring: ringsum.Ring) -> ringsum.Step:
+    return ring.allreduce({})
+
+
+def test_a_flush_takes_the_residual_of_a_worker_that_it_skips(job: Job) -> None:
+    rings = job.found(4, straggler_wait=1.0, min_workers=3)
+    rings[3].request_flush(1)
+    job.step(rings)
+    step = job.each(rings[:3], train)[0]
+    late = train(rings[3])
+    assert (late.flushed, late.skipped, bits_of(late.sums)) == (True, ("w3",), bits_of(step.sums))
+    assert [norm_of(ring) for ring in rings] == [0] * 4
+
+
+def test_a_flush_waits_for_no_evicted_worker_which_replays_it_and_keeps_its_residual(
+    job: Job,
+) -> None:
+    rings = job.found(3, min_workers=2, step_timeout=1, straggler_wait=math.inf)
+    job.step(rings)
+    owed = norm_of(rings[2])
+    for ring in rings:
+        ring.request_flush(2)
+    seen = [(s.flushed, bits_of(s.sums)) for s in (job.each(rings[:2], train)[0] for _ in range(3))]
+    assert [is_flush for is_flush, _ in seen] == [False, True, False]
+    assert [(step.flushed, bits_of(step.sums)) for step in rings[2].catch_up()] == seen
+    assert norm_of(rings[2]) == owed and flushed(job, rings, 2) == []
+
+
+@pytest.mark.parametrize("had_added", [False, True])
+def test_a_worker_that_abstains_is_not_a_member_of_the_step(job: Job, had_added: bool) -> None:
+    rings = job.found(3, min_workers=3)
+    job.step(rings)
+    before = [ring.residuals() for ring in rings]
+    pending = rings[1].begin()
+    if had_added:
+        pending.add("weight", np.ones(SHAPES["weight"], np.float32))
+    pending.abstain()
+    steps = job.each(rings, lambda ring: pending.finish() if ring is rings[1] else train(ring))
+    assert {(step.members, step.skipped) for step in steps} == {(("w0", "w2"), ("w1",))}
+    counted = [gradient(SHAPES, 1, rank) for rank in (0, 2)]
+    assert_conserved(steps[1].sums, counted, before, [ring.residuals() for ring in rings])
+    assert flushed(job, rings, 1) == []

@@ -500,7 +500,7 @@ class Pending:
     def abstain(self) -> None:
         """Says that this worker has no gradient, so that it is not among the step's `members`.
 
-        Call `finish` as ever. To add nothing does the same, but this also takes back what was added.
+        Call `finish` as ever. Adding nothing does the same, but this also takes tensors back.
         """
         self._open()
         self._abstains, self._is_withdrawn = True, self._is_withdrawn or bool(self._added)

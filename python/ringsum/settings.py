@@ -1,6 +1,7 @@
 """Fills in `join`'s arguments from the environment and the defaults, and checks them."""
 
 import os
+import re
 import socket
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -29,6 +30,8 @@ class Settings:
     coordinator: str
     job: str
     name: str
+    rank: int | None
+    """The launcher's, or that of a name like w3 in the environment."""
     workers: int
     rack: str
     bits: int
@@ -102,6 +105,7 @@ def resolve(*, shares_model: bool = False, **given: Any) -> Settings:
         coordinator=coordinator,
         job=setting("job", str, launcher_job()),
         name=required("name", str, None if rank is None else f"w{rank}"),
+        rank=setting("rank", _whole, rank or rank_in(os.environ.get("RINGSUM_NAME", ""))),
         workers=workers,
         rack=setting("rack", str, ""),
         bits=setting("bits", _whole, DEFAULT_BITS),
@@ -143,6 +147,11 @@ def launcher_rank() -> tuple[str | None, str | None]:
         if rank in os.environ:
             return os.environ[rank], os.environ.get(size)
     return None, None
+
+
+def rank_in(name: str) -> int | None:
+    """The rank that a default name was made from."""
+    return int(name[1:]) if re.fullmatch("w[0-9]+", name) else None
 
 
 def launcher_job() -> str:

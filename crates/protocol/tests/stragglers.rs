@@ -157,6 +157,18 @@ fn the_wait_runs_from_when_the_last_of_the_others_began() {
 }
 
 #[test]
+fn a_spared_member_is_waited_for_while_another_is_skipped() {
+    let mut ring = Ring::new(8, StragglerWait::After(Duration::from_secs(1)));
+    ring.workers[3].spare();
+    ring.hand_in_over(TICK, &[3, 5]);
+    ring.wait(Duration::from_secs(30));
+    assert_eq!(ring.commit(), None);
+    ring.workers[3].hand_in(ring.now);
+    ring.wait(TICK * 2);
+    assert_eq!(ring.commit(), Some(vec![5]));
+}
+
+#[test]
 fn a_member_that_is_still_away_keeps_nobody_waiting_again() {
     let mut ring = Ring::new(8, StragglerWait::After(Duration::from_secs(1)));
     ring.hand_in_over(TICK, &[5]);

@@ -27,6 +27,8 @@ pub struct Config {
     pub quorum: Quorum,
 
     pub name: String,
+    /// As the launcher numbers its workers. Rank 0 is never skipped or bypassed.
+    pub rank: Option<u32>,
     pub rack: String,
     /// By default, any port of the address that routes to the coordinator.
     pub listen: Option<SocketAddr>,

@@ -192,10 +192,25 @@ fn a_member_whose_own_timers_run_late_gives_the_others_longer() {
 fn a_member_is_bypassed_only_once_the_rest_of_its_group_miss_it() {
     let mut watcher = Watcher::in_group();
     watcher.time_until_overdue();
-    watcher.detector.hear_heartbeat(2, Heartbeat { overdue: MemberSet::from_iter([1]), omits: 0 });
+    watcher.detector.hear_heartbeat(
+        2,
+        Heartbeat { overdue: MemberSet::from_iter([1]), ..Heartbeat::default() },
+    );
     assert_eq!(watcher.confirmed(), []);
-    watcher.detector.hear_heartbeat(3, Heartbeat { overdue: MemberSet::from_iter([1]), omits: 0 });
+    watcher.detector.hear_heartbeat(
+        3,
+        Heartbeat { overdue: MemberSet::from_iter([1]), ..Heartbeat::default() },
+    );
     assert_eq!(watcher.confirmed(), [1]);
+}
+
+#[test]
+fn a_spared_member_is_never_overdue_but_is_still_found_silent() {
+    let mut watcher = Watcher::in_group();
+    watcher.detector.hear_heartbeat(1, Heartbeat { is_spared: true, ..Heartbeat::default() });
+    watcher.run(ms(2_000), &[1]);
+    assert_eq!(watcher.detector.overdue().len(), 0);
+    assert!(watcher.time_until_silent() < TIMEOUT);
 }
 
 #[test]

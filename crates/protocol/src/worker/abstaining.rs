@@ -46,6 +46,12 @@ impl Worker {
         self.skipping.attendance.epoch.restarts
     }
 
+    /// The ring is to wait for this worker, and never skip or bypass it. That is for the launcher's
+    /// rank 0, whose script does what no other's does.
+    pub fn spare(&mut self) {
+        self.skipping.participation.is_spared = true;
+    }
+
     /// Says whether the driver could run an attempt without the caller, and keep its result.
     pub fn set_can_abstain(&mut self, can_abstain: bool) {
         self.skipping.participation.can_abstain = can_abstain;

@@ -41,7 +41,8 @@ impl Worker {
     }
 
     fn send_heartbeats(&mut self) {
-        let Some(heartbeat) = self.detector.heartbeat() else { return };
+        let Some(mut heartbeat) = self.detector.heartbeat() else { return };
+        heartbeat.is_spared = self.skipping.participation.is_spared;
         let Some(group) = self.detector.group() else { return };
         let dead = self.dead();
         for rank in Vec::from_iter(group.ranks().filter(|&rank| !dead.contains(rank))) {

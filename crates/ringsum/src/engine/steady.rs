@@ -36,6 +36,7 @@ fn member(view: &Arc<View>, rank: usize, dir: &std::path::Path) -> (Arc<Routing>
         secret: Secret::new(None),
         quorum: view.quorum,
         name: view.members[rank].worker.name.clone(),
+        rank: None,
         rack: String::new(),
         listen: None,
         advertise: None,

@@ -49,6 +49,7 @@ fn with_two_workers(test: impl FnOnce(&Ring, &dyn Fn() -> bool)) {
             secret: secret.clone(),
             quorum: Quorum { workers: 2, min_workers: 1 },
             name: name.into(),
+            rank: None,
             rack: String::new(),
             listen: None,
             advertise: None,

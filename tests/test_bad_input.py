@@ -48,6 +48,7 @@ def test_a_sum_that_would_overflow_is_refused(job: Job, bits: int) -> None:
     rings = job.found(4, bits=bits)
     errors = job.errors(rings, lambda ring: ring.allreduce({**GOOD, "weight": spoilt(1.5e38)}))
     assert all(isinstance(e, ringsum.BadInput) and "overflow" in str(e) for e in errors)
+    assert {error.worker for error in errors} == {"*"}, "whoever added the sum is not to blame"
     assert len({str(error) for error in errors}) == 1
     job.step(rings)
 

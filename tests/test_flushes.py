@@ -96,3 +96,24 @@ def test_a_worker_that_abstains_is_not_a_member_of_the_step(job: Job, had_added:
     counted = [gradient(SHAPES, 1, rank) for rank in (0, 2)]
     assert_conserved(steps[1].sums, counted, before, [ring.residuals() for ring in rings])
     assert flushed(job, rings, 1) == []
+
+
+def test_a_residual_waits_while_its_gradient_is_absent_and_drains_when_that_is_zero(
+    job: Job,
+) -> None:
+    rings = job.found(5)
+    job.step(rings)
+    before = [ring.residuals() for ring in rings]
+    for step in job.each(rings, lambda ring: ring.begin().finish()):
+        assert step.members == () and not any(sums.any() for sums in step.sums.values())
+    assert [bits_of(ring.residuals()) for ring in rings] == [*map(bits_of, before)]
+
+    def add_zeros(ring: ringsum.Ring) -> None:
+        pending = ring.begin()
+        pending.add("weight", np.zeros(SHAPES["weight"], np.float32))
+        pending.finish()
+
+    job.each(rings, add_zeros)
+    for ring, old in zip(rings, before, strict=True):
+        assert not np.array_equal(ring.residuals()["weight"], old["weight"])
+        assert np.array_equal(ring.residuals()["embedding"], old["embedding"])

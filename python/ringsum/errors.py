@@ -19,6 +19,7 @@ class BadInput(StepAborted):
     def __init__(self, message: str, worker: str, tensor: str, repeats: int = 1) -> None:
         super().__init__(message, worker, tensor, repeats)
         self.worker = worker
+        """Its name, or "*" if finite gradients overflowed in their sum."""
         self.tensor = tensor
         self.repeats = repeats
         """Above 1 if `worker` has caused this many refusals in a row, and is evicted for it."""

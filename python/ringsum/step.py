@@ -80,6 +80,9 @@ class Report:
         harmed = (report for report in reports if report.error > 0)
         return heapq.nlargest(_WORST_LISTED, harmed, key=lambda report: report.error)
 
+    def _norm_of_sums(self, tensors: list[int]) -> float:
+        return math.sqrt(self._raw.measures.reshape(-1, 3)[tensors, _SUM].sum())
+
     def _relative(self, column: int) -> float:
         totals = self._raw.measures.reshape(-1, 3).sum(axis=0)
         if self._raw.summary is not None:

@@ -193,7 +193,7 @@ fn main() -> Result<(), Box<dyn Error>> {
             seconds_on_threads(&mut stripes, |stripe| worker.copy(stripe)),
             seconds_on_threads(&mut stripes, |stripe| worker.encode(step, stripe)),
             seconds_on_threads(&mut stripes, |stripe| worker.decode(step, stripe)),
-            seconds(|| worker.codec.commit()),
+            seconds(|| worker.codec.commit(false)),
         ];
         if step >= WARM_UP_STEPS {
             times.iter_mut().zip(step_times).for_each(|(times, time)| times.push(time));

@@ -1,11 +1,13 @@
 //! One member's codec: its entry points, and the state that lasts from step to step.
 
 use std::ops::Range;
+use std::sync::OnceLock;
 
 use crate::checksum;
 use crate::context::Context;
 use crate::decode::{self, Decode};
 use crate::encode::{self, BadValue, Encode};
+use crate::feedback::Load;
 use crate::layout::{Layout, TensorSpec};
 use crate::matrix::Dimensions;
 use crate::measure::{Measure, Measures};
@@ -28,6 +30,8 @@ pub struct Codec {
     level: Level,
     key: Key,
     measures: Measures,
+    /// The block of the tensor by which the caller divides sums, and this attempt's sum of it.
+    divisor: Option<(usize, OnceLock<f32>)>,
 }
 
 impl Codec {
@@ -51,9 +55,22 @@ impl Codec {
             level,
             key: Key(seed).child(1),
             measures: Measures::new(dimensions.len()),
+            divisor: None,
             layout,
             settings,
         })
+    }
+
+    /// Makes the sum of this exact scalar, if any, each step's weight. Its block must be decoded,
+    /// by itself, before any other is encoded or decoded.
+    pub fn with_divisor(self, tensor: Option<usize>) -> Self {
+        let divisor = tensor.map(|t| (self.layout.tensor_blocks(t).start, OnceLock::new()));
+        Self { divisor, ..self }
+    }
+
+    /// This attempt's, or 1 if there is none.
+    pub fn divisor(&self) -> f32 {
+        self.divisor.as_ref().and_then(|(_, sum)| sum.get().copied()).unwrap_or(1.0)
     }
 
     /// Of the next step. Only its messages' lengths ever change.
@@ -69,6 +86,7 @@ impl Codec {
     pub fn begin(&mut self) {
         self.tallies.clear();
         self.measures.clear();
+        self.divisor.iter_mut().for_each(|(_, sum)| _ = sum.take());
         self.layout.set_flushes(self.state.flushes());
     }
 
@@ -110,6 +128,9 @@ impl Codec {
         sinks: impl FnMut(usize, Range<usize>) -> Sink<'a>,
     ) {
         assert_eq!(message.len(), self.layout.result_len(blocks.clone()));
+        if let Some((_, sum)) = self.divisor.as_ref().filter(|(block, _)| *block == blocks.start) {
+            _ = sum.set(bytemuck::pod_read_unaligned(&message[..size_of::<f32>()]));
+        }
         let (context, job) = (self.context(step), Decode { blocks, message });
         let sheet = &mut self.tallies.sheet();
         with_standard_floats(|| {
@@ -145,9 +166,13 @@ impl Codec {
     }
 
     /// Learns from what `decode` saw: the row and column scales, and what the next step flushes.
-    pub fn commit(&mut self) {
+    /// A step `is_partial` if some member added no gradient.
+    pub fn commit(&mut self, is_partial: bool) {
+        let load = self.load();
         let Self { state, tallies, measures, layout, settings, .. } = self;
-        with_standard_floats(|| state.follow(tallies, measures, layout, settings));
+        with_standard_floats(|| {
+            state.follow(tallies, measures, layout, settings, load, is_partial)
+        });
         tallies.clear();
         layout.set_flushes(state.flushes());
     }
@@ -180,8 +205,13 @@ impl Codec {
         with_standard_floats(|| simd::run(self.level, kernel))
     }
 
+    fn load(&self) -> Load {
+        Load { weight: self.divisor().abs(), residual_weight: self.state.residual_weight }
+    }
+
     fn context(&self, step: u64) -> Context<'_> {
         let Self { layout, settings, tables, state, .. } = self;
-        Context { layout, settings, tables, state, key: self.key.child(step) }
+        let share = with_standard_floats(|| self.load().share());
+        Context { layout, settings, tables, state, share, key: self.key.child(step) }
     }
 }

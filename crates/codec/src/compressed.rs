@@ -27,8 +27,11 @@ impl<const N: usize> Kernel for Sum<'_, N> {
         let Hop { context, run, gradient, children, offset, residual, staged, extra_bits, message } =
             self.0;
         let bits = run.hop_bits(extra_bits);
-        let feedback =
-            if run.is_flush { Feedback::ALL } else { Feedback::at_width(context.settings, bits) };
+        let (feedback, share) = match run.is_flush {
+            true => (Feedback::ALL, 1.0),
+            false => (Feedback::at_width(context.settings, bits), context.share),
+        };
+        let is_absent = (gradient.is_absent() || share == 0.0) && !run.is_flush;
         let compressor = Compressor::new(context, bits);
         let mut weigher = Weigher::new(context.state.matrix(run.tensor), run);
         let mut ledger = Ledger::<V>::new();
@@ -63,7 +66,15 @@ impl<const N: usize> Kernel for Sum<'_, N> {
                 continue;
             }
 
-            let fraction = feedback.fraction(input.fresh_energy, residual_energy);
+            let stage = Stage { input: input.values, residual, staged, number };
+            // Nobody may have a gradient here, and then the caller has no place for a sum.
+            if is_absent && input.energy == 0.0 {
+                message.fill(0);
+                ledger.stage_extreme(stage, &zeros());
+                continue;
+            }
+
+            let fraction = feedback.fraction(share, input.fresh_energy, residual_energy);
             let rough_energy = input.energy + f64::from(fraction * fraction) * residual_energy;
             let content = match input.fresh_energy {
                 0.0 => Content::Idle,
@@ -75,7 +86,6 @@ impl<const N: usize> Kernel for Sum<'_, N> {
             coder.compress(&compressor, outgoing, message, &mut scratch);
 
             gradient.prefetch::<N>(index + PREFETCH_BLOCKS);
-            let stage = Stage { input: input.values, residual, staged, number };
             match Header::read(message).ordinary_scale() {
                 Some(scale) if ORDINARY_ENERGY.contains(&(input.energy + residual_energy)) => {
                     ledger.stage(stage, coder, message, bits, scale, &mut scratch);

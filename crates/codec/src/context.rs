@@ -13,6 +13,8 @@ pub struct Context<'a> {
     pub settings: &'a Settings,
     pub tables: &'a Tables,
     pub state: &'a SharedState,
+    /// See [`Load::share`](crate::feedback::Load::share).
+    pub share: f32,
     /// Its children are the keys of the blocks, by their numbers.
     pub key: Key,
 }

@@ -15,7 +15,8 @@ use crate::{compressed, plain};
 pub struct Encode<'a> {
     pub step: u64,
     pub blocks: Range<usize>,
-    /// One whole tensor for each of `tensors_in(blocks)`. `None` stands for zeros.
+    /// One whole tensor for each of `tensors_in(blocks)`. `None` adds nothing, as zeros would, but
+    /// does not make the residual drain.
     pub gradients: &'a [Option<Source<'a>>],
     /// The same children in the same order give the same bits.
     pub children: &'a [Message<'a>],
@@ -54,7 +55,7 @@ pub(crate) fn encode(
     let mut checksum = 0_u64;
     for run in context.layout.runs(job.blocks) {
         let gradient = job.gradients[run.tensor - first_tensor];
-        let gradient = gradient.map_or(Source::ZEROS, |tensor| tensor.part(run.values()));
+        let gradient = gradient.map_or(Source::ABSENT, |tensor| tensor.part(run.values()));
         let hop = Hop {
             context,
             run,

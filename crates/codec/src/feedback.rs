@@ -5,7 +5,10 @@
 //! that the input will cause anyway:
 //!
 //! - What is fed back is capped near that error, but never falls far below the usual fraction.
-//! - A block with no input feeds back everything, so that the residual drains.
+//! - A block whose input is zero feeds back everything, so that the residual drains.
+//!
+//! All of that applies only to the *share* of the residual that a step can carry, and the rest
+//! waits. A step that lacks gradients has a smaller share: see `Load`.
 //!
 //! A residual too large for this to hide is delivered by a flush: see `spikes`.
 
@@ -15,6 +18,27 @@ use crate::simd::rarely;
 
 /// Of the usual fraction. At 0.5, a residual just short of a flush would double the error.
 const LEAST_SHARE: f64 = 0.4;
+
+/// The weight of a step, by which its sums will be divided, beside that of the residuals.
+///
+/// Residuals are in units of the sum. A light step feeds back less of them in proportion, so that
+/// its average gets no more old error than a heavy one's would.
+#[derive(Clone, Copy, Debug)]
+pub struct Load {
+    pub weight: f32,
+    /// Of the steps that left the residuals, less what lighter ones have carried off since.
+    pub residual_weight: f32,
+}
+
+impl Load {
+    pub fn share(self) -> f32 {
+        if self.weight == 0.0 { 0.0 } else { (self.weight / self.residual_weight).min(1.0) }
+    }
+
+    pub fn residual_weight_after(self, settings: &Settings) -> f32 {
+        self.weight.max(self.residual_weight - settings.feedback * self.weight)
+    }
+}
 
 /// The rule at one hop's width.
 #[derive(Clone, Copy, Debug)]
@@ -42,7 +66,12 @@ impl Feedback {
     }
 
     #[inline(always)]
-    pub fn fraction(&self, input_energy: f64, residual_energy: f64) -> f32 {
+    pub fn fraction(&self, share: f32, input_energy: f64, residual_energy: f64) -> f32 {
+        share * self.of_share(input_energy, f64::from(share * share) * residual_energy)
+    }
+
+    #[inline(always)]
+    fn of_share(&self, input_energy: f64, residual_energy: f64) -> f32 {
         let capped_energy = self.cap_above * input_energy;
         if residual_energy > capped_energy {
             rarely();

@@ -96,7 +96,7 @@ fn skewed_transcript(level: Level, bits: u8, chunk_blocks: usize, skew: usize) -
                 scope.spawn(move || codec.decode(step, blocks.clone(), &result, sums));
             }
         });
-        codec.commit();
+        codec.commit(false);
         transcript.extend(bytemuck::cast_slice::<f32, u8>(sums));
         transcript.extend(codec.save_state());
         transcript.extend(codec.state_digest().to_le_bytes());
@@ -111,12 +111,12 @@ const WHOLE: usize = 1000;
 #[test]
 fn every_build_gives_the_same_bits() {
     let expected = [
-        (1, 0x1210_bfcf_df50_cf28),
-        (2, 0xf950_cd8b_8aa6_3dd2),
-        (3, 0xfbda_d0c2_1aca_9bf3),
-        (4, 0x9220_0451_d04b_fa26),
-        (8, 0xd516_f80c_6386_7c77),
-        (32, 0x52bb_7479_8a69_fbbf),
+        (1, 0x75de_5731_77f5_42fd),
+        (2, 0xd543_2a5b_d4a2_c697),
+        (3, 0xcde5_2c0a_1f60_6f91),
+        (4, 0x4a6f_20f3_6555_b0d5),
+        (8, 0x23d7_a600_3bbd_eff8),
+        (32, 0xf4cb_7854_07f6_91d7),
     ];
     for (bits, digest) in expected {
         assert_eq!(xxh3_64(&transcript(Level::chosen(), bits, WHOLE)), digest, "at {bits} bits");

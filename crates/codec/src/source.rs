@@ -23,7 +23,12 @@ impl<'a> From<&'a [f32]> for Source<'a> {
 
 impl<'a> Source<'a> {
     /// Whatever lies past a source's end reads as zero.
-    pub(crate) const ZEROS: Self = Self { dtype: Dtype::Float32, bytes: &[], factor: 1.0 };
+    pub(crate) const ABSENT: Self = Self { dtype: Dtype::Float32, bytes: &[], factor: 1.0 };
+
+    #[inline(always)]
+    pub(crate) fn is_absent(self) -> bool {
+        self.bytes.is_empty()
+    }
 
     pub(crate) fn part(self, values: Range<usize>) -> Self {
         let size = self.dtype.size();
@@ -70,7 +75,7 @@ impl<'a> Source<'a> {
     /// Asks for block number `index`, which need not exist.
     #[inline(always)]
     pub(crate) fn prefetch<const N: usize>(self, index: usize) {
-        if self.bytes.is_empty() {
+        if self.is_absent() {
             return;
         }
         let lines = N * self.dtype.size() / size_of::<f32>();

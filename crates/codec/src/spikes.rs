@@ -7,7 +7,7 @@
 //! No member can see the others' residuals, but each step adds to them in proportion to its sum.
 //! So all members keep the same estimate of them, and flush when that is far above the gradient.
 
-use crate::feedback::Feedback;
+use crate::feedback::{Feedback, Load};
 use crate::grid;
 use crate::header::Content;
 use crate::settings::{PLAIN_BITS, Settings};
@@ -15,10 +15,13 @@ use crate::state::{StateError, take};
 
 /// The width of a flush, unless that would leave too much behind.
 const CHEAP_FLUSH_BITS: u8 = 8;
-/// What is left of an estimate's energy after a step with no input, which feeds all of it back.
-const LEFT_WHEN_IDLE: f64 = 0.25;
+/// The part of its size that a residual loses when all of it is fed back, with an input of zero.
+const DRAINED_WHEN_IDLE: f64 = 0.5;
 /// How fast the usual energy may rise. Slowly, so that a spike of a few steps is not usual.
 const USUAL_RISE: f64 = 2.0;
+/// How fast it may fall in steps that lack some member, whose gradient may be the largest. That is
+/// as fast as residuals fall at the least feedback, so such a fall never calls for a flush.
+const PARTIAL_FALL: f64 = 0.85;
 
 /// A sum of energies, good to one part in 256, that does not depend on the order of its terms.
 /// Each term goes to an integer total with those of like exponent.
@@ -61,6 +64,7 @@ impl EnergySum {
 pub struct Energies {
     fresh: EnergySum,
     drowned: EnergySum,
+    has_idle: bool,
 }
 
 impl Energies {
@@ -69,14 +73,24 @@ impl Energies {
         match content {
             Content::Fresh => self.fresh.add(energy),
             Content::Drowned => self.drowned.add(energy),
-            Content::Idle => {}
+            Content::Idle => self.has_idle = true,
         }
     }
 
     pub fn absorb(&mut self, other: &Self) {
         self.fresh.absorb(&other.fresh);
         self.drowned.absorb(&other.drowned);
+        self.has_idle |= other.has_idle;
     }
+}
+
+/// What all members have seen of one tensor in a committed step.
+pub struct Seen {
+    pub energies: Energies,
+    pub flush_bits: Option<u8>,
+    pub load: Load,
+    /// Some member added no gradient.
+    pub is_partial: bool,
 }
 
 /// What all members know of one tensor's residuals.
@@ -84,7 +98,7 @@ impl Energies {
 pub struct SpikeWatch {
     /// The energy of all residuals, as that of the sum whose quantization error would equal it.
     residual: f64,
-    /// The energy of the latest sum that was not a flush. Zero until there is one.
+    /// The energy of the latest average that was not a flush. Zero until there is one.
     latest: f64,
     /// Follows `latest` down at once, and up slowly.
     usual: f64,
@@ -98,29 +112,30 @@ impl SpikeWatch {
     }
 
     /// Takes in a committed step of a tensor whose usual width is `bits`.
-    pub fn follow(
-        &mut self,
-        energies: &Energies,
-        bits: u8,
-        flushed_at: Option<u8>,
-        settings: &Settings,
-    ) {
+    pub fn follow(&mut self, seen: &Seen, bits: u8, settings: &Settings) {
         if bits == PLAIN_BITS || settings.feedback_is_fixed() {
             return *self = Self::default();
         }
+        let Seen { energies, flush_bits, load, is_partial } = *seen;
         let (fresh, drowned) = (energies.fresh.total(), energies.drowned.total());
         let cheap_share = grid::noise(CHEAP_FLUSH_BITS) / grid::noise(bits);
         // The gradient's energy. A rise is measured from before it, and a fall from after it.
         let mut gradient = self.latest;
         self.flush_bits = None;
-        match flushed_at {
+        let share = load.share();
+        match flush_bits {
             Some(PLAIN_BITS) => return self.residual = 0.0,
             Some(_) => self.residual = cheap_share * (fresh + drowned),
-            None if fresh + drowned == 0.0 => return self.residual *= LEFT_WHEN_IDLE,
+            None if load.weight == 0.0 => return,
+            None if fresh + drowned == 0.0 => {
+                let drained = if energies.has_idle { DRAINED_WHEN_IDLE } else { 0.0 };
+                return self.residual *= square(1.0 - drained * f64::from(share));
+            }
             None => {
-                let fed = Feedback::new(settings, 1.0).fraction(fresh, self.residual);
-                let kept = 1.0 - f64::from(fed);
-                self.residual = kept * kept * self.residual + fresh + drowned;
+                let fed = Feedback::new(settings, 1.0).fraction(share, fresh, self.residual);
+                self.residual = square(1.0 - f64::from(fed)) * self.residual + fresh + drowned;
+                let least = if is_partial { PARTIAL_FALL * self.usual } else { 0.0 };
+                let fresh = (fresh / square(load.weight.into())).max(least);
                 gradient = least_known(self.latest, fresh);
                 (self.latest, self.usual) = (fresh, least_known(USUAL_RISE * self.usual, fresh));
             }
@@ -128,7 +143,8 @@ impl SpikeWatch {
 
         // With few bits, what is fed back makes up much of a sum, and so hides much of a fall.
         let above = f64::from(settings.flush_above);
-        let limit = above * above * (1.0 - grid::noise(bits));
+        let weight = f64::from(load.residual_weight_after(settings));
+        let limit = square(above * weight) * (1.0 - grid::noise(bits));
         // A residual that came by handoff, or with a returning worker, is not in the estimate.
         let is_drowned = drowned > fresh && limit.is_finite();
         if is_drowned || self.residual > limit * gradient {
@@ -151,6 +167,10 @@ impl SpikeWatch {
         let watch = Self { residual, latest, usual, flush_bits };
         is_possible.then_some(watch).ok_or(StateError::Damaged)
     }
+}
+
+fn square(value: f64) -> f64 {
+    value * value
 }
 
 /// The lesser, unless `earlier` is zero, which stands for unknown.

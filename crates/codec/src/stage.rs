@@ -63,7 +63,7 @@ impl<V: Vector> Ledger<V> {
         self.outcome.checksum = self.outcome.checksum.wrapping_add(checksum.finish(number));
     }
 
-    /// For a block whose scale or energy float32 cannot hold.
+    /// For a block whose scale or energy float32 cannot hold, or that has sent nothing.
     #[inline(always)]
     pub fn stage_extreme<const N: usize>(&mut self, stage: Stage<'_, N>, sent: &[V; N]) {
         let Outcome { measure, checksum } = &mut self.outcome;

@@ -2,12 +2,13 @@
 
 use xxhash_rust::xxh3::Xxh3Default;
 
+use crate::feedback::Load;
 use crate::layout::Layout;
 use crate::matrix::Dimensions;
 use crate::measure::Measures;
 use crate::scales::Matrix;
-use crate::settings::Settings;
-use crate::spikes::SpikeWatch;
+use crate::settings::{PLAIN_BITS, Settings};
+use crate::spikes::{Seen, SpikeWatch};
 use crate::tally::Tallies;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -26,6 +27,8 @@ pub enum StateError {
 pub struct SharedState {
     matrices: Vec<Option<Matrix>>,
     watches: Vec<SpikeWatch>,
+    /// See [`Load`].
+    pub residual_weight: f32,
     pub digest: u64,
 }
 
@@ -35,7 +38,8 @@ impl SharedState {
             .iter()
             .map(|dimensions| dimensions.map(|dimensions| Matrix::new(dimensions, floor)));
         let watches = vec![SpikeWatch::default(); dimensions.len()];
-        let mut state = Self { matrices: matrices.collect(), watches, digest: 0 };
+        let mut state =
+            Self { matrices: matrices.collect(), watches, residual_weight: 0.0, digest: 0 };
         state.update_digest();
         state
     }
@@ -57,15 +61,20 @@ impl SharedState {
         measures: &Measures,
         layout: &Layout,
         settings: &Settings,
+        load: Load,
+        is_partial: bool,
     ) {
         for (tensor, (matrix, watch)) in self.matrices.iter_mut().zip(&mut self.watches).enumerate()
         {
             if let (Some(matrix), Some(tally)) = (matrix, tallies.merged(tensor)) {
                 matrix.follow(tally, settings.scales_rate);
             }
-            let (bits, flush_bits) = (layout.usual_bits(tensor), layout.flush_bits(tensor));
-            watch.follow(&measures.energies(tensor), bits, flush_bits, settings);
+            let (energies, flush_bits) = (measures.energies(tensor), layout.flush_bits(tensor));
+            let seen = Seen { energies, flush_bits, load, is_partial };
+            watch.follow(&seen, layout.usual_bits(tensor), settings);
         }
+        let is_left = (0..self.watches.len()).any(|t| layout.flush_bits(t) != Some(PLAIN_BITS));
+        self.residual_weight = if is_left { load.residual_weight_after(settings) } else { 0.0 };
         self.update_digest();
     }
 
@@ -89,6 +98,10 @@ impl SharedState {
         for watch in &mut loaded.watches {
             *watch = SpikeWatch::read(&mut bytes)?;
         }
+        loaded.residual_weight = take(&mut bytes);
+        if !(0.0..f32::INFINITY).contains(&loaded.residual_weight) {
+            return Err(StateError::Damaged);
+        }
         loaded.update_digest();
         Ok(loaded)
     }
@@ -96,6 +109,7 @@ impl SharedState {
     fn write(&self, mut write: impl FnMut(&[u8])) {
         self.matrices.iter().flatten().for_each(|matrix| matrix.write(&mut write));
         self.watches.iter().for_each(|watch| watch.write(&mut write));
+        write(&self.residual_weight.to_le_bytes());
     }
 
     fn update_digest(&mut self) {

@@ -26,7 +26,7 @@ fn a_step_allocates_nothing() {
         };
         codec.encode(job).unwrap();
         codec.decode(0, blocks, &message, &mut staged);
-        codec.commit();
+        codec.commit(false);
     });
     assert_eq!(allocations.count_total, 0);
 }

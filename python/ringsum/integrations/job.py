@@ -59,7 +59,8 @@ class Job:
         """For calls that a script may make on rank 0 alone: the first member of the last step."""
         if self.model is None or self.model.last_step is None:
             return dist.get_rank() == 0 and not self.joined_late
-        return min(self.model.last_step.members, key=by_number) == self.collectives.name
+        step = self.model.last_step
+        return min(step.members or step.skipped, key=by_number) == self.collectives.name
 
     def save_residual(self, folder: str | os.PathLike[str]) -> None:
         """A worker that replays saves none: the folder may be gone by now, or hold later files."""

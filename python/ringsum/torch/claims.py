@@ -44,4 +44,4 @@ class Claims:
         if isinstance(outcome, BadInput):
             return self.listener(step, None, set())
         bits = outcome.sums["(batches)"].astype(np.int64)[:, None] >> np.arange(_BITS) & 1
-        self.listener(step, outcome.members, set(np.flatnonzero(bits).tolist()))
+        self.listener(step, outcome.members + outcome.skipped, set(np.flatnonzero(bits).tolist()))

@@ -60,7 +60,10 @@ class Exchange:
         }
         self._pending: Pending | None = None
         self._last_refusal = "none"
-        self._weight = self._factor = 0.0
+        self._written_off = -1
+        self._weight: float | None = None
+        """None while this worker abstains."""
+        self._factor = 0.0
         self._added: set[Tensor] = set()
         self._handed_in: dict[str, tuple[Array, float]] = {}
         self._into: dict[Tensor, Tensor] = {}
@@ -76,6 +79,8 @@ class Exchange:
         if unknown := exact - parameters.keys():
             raise Unsupported(f"exact names what is not a trained parameter: {sorted(unknown)}")
         exact = {*metadata, *(self._names[parameters[name]] for name in exact)}
+        # Compression would spread a row's error over rows that a sparse `.grad` leaves out.
+        exact |= {self._names[table] for table in self._row_counts}
         widths = settings.get("tensor_bits") or {}
         if unknown := widths.keys() - parameters.keys():
             raise Unsupported(f"tensor_bits names what is not trained: {sorted(unknown)}")
@@ -96,14 +101,17 @@ class Exchange:
             return HostBridge(self._outputs)
         return DeviceBridge(self._outputs, device, sum(p.numel() for p in self._names))
 
-    def begin(self, weight: float, loss_scale: float) -> None:
-        """Gradients are unscaled on the way in, so that a residual outlives a change of scale."""
+    def begin(self, weight: float | None, loss_scale: float) -> None:
+        """With a weight of None this worker abstains, and so is not among the step's members.
+
+        Gradients are unscaled on the way in, so that a residual outlives a change of scale.
+        """
         if loss_scale < _LEAST_LOSS_SCALE:
             why = "the loss scale has fallen to zero: no scale made the gradients finite"
             raise Error(f"{why}. The last refusal: {self._last_refusal}")
         self.abandon()
         self.discard()
-        self._weight, self._factor, self._into = weight, weight / loss_scale, {}
+        self._weight, self._factor, self._into = weight, (weight or 0) / loss_scale, {}
         self._open(loss_scale)
         self._pending = self._begin_attempt()
 
@@ -117,15 +125,15 @@ class Exchange:
             self._close()
 
     def discard(self) -> None:
-        """From now on this step's gradients count for nothing."""
-        self._weight, self._added, self._handed_in = 0.0, set(), {}
+        """From now on this worker abstains from this step."""
+        self._weight, self._added, self._handed_in = None, set(), {}
 
     def has(self, parameter: Tensor) -> bool:
         return parameter in self._added
 
     def add(self, parameter: Tensor, gradient: Tensor, into: Tensor | None = None) -> None:
         """The average will go `into` that tensor, if one is given."""
-        if self._weight == 0:
+        if not self._weight:
             return
         name = self._names[parameter]
         if self.has(parameter):
@@ -154,9 +162,11 @@ class Exchange:
                 pending = self._begin_attempt()
                 for name, (values, factor) in self._handed_in.items():
                     pending.add(name, values, factor)
-            pending.add("(used)", used if self._added else np.zeros_like(used))
-            for name, values in metadata().items():
-                pending.add(name, values)
+            if self._weight is None:
+                pending.abstain()
+            else:
+                for name, values in {"(used)": used, **metadata()}.items():
+                    pending.add(name, values)
             return pending.finish()
 
         try:
@@ -189,14 +199,15 @@ class Exchange:
 
     def averages(self, step: Step, loss_scale: float) -> dict[Tensor, Tensor]:
         """The average gradient of each parameter that some member used in the latest step."""
-        if not step.sums["(weight)"][0]:
-            # Nobody who counted had any data. A GradScaler fails on a step with no gradient at all.
-            self.abandon()
-            return {p: self._filled(p, 0.0) for p in self._names if p.requires_grad}
         counts = step.sums["(used)"].tolist()
         used = {
             p: name for (p, name), count in zip(self._names.items(), counts, strict=True) if count
         }
+        self._write_off(step, [name for p, name in self._names.items() if p not in used])
+        if not step.sums["(weight)"][0]:
+            # Nobody who counted had any data. A GradScaler fails on a step with no gradient at all.
+            self.abandon()
+            return {p: self._filled(p, 0.0) for p in self._names if p.requires_grad}
         is_same_scale = loss_scale == self._loss_scale
         written, is_whole = self._close()
         if not (is_whole and is_same_scale and all(name in written for name in used.values())):
@@ -219,6 +230,14 @@ class Exchange:
     def overflowed(self, parameter: Tensor) -> Tensor:
         """A gradient that makes a GradScaler skip its step."""
         return self._filled(parameter, torch.inf)
+
+    def _write_off(self, step: Step, unused: list[str]) -> None:
+        """A flush delivers every residual, but an unused parameter has no `.grad` to take it."""
+        norm = step.report._norm_of_sums([self.ring._index[name] for name in unused])
+        if norm and step.number != self._written_off:
+            self._written_off = step.number
+            why = f"step {step.number} flushed it for parameters that nobody used in that step"
+            self.ring._core.write_off("*", norm, why)
 
     def _filled(self, parameter: Tensor, value: float) -> Tensor:
         gradient = torch.full_like(parameter, value)
@@ -256,7 +275,8 @@ class Exchange:
 
     def _begin_attempt(self) -> Pending:
         pending = self.ring.begin()
-        pending.add("(weight)", np.array([self._weight], np.float32))
+        if self._weight is not None:
+            pending.add("(weight)", np.array([self._weight], np.float32))
         return pending
 
     def _hand_in(self, name: str, factor: float, values: Array) -> None:

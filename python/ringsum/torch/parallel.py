@@ -321,7 +321,7 @@ class DataParallel(nn.Module):
         self._look_for_missed()
         if self._takes_part:
             is_void = self._is_stale or self._claims.is_idle(self._replica.step)
-            self._exchange.begin(0 if is_void else self._weight, self._replica.loss_scale())
+            self._exchange.begin(None if is_void else self._weight, self._replica.loss_scale())
 
     @torch.compiler.disable
     def _finish(self) -> None:
@@ -329,7 +329,7 @@ class DataParallel(nn.Module):
         if self._sits_out and self._missed is None and self._exchange.next_missed() is None:
             # The step wants us after all, and this pass has no gradient for it.
             self._sits_out, self._is_stale = False, True
-            self._exchange.begin(0, self._replica.loss_scale())
+            self._exchange.begin(None, self._replica.loss_scale())
         if self._missed is not None:
             self._exchange.abandon()  # Since an interrupted delivery, it may have been zeroed.
             self._deliver(self._missed, self._replica.fingerprint(), call_of_backward())
@@ -361,12 +361,12 @@ class DataParallel(nn.Module):
         self._objection = Unsupported(_NOT_SUMMED)
         gradients: dict[Tensor, Tensor] = {}
         if isinstance(outcome, Step):
-            if self._checks_replicas:
+            if self._checks_replicas and outcome.members:
                 self._replica.check(
                     fingerprint, outcome.sums["(fingerprint)"], len(outcome.members)
                 )
             self._shared_buffers.adopt(outcome.sums["(buffers)"])
-            self._last_counted = outcome.members
+            self._last_counted = outcome.members or self._last_counted
             scale = self._replica.loss_scale()
             gradients = self._exchange.averages(outcome, scale)
         elif self._replica.scaler is not None:

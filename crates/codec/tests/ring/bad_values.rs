@@ -49,7 +49,7 @@ fn any_bytes_decode_and_leave_a_state_that_loads() {
             random.fill_bytes(&mut message);
             codec.begin();
             codec.decode(step, blocks.clone(), &message, &mut sums);
-            codec.commit();
+            codec.commit(false);
             codec.load_state(&codec.save_state()).unwrap();
         }
     }

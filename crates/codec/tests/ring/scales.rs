@@ -64,7 +64,7 @@ fn a_joiner_that_loads_the_state_decodes_and_learns_the_same() {
         let mut sums = vec![0.0; layout.buffer_len()];
         codec.begin();
         codec.decode(5, blocks.clone(), &result(0x3e), &mut sums);
-        codec.commit();
+        codec.commit(false);
         (sums, codec.state_digest())
     });
     assert!(first == second);

@@ -150,7 +150,7 @@ impl Ring {
         }
         let mut sums = vec![f32::NAN; layout.buffer_len()];
         self.codec.decode(self.step, blocks, &inboxes[owner + 1][0].1, &mut sums);
-        self.codec.commit();
+        self.codec.commit(false);
         self.residuals = staged;
         self.step += 1;
         Ok(sums)

@@ -122,13 +122,14 @@ impl Job {
         });
         encoded.map(|checksum| Made::Message { frame, checksum }).map_err(
             |BadValue { tensor, cause }| {
-                let (grounds, reason) = match cause {
-                    Cause::NotFinite => (Grounds::Input, "holds a NaN or an infinity"),
-                    Cause::Overflow => (Grounds::Overflow, "makes the sum overflow float32"),
+                let us = &self.routing.names[self.routing.rank][..];
+                let (grounds, worker, reason) = match cause {
+                    Cause::NotFinite => (Grounds::Input, us, "holds a NaN or an infinity"),
+                    Cause::Overflow => (Grounds::Overflow, "*", "makes the sum overflow float32"),
                 };
                 Refusal {
                     grounds,
-                    worker: self.routing.names[self.routing.rank].clone(),
+                    worker: worker.to_owned(),
                     tensor: codec.layout().tensors()[tensor].name.clone(),
                     reason: reason.to_owned(),
                 }

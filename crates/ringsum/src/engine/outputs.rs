@@ -42,9 +42,8 @@ pub enum Destination {
 
 pub struct Outputs {
     pub sums: Arc<Floats>,
-    /// The block of the tensor by which diverted sums are divided, and its place in `sums`. It
-    /// must be decoded before any other.
-    divisor: Option<(usize, usize)>,
+    /// The block of the tensor by which diverted sums are divided. It must be decoded first.
+    divisor: Option<usize>,
     destinations: Vec<Mutex<Destination>>,
     /// The multiplier of diverted sums, and the outbox, if the caller has one.
     open: Mutex<(f64, Option<Arc<Outbox>>)>,
@@ -58,8 +57,7 @@ impl Outputs {
         let allocate = if divisor.is_some() { Floats::untouched } else { Floats::zeroed };
         Ok(Self {
             sums: Arc::new(allocate(layout.buffer_len())?),
-            divisor: divisor
-                .map(|t| (layout.tensor_blocks(t).start, layout.tensor_values(t).start)),
+            divisor: divisor.map(|tensor| layout.tensor_blocks(tensor).start),
             destinations: layout.tensors().iter().map(|_| Mutex::new(Destination::Sums)).collect(),
             open: Mutex::new((1.0, None)),
             is_intact: AtomicBool::new(false),
@@ -67,7 +65,7 @@ impl Outputs {
     }
 
     pub fn divisor_block(&self) -> Option<usize> {
-        self.divisor.map(|(block, _)| block)
+        self.divisor
     }
 
     /// From now on, diverted sums are multiplied by `multiplier` over the divisor.
@@ -116,7 +114,7 @@ impl Outputs {
     }
 
     /// # Safety
-    /// No other thread may be decoding these blocks, or the divisor's.
+    /// No other thread may be decoding these blocks.
     pub(super) unsafe fn decode(
         &self,
         codec: &Codec,
@@ -130,9 +128,7 @@ impl Outputs {
         // These keep the caller's memory alive, even if it closes the outputs meanwhile.
         let destinations =
             Few::from_iter(self.destinations[tensors.clone()].iter().map(|to| to.lock().clone()));
-        // SAFETY: our caller has seen to it that nobody is writing the divisor.
-        let divisor = self.divisor.map(|(_, at)| unsafe { self.sums.slice(at..at + 1) }[0]);
-        let divisor = divisor.filter(|&divisor| divisor != 0.0).unwrap_or(1.0);
+        let divisor = Some(codec.divisor()).filter(|&divisor| divisor != 0.0).unwrap_or(1.0);
         let factor = (self.open.lock().0 / f64::from(divisor)) as f32;
 
         codec.decode_into(step, blocks, result, |tensor, values| {

@@ -45,7 +45,8 @@ impl StepResult {
         outputs: &Outputs,
         threads: usize,
     ) -> Vec<Measure> {
-        let mut codec = Codec::new(config.tensors.clone(), config.codec.clone(), 0);
+        let mut codec = Codec::new(config.tensors.clone(), config.codec.clone(), 0)
+            .with_divisor(config.divisor);
         codec.load_state(&self.codec_state).expect("a codec like this one saved it");
         begin(&mut codec, self.is_flush);
         // SAFETY: as our caller promises.

@@ -213,7 +213,24 @@ impl Run {
 
     /// How many jobs [`Run::next_job`] would give, if the outbox had room for all.
     pub fn jobs_due(&self) -> usize {
-        self.relays.len() + self.decodes_due() + usize::from(self.window.may_start())
+        self.relays_due() + self.decodes_due() + usize::from(self.may_start())
+    }
+
+    /// How much of its residual a chunk feeds back depends on the divisor.
+    fn may_encode(&self, chunk: usize) -> bool {
+        self.awaited_divisor.is_none_or(|divisor| divisor == chunk)
+    }
+
+    fn may_start(&self) -> bool {
+        self.window.next().is_some_and(|chunk| self.may_encode(chunk))
+    }
+
+    /// Nobody sends any other chunk before the divisor's has passed us.
+    fn relays_due(&self) -> usize {
+        self.relays
+            .front()
+            .filter(|&&chunk| self.may_encode(chunk))
+            .map_or(0, |_| self.relays.len())
     }
 
     fn decodes_due(&self) -> usize {
@@ -231,7 +248,11 @@ impl Run {
         submission: &Submission,
         own_roll: impl Fn() -> Roll,
     ) -> Option<Job> {
-        let (chunk, work) = match self.relays.pop_front().or_else(|| self.window.start()) {
+        let to_encode = match self.relays_due() {
+            0 => self.may_start().then(|| self.window.start()).flatten(),
+            _ => self.relays.pop_front(),
+        };
+        let (chunk, work) = match to_encode {
             Some(chunk) => {
                 let Chunk { tensors, children, .. } = &self.routing.chunks[chunk];
                 let gradients = submission.gradients[tensors.clone()].into();

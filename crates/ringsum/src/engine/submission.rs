@@ -42,7 +42,7 @@ pub enum Grounds {
     /// The worker's gradients have been non-finite for so long that this round is its last.
     FaultyWorker,
     Input,
-    /// The worker is only where the sum grew too large.
+    /// The sum grew too large. The worker that finds so only added to it, so none is named.
     Overflow,
 }
 
@@ -67,10 +67,14 @@ impl Refusal {
 
 impl fmt::Display for Refusal {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { worker, tensor, reason, .. } = self;
+        let Self { grounds, worker, tensor, reason } = self;
+        let whose = match grounds {
+            Grounds::Overflow => "some workers is so large that it".to_owned(),
+            _ => format!("worker {worker}"),
+        };
         write!(
             f,
-            "tensor '{tensor}' of worker {worker} {reason}; the step was refused on every \
+            "tensor '{tensor}' of {whose} {reason}; the step was refused on every \
              member, and nothing changed"
         )
     }

@@ -49,15 +49,15 @@ impl Window {
         self.waiting.push(Reverse((priority, chunk)));
     }
 
-    pub fn may_start(&self) -> bool {
-        self.next_priority()
-            .is_some_and(|priority| self.open.get(self.size).is_none_or(|&end| priority < end))
+    /// The next chunk that may start.
+    pub fn next(&self) -> Option<usize> {
+        let &Reverse((priority, chunk)) = self.waiting.peek()?;
+        self.open.get(self.size).is_none_or(|&end| priority < end).then_some(chunk)
     }
 
-    /// Takes the next chunk that may start.
+    /// Takes that chunk.
     pub fn start(&mut self) -> Option<usize> {
-        let Reverse((_, chunk)) = self.may_start().then(|| self.waiting.pop())??;
-        Some(chunk)
+        self.next().inspect(|_| _ = self.waiting.pop())
     }
 
     /// Another member may have skipped some tensors, and so hold their chunks back until it

@@ -25,7 +25,8 @@ pub struct Workspace {
 
 impl Workspace {
     pub fn open(config: &Config) -> io::Result<Self> {
-        let codec = Codec::new(config.tensors.clone(), config.codec.clone(), 0);
+        let codec = Codec::new(config.tensors.clone(), config.codec.clone(), 0)
+            .with_divisor(config.divisor);
         let residual = Residual::open(config, &codec)?;
         let outputs = Arc::new(Outputs::new(codec.layout(), config.divisor)?);
         Ok(Self { codec, step_offset: xxh3_64(config.job.as_bytes()), residual, outputs })
@@ -83,12 +84,18 @@ impl Workspace {
     }
 
     /// Decodes the whole result of a step that was committed without us.
-    pub fn replay(&mut self, at: Position, result: &[Frame], threads: usize) -> Vec<Measure> {
+    pub fn replay(
+        &mut self,
+        at: Position,
+        result: &[Frame],
+        is_partial: bool,
+        threads: usize,
+    ) -> Vec<Measure> {
         let step = self.codec_step(at.step);
         self.begin(at);
         // SAFETY: `&mut self` excludes any job.
         let measures = unsafe { decode_all(&self.codec, step, result, &self.outputs, threads) };
-        self.codec.commit();
+        self.codec.commit(is_partial);
         measures
     }
 }

@@ -319,7 +319,7 @@ impl Node {
             let keep = || workspace.step_result(position, finished.results.clone());
             result = (abstained || self.config.divisor.is_some()).then(keep);
             workspace.residual.commit();
-            workspace.codec.commit();
+            workspace.codec.commit(!round.skipped.is_empty());
         }
         failpoint::reach("committed", attempt.step);
         self.timeline.mark(Activity::Commit);

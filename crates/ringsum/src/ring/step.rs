@@ -192,7 +192,8 @@ impl Ring {
             }
             let keep = |_| workspace.step_result(position, frames.clone());
             let result = self.node.config.divisor.map(keep);
-            Ok((workspace.replay(position, &frames, self.node.threads()), result))
+            let is_partial = !round.skipped.is_empty();
+            Ok((workspace.replay(position, &frames, is_partial, self.node.threads()), result))
         });
         let state = &mut **state;
         match measures {

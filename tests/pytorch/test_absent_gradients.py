@@ -1,0 +1,120 @@
+"""A gradient that is absent is not zero: its worker is no member, and its residual waits."""
+
+import numpy as np
+import pytest
+import test_averages
+import torch
+from launching import assert_identical
+from test_averages import Given, average, backward, gradients
+from threaded_job import norm_of, total
+from torch import nn
+
+wrap = test_averages.wrap
+
+
+def test_a_worker_that_sat_out_a_step_which_then_needed_it_is_not_a_member(job, wrap):
+    models = wrap(Given(), 4, bits=32, straggler_wait=1.0, min_workers=3)
+    late = models[2]
+
+    def train(rank, step):
+        models[rank].zero_grad()
+        return backward(models[rank], gradients(late, rank, step))
+
+    job.each(range(4), lambda rank: train(rank, 0))
+    job.each([0, 1, 3], lambda rank: train(rank, 1))
+    train(2, 1)
+    late.zero_grad()
+    loss = late(gradients(late, 2, 2))
+    models[3].close()
+    job.each(range(3), lambda rank: loss.backward() if rank == 2 else train(rank, 2))
+
+    (members,) = {model.last_step.members for model in models[:3]}
+    expected = average(late, [int(name[1:]) for name in members], 2)
+    assert_identical([[p.grad for p in late.parameters()], expected])
+
+
+class Droppable(nn.Module):
+    def __init__(self):
+        super().__init__()
+        self.kept, self.dropped = (nn.Linear(128, 128, bias=False) for _ in range(2))
+
+    def forward(self, drop=False):
+        hidden = self.kept(torch.randn(64, 128))
+        return (hidden if drop else self.dropped(hidden)).square().mean()
+
+
+def step(job, models, *args, weight=1.0):
+    def train(model):
+        model.zero_grad()
+        model.weigh(weight)
+        return backward(model, *args)
+
+    return job.each(models, train)[0]
+
+
+def owed(models, suffix=""):
+    residuals = (model.ring.residuals() for model in models)
+    return total({k: v for k, v in each.items() if k.endswith(suffix)} for each in residuals)
+
+
+def test_the_residual_of_a_parameter_that_nobody_used_waits(job, wrap):
+    models = wrap(Droppable(), 3)
+    step(job, models)
+    before = owed(models, "dropped.weight")
+    assert step(job, models, True)[1] is None
+    assert before.any() and np.array_equal(owed(models, "dropped.weight"), before)
+    assert not models[0].ring.write_offs
+
+
+def test_every_residual_waits_in_a_step_of_no_weight(job, wrap):
+    models = wrap(Droppable(), 3)
+    step(job, models)
+    before = owed(models)
+    step(job, models, weight=0)
+    assert np.array_equal(owed(models), before) and not models[0].ring.write_offs
+
+
+@pytest.mark.parametrize(("drop", "weight", "lost"), [(True, 1, "dropped.weight"), (False, 0, "")])
+def test_what_a_flush_delivers_and_no_gradient_can_take_is_written_off(
+    job, wrap, drop, weight, lost
+):
+    models = wrap(Droppable(), 3)
+    models[0].ring.request_flush(1)
+    step(job, models)
+    norm = np.linalg.norm(owed(models, lost))
+    step(job, models, drop, weight=weight)
+    for model in models:
+        assert norm_of(model.ring) == 0
+        assert [each.norm for each in model.ring.write_offs] == [pytest.approx(norm, rel=1e-4)]
+
+
+@pytest.mark.parametrize("zero_rows", [0, 128])
+def test_the_error_of_a_step_does_not_grow_because_its_weight_is_small(job, wrap, zero_rows):
+    models = wrap(Given(layers=1), 4)
+
+    def error(weight, zero_rows=0):
+        own = torch.randn(4, *models[0].module.weights[0].shape)
+        own[:, :zero_rows] = 0
+
+        def train(rank):
+            models[rank].zero_grad()
+            models[rank].weigh(weight)
+            return backward(models[rank], [own[rank]])[0]
+
+        return float((job.each(range(4), train)[0] - own.mean(0)).norm())
+
+    usual = max(error(1000) for _ in range(10))
+    errors = [error(1, zero_rows), error(1), error(1), error(1000), error(1000)]
+    assert max(errors) < 1.5 * usual
+
+
+def test_no_part_of_a_sparse_gradient_falls_on_rows_that_nobody_touched(job, wrap):
+    class Table(nn.Embedding):
+        def forward(self, rows):
+            return (super().forward(rows) * torch.arange(1.0, 25.0)).sum()
+
+    (model,) = wrap(Table(100, 24, sparse=True), 1)
+    delivered = sum(step(job, [model], torch.tensor([row]))[0].to_dense() for row in range(20))
+    undelivered = next(v for k, v in model.ring.residuals().items() if k == "0:weight")
+    submitted = (torch.arange(100) < 20)[:, None] * torch.arange(1.0, 25.0)
+    assert (delivered + torch.from_numpy(undelivered) - submitted).norm() < 1e-3

@@ -55,16 +55,17 @@ def test_a_late_worker_is_skipped_without_a_view_change_and_the_sum_is_conserved
     assert step.report.last_in and step.report.last_in[0] in step.members
 
 
-def test_skipping_a_worker_gives_the_bits_of_its_handing_in_zeros(job: Job) -> None:
+def test_skipping_a_worker_gives_the_bits_of_its_handing_in_nothing(job: Job) -> None:
     skipping = job.found(4, straggler_wait=WAIT_S, min_workers=3)
     job.step(skipping)
     skipped = bits_of(step_without(job, skipping, skipping[2]).sums)
     with Job(job.state_dir / "other") as other:
         waiting = other.found(4, straggler_wait=math.inf)
         other.step(waiting)
-        gradients = [gradient_of(ring) for ring in waiting]
-        gradients[2] = {name: np.zeros_like(values) for name, values in gradients[2].items()}
-        assert bits_of(other.step(waiting, gradients)) == skipped
+        steps = other.each(
+            waiting, lambda r: r.begin().finish() if r.name == "w2" else r.allreduce(gradient_of(r))
+        )
+        assert {bits_of(step.sums) for step in steps} == {skipped}
 
 
 def test_a_long_stall_leaves_the_last_sums_alone_and_its_steps_come_in_order(

@@ -10,7 +10,7 @@ import pytest
 import ringsum
 from ringsum.settings import SettingError
 from support import until
-from threaded_job import SHAPES, Job, Tensors, assert_conserved, bits_of, gradient, total
+from threaded_job import SHAPES, Job, Tensors, assert_conserved, bits_of, gradient
 
 # Long enough for threads that start together never to be skipped, even on a busy machine.
 WAIT_S = 1.0
@@ -210,24 +210,22 @@ def test_a_late_worker_gets_its_steps_after_the_others_have_closed(
     assert [seen(step) for step in rings[0].catch_up()] == missed
 
 
-def test_a_late_workers_checkpoint_has_the_codec_of_its_own_step_and_says_what_it_lacks(
-    job: Job, rings: list[ringsum.Ring], caplog: pytest.LogCaptureFixture
+def test_a_late_workers_checkpoint_is_that_of_its_own_step(
+    job: Job, rings: list[ringsum.Ring]
 ) -> None:
     on_time = rings[0].state_dict()
     step_without(job, rings, rings[3])
     until(lambda: rings[3].behind == 2)
-    late = rings[3].state_dict()
-    assert (late["codec"], late["step"], late["lost"]) == (on_time["codec"], on_time["step"], True)
-    assert "this checkpoint lacks it" in caplog.text
+    assert rings[3].state_dict() == on_time
     next(rings[3].catch_up())
-    assert not rings[3].state_dict()["lost"]
+    assert rings[3].state_dict() == rings[0].state_dict()
 
 
 @pytest.mark.parametrize("was_skipped", [False, True])
 def test_the_step_after_loading_a_checkpoint_waits_for_all_to_load_it(
     job: Job, rings: list[ringsum.Ring], was_skipped: bool
 ) -> None:
-    states = [ring.state_dict() for ring in rings]
+    state = rings[0].state_dict()
     if was_skipped:
         step_without(job, rings, rings[3])
     else:
@@ -237,19 +235,10 @@ def test_the_step_after_loading_a_checkpoint_waits_for_all_to_load_it(
         if ring is rings[3]:
             time.sleep(2 * WAIT_S)
             list(ring.catch_up())
-        ring.load_state_dict(states)
+        ring.load_state_dict(state)
         return ring.allreduce(gradient_of(ring))
 
     assert {len(step.members) for step in job.each(rings, resume)} == {4}
-
-
-def test_a_skipped_worker_can_leave_with_its_residual(job: Job, rings: list[ringsum.Ring]) -> None:
-    step_without(job, rings, rings[3])
-    until(lambda: rings[3].behind == 2)
-    owed = total(ring.residuals() for ring in rings)
-    rings[3].leave()
-    until(lambda: all(len(ring.members) == 3 for ring in rings[:3]))
-    assert np.allclose(total(ring.residuals() for ring in rings[:3]), owed, atol=1e-4)
 
 
 def test_a_trainer_that_stays_away_for_step_timeout_is_evicted(job: Job) -> None:

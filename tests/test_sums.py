@@ -169,34 +169,6 @@ def test_residuals_stay_bounded_and_drain_when_the_input_is_zero(job: Job) -> No
     assert norm() < norms[-1] / 100
 
 
-def test_a_restored_job_goes_on_bit_for_bit(job: Job) -> None:
-    first = job.found(3)
-    for _ in range(4):
-        job.step(first)
-    states = [ring.state_dict() for ring in first]
-    second = job.found(3, job="another name")
-    for ring, state in zip(second, states, strict=True):
-        ring.load_state_dict(state)
-    for step in range(3):
-        gradients = [gradient(SHAPES, 99, step, i) for i in range(3)]
-        assert bits_of(job.step(first, gradients)) == bits_of(job.step(second, gradients))
-
-
-@pytest.mark.parametrize("workers", [2, 7])
-def test_restoring_with_another_number_of_workers_conserves_the_residuals(
-    job: Job, workers: int
-) -> None:
-    first = job.found(5)
-    job.step(first)
-    states = [ring.state_dict() for ring in first]
-    second = job.found(workers, job="resized")
-    for rank, ring in enumerate(second):
-        ring.load_state_dict(ringsum.reshard(states, rank, workers))
-    saved = total(state["residuals"] for state in states)
-    np.testing.assert_allclose(total(r.residuals() for r in second), saved, rtol=1e-5, atol=1e-4)
-    job.step(second)
-
-
 def test_compression_is_fifteenfold_at_sixteen_workers(job: Job) -> None:
     shapes = {"weight": (4000, 4000)}
     rings, tensors = job.found(16, shapes), gradient(shapes, 0)
@@ -242,16 +214,6 @@ def test_an_interrupt_at_any_instant_leaves_the_worker_free_to_call(job: Job) ->
     finally:
         signal.setitimer(signal.ITIMER_VIRTUAL, 0)
         signal.signal(signal.SIGVTALRM, inherited)
-
-
-def test_a_worker_that_has_ended_cannot_write_to_the_files_that_it_left(job: Job) -> None:
-    (ring,) = job.found(1)
-    job.step([ring])
-    crash(ring)
-    files = {path: path.read_bytes() for path in job.state_dir.iterdir()}
-    with pytest.raises(ringsum.Error, match="closed"):
-        ring.load_state_dict({"residuals": gradient(SHAPES, 1)})
-    assert files and all(path.read_bytes() == left for path, left in files.items())
 
 
 def test_a_step_that_is_begun_and_dropped_leaves_no_trace(job: Job) -> None:

@@ -49,7 +49,7 @@ fuzz_target!(|bytes: &[u8]| {
             Event::Receive(from, message) => member.receive(from, message, now),
             Event::Suspect(peer, fault) => member.suspect(peer, fault, now),
             Event::Admit(candidate) => {
-                member.propose(Proposal::Admit { candidate, ring: ours.ring }, now);
+                member.propose(Proposal::Admit { candidate, ring: ours.ring });
             }
             Event::StoreHoldsOurs { may_be_rolled_back } => {
                 member

@@ -8,7 +8,6 @@ Every member gets the same bits, or none gets any. Start at `join`.
 """
 
 from ringsum._core import VERSION, simd_level
-from ringsum.checkpoint import reshard
 from ringsum.collectives import Collectives
 from ringsum.coordinator import Coordinator
 from ringsum.errors import (
@@ -45,6 +44,5 @@ __all__ = [
     "TooFarBehind",
     "WriteOff",
     "join",
-    "reshard",
     "simd_level",
 ]

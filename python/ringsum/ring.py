@@ -6,20 +6,18 @@ A signal handler may raise at the start of any function, and after any call. So 
 
 import atexit
 import logging
-import math
 import os
 import sys
 import threading
 import time
 import weakref
-from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence, Set
+from collections.abc import Iterator, Mapping, Set
 from contextlib import AbstractContextManager, contextmanager
 from typing import Any, Literal, NamedTuple, NoReturn, cast, overload
 
 import numpy as np
 
 from ringsum import _core
-from ringsum.checkpoint import distinct, share
 from ringsum.errors import BadInput, Error, OutcomeUnknown, StaleGradient
 from ringsum.growth import GrowthWatch
 from ringsum.outliers import OutlierWatch
@@ -39,6 +37,7 @@ class WriteOff(NamedTuple):
     """A residual that is gone for good, and so will never be delivered."""
 
     worker: str
+    """Its owner, or "*" for all workers' residuals, when a checkpoint is loaded."""
     norm: float
     """Its Euclidean norm as last heard, or NaN if nobody who heard it is left."""
     step: int
@@ -59,9 +58,6 @@ class Ring:
         self.joined_late = core.rounds_seen() > 0
         """The job was under way when this worker came, and has yet to count a gradient of it."""
         self._core = core
-        self._founders = core.first_ring()
-        self._knows_all_founders = len(self._founders) >= settings.workers
-        self._last_members: Sequence[str] = self._founders
         self._tensors = sorted(shapes)
         self._index = {name: index for index, name in enumerate(self._tensors)}
         self._places = core.places()
@@ -214,56 +210,43 @@ class Ring:
         return self._split(self._core.residual())
 
     def state_dict(self) -> dict[str, Any]:
-        """This worker's `residuals`, and the `codec` state that all members share, as of `step`.
+        """What a checkpoint needs of the ring. It is small, and the same on every worker.
+
+        It holds no residual. It is `exact` if they were all zero, as they are straight after a
+        flush with nobody evicted. Resuming from any other writes them off aloud.
 
         Raises:
             OutcomeUnknown: An interrupted call's step has committed. Fetch and apply it first.
         """
         self._check_nothing_unclaimed()
-        residual, codec, workers, inherited, run = self._core.checkpoint()
-        if residual is None and self.name in workers:
-            logger.warning(
-                "%s: its residual is already that of a later step, or is from before a restart, so "
-                "this checkpoint lacks it, and resuming will write it off. Take state_dict() "
-                "straight after a step",
-                self.name,
-            )
-        size = max((end for _, end in self._places), default=0)
-        return {
-            "residuals": self._split(np.zeros(size, np.float32) if residual is None else residual),
-            "lost": residual is None,
-            "codec": codec,
-            "step": self.next_step,
-            "worker": self.name,
-            "workers": workers,
-            "inherited": inherited,
-            "run": f"{run:016x}",
-        }
+        codec, exact = self._core.checkpoint()
+        return {"step": self.next_step, "codec": codec, "exact": exact}
 
-    def load_state_dict(self, state: Mapping[str, Any] | Sequence[Mapping[str, Any]]) -> None:
-        """Goes on from a `state_dict`, bit for bit. All members call it between the same two steps.
+    def load_state_dict(self, state: Mapping[str, Any]) -> None:
+        """Goes on from a `state_dict`, on any number of workers. Step numbers go on.
 
-        Given the list of all workers' states, each takes its share, so that the residuals' sum is
-        conserved for any number of workers. Any part of its share that a worker is not given is
-        written off aloud. A worker that has `joined_late` loads nothing. Step numbers go on.
+        All members call it between the same two steps. Their residuals become zero, and each lists
+        one write-off if they were not, or if `state` is not exact. A worker that has `joined_late`
+        loads nothing until it has been given a step, since that is a restarted script's set-up.
         """
-        states = distinct([state] if isinstance(state, Mapping) else state)
-        if "worker" in states[0]:
-            saved = {each["worker"]: each["residuals"] for each in states if not each["lost"]}
-            ours = self._share(worker for each in states for worker in each["workers"])
-        else:
-            saved = {str(index): each["residuals"] for index, each in enumerate(states)}
-            ours = [*saved, *(name for each in states for name in each.get("missing", ()))]
-        self._restore(states[0].get("codec"), ours, saved.get)
+        if not isinstance(state, Mapping) or not {"codec", "exact"} <= state.keys():
+            raise ValueError("load_state_dict() takes what state_dict() returned on any one worker")
+        if self.joined_late and self.last_outcome is None:
+            logger.warning("%s: the job is running, so it overrides the checkpoint", self.name)
+            return
+        self._check_nothing_unclaimed()
+        with self._call():
+            self._core.restore(state["codec"], bool(state["exact"]))
 
-    def leave(self) -> None:
-        """Goes while the job goes on, and hands the residual to a member that stays.
+    def leave(self, timeout: float = 60.0) -> bool:
+        """Goes while the job goes on: a flush, and then `close`. Nobody waits for this worker.
 
-        Raises:
-            StepAborted: No member could take it. This worker has not left.
+        Returns whether its residual was delivered. If the flush has not come within `timeout`
+        seconds, or cannot come, the residual is written off aloud. The flush is the step after
+        next, and this worker is given neither step.
         """
         with self._call():
-            self._core.leave()
+            return self._core.leave(timeout)
 
     def close(self) -> None:
         """Ends this worker, and frees its shared memory.
@@ -299,69 +282,6 @@ class Ring:
         """Fetches the job's model once more."""
         with self._call():
             self._core.reload()
-
-    def _share(self, saved: Iterable[str]) -> list[str]:
-        # Unlike the current members, these are the same on every worker whenever it looks.
-        saved, ours = list(saved), self._last_members
-        if not self.joined_late:
-            # Until the first step, a worker that is away may yet come back and load its share.
-            present = self._core.founders() if ours is self._founders else self._core.members()
-            if ours is self._founders and self.name not in present:
-                # Every member has written our share off, and the rest are not ours to judge.
-                logger.warning(
-                    "%s: it lost its place in the first ring, and loads no residual", self.name
-                )
-                return []
-            for gone in set(ours).difference(present, [self.name]):
-                for worker in share(saved, gone, ours):
-                    self._core.write_off(worker, math.nan, f"{gone} was to load it, and has gone")
-            if ours is self._founders and not self._knows_all_founders:
-                # The others may deal among more workers, so only our own is surely ours.
-                for worker in set(saved).difference(ours):
-                    why = "unless another worker has loaded it; the first ring changed meanwhile"
-                    self._core.write_off(worker, math.nan, why)
-                saved = [worker for worker in saved if worker in ours]
-        return share(saved, self.name, ours)
-
-    def _restore(
-        self,
-        codec: bytes | None,
-        workers: Sequence[str],
-        read: Callable[[str], Mapping[str, Array] | None],
-        *,
-        is_job_wide: bool = False,
-    ) -> None:
-        """Makes the residual the sum of those that these workers saved."""
-        if self.joined_late and not is_job_wide:
-            return logger.warning(
-                "%s: the job is running, so it overrides the checkpoint", self.name
-            )
-        self._check_nothing_unclaimed()
-        total: list[Array] = []
-        missing = []
-        for worker in workers:
-            if (residuals := read(worker)) is None:
-                missing.append(worker)
-                continue
-            if fault := self._first_fault(residuals):
-                raise ValueError("the residual of tensor '{}' {}".format(*fault))
-            for index, name in enumerate(self._tensors):
-                if index < len(total):
-                    total[index] = self._sums.readable(total[index] + residuals[name])
-                else:
-                    total.append(self._sums.readable(residuals[name]))
-        if not all(np.isfinite(residual).all() for residual in total):
-            raise ValueError("a residual holds a NaN or an infinity")
-        with self._call():
-            self._core.restore(total, codec)
-        for worker in missing:
-            why = "it is not among the states that were loaded; give every worker all of them"
-            self._core.write_off(worker, math.nan, why)
-
-    def _abandon_residual(self) -> None:
-        self._check_nothing_unclaimed()
-        with self._call():
-            self._core.abandon_residual()
 
     def _check_nothing_unclaimed(self) -> None:
         if self._core.unclaimed is not None:
@@ -399,7 +319,6 @@ class Ring:
     def _hand_over(self, outcome: Step | Error) -> Step:
         """Between claiming the outcome and the caller's own code, nothing may make a call."""
         if isinstance(outcome, Step):
-            self._last_members = outcome.members + outcome.skipped
             self._core.unclaimed, self._pending, self.last_outcome = None, None, outcome
             return outcome
         last = self.last_outcome

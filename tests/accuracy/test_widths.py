@@ -34,13 +34,3 @@ def test_a_tensor_has_the_error_of_its_own_width(job, settings):
 def test_an_unknown_tensor_or_width_is_refused(job, wrong):
     with pytest.raises(ringsum.JoinError, match="tensor_bits"):
         job.join("w0", SHAPES, workers=1, tensor_bits=wrong)
-
-
-def test_a_checkpoint_loads_into_an_uncompressed_job_which_delivers_its_residual(job):
-    rings = job.found(1, SHAPES, job="compressed")
-    relative_errors(job, rings)
-    state, residuals = rings[0].state_dict(), rings[0].residuals()
-    [ring] = job.found(1, SHAPES, job="exact", bits=32)
-    ring.load_state_dict(state)
-    sums = ring.allreduce({name: np.zeros(shape, "f4") for name, shape in SHAPES.items()}).sums
-    assert all(np.array_equal(sums[name], residuals[name]) for name in SHAPES)

@@ -12,8 +12,8 @@ import torch
 import torch.distributed.checkpoint as dcp
 from launching import SIMULATED, assert_identical
 from ringsum.torch import DataParallel, Unsupported
-from support import Interruption, until
-from threaded_job import crash, norm_of, total
+from support import Interruption
+from threaded_job import crash
 from torch import nn
 
 pytestmark = pytest.mark.filterwarnings("ignore:torch.distributed is")
@@ -59,10 +59,6 @@ def train(job, models, steps):
     return models
 
 
-def owed(models):
-    return torch.from_numpy(total(model.ring.residuals() for model in models))
-
-
 def test_the_state_dict_has_ddps_keys_and_goes_through_safetensors(job, launch, tmp_path, caplog):
     (first,) = train(job, launch(1, job="first"), 3)
     assert list(first.state_dict()) == [f"module.{key}" for key in START.state_dict()]
@@ -81,110 +77,26 @@ def test_weights_from_torch_save_bring_their_step(job, launch, tmp_path):
     assert second.step == 3
 
 
-def save_with_dcp(models, folder):
-    """As the ranks of one process group would: a key that several have is written once."""
-    states = [model.ringsum_state.state_dict() for model in models]
-    own = {key: {k: v for s in states for k, v in s[key].items()} for key in ("residuals", "lost")}
-    dcp.save({"ringsum": states[-1] | own}, checkpoint_id=folder, no_dist=True)
-
-
-@pytest.mark.parametrize("way", ["files", "dcp", "list", "reshard"])
+@pytest.mark.parametrize("way", ["files", "dcp folder", "dcp.load"])
 @pytest.mark.parametrize(("before", "after"), [(3, 2), (1, 3)])
-def test_another_number_of_workers_resumes_with_the_residuals_sum(
+def test_another_number_of_workers_resumes_from_one_workers_state(
     job, launch, tmp_path, way, before, after
 ):
-    first = train(job, launch(before, job="first"), 3)
-    states, folder = [model.ringsum_state.state_dict() for model in first], tmp_path / "saved"
-    if way == "dcp":
-        save_with_dcp(first, folder)
+    first, folder = train(job, launch(before, job="first"), 3)[0], tmp_path / "saved"
+    if way == "files":
+        first.ringsum_state.save(folder)
     else:
-        job.each(first, lambda model: model.ringsum_state.save(folder))
+        dcp.save({"ringsum": first.ringsum_state}, checkpoint_id=folder, no_dist=True)
 
     second = launch(after, job="second")
-    for rank, model in enumerate(second):
-        model.module.load_state_dict(first[0].module.state_dict())
-        if way in ("files", "dcp"):
-            model.ringsum_state.load(folder)
-        else:
-            resharded = ringsum.reshard(states, rank, after)
-            model.ringsum_state.load_state_dict(states if way == "list" else resharded)
-    torch.testing.assert_close(owed(second), owed(first), rtol=1e-5, atol=1e-7)
-    train(job, second, 1)
-    assert {(model.step, len(model.ring.write_offs)) for model in second} == {(4, 0)}
-
-
-def test_dcp_load_gives_each_worker_its_own_residual(job, launch, tmp_path):
-    first = train(job, launch(2, job="first"), 3)
-    save_with_dcp(first, tmp_path / "saved")
-    for model, saved in zip(launch(2, job="second"), first, strict=True):
-        dcp.load({"ringsum": model.ringsum_state}, checkpoint_id=tmp_path / "saved", no_dist=True)
-        assert model.step == 3 and torch.equal(owed([model]), owed([saved]))
-
-
-def test_files_of_an_earlier_save_with_more_workers_are_not_loaded(job, launch, tmp_path):
-    for workers, steps in [(3, 4), (2, 2)]:
-        saved = train(job, launch(workers, job=f"of {workers}"), steps)
-        job.each(saved, lambda model: model.ringsum_state.save(tmp_path))
-    (model,) = launch(1)
-    model.load_state_dict(saved[0].state_dict())
-    model.ringsum_state.load(tmp_path)
-    torch.testing.assert_close(owed([model]), owed(saved), rtol=1e-5, atol=1e-7)
-
-
-def assert_resumes_with(models, launch, folder):
-    (model,) = launch(1, job="last")
-    model.load_state_dict(models[0].state_dict())
-    model.ringsum_state.load(folder)
-    torch.testing.assert_close(owed([model]), owed(models), rtol=1e-5, atol=1e-7)
-    assert model.ring.write_offs == []
-
-
-def test_fewer_workers_that_save_again_before_a_step_count_no_residual_twice(job, launch, tmp_path):
-    first = train(job, launch(3, job="first"), 3)
-    job.each(first, lambda model: model.ringsum_state.save(tmp_path))
-    second = launch(2, job="second")
     for model in second:
-        model.load_state_dict(first[0].state_dict())
-        model.ringsum_state.load(tmp_path)
-    job.each(second, lambda model: model.ringsum_state.save(tmp_path))
-    assert_resumes_with(second, launch, tmp_path)
-
-
-@pytest.mark.parametrize("leavers", [1, 2])
-def test_a_worker_that_saves_and_leaves_before_the_others_save_counts_once(
-    job, launch, tmp_path, leavers
-):
-    models = train(job, launch(3, min_workers=1), 3)
-    before = owed(models)
-    for _ in range(leavers):
-        leaver = models.pop()
-        leaver.ringsum_state.save(tmp_path)
-        leaver.ring.leave()
-        until(lambda: torch.allclose(owed(models), before, atol=1e-6))
-    job.each(models, lambda model: model.ringsum_state.save(tmp_path))
-    assert_resumes_with(models, launch, tmp_path)
-
-
-@pytest.mark.parametrize("has_saved", [True, False])
-def test_a_worker_that_left_and_came_back_does_not_save_zeros_for_its_earlier_life(
-    job, launch, tmp_path, has_saved
-):
-    *others, leaver = models = train(job, launch(3), 3)
-    saved, weights = owed(models), copy.deepcopy(leaver.state_dict())
-    job.each(models if has_saved else others, lambda model: model.ringsum_state.save(tmp_path))
-    leaver.ring.leave()
-    stepping = job.start(train, job, others[:1], 1)  # Which gives out a copy, and cannot commit.
-    (returned,) = launch(3, ranks=[2])
-    assert returned.step == 3
-    returned.ringsum_state.save(tmp_path)
-    job.each([*others, returned], DataParallel.close)
-    stepping.exception()
-
-    (model,) = launch(1, job="last")
-    model.load_state_dict(weights)
-    model.ringsum_state.load(tmp_path)
-    assert [lost.worker for lost in model.ring.write_offs] == ([] if has_saved else ["w2"])
-    assert torch.allclose(owed([model]), saved, atol=1e-6) == has_saved
+        model.module.load_state_dict(first.module.state_dict())
+        if way == "dcp.load":
+            dcp.load({"ringsum": model.ringsum_state}, checkpoint_id=folder, no_dist=True)
+        else:
+            model.ringsum_state.load(folder)
+    train(job, second, 1)
+    assert {(model.step, len(model.ring.write_offs)) for model in second} == {(4, 1)}
 
 
 def test_a_crashed_run_does_not_poison_the_next(job, launch):
@@ -201,15 +113,14 @@ def test_a_residual_is_written_off_when_the_weights_are_not_those_that_made_it(j
     if way == "rollback":
         job.each(models, lambda model: model.module.load_state_dict(START.state_dict()))
     else:
-        states = [model.ringsum_state.state_dict() for model in models]
+        state = models[0].ringsum_state.state_dict()
         models = launch(2, job="second")
-        job.each(models, lambda model: model.ringsum_state.load_state_dict(states))
-    norms = [norm_of(model.ring) for model in models]
+        job.each(models, lambda model: model.ringsum_state.load_state_dict(state))
 
     job.each(models, lambda model: (0 * loss(model)).backward())
-    for model, norm in zip(models, norms, strict=True):
+    for model in models:
         assert not any(parameter.grad.any() for parameter in model.parameters())
-        assert [w[:2] for w in model.ring.write_offs] == [(model.ring.name, pytest.approx(norm))]
+        assert [lost.worker for lost in model.ring.write_offs] == ["*"]
 
 
 @pytest.mark.parametrize("has_state", [False, True])

@@ -78,6 +78,8 @@ def test_a_resumed_run_continues_bit_for_bit(job, wrap, device):
                 optimizer.step()
                 parts["schedule"].step()
                 optimizer.zero_grad()
+                if step == 0:
+                    model.ring.request_flush(2)
                 torch.save(
                     {k: part.state_dict() for k, part in parts.items()}, file := io.BytesIO()
                 )
@@ -86,16 +88,11 @@ def test_a_resumed_run_continues_bit_for_bit(job, wrap, device):
 
         return job.each(range(2), worker)
 
-    def tensors(state):
-        (residual,) = state["ringsum"]["residuals"].values()
-        return state["model"], residual
-
     straight = train("first", 6)
     resumed = train("second", 6, [states[3] for states in straight])
     for ours, theirs in zip(resumed, straight, strict=True):
         assert list(ours) == [4, 5, 6]
-        assert_identical([tensors(ours[6]), tensors(theirs[6])])
-        assert tensors(ours[6])[1]["0.weight"].any()
+        assert_identical([ours[6]["model"], theirs[6]["model"]])
         assert ours[6]["ringsum"]["codec"] == theirs[6]["ringsum"]["codec"]
 
 
@@ -111,7 +108,9 @@ def test_a_changing_loss_scale_changes_no_bit_of_the_residuals_or_weights(wrap):
             scaler.step(optimizer)
             scaler.update()
             optimizer.zero_grad()
-        return model.module.state_dict(), state.state_dict()["residuals"]
+        return model.module.state_dict(), {
+            k: torch.tensor(v) for k, v in model.ring.residuals().items()
+        }
 
     first = {}  # Both jobs take one codec state, and so the same rotations.
     growing = torch.amp.GradScaler("cpu", growth_interval=1)

@@ -45,11 +45,6 @@ pub enum Proposal {
         candidate: Candidate,
         ring: RingId,
     },
-    /// The member that holds this proposal has this residual plus its own in its spare slot.
-    Handoff {
-        from: Incarnation,
-        version: ResidualVersion,
-    },
     WriteOff {
         of: Incarnation,
     },
@@ -80,8 +75,6 @@ pub struct Decision<'a> {
     pub memory: StoreState,
     /// Absent workers have had time to ask for admission.
     pub absent_had_time: bool,
-    /// The job has loaded a checkpoint, which has a share for each of its first workers.
-    pub has_resumed: bool,
 }
 
 impl Decision<'_> {
@@ -104,14 +97,8 @@ impl Decision<'_> {
         // But one that keeps both ends of a partition may fail too soon for anyone to come to its
         // aid.
         let awaits_aid = !self.absent_had_time && view.absent.iter().any(|a| a.reason.may_return());
-        let last_resorts = [
-            Reason::Leaving,
-            Reason::Slow,
-            Reason::Partitioned,
-            Reason::Idle,
-            Reason::NonFinite,
-            Reason::Diverged,
-        ];
+        let last_resorts =
+            [Reason::Slow, Reason::Partitioned, Reason::Idle, Reason::NonFinite, Reason::Diverged];
         for doubt in
             last_resorts.into_iter().filter(|&doubt| !(awaits_aid && doubt == Reason::Partitioned))
         {
@@ -124,23 +111,12 @@ impl Decision<'_> {
             return Err(Blocked::too_few(view, size(&evicted), evicted.into_keys()));
         }
         check_acks(view, &self.standing(), &self.likely_acks())?;
-        let stays = |rank: usize| !evicted.contains_key(&rank);
         if !keeps_caught_up(&evicted) {
             return Err(Blocked::NobodyCaughtUp);
         }
 
         let mut next = self.successor(end, &evicted);
-        if let Some((leaver, version)) = self.leaver(end)
-            && stays(self.writer)
-            && caught_up.contains(self.writer)
-        {
-            next.hand_off(leaver, version, self.incarnation(self.writer));
-        }
         next.restored = self.memory != StoreState::Current;
-        // One that has yet to count may have loaded its share unheard, or may now never load it.
-        for absentee in next.absent.iter_mut().filter(|a| a.version.is_first() && a.norm == 0.0) {
-            absentee.norm = if self.has_resumed { f64::NAN } else { 0.0 };
-        }
         for candidate in candidates {
             next.admit(candidate);
         }
@@ -211,16 +187,6 @@ impl Decision<'_> {
         self.view.members[rank].worker.incarnation
     }
 
-    /// The worker whose residual the writer holds, if that copy is the one that counts.
-    fn leaver(&self, end: Position) -> Option<(Incarnation, ResidualVersion)> {
-        self.proposals.iter().find_map(|proposal| match *proposal {
-            Proposal::Handoff { from, version } => {
-                (version_of(self.view, from, end) == Some(version)).then_some((from, version))
-            }
-            _ => None,
-        })
-    }
-
     fn evicted(&self, present: &MemberSet, end: Position) -> BTreeMap<usize, Reason> {
         let mut evicted = self.reports.excused.clone();
         for rank in (0..self.view.members.len()).filter(|&rank| !self.reports.has_closed(rank)) {
@@ -279,11 +245,8 @@ impl Decision<'_> {
 
     /// Of a member's residual once the ring has ended. That of an aborted attempt is passed over.
     fn norm(&self, rank: usize, version: ResidualVersion, end: Position) -> f64 {
-        match self.reports.norms.range((rank, 0)..=(rank, end.round)).next_back() {
-            Some((_, &norm)) => norm,
-            None if version.is_unused() => 0.0,
-            None => f64::NAN,
-        }
+        let heard = self.reports.norms.range((rank, 0)..=(rank, end.round)).next_back();
+        if version.is_zero(end.epoch) { 0.0 } else { heard.map_or(f64::NAN, |(_, &norm)| norm) }
     }
 
     /// The same workers and residual versions as of `end`, with those evicted among the absent.
@@ -300,14 +263,6 @@ impl Decision<'_> {
             }
         }
         next
-    }
-}
-
-/// The residual version of a member or an absentee, once the ring has reached `position`.
-pub fn version_of(view: &View, worker: Incarnation, position: Position) -> Option<ResidualVersion> {
-    match view.rank_of(worker) {
-        Some(rank) => Some(view.version_at(rank, position)),
-        None => view.absent.iter().find(|a| a.worker.incarnation == worker).map(|a| a.version),
     }
 }
 
@@ -343,14 +298,6 @@ impl View {
         Self { ring, start, members: Vec::new(), restored: false, ..self.clone() }
     }
 
-    fn hand_off(&mut self, leaver: Incarnation, handoff: ResidualVersion, recipient: Incarnation) {
-        self.members.retain(|member| member.worker.incarnation != leaver);
-        self.absent.retain(|absentee| absentee.worker.incarnation != leaver);
-        let recipient = self.rank_of(recipient).expect("the recipient stays");
-        self.members[recipient].version =
-            self.members[recipient].version.with_handoff(handoff.tag(leaver));
-    }
-
     fn admit(&mut self, candidate: &Candidate) {
         let name = &candidate.worker.name;
         self.write_off_where(|a| a.worker.name == *name && !candidate.holds.contains(&a.version));
@@ -361,11 +308,8 @@ impl View {
     }
 
     fn write_off_where(&mut self, lost: impl Fn(&Absentee) -> bool) {
-        let (step, ring) = (self.start.step, self.ring.number);
-        let owed = self
-            .absent
-            .extract_if(.., |a| lost(a))
-            .filter(|a| !a.version.is_unused() || a.norm != 0.0);
+        let (Position { step, epoch, .. }, ring) = (self.start, self.ring.number);
+        let owed = self.absent.extract_if(.., |a| lost(a)).filter(|a| !a.version.is_zero(epoch));
         let write_offs = owed.map(|a| WriteOff { worker: a.worker.name, norm: a.norm, step, ring });
         self.write_offs.extend(write_offs);
     }

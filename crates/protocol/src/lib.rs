@@ -75,4 +75,4 @@ pub use view::{
     Absentee, Attempt, Incarnation, Member, Peer, Position, Quorum, Reason, ResidualVersion,
     ResultDigest, RingId, View, WriteOff,
 };
-pub use worker::{Commit, Merge, Output, Stored, Timing, Worker};
+pub use worker::{Commit, Output, Stored, Timing, Worker};

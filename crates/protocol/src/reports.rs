@@ -33,7 +33,7 @@ pub struct Report {
 impl Report {
     /// Whether the member is ready with the job's first round, and loaded a checkpoint before it.
     pub fn has_just_resumed(&self) -> bool {
-        self.position.round == 0 && matches!(self.progress, Progress::Ready(r) if r.resumed)
+        self.position.round == 0 && matches!(self.progress, Progress::Ready(r) if r.epoch > 0)
     }
 }
 

@@ -6,14 +6,12 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::view::{Incarnation, ResidualVersion};
+use crate::view::ResidualVersion;
 
-/// Says which model state a residual belongs to.
+/// Says which version of a residual a slot holds.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Stamp {
     pub run: u64,
-    /// The last checkpoint that the job had loaded, as in [`Holdings::checkpoint`].
-    pub checkpoint: u64,
     pub version: ResidualVersion,
 }
 
@@ -22,9 +20,6 @@ pub struct Stamp {
 pub struct Holdings {
     /// `None` for a slot that is empty, torn or being written.
     pub slots: [Option<Stamp>; 2],
-    /// Zero until the job loads a checkpoint, and then one more than the round before which it last
-    /// did. A residual from before that belongs to a model that the job has abandoned.
-    pub checkpoint: u64,
 }
 
 /// How to bring the files into line with a view.
@@ -48,7 +43,7 @@ impl Holdings {
     /// `version` is what the view of `run` gives for this worker, if it lists it.
     pub fn settle(&self, run: u64, version: Option<ResidualVersion>, admitted: bool) -> Settlement {
         let Some(version) = version else { return Settlement::Wait };
-        let stamp = Stamp { run, checkpoint: self.checkpoint, version };
+        let stamp = Stamp { run, version };
         if let Some(slot) = (0..2).find(|&slot| self.version_in(slot, run) == Some(version)) {
             Settlement::Use(slot)
         } else if admitted {
@@ -58,20 +53,9 @@ impl Holdings {
         }
     }
 
-    /// The stamp for the sum of our residual and that of `leaver`, if they belong to one model.
-    pub fn merged(&self, ours: Option<Stamp>, leaver: Incarnation, theirs: Stamp) -> Option<Stamp> {
-        let ours = ours.filter(|ours| ours.run == theirs.run && !self.is_outdated(theirs))?;
-        Some(Stamp { version: ours.version.with_handoff(theirs.version.tag(leaver)), ..ours })
-    }
-
-    /// Whether a residual with this stamp belongs to a model that the job has abandoned.
-    pub fn is_outdated(&self, stamp: Stamp) -> bool {
-        stamp.checkpoint < self.checkpoint
-    }
-
     fn version_in(&self, slot: usize, run: u64) -> Option<ResidualVersion> {
         let stamp = self.slots[slot]?;
-        (stamp.run == run && !self.is_outdated(stamp)).then_some(stamp.version)
+        (stamp.run == run).then_some(stamp.version)
     }
 }
 
@@ -79,9 +63,9 @@ impl Holdings {
 mod tests {
     use super::*;
 
-    const VERSION: ResidualVersion = ResidualVersion { opened: 1, counted: None, handoffs: 0 };
-    const STAMP: Stamp = Stamp { run: 7, checkpoint: 3, version: VERSION };
-    const HELD: Holdings = Holdings { slots: [None, Some(STAMP)], checkpoint: 3 };
+    const VERSION: ResidualVersion = ResidualVersion { opened: 1, counted: None, flushed: false };
+    const STAMP: Stamp = Stamp { run: 7, version: VERSION };
+    const HELD: Holdings = Holdings { slots: [None, Some(STAMP)] };
 
     #[test]
     fn a_residual_of_another_run_never_counts() {
@@ -89,19 +73,5 @@ mod tests {
         assert_eq!(HELD.versions(8), []);
         let fresh = Stamp { run: 8, ..STAMP };
         assert_eq!(HELD.settle(8, Some(VERSION), true), Settlement::StartFromZero(fresh));
-    }
-
-    #[test]
-    fn a_residual_from_before_the_job_loaded_a_checkpoint_never_counts() {
-        let held = Holdings { checkpoint: 9, ..HELD };
-        assert_eq!(held.versions(7), []);
-        let fresh = Stamp { checkpoint: 9, ..STAMP };
-        assert_eq!(held.settle(7, Some(VERSION), true), Settlement::StartFromZero(fresh));
-    }
-
-    #[test]
-    fn a_restarted_worker_keeps_its_residual_until_it_learns_of_the_jobs_checkpoints() {
-        let held = Holdings { checkpoint: 0, ..HELD };
-        assert_eq!(held.settle(7, Some(VERSION), false), Settlement::Use(1));
     }
 }

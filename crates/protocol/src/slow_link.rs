@@ -112,7 +112,7 @@ impl SlowLink {
         match &member {
             Some(member) if self.is_slow() && !member.slow => worker.excuse(Reason::Slow, now),
             Some(member) if !self.is_slow() && member.slow => {
-                worker.propose(Proposal::Recovered { of: member.worker.incarnation }, now)
+                worker.propose(Proposal::Recovered { of: member.worker.incarnation })
             }
             _ => {}
         }

@@ -48,8 +48,12 @@ pub struct ResultDigest {
     pub refused: bool,
     /// The next step is to be a flush. A refusal's word counts for nothing.
     pub asks_flush: bool,
-    /// The worker has loaded a checkpoint in this run.
-    pub resumed: bool,
+    /// The sum leaves the residual of every member of the ring zero.
+    pub flushed: bool,
+    /// It is a flush, and no absent worker has a residual either.
+    pub exact: bool,
+    /// As in [`Position::epoch`], but counting a load just before this round.
+    pub epoch: u64,
     /// Of the attempt. Each restart stages another residual, which must have a version of its own.
     pub restarts: u8,
 }
@@ -66,23 +70,44 @@ pub struct Position {
     pub last_sum: Option<Attempt>,
     /// The latest step that was a flush on request, or is to be one.
     pub flush: Option<u64>,
+    /// The last sum was a flush.
+    pub flushed: bool,
+    /// Some worker may hold a residual.
+    pub has_residuals: bool,
+    /// Zero until the job loads a checkpoint, and then one more than the round before which it last
+    /// did. A residual from before that belongs to a model that the job has abandoned.
+    pub epoch: u64,
 }
 
 impl Position {
     /// The position once `ring` has committed the next round.
     pub fn after(self, ring: RingId, result: ResultDigest) -> Self {
-        let next = Self { round: self.round + 1, digest: result.digest, ..self };
+        let ResultDigest { digest, flushed, epoch, restarts, .. } = result;
+        let has_residuals = !self.is_exact(epoch);
+        let next = Self { round: self.round + 1, digest, has_residuals, epoch, ..self };
         if result.refused {
             return next;
         }
-        let sum = Attempt { restarts: result.restarts, ..self.attempt(ring) };
-        let flush = if result.asks_flush { Some(self.step + 1) } else { self.flush };
-        Self { step: self.step + 1, last_sum: Some(sum), flush, ..next }
+        let last_sum = Some(Attempt { restarts, ..self.attempt(ring) });
+        let (step, has_residuals) = (self.step + 1, !result.exact);
+        let flush = if result.asks_flush { Some(step) } else { self.flush };
+        Self { step, last_sum, flush, flushed, has_residuals, ..next }
     }
 
     /// Whether the next step is a flush, which leaves the residuals of its ring exactly zero.
     pub fn is_flush(self) -> bool {
         self.flush == Some(self.step)
+    }
+
+    /// The epoch of a worker that loads a checkpoint here.
+    pub fn next_epoch(self) -> u64 {
+        self.round + 1
+    }
+
+    /// Whether every residual is zero here, for a worker of this `epoch`. A checkpoint, which holds
+    /// none, then loses nothing, and nor does loading one.
+    pub fn is_exact(self, epoch: u64) -> bool {
+        !self.has_residuals || epoch == self.next_epoch()
     }
 
     pub fn attempt(self, ring: RingId) -> Attempt {
@@ -95,34 +120,18 @@ impl Position {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ResidualVersion {
     /// The number of the ring in which the worker started from zero. A residual that has been
-    /// written off or handed over is of an earlier ring, and so can never count again.
+    /// written off is of an earlier ring, and so can never count again.
     pub opened: u32,
     /// The last committed sum that the worker was part of.
     pub counted: Option<Attempt>,
-    /// The sum of the tags of the leaving workers' residuals that it has taken over. With a mere
-    /// count, a handoff that never took effect could pass for one that did.
-    pub handoffs: u32,
+    /// That sum was a flush.
+    pub flushed: bool,
 }
 
 impl ResidualVersion {
-    /// Whether the worker was in the job's first ring, and has yet to count.
-    pub fn is_first(self) -> bool {
-        self.opened == 1 && self.is_unused()
-    }
-
-    /// Whether the residual is still zero, unless it was loaded from a checkpoint.
-    pub fn is_unused(self) -> bool {
-        self.counted.is_none() && self.handoffs == 0
-    }
-
-    /// Names this version of the residual of `leaver`, as a handoff.
-    pub fn tag(self, leaver: Incarnation) -> u32 {
-        let round = self.counted.map_or(u64::MAX, |attempt| attempt.round);
-        fingerprint([leaver.0, round, self.handoffs.into()]) | 1
-    }
-
-    pub fn with_handoff(self, tag: u32) -> Self {
-        Self { handoffs: self.handoffs.wrapping_add(tag), ..self }
+    /// Whether the residual counts as zero in this [`epoch`](Position::epoch), whatever its files hold.
+    pub fn is_zero(self, epoch: u64) -> bool {
+        self.flushed || self.counted.is_none_or(|sum| sum.round + 1 < epoch)
     }
 }
 
@@ -146,8 +155,6 @@ pub enum Reason {
     Diverged,
     NonFinite,
     Closed,
-    /// It is handing its residual to a member.
-    Leaving,
 }
 
 impl Reason {
@@ -166,7 +173,6 @@ impl fmt::Display for Reason {
             Self::Idle => {
                 "it handed in no gradient within step_timeout, or for more steps than it could keep"
             }
-            Self::Leaving => "it is leaving",
             Self::Slow => "its link is slow",
             Self::Diverged => "it computed other bits than the rest",
             Self::NonFinite => "its gradients held a NaN or an infinity, step after step",
@@ -175,7 +181,7 @@ impl fmt::Display for Reason {
     }
 }
 
-/// A worker that was evicted, and whose residual is still owed to the job.
+/// A worker that was evicted, and whose residual may still be owed to the job.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Absentee {
     pub worker: Peer,
@@ -196,6 +202,11 @@ pub struct WriteOff {
     pub step: u64,
     /// The number of the ring whose view announced it.
     pub ring: u32,
+}
+
+impl WriteOff {
+    /// Stands for the worker, when all residuals are lost to a checkpoint.
+    pub const EVERYONE: &str = "*";
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -239,11 +250,9 @@ impl View {
         }
     }
 
-    /// The workers that have been with the job, and kept their residuals, since its first ring.
-    pub fn founders(&self) -> impl Iterator<Item = &Peer> {
-        let members = self.members.iter().map(|member| (&member.worker, member.version));
-        let absent = self.absent.iter().map(|absentee| (&absentee.worker, absentee.version));
-        members.chain(absent).filter(|(_, version)| version.opened == 1).map(|(worker, _)| worker)
+    /// Whether a flush by this ring, in this epoch, leaves no residual anywhere.
+    pub fn holds_all_residuals(&self, epoch: u64) -> bool {
+        self.absent.iter().all(|absentee| absentee.version.is_zero(epoch))
     }
 
     pub fn name(&self, rank: usize) -> &str {
@@ -254,7 +263,9 @@ impl View {
     pub fn version_at(&self, rank: usize, position: Position) -> ResidualVersion {
         let version = self.members[rank].version;
         match position.last_sum {
-            Some(sum) if sum.ring == self.ring => ResidualVersion { counted: Some(sum), ..version },
+            Some(sum) if sum.ring == self.ring => {
+                ResidualVersion { counted: Some(sum), flushed: position.flushed, ..version }
+            }
             _ => version,
         }
     }

@@ -1,14 +1,15 @@
 //! One worker, with tensors known by number and passed as NumPy arrays, read in place.
 
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
+use std::time::Duration;
 
 use numpy::ndarray::ArrayView1;
-use numpy::{PyArray1, PyReadonlyArrayDyn, PyUntypedArray};
+use numpy::{PyArray1, PyUntypedArray};
 use parking_lot::Mutex;
 use pyo3::prelude::*;
-use pyo3::types::{PyBytes, PyTuple};
+use pyo3::types::PyTuple;
 use pyo3::{PyTraverseError, PyVisit};
-use ringsum::{Caller, Checkpoint, Error, Floats, Gradient, Leaver, Report, Step};
+use ringsum::{Caller, Checkpoint, Error, Floats, Gradient, Report, Step};
 
 use crate::arrays::Borrowed;
 use crate::caller::{Callbacks, to_python};
@@ -45,8 +46,6 @@ pub struct RawError {
     culprit: Option<(String, String, u32)>,
 }
 
-type RawCheckpoint<'py> =
-    (Option<Bound<'py, PyArray1<f32>>>, Bound<'py, PyBytes>, Vec<String>, Vec<Leaver>, u64);
 type Names = (Arc<Vec<String>>, Py<PyTuple>);
 
 #[pyclass(frozen)]
@@ -58,8 +57,6 @@ pub struct Ring {
     /// The last outcome, until Python has handed it to the caller: a [`RawStep`], or a [`RawError`].
     /// A signal handler may raise as soon as a call returns, and its result is then lost.
     unclaimed: Mutex<Option<Py<PyAny>>>,
-    /// For the same reason, `leave` may be called again after it has succeeded.
-    has_left: OnceLock<()>,
 }
 
 #[pymethods]
@@ -72,7 +69,6 @@ impl Ring {
             callbacks,
             names: Mutex::new(None),
             unclaimed: Mutex::new(None),
-            has_left: OnceLock::new(),
         })
     }
 
@@ -153,39 +149,14 @@ impl Ring {
         Ok(PyArray1::from_vec(py, self.callbacks.block(py, |caller| self.ring.residual(caller))?))
     }
 
-    fn checkpoint<'py>(&self, py: Python<'py>) -> PyResult<RawCheckpoint<'py>> {
-        let Checkpoint { residual, codec, workers, inherited, run } =
-            self.callbacks.block(py, |caller| self.ring.checkpoint(caller))?;
-        let residual = residual.map(|residual| PyArray1::from_vec(py, residual));
-        Ok((residual, PyBytes::new(py, &codec), workers, inherited, run))
+    fn checkpoint(&self, py: Python<'_>) -> PyResult<(Vec<u8>, bool)> {
+        let saved = self.callbacks.block(py, |caller| self.ring.checkpoint(caller))?;
+        Ok((saved.codec, saved.exact))
     }
 
-    fn abandon_residual(&self, py: Python<'_>) -> PyResult<()> {
-        self.callbacks.block(py, |caller| self.ring.abandon_residual(caller))
-    }
-
-    fn write_off(&self, py: Python<'_>, worker: String, norm: f64, why: &str) {
-        py.detach(|| self.ring.write_off(worker, norm, why));
-    }
-
-    /// No `residuals` stand for zeros.
-    fn restore(
-        &self,
-        py: Python<'_>,
-        residuals: Vec<PyReadonlyArrayDyn<'_, f32>>,
-        codec: Option<&[u8]>,
-    ) -> PyResult<()> {
-        let residuals =
-            residuals.iter().enumerate().map(|(tensor, array)| Ok((tensor, array.as_slice()?)));
-        let residuals = residuals.collect::<PyResult<Vec<_>>>()?;
-        let is_zero = residuals.is_empty();
-        let fill = |buffer: &mut [f32]| {
-            for (tensor, values) in residuals {
-                buffer[self.ring.layout().tensor_values(tensor)].copy_from_slice(values);
-            }
-        };
-        self.callbacks
-            .block(py, |caller| self.ring.restore(codec, (!is_zero).then_some(fill), caller))
+    fn restore(&self, py: Python<'_>, codec: &[u8], exact: bool) -> PyResult<()> {
+        let checkpoint = Checkpoint { codec: codec.to_vec(), exact };
+        self.callbacks.block(py, |caller| self.ring.restore(&checkpoint, caller))
     }
 
     fn next_step(&self, py: Python<'_>) -> u64 {
@@ -206,14 +177,6 @@ impl Ring {
 
     fn members(&self, py: Python<'_>) -> Vec<String> {
         py.detach(|| self.ring.members())
-    }
-
-    fn founders(&self, py: Python<'_>) -> Vec<String> {
-        py.detach(|| self.ring.founders())
-    }
-
-    fn first_ring(&self, py: Python<'_>) -> Vec<String> {
-        py.detach(|| self.ring.first_ring())
     }
 
     fn schedule(&self, py: Python<'_>) -> Option<String> {
@@ -269,12 +232,9 @@ impl Ring {
         py.detach(|| self.ring.seconds_since_transfer())
     }
 
-    fn leave(&self, py: Python<'_>) -> PyResult<()> {
-        if self.has_left.get().is_none() {
-            self.callbacks.block(py, |caller| self.ring.leave(caller))?;
-            _ = self.has_left.set(());
-        }
-        Ok(())
+    fn leave(&self, py: Python<'_>, timeout: f64) -> PyResult<bool> {
+        let timeout = Duration::try_from_secs_f64(timeout.max(0.0)).unwrap_or(Duration::MAX);
+        self.callbacks.block(py, |caller| self.ring.leave(timeout, caller))
     }
 
     fn close(&self, py: Python<'_>) {

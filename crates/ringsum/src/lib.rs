@@ -43,7 +43,6 @@ pub use log::{Level, Log};
 pub use node::SetUpLog;
 pub use observer::Observer;
 pub use report::Report;
-pub use residual::Leaver;
 pub use ring::{Caller, Checkpoint, Description, NoState, Ring, SharedState, Sink, Step};
 pub use ringsum_protocol::collective::Key;
 pub use status::Status;

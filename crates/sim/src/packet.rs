@@ -4,14 +4,13 @@ use std::rc::Rc;
 
 use ringsum_protocol::{Attempt, Message, Roll};
 
-use crate::residual::Residual;
 use crate::tokens::Token;
 
 #[derive(Clone, Debug)]
+#[expect(clippy::large_enum_variant, reason = "most packets are the larger")]
 pub enum Packet {
     Protocol(Message),
     Piece(Attempt, Label, Piece),
-    Handoff(Residual),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

@@ -21,7 +21,7 @@ pub struct ResidualFile {
 impl ResidualFile {
     pub fn holdings(&self) -> Holdings {
         let stamp = |slot: &Option<Residual>| slot.as_ref().map(|residual| residual.stamp);
-        Holdings { slots: self.slots.each_ref().map(stamp), checkpoint: 0 }
+        Holdings { slots: self.slots.each_ref().map(stamp) }
     }
 
     pub fn current(&self) -> Option<&Residual> {
@@ -40,18 +40,11 @@ impl ResidualFile {
     }
 
     /// Without `tokens`, the staged slot is only half written.
-    pub fn stage(&mut self, attempt: Attempt, tokens: Option<Rc<[Token]>>) {
+    pub fn stage(&mut self, attempt: Attempt, flushed: bool, tokens: Option<Rc<[Token]>>) {
         let stamp = self.current().expect("a member's residual is settled").stamp;
-        let version = ResidualVersion { counted: Some(attempt), ..stamp.version };
+        let version = ResidualVersion { counted: Some(attempt), flushed, ..stamp.version };
         self.slots[1 - self.current] =
             tokens.map(|tokens| Residual { stamp: Stamp { version, ..stamp }, tokens });
-    }
-
-    /// Writes our residual plus a leaver's to the spare slot.
-    pub fn stage_sum(&mut self, stamp: Stamp, leavers: &[Token]) {
-        let ours = &self.current().expect("a member's residual is settled").tokens;
-        let tokens = [ours, leavers].concat().into();
-        self.slots[1 - self.current] = Some(Residual { stamp, tokens });
     }
 
     pub fn commit(&mut self) {

@@ -21,7 +21,6 @@ pub struct Stats {
     pub abstentions_part_way: u64,
     /// Requests for history that waited for another worker of the machine to fetch it.
     pub waits_for_siblings: u64,
-    pub hand_overs: u64,
     pub write_offs: u64,
     /// Writes to a store that had lost the view, or could not vouch for it.
     pub restorations: u64,
@@ -50,7 +49,6 @@ impl Stats {
         self.replays += other.replays;
         self.abstentions += other.abstentions;
         self.abstentions_part_way += other.abstentions_part_way;
-        self.hand_overs += other.hand_overs;
         self.write_offs += other.write_offs;
         self.restorations += other.restorations;
         self.dead_ends += other.dead_ends;

@@ -67,6 +67,7 @@ pub struct Outcome {
     pub skipped: Vec<usize>,
     /// Sorted. `None` for a refusal.
     pub sum: Option<Vec<Token>>,
+    pub result: ResultDigest,
     pub after: Position,
 }
 
@@ -83,10 +84,7 @@ impl ringsum_protocol::Shard for Shard {
     }
 
     fn result(&self) -> ResultDigest {
-        let Outcome { attempt, sum, after, .. } = &*self.outcome;
-        let (digest, restarts) = (after.digest, attempt.restarts);
-        let asks_flush = after.is_flush() && sum.is_some();
-        ResultDigest { digest, refused: sum.is_none(), asks_flush, resumed: false, restarts }
+        self.outcome.result
     }
 
     fn bytes(&self) -> usize {

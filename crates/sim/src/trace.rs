@@ -23,7 +23,7 @@ macro_rules! note {
 }
 pub(crate) use note;
 
-/// A view on one line. A worker is `name/incarnation@last round counted+handoffs`.
+/// A view on one line. A worker is `name/incarnation@last round counted`.
 pub struct Brief<'a>(pub &'a View);
 
 impl fmt::Display for Brief<'_> {
@@ -32,12 +32,9 @@ impl fmt::Display for Brief<'_> {
         write!(f, "ring {}.{:x} from round {}:", ring.number, ring.nonce, start.round)?;
         let admitted = members.iter().map(|member| (&member.worker, member.version, None));
         let absent = absent.iter().map(|a| (&a.worker, a.version, Some(a.reason)));
-        for (worker, ResidualVersion { counted, handoffs, .. }, reason) in admitted.chain(absent) {
+        for (worker, ResidualVersion { counted, .. }, reason) in admitted.chain(absent) {
             write!(f, " {}/{}", worker.name, worker.incarnation.0)?;
             counted.map_or(Ok(()), |attempt| write!(f, "@{}", attempt.round))?;
-            if handoffs > 0 {
-                write!(f, "+{handoffs:x}")?;
-            }
             reason.map_or(Ok(()), |reason| write!(f, "({reason:?})"))?;
         }
         let mut lost = write_offs.iter().filter(|lost| lost.ring == ring.number);

@@ -7,13 +7,8 @@ fn twenty_thousand_schedules_reach_every_fault_and_break_no_promise() {
     let (stats, failures) = sweep(0..20_000, 4, 1);
     assert_eq!(failures, []);
     assert!(stats.faults.keys().eq(&Harm::ALL));
-    let paths = [
-        stats.commits_after_stopping,
-        stats.replays,
-        stats.waits_for_siblings,
-        stats.hand_overs,
-        stats.restorations,
-    ];
+    let paths =
+        [stats.commits_after_stopping, stats.replays, stats.waits_for_siblings, stats.restorations];
     assert!(paths.iter().all(|&count| count > 500), "{stats:?}");
     assert!(stats.abstentions > 10_000 && stats.abstentions_part_way > 500, "{stats:?}");
     assert!(stats.largest_ring >= 300);

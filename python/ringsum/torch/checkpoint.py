@@ -5,25 +5,20 @@ import logging
 import os
 import weakref
 import zlib
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping
 from pathlib import Path
 from typing import Any, Protocol
 from urllib.parse import quote
 
-import numpy as np
 import torch
 from torch import Tensor, nn
 
-from ringsum.checkpoint import distinct
 from ringsum.ring import Ring
-from ringsum.step import Array
 from ringsum.torch import private
 
 logger = logging.getLogger("ringsum")
 
 State = Mapping[str, Any]
-Reader = Callable[[str], Mapping[str, Tensor] | None]
-"""Gives a worker's saved residual by parameter, if the checkpoint has it."""
 
 _VALUES_SAMPLED = 64
 _FILES = "ringsum-{}.pt"
@@ -38,11 +33,10 @@ class Counter(Protocol):
 
 
 class RingsumState:
-    """The step, the codec's state and this worker's residual.
+    """The step and the codec's state. It is small, and the same on every worker.
 
-    Every worker saves its own after the same step, and all load between the same two steps. The
-    residuals' sum is conserved for any number of workers. A residual is never delivered to other
-    weights than those that it was saved with: it is written off aloud instead.
+    All load it between the same two steps. A residual is never delivered to other weights than
+    those that it was computed on: it is written off aloud instead.
     """
 
     def __init__(
@@ -65,11 +59,6 @@ class RingsumState:
         path = Path(folder, _FILES.format(quote(self._ring.name, safe="")))
         path.parent.mkdir(parents=True, exist_ok=True)
         state, draft = self.state_dict(), path.with_suffix(".draft")
-        if state["lost"][self._ring.name] and path.exists():
-            # As when a worker that has left comes back, and replays a step that it has saved.
-            earlier = torch.load(path, "cpu", weights_only=True, mmap=True)
-            if _is_same_save(earlier, state):
-                return
         with draft.open("wb") as file:
             torch.save(state, file)
             file.flush()
@@ -82,7 +71,7 @@ class RingsumState:
             os.close(descriptor)
 
     def load(self, folder: str | os.PathLike[str]) -> None:
-        """Reads this worker's share of what `save` or `torch.distributed.checkpoint` wrote.
+        """Reads what `save` or `torch.distributed.checkpoint` wrote.
 
         Load the weights first. If the folder holds files of several saves, they pick the right one.
         """
@@ -90,7 +79,7 @@ class RingsumState:
         if not paths and Path(folder, ".metadata").exists():
             from ringsum.torch.dcp import read_state
 
-            return self._load(*read_state(folder))
+            return self.load_state_dict(read_state(folder))
         if not paths:
             raise FileNotFoundError(f"{folder} holds nothing that ringsum_state.save() wrote")
         # A run that saves again before its first step differs from the last only in being newer.
@@ -98,39 +87,25 @@ class RingsumState:
         states = [torch.load(path, "cpu", weights_only=True, mmap=True) for path in paths]
         weights = self.digest()
         best = max(states, key=lambda state: (state["weights"] == weights, state["step"]))
-        self.load_state_dict([state for state in states if _is_same_save(state, best)])
+        self.load_state_dict(best)
 
     def state_dict(self) -> dict[str, Any]:
-        """The residual is under this worker's name, and all else is the same on every worker."""
-        counter = self._counter and self._counter()
-        state, name = self._ring.state_dict(), self._ring.name
-        residual = {p: torch.from_numpy(state["residuals"][t]) for p, t in self._tensors.items()}
+        counter, state = self._counter and self._counter(), self._ring.state_dict()
         return {
             "step": counter.step if counter else state["step"],
             "weights": self.digest() if self._owner is None else self._owner,
             # As text, since its length varies, and not every `torch.load` accepts bytes.
             "codec": base64.b64encode(state["codec"]).decode(),
-            "workers": state["workers"],
-            "inherited": state["inherited"],
-            "run": state["run"],
-            "residuals": {name: residual},
-            "lost": {name: state["lost"]},
+            "exact": state["exact"],
         }
 
-    def load_state_dict(self, state: State | Sequence[State]) -> None:
-        """Takes this worker's share of one worker's state, or of a list of them."""
-        states = distinct([*map(_upgraded, [state] if isinstance(state, Mapping) else state)])
-        saved = {
-            worker: residual
-            for each in states
-            for worker, residual in each["residuals"].items()
-            if not each.get("lost", {}).get(worker)
-        }
-        if "workers" not in states[0]:
-            missing = [worker for each in states for worker in each.get("missing", ())]
-            return self._load(states[0], saved.get, share=[*saved, *missing])
-        workers = {worker for each in states for worker in each["workers"]}
-        self._load({**states[0], "workers": workers}, saved.get)
+    def load_state_dict(self, state: State) -> None:
+        counter = self._counter and self._counter()
+        self._ring.load_state_dict({**state, "codec": base64.b64decode(state["codec"])})
+        if not self.is_overridden():
+            self._owner = state.get("weights")
+            if counter and "step" in state:
+                counter.step = state["step"]
 
     def digest(self, weights: Iterable[Tensor] | None = None) -> int:
         """Of a few values of every parameter."""
@@ -170,7 +145,7 @@ class RingsumState:
             logger.warning("%s: the job is running, so its model is fetched again", self._ring.name)
             self._ring._reload()
         elif self.has_other_weights() and not self.is_overridden():
-            self._ring._abandon_residual()
+            self._ring.load_state_dict({**self._ring.state_dict(), "exact": True})
             if self._awaits_state:
                 logger.warning(
                     "%s: weights were loaded, and no ringsum_state that goes with them, so any "
@@ -184,40 +159,7 @@ class RingsumState:
         """Whether a load overwrites a joiner's copy: its schedule, if not its weights."""
         return bool(self._counter) and self.is_overridden()
 
-    def _load(self, header: State, read: Reader, share: Sequence[str] | None = None) -> None:
-        def residual(worker: str) -> dict[str, Array] | None:
-            if (saved := read(worker)) is None:
-                return None
-            if differing := sorted(saved.keys() ^ self._tensors.keys()):
-                raise ValueError(f"the checkpoint and the model differ in training {differing}")
-            arrays = {self._tensors[name]: values.cpu().numpy() for name, values in saved.items()}
-            shapes = self._ring.shapes
-            return arrays | {k: np.zeros(shapes[k], np.float32) for k in shapes.keys() - arrays}
-
-        counter = self._counter and self._counter()
-        if share is None:
-            share = self._ring._share(header["workers"])
-        is_job_wide = not self.is_overridden()
-        codec = base64.b64decode(header["codec"])
-        self._ring._restore(codec, share, residual, is_job_wide=is_job_wide)
-        if is_job_wide:
-            self._owner = header.get("weights")
-            if counter and "step" in header:
-                counter.step = header["step"]
-
 
 def _before_loading(module: nn.Module, *_: object) -> None:
     if state := _states.get(module, lambda: None)():
         state.note_loading()
-
-
-def _is_same_save(one: State, other: State) -> bool:
-    return all(one.get(key) == other.get(key) for key in ("run", "step", "weights", "codec"))
-
-
-def _upgraded(state: State) -> State:
-    """Earlier releases saved the worker's name beside its residual, and the codec as a tensor."""
-    if "worker" not in state:
-        return state
-    worker, codec = state["worker"], base64.b64encode(state["codec"].cpu().numpy()).decode()
-    return {**state, "codec": codec, "workers": [worker], "residuals": {worker: state["residuals"]}}

@@ -212,10 +212,8 @@ class DataParallel(nn.Module):
 
     def _load_from_state_dict(self, state: Any, prefix: str, metadata: Any, *rest: Any) -> None:
         self._recover()
-        if (old_format := state.pop(prefix + "_extra_state", None)) is not None:
-            self.ringsum_state.load_state_dict(old_format)
         # `torch.distributed.checkpoint` loads in place, beside metadata that is of other weights.
-        elif (
+        if (
             "step" in metadata
             and not self.ringsum_state.is_overridden()
             and metadata["weights"] == self.ringsum_state.digest_in(state, prefix + "module.")

@@ -96,7 +96,7 @@ impl Followers {
         }
         if self.has_applicants() && (worker.is_stopped() || !self.expects_commit(now)) {
             for (candidate, ring) in std::mem::take(&mut self.applicants).into_values() {
-                worker.propose(Proposal::Admit { candidate, ring }, now);
+                worker.propose(Proposal::Admit { candidate, ring });
             }
         }
     }

@@ -87,8 +87,6 @@ pub struct CatchUp<S> {
     /// No member has answered since we last asked all that we know of.
     is_alone: bool,
     caller_seen: Option<Duration>,
-    /// We have stepped out for good, unless the caller comes back, and so need only the views.
-    is_leaving: bool,
     was_ever_member: bool,
     /// The last view that we entered listed us, as a member or as absent.
     is_listed: bool,
@@ -114,7 +112,6 @@ impl<S: Shard> CatchUp<S> {
             ring: None,
             is_alone: false,
             caller_seen: None,
-            is_leaving: false,
             was_ever_member: false,
             is_listed: false,
             namesake: Namesake::Unchecked,
@@ -168,12 +165,7 @@ impl<S: Shard> CatchUp<S> {
 
     /// The caller is waiting in a call, and wants to go on.
     pub fn caller_is_here(&mut self, now: Duration) {
-        (self.caller_seen, self.is_leaving) = (Some(now), false);
-    }
-
-    /// The caller does not want to be admitted.
-    pub fn caller_is_leaving(&mut self) {
-        (self.caller_seen, self.is_leaving) = (None, true);
+        self.caller_seen = Some(now);
     }
 
     pub fn caller_seen(&self) -> Option<Duration> {
@@ -193,7 +185,7 @@ impl<S: Shard> CatchUp<S> {
 
     /// The earliest round as of which a snapshot would do, if one is to be fetched now.
     pub fn snapshot_wanted(&self, worker: &Worker) -> Option<u64> {
-        let is_of_use = (!self.is_admitted_first() || worker.rank().is_some()) && !self.is_leaving;
+        let is_of_use = !self.is_admitted_first() || worker.rank().is_some();
         let is_named = self.unchecked_namesake(worker.view()).is_none();
         (self.needs_snapshot() && is_of_use && is_named).then_some(self.useless_before)
     }
@@ -322,7 +314,7 @@ impl<S: Shard> CatchUp<S> {
             }
             (self.ring, self.is_alone) = (None, true);
         }
-        if !self.needs_snapshot() && !self.is_leaving {
+        if !self.needs_snapshot() {
             self.fetch_rounds(worker);
         }
         if worker.rank().is_none() {
@@ -512,8 +504,7 @@ impl<S: Shard> CatchUp<S> {
         let reach = if self.is_caller_present(now) { 4 * window } else { window / 2 };
         let is_unfetched = (next + self.replay.rounds_ready()..next + reach).contains(&round);
         let is_missed = worker.rank().is_none() || round < worker.view().start.round;
-        let is_fetching = self.ring.is_some()
-            && !(self.needs_snapshot() || self.is_leaving || self.replay.is_stuck());
+        let is_fetching = self.ring.is_some() && !(self.needs_snapshot() || self.replay.is_stuck());
         self.me.incarnation < from.incarnation && is_unfetched && is_missed && is_fetching
     }
 }

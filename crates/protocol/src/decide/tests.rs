@@ -1,10 +1,10 @@
 use super::*;
 use crate::reports::Fault;
 use crate::suspicions::Suspicion;
-use crate::view::{Attempt, ResultDigest};
+use crate::view::ResultDigest;
 
 const SUM: ResultDigest =
-    ResultDigest { digest: 7, refused: false, asks_flush: false, resumed: false, restarts: 0 };
+    ResultDigest { digest: 7, refused: false, asks_flush: false, flushed: false, exact: false, epoch: 0, restarts: 0 };
 const READY: Progress = Progress::Ready(SUM);
 
 pub(crate) fn candidate(name: &str, incarnation: u64, holds: &[ResidualVersion]) -> Candidate {
@@ -76,7 +76,6 @@ impl Stopped {
             nonce: 9,
             memory,
             absent_had_time: self.absent_had_time,
-            has_resumed: false,
         };
         decision.next_view()
     }
@@ -208,7 +207,7 @@ fn a_restarted_worker_keeps_its_residual_only_if_it_holds_the_version_that_count
     assert_eq!((kept.members[2].version, kept.write_offs.len()), (version, 0));
 
     let lost = ring().admitting(candidate("c", 10, &[ResidualVersion::default()])).next();
-    assert!(lost.members[2].version.is_unused());
+    assert!(lost.members[2].version.counted.is_none());
     assert_eq!(lost.write_offs[0].worker, "c");
 }
 
@@ -216,33 +215,6 @@ fn a_restarted_worker_keeps_its_residual_only_if_it_holds_the_version_that_count
 fn a_candidate_cannot_displace_a_member_that_has_reported() {
     let next = Stopped::new(2, 2).reporting(&[READY; 2]).admitting(candidate("b", 10, &[])).next();
     assert_eq!(next.members[1].worker.incarnation, Incarnation(1));
-}
-
-#[test]
-fn a_hand_over_takes_effect_only_for_the_version_that_counts() {
-    let next = |progress| {
-        let mut ring = Stopped::new(3, 2).reporting(&[progress; 3]);
-        ring.proposals.push(Proposal::Handoff { from: Incarnation(2), version: ring.version() });
-        ring.next()
-    };
-    let handed = next(Progress::Partial);
-    assert!(handed.find("c").is_none() && handed.members[0].version.handoffs != 0);
-    let overtaken = next(READY);
-    assert!(overtaken.find("c").is_some() && overtaken.members[0].version.handoffs == 0);
-}
-
-#[test]
-fn a_handoff_is_not_repeated_for_a_leaver_that_is_back_with_an_unused_residual() {
-    let ring = Stopped::at_start_of(Stopped::new(3, 2).view).reporting(&[Progress::Partial; 2]);
-    let handoff = Proposal::Handoff { from: Incarnation(2), version: ring.version() };
-    let mut ring = ring.admitting(candidate("c", 2, &[]));
-    ring.proposals.push(handoff.clone());
-    let handed = ring.next();
-    assert!(names(&handed) == "abc" && handed.members[0].version.handoffs != 0);
-
-    let mut ring = Stopped::at_start_of(handed.clone()).reporting(&[Progress::Partial; 3]);
-    ring.proposals.push(handoff);
-    assert_eq!(ring.next().members, handed.members);
 }
 
 #[test]
@@ -307,21 +279,8 @@ fn a_lost_residual_has_the_staged_norm_only_if_its_attempt_commits() {
 }
 
 #[test]
-fn a_residual_from_a_checkpoint_is_written_off_although_it_never_counted() {
-    let mut ring = Stopped::at_start_of(Stopped::new(3, 1).view).reporting(&[Progress::Partial; 3]);
-    ring.reports.excused.extend([(1, Reason::Closed), (2, Reason::Closed)]);
-    ring.reports.norms.insert((2, 0), 5.0);
-    let next = ring.next();
-    assert_eq!(next.write_offs, [WriteOff { worker: "c".into(), norm: 5.0, step: 0, ring: 2 }]);
-
-    let old = ring.view.members[2].version;
-    let back = Stopped::at_start_of(next).reporting(&[Progress::Partial]);
-    assert_ne!(back.admitting(candidate("c", 10, &[old])).next().members[1].version, old);
-}
-
-#[test]
 fn workers_that_found_no_checkpoint_do_not_outvote_one_that_did() {
-    let resumed = Progress::Ready(ResultDigest { digest: 8, resumed: true, ..SUM });
+    let resumed = Progress::Ready(ResultDigest { digest: 8, epoch: 1, ..SUM });
     let ring = Stopped::at_start_of(Stopped::new(3, 1).view).reporting(&[resumed, READY, READY]);
     assert_eq!(names(&ring.next()), "a");
 }
@@ -353,33 +312,22 @@ fn a_slow_member_goes_once_another_worker_can_take_its_rank() {
 }
 
 #[test]
-fn handoffs_from_different_workers_give_the_recipient_different_versions() {
-    let recipient_of = |leaver| {
-        let mut ring = Stopped::new(3, 2).reporting(&[Progress::Partial; 3]);
-        let (from, version) = (Incarnation(leaver), ring.version());
-        ring.proposals.push(Proposal::Handoff { from, version });
-        ring.next().members[0].version
-    };
-    assert_ne!(recipient_of(1), recipient_of(2));
-}
-
-#[test]
-fn two_handoffs_from_one_worker_never_cancel() {
-    let (unused, ring) = (ResidualVersion::default(), RingId { number: 1, nonce: 0 });
-    for (leaver, round) in (0..64).flat_map(|leaver| (0..64).map(move |round| (leaver, round))) {
-        let used = ResidualVersion {
-            counted: Some(Attempt { ring, round, step: round, restarts: 0 }),
-            ..unused
-        };
-        let [first, second] = [used, unused].map(|handoff| handoff.tag(Incarnation(leaver)));
-        assert_ne!(unused.with_handoff(first).with_handoff(second), unused);
-    }
-}
-
-#[test]
 fn the_only_level_member_stays_even_if_it_was_idle() {
     let ring = Stopped::new(2, 1).reporting(&[Progress::Partial]).suspecting(0, 1, Fault::Gone);
     let mut ring = ring.admitting(candidate("b", 10, &[]));
     ring.reports.excused.insert(0, Reason::Idle);
     assert_eq!(names(&ring.next()), "ab");
+}
+
+#[test]
+fn a_worker_that_closes_is_written_off_unless_its_residual_was_flushed_or_is_void() {
+    let write_offs = |last: ResultDigest| {
+        let mut ring = Stopped::new(3, 2).reporting(&[Progress::Ready(last); 3]);
+        ring.reports.excused.insert(2, Reason::Closed);
+        ring.next().write_offs.len()
+    };
+    assert_eq!(write_offs(SUM), 1);
+    assert_eq!(write_offs(ResultDigest { flushed: true, ..SUM }), 0);
+    assert_eq!(write_offs(ResultDigest { epoch: 2, ..SUM }), 1);
+    assert_eq!(write_offs(ResultDigest { epoch: 2, refused: true, ..SUM }), 0);
 }

@@ -81,15 +81,13 @@ pub struct History<S> {
     /// Those that no other member may hold.
     primary: Tier<S>,
     spare: Tier<S>,
-    /// Part of the budget that is in other use for now.
-    lent_bytes: usize,
     joiner_seen: Option<Duration>,
 }
 
 impl<S: Shard> History<S> {
     pub fn new(sharding: Sharding, retention: Retention) -> Self {
         let (primary, spare) = (Tier::new(), Tier::new());
-        Self { sharding, retention, primary, spare, lent_bytes: 0, joiner_seen: None }
+        Self { sharding, retention, primary, spare, joiner_seen: None }
     }
 
     pub fn sharding(&self) -> Sharding {
@@ -144,7 +142,7 @@ impl<S: Shard> History<S> {
     }
 
     fn trim_to(&mut self, next_round: u64, promised_rounds: u64) {
-        let budget = self.retention.budget_bytes.saturating_sub(self.lent_bytes);
+        let budget = self.retention.budget_bytes;
         let promised_from = next_round.saturating_sub(promised_rounds);
         loop {
             let [primary, spare] = [&self.primary, &self.spare]
@@ -169,12 +167,6 @@ impl<S: Shard> History<S> {
         while self.bytes() > goal {
             if self.spare.bytes > 0 { self.spare.drop_oldest() } else { self.primary.drop_oldest() }
         }
-    }
-
-    /// Makes room for `bytes` of something else, until it is called again.
-    pub fn lend(&mut self, bytes: usize, next_round: u64) {
-        self.lent_bytes = bytes;
-        self.trim(next_round);
     }
 
     pub fn clear(&mut self) {

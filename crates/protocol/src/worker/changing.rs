@@ -7,7 +7,7 @@ use std::time::Duration;
 use super::{Output, Phase, Worker};
 use crate::blocked::Blocked;
 use crate::commit_tree::{self, Votes};
-use crate::decide::{Proposal, version_of};
+use crate::decide::Proposal;
 use crate::message::Body;
 use crate::reports::{Fault, Progress, Report, Reports};
 use crate::skipping::Role;
@@ -68,7 +68,7 @@ impl Worker {
     }
 
     /// Takes on a proposal, to be put in the next view if we are the one to write it.
-    pub fn propose(&mut self, proposal: Proposal, now: Duration) {
+    pub fn propose(&mut self, proposal: Proposal) {
         if self.rank().is_none()
             || !self.is_current(&proposal)
             || self.proposals.contains(&proposal)
@@ -77,25 +77,11 @@ impl Worker {
         }
         self.store_is_up &= !self.proposals.is_empty();
         self.proposals.push(proposal);
-        // The next attempt would overwrite the slot that holds the sum of the two residuals.
-        if self.awaits_handoff() {
-            self.stop(now);
-        }
-    }
-
-    /// Whether we still hold a proposal to take over a leaving worker's residual.
-    pub fn awaits_handoff(&self) -> bool {
-        self.proposals.iter().any(|proposal| matches!(proposal, Proposal::Handoff { .. }))
     }
 
     pub(super) fn is_current(&self, proposal: &Proposal) -> bool {
         match *proposal {
             Proposal::Admit { ring, .. } => ring == self.view.ring,
-            Proposal::Handoff { from, version } => {
-                let position = self.position.max(self.view.start);
-                from != self.me.incarnation
-                    && version_of(&self.view, from, position) == Some(version)
-            }
             Proposal::Recovered { of } => {
                 self.view.rank_of(of).is_some_and(|rank| self.view.members[rank].slow)
             }
@@ -136,7 +122,7 @@ impl Worker {
         if reports.excused.values().any(|&reason| reason == Reason::Idle) && self.is_idle_too(now) {
             self.excuse(Reason::Idle, now);
         }
-        if matches!(self.progress, Progress::Ready(ours) if !ours.resumed)
+        if matches!(self.progress, Progress::Ready(ours) if ours.epoch == 0)
             && reports.reports.keys().any(Report::has_just_resumed)
         {
             return self.outputs.push_back(Output::MissedCheckpoint);
@@ -293,12 +279,6 @@ impl Worker {
             self.commit_if_passed(ended, now);
         }
 
-        // A handoff must not take effect twice, though the leaver be back under the same residual
-        // version.
-        let handoffs = |view: &View| view.find(&self.me.name).map(|(_, version)| version.handoffs);
-        if handoffs(&view) != handoffs(&self.view) {
-            self.proposals.retain(|proposal| !matches!(proposal, Proposal::Handoff { .. }));
-        }
         self.unsettled = self.in_doubt() && self.position.round < view.start.round;
         let told = Vec::from_iter(self.neighbours().map(|peer| peer.incarnation));
         self.neighbours.clear();
@@ -334,9 +314,9 @@ impl Worker {
             self.tell_norm();
         }
         for proposal in proposals {
-            self.propose(proposal, now);
+            self.propose(proposal);
         }
-        // Only a handoff leaves a ring short. It waits for more workers.
+        // A store that has forgotten is given even a short ring. It waits for more workers.
         if view.members.len() < view.quorum.min_workers {
             self.stop(now);
         }

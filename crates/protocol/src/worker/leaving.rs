@@ -1,62 +1,56 @@
-//! A worker that leaves, and the member that takes its residual.
+//! A worker that leaves: it asks for a flush, relays until its residual is zero, and closes.
 //!
-//! The leaver first steps out of the ring, which goes on while its residual is copied to a member.
-//! Between two attempts, that member writes the sum of the two residuals to its spare slot, and
-//! proposes a view that names that slot. Until that view takes effect the sum is nothing, and from
-//! then on the leaver's own residual is, so it can never count twice.
+//! Meanwhile the driver hands in no gradient to each round, at once, so nobody waits for it. If the
+//! driver loses patience and closes, or the process dies, the residual is written off as any other.
 
 use std::time::Duration;
 
 use super::Worker;
-use crate::decide::Proposal;
-use crate::view::{Incarnation, Reason, ResidualVersion};
+use crate::view::Reason;
 
-/// An attempt that is underway gets this long to commit. It may be waiting for an idle member.
-const ATTEMPT_AWAITED_FOR: Duration = Duration::from_secs(3);
-/// A recipient that is still not free to merge by then gives the residual up.
-const MERGE_AWAITED_FOR: Duration = Duration::from_secs(8);
-
-/// When a member may overwrite its spare slot with the sum of its residual and a leaver's.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub enum Merge {
-    /// It must then propose the handoff, before it starts any attempt.
-    Now,
-    /// It must start no attempt meanwhile.
-    Later,
-    Never,
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub(super) enum Leaving {
+    #[default]
+    No,
+    AwaitsFlush,
+    Done,
 }
 
 impl Worker {
-    /// Asks to be evicted, unless the ring could not go on without us.
-    pub fn step_out(&mut self, now: Duration) {
-        if self.view.members.len() > self.view.quorum.min_workers {
-            self.excuse(Reason::Leaving, now);
+    /// Our caller has no more gradients. This cannot be taken back.
+    pub fn leave(&mut self) {
+        if self.leaving == Leaving::No {
+            self.leaving = Leaving::AwaitsFlush;
         }
     }
 
-    /// Whether we would take this version of the residual of `from`.
-    pub fn accepts_handoff(&self, from: Incarnation, version: ResidualVersion) -> bool {
-        let is_caught_up = self.rank().is_some() && self.position.round >= self.view.start.round;
-        is_caught_up && self.is_current(&Proposal::Handoff { from, version })
+    pub fn is_leaving(&self) -> bool {
+        self.leaving != Leaving::No
     }
 
-    /// We have held all of it for `waited`. `is_staging`: our attempt is using the spare slot.
-    pub fn merge_handoff(
-        &mut self,
-        (from, version): (Incarnation, ResidualVersion),
-        is_staging: bool,
-        waited: Duration,
-        now: Duration,
-    ) -> Merge {
-        if !self.accepts_handoff(from, version) || waited >= MERGE_AWAITED_FOR {
-            return Merge::Never;
+    /// Whether we have closed with no residual, so that the driver may end.
+    pub fn has_left(&self) -> bool {
+        self.leaving == Leaving::Done
+    }
+
+    /// Whether we need the step after this one to be a flush.
+    pub(super) fn needs_flush_to_leave(&self) -> bool {
+        self.leaving == Leaving::AwaitsFlush && !self.position.is_flush()
+    }
+
+    /// This comes before any further attempt, in which to relay would give us a residual again.
+    pub(super) fn tick_leaving(&mut self, now: Duration) {
+        let latest = self.position.max(self.view.start);
+        let listed = self.view.find(&self.me.name);
+        let version = match (self.rank(), listed) {
+            (Some(rank), _) => Some(self.view.version_at(rank, latest)),
+            // An earlier life of ours may count yet.
+            (None, Some(_)) if self.view.absentee(&self.me.name).is_none() => return,
+            (None, listed) => listed.map(|(_, version)| version),
+        };
+        if version.is_none_or(|version| version.is_zero(latest.epoch)) && !self.in_doubt() {
+            self.leaving = Leaving::Done;
+            self.excuse(Reason::Closed, now);
         }
-        if !(is_staging || self.in_doubt() || self.awaits_handoff()) {
-            return Merge::Now;
-        }
-        if waited >= ATTEMPT_AWAITED_FOR {
-            self.stop(now);
-        }
-        Merge::Later
     }
 }

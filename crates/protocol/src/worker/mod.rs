@@ -21,7 +21,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use self::abstaining::Skipping;
-pub use self::leaving::Merge;
+use self::leaving::Leaving;
 use crate::backoff::Backoff;
 use crate::blocked::Blocked;
 use crate::commit_tree::{self, Summary, Votes};
@@ -143,9 +143,8 @@ pub struct Worker {
     proposals: Vec<Proposal>,
     /// The steps that our caller wants to be flushes.
     flushes: BTreeSet<u64>,
+    leaving: Leaving,
     norms: Norms,
-    /// The job has loaded a checkpoint, as far as we know.
-    has_resumed: bool,
     store_call: Option<StoreCall>,
     store_watched: Duration,
     /// The store has answered since we took on our first proposal, so a change would not stall.
@@ -178,8 +177,8 @@ impl Worker {
             non_finite: NonFinite::default(),
             proposals: Vec::new(),
             flushes: BTreeSet::new(),
+            leaving: Leaving::No,
             norms: Norms::default(),
-            has_resumed: false,
             store_call: None,
             store_watched: now,
             store_is_up: false,
@@ -359,6 +358,9 @@ impl Worker {
     }
 
     pub fn tick(&mut self, now: Duration) {
+        if self.leaving == Leaving::AwaitsFlush {
+            self.tick_leaving(now);
+        }
         match self.phase {
             Phase::Stepping(_) => self.tick_stepping(now),
             Phase::Stopped(_) => self.tick_stopped(now),

@@ -55,7 +55,7 @@ impl Worker {
         Roll {
             late: us_if(is_late),
             abstained: us_if(is_late || !has_gradient),
-            asks_flush: due.any(|&step| Some(step) > self.position.flush),
+            asks_flush: self.needs_flush_to_leave() || due.any(|&step| Some(step) > self.position.flush),
         }
     }
 
@@ -64,7 +64,6 @@ impl Worker {
         assert!(self.attempt().is_some() && self.progress == Progress::Sent);
         self.skipping.attendance.close(roll.late.clone());
         self.progress = Progress::Ready(vote.result);
-        self.has_resumed |= vote.result.resumed;
         self.non_finite.is_ours = vote.summary.non_finite > 0;
         if !vote.result.refused {
             let norm = Norm::after(self.position.round, vote.summary.residual_energy.sqrt());
@@ -153,12 +152,7 @@ impl Worker {
         self.norms.counting(self.me.incarnation).value
     }
 
-    /// Our caller has loaded a checkpoint, as every member's must.
-    pub fn resume(&mut self) {
-        self.has_resumed = true;
-    }
-
-    /// Our residual has been loaded, from a file or a checkpoint, or has taken in a handoff.
+    /// Our residual has been read from its file, or has become void.
     pub fn set_residual_norm(&mut self, value: f64) {
         let known = self.norms.counting(self.me.incarnation);
         if value != known.value {

@@ -117,7 +117,6 @@ impl Worker {
             nonce: fingerprint([self.me.incarnation.0, now.as_nanos() as u64]),
             memory,
             absent_had_time: change.absent_had_time(now),
-            has_resumed: self.has_resumed,
         };
         match decision.next_view() {
             Ok(view) => self.swap_store(version, Arc::new(view)),

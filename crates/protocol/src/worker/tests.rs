@@ -72,7 +72,7 @@ fn only_a_read_that_began_after_a_proposal_lets_it_stop_the_ring() {
     let mut a = member_a(first_view());
     a.read_store(Duration::ZERO);
     let admit = Proposal::Admit { candidate: candidate("e", 4, &[]), ring: a.view.ring };
-    a.propose(admit, Duration::ZERO);
+    a.propose(admit);
 
     let mut stops_at = |now| {
         a.store_read(stored(first_view(), false), now);

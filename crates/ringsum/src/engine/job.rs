@@ -108,13 +108,13 @@ impl Job {
         let messages =
             messages.map(|(hop, child)| Message { extra_bits: hop.extra_bits, bytes: body(child) });
         let gradients = gradients.iter().map(|gradient| gradient.as_deref().map(Readable::source));
-        let residual = workspace.residual.values().expect("a member's residual is settled");
+        let residual = workspace.residual.values(values.clone());
         let encoded = codec.encode(Encode {
             step: workspace.codec_step(self.attempt.step),
             blocks: chunk.blocks.clone(),
             gradients: &Few::from_iter(gradients),
             children: &Few::from_iter(messages),
-            residual: &residual[values.clone()],
+            residual: &residual,
             // SAFETY: chunks are disjoint, and this is the only job that encodes this one.
             staged: unsafe { workspace.residual.staged().slice_mut(values) },
             extra_bits,

@@ -41,21 +41,26 @@ impl Workspace {
         step.wrapping_add(self.step_offset)
     }
 
+    /// Whether the step at this position leaves every member's residual zero.
+    pub fn is_flush(&self, at: Position) -> bool {
+        let layout = self.codec.layout();
+        at.is_flush() || (0..layout.tensors().len()).all(|tensor| layout.usual_bits(tensor) == 32)
+    }
+
     /// Covers all the state that decoding depends on.
     pub fn state_digest(&self) -> u64 {
-        digest(&(self.codec.state_digest(), self.step_offset, self.residual.checkpoint()))
+        digest(&(self.codec.state_digest(), self.step_offset, self.residual.epoch))
     }
 
     /// That state, as of `step`, for another worker of this run.
     pub fn save_state(&self, step: u64) -> Vec<u8> {
-        [&self.residual.checkpoint().to_le_bytes()[..], &self.save_codec(step)].concat()
+        [&self.residual.epoch.to_le_bytes()[..], &self.save_codec(step)].concat()
     }
 
     pub fn load_state(&mut self, step: u64, state: &[u8]) -> Result<(), String> {
-        let (checkpoint, codec) =
-            state.split_first_chunk().ok_or("the codec's state is cut short")?;
+        let (epoch, codec) = state.split_first_chunk().ok_or("the codec's state is cut short")?;
         self.load_codec(step, codec)?;
-        self.residual.follow_checkpoint(u64::from_le_bytes(*checkpoint));
+        self.residual.epoch = u64::from_le_bytes(*epoch);
         Ok(())
     }
 

@@ -14,6 +14,3 @@ pub use acceptor::{Acceptor, DialError, Identity, Inbound, Purpose};
 pub use frame::{Frame, Label, Pass, Pool};
 pub use link::{Link, Listen};
 pub use links::Links;
-
-/// Anything large is moved in parts of this size, so that every wait can have a limit.
-pub const BULK_BYTES: usize = 2 << 20;

@@ -177,10 +177,6 @@ impl Node {
         };
         // This also waits for the last attempt's jobs to end.
         let mut workspace = self.workspace.write();
-        // A snapshot has shown it to be from before the job's last checkpoint.
-        if workspace.residual.stamp().is_none() {
-            return state.settling = Settling::Due;
-        }
         workspace.begin(state.worker.position());
         workspace.residual.begin_staging();
         let routing = routing.for_step(workspace.codec.layout());
@@ -240,7 +236,9 @@ impl Node {
             return;
         };
         if let Some(checksum) = run.complete(done) {
-            self.workspace.read().residual.seal_staged(attempt, checksum);
+            let workspace = self.workspace.read();
+            workspace.residual.seal_staged(attempt, workspace.is_flush(state.worker.position()), checksum);
+            drop(workspace);
             failpoint::reach("staged", attempt.step);
             state.worker.contributed();
             self.die_soon_at("sent", attempt.step);
@@ -268,7 +266,7 @@ impl Node {
     fn vote(&self, state: &mut State, finished: Finished) {
         let workspace = self.workspace.read();
         let (state_digest, measures) = (workspace.state_digest(), workspace.codec.measures());
-        let resumed = workspace.residual.checkpoint() != 0;
+        let (flushed, epoch) = (workspace.is_flush(state.worker.position()), workspace.residual.epoch);
         drop(workspace);
 
         let refusal = finished.refusal.clone();
@@ -276,7 +274,9 @@ impl Node {
             digest: result_digest(finished.digest, state_digest),
             refused: refusal.is_some(),
             asks_flush: finished.roll.asks_flush,
-            resumed,
+            flushed,
+            exact: flushed && finished.routing.view.holds_all_residuals(epoch),
+            epoch,
             restarts: state.worker.attempt().map_or(0, |attempt| attempt.restarts),
         };
         let counted = state.submission.as_ref().filter(|submission| submission.supplied > 0);

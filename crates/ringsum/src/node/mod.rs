@@ -8,7 +8,6 @@ mod catch_up;
 mod collectives;
 mod compute;
 mod drive;
-mod handoff;
 mod inbox;
 mod metrics;
 mod probe;
@@ -37,7 +36,6 @@ use tokio_util::sync::CancellationToken;
 
 use self::collectives::CollectiveDriver;
 pub use self::collectives::{CollectiveRequest, SetUpLog, fetch_set_up_log};
-pub use self::handoff::Handoff;
 use self::inbox::Inbox;
 use self::metrics::RecentSteps;
 pub use self::settling::Settling;
@@ -103,8 +101,7 @@ pub struct State {
     /// `None` while we are not a member.
     pub routing: Option<Arc<Routing>>,
     pub settling: Settling,
-    /// A thread is in [`Node::rewrite_residual`], so whoever holds `state` must not wait for the
-    /// workspace.
+    /// A thread is settling the residual, so whoever holds `state` must not wait for the workspace.
     pub residual_is_busy: bool,
     pub submission: Option<Submission>,
     pub run: Option<Run>,
@@ -126,7 +123,6 @@ pub struct State {
 
     pub catch_up: CatchUp<Shard>,
     pub transfer: TransferDriver,
-    pub handoff: Handoff,
     pub write_offs: VecDeque<WriteOff>,
     recent_steps: RecentSteps,
     pub slow_link: SlowLink,
@@ -221,7 +217,6 @@ impl Node {
                 seen: worker.position(),
                 catch_up,
                 transfer: TransferDriver::new(transfer),
-                handoff: Handoff::None,
                 write_offs: VecDeque::new(),
                 recent_steps: RecentSteps::default(),
                 slow_link: SlowLink::default(),

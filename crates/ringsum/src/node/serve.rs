@@ -5,7 +5,7 @@ use std::time::Duration;
 use ringsum_protocol::Peer;
 use ringsum_secure::Stream;
 
-use super::{Handoff, Node, State};
+use super::{Node, State};
 use crate::net::{Acceptor, Purpose};
 use crate::rpc::{Request, Response, answer, next_request};
 
@@ -30,12 +30,9 @@ impl Node {
     }
 
     async fn take_calls(&self, peer: Peer, line: Stream) -> Option<()> {
-        let (mut line, mut handoff) = (self.as_background(line), None);
+        let mut line = self.as_background(line);
         loop {
             let reply = match next_request(&mut line).await? {
-                Request::Handoff { stamp, inherited, offset, bytes } => {
-                    self.take_handoff(&mut handoff, &peer, (stamp, offset), inherited, &bytes).await
-                }
                 Request::CatchUp(query) => {
                     self.answer_query(&peer, query, &mut line).await?;
                     continue;
@@ -58,7 +55,6 @@ impl Node {
             }
             Request::View => Response::View(view),
             Request::Transfers => Response::Transfers(self.transfers(state)),
-            Request::IsLeaving if state.handoff == Handoff::Leaving => Response::Busy,
             Request::Status => Response::Metrics(Box::new(self.metrics(state, now))),
             _ => Response::Later,
         }

@@ -1,13 +1,12 @@
 //! Brings the residual's files into line with each new view, without holding up the network.
 
 use parking_lot::MutexGuard;
-use ringsum_protocol::{Settlement, Stamp, View, WriteOff};
+use ringsum_protocol::{Settlement, WriteOff};
 
-use super::{Handoff, Node, State};
+use super::{Node, State};
 use crate::engine::Workspace;
 use crate::error::Error;
 use crate::log::Level;
-use crate::residual::Residual;
 
 /// How far the residual has been brought into line with the current view.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -21,9 +20,7 @@ pub enum Settling {
 
 impl State {
     pub fn is_settled(&self) -> bool {
-        self.settling == Settling::Done
-            && !self.residual_is_busy
-            && self.handoff != Handoff::Merging
+        self.settling == Settling::Done && !self.residual_is_busy
     }
 
     pub(super) fn must_settle(&self) -> bool {
@@ -32,25 +29,6 @@ impl State {
 }
 
 impl Node {
-    /// Does work of the model's size with the state let go. Meanwhile no attempt starts and no
-    /// other view is settled, since either would wait for the workspace with the state held.
-    pub fn rewrite_residual<T>(
-        &self,
-        state: &mut MutexGuard<'_, State>,
-        work: impl FnOnce(&mut Workspace) -> T,
-    ) -> T {
-        state.residual_is_busy = true;
-        let (result, norm) = MutexGuard::unlocked(state, || {
-            let mut workspace = self.workspace.write();
-            (work(&mut workspace), workspace.residual.norm())
-        });
-        state.residual_is_busy = false;
-        if let Some(norm) = norm {
-            state.worker.set_residual_norm(norm);
-        }
-        result
-    }
-
     /// Picks the version of the residual that the view names.
     pub(super) fn settle(&self, state: &mut MutexGuard<'_, State>) {
         let (view, name) = (state.worker.view().clone(), &self.me().name);
@@ -61,28 +39,30 @@ impl Node {
         }
         let version = view.find(name).map(|(_, version)| version);
 
-        state.settling = Settling::Underway;
-        let erased = self.rewrite_residual(state, |Workspace { residual, codec, .. }| {
+        // This is work of the model's size, so the state is let go. Meanwhile no attempt starts and
+        // no other view is settled, since either would wait for the workspace with the state held.
+        (state.settling, state.residual_is_busy) = (Settling::Underway, true);
+        let erased = MutexGuard::unlocked(state, || {
+            let Workspace { residual, codec, .. } = &mut *self.workspace.write();
             let settlement = residual.holdings().settle(view.run, version, admitted);
-            let erased = match settlement {
-                Settlement::StartFromZero(new) => unannounced_loss(residual, new, &view, name),
-                _ => 0.0,
-            };
+            // The first view announces what an earlier run has left with the job's first workers.
+            let is_told = view.write_offs.iter().any(|lost| lost.ring == 1 && lost.worker == *name);
+            let erases = matches!(settlement, Settlement::StartFromZero(_)) && !is_told;
+            let erased = residual.leftover(|old| erases && old.run != view.run);
             if admitted {
                 residual.publish()?;
             }
-            residual.settle(settlement, codec, self.threads());
+            residual.settle(settlement, codec);
             std::io::Result::Ok(erased)
         });
+        state.residual_is_busy = false;
+        self.tell_norm(state);
         match erased {
             Err(error) => {
                 self.fail(state, Error::Failed(format!("cannot keep the residual: {error}")))
             }
             Ok(0.0) => {}
-            Ok(norm) => {
-                let why = "it is from an earlier run, or from before the job loaded a checkpoint";
-                self.write_off(state, name.clone(), norm, why);
-            }
+            Ok(norm) => self.write_off(state, name.clone(), norm, "it is from an earlier run"),
         }
         if state.settling == Settling::Underway {
             state.settling = Settling::Done;
@@ -91,25 +71,22 @@ impl Node {
         self.news.notify_all();
     }
 
-    /// Logs and lists the loss of a residual that only this worker knows of.
+    /// Tells the protocol the residual's norm, unless it has had that with a vote.
+    pub fn tell_norm(&self, state: &mut State) {
+        if let Some(norm) = self.workspace.read().residual.norm() {
+            state.worker.set_residual_norm(norm);
+        }
+    }
+
+    /// Logs and lists a loss that no view announces.
     pub fn write_off(&self, state: &mut State, worker: String, norm: f64, why: &str) {
-        let size = if norm.is_nan() { String::new() } else { format!(", of norm {norm:.3e},") };
-        self.say(Level::Warning, format!("the residual of {worker}{size} is written off: {why}"));
+        let what = match worker.as_str() {
+            WriteOff::EVERYONE => "every worker's residual".to_owned(),
+            _ => format!("the residual of {worker}, of norm {norm:.3e},"),
+        };
+        self.say(Level::Warning, format!("{what} is written off: {why}"));
         let view = state.worker.view();
-        let (step, ring) = (state.worker.position().max(view.start).step, view.ring.number);
+        let (step, ring) = (state.seen.step, view.ring.number);
         state.write_offs.push_back(WriteOff { worker, norm, step, ring });
     }
-}
-
-/// The norm of what a member loses by starting from zero under `new`, if no view says so.
-fn unannounced_loss(residual: &mut Residual, new: Stamp, view: &View, name: &str) -> f64 {
-    // It was away while the others loaded a checkpoint, and so never loaded its share.
-    if new.version.is_first() && new.checkpoint != 0 {
-        return f64::NAN;
-    }
-    let was_founder = view.write_offs.iter().any(|lost| lost.ring == 1 && lost.worker == name);
-    residual.leftover(|old| match old.run == new.run {
-        true => old.version == new.version,
-        false => !was_founder,
-    })
 }

@@ -13,7 +13,7 @@ use ringsum_protocol::Role;
 use tokio::sync::Notify;
 use tokio::time::timeout;
 
-use super::{Handoff, Node, Outcome, State};
+use super::{Node, Outcome, State};
 use crate::engine::{StepResult, Submission, Workspace};
 use crate::log::Level;
 
@@ -98,9 +98,7 @@ impl Node {
         if !has_room && self.config.shares_model {
             state.worker.run_out_of_room(now);
         }
-        state
-            .worker
-            .set_can_abstain(has_room && state.is_caught_up() && state.handoff != Handoff::Leaving);
+        state.worker.set_can_abstain(has_room && state.is_caught_up());
     }
 
     pub(super) fn set_deadline(&self, State { worker, backlog, .. }: &mut State) {

@@ -4,25 +4,20 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use ringsum_protocol::{Incarnation, Peer, Proposal, Reason, View};
+use ringsum_protocol::{Incarnation, Proposal, Reason, View};
 
-use super::{Handoff, Node, State};
+use super::{Node, State};
 use crate::log::{Level, some_of};
 
 /// A wait that goes on is logged again this often.
 const REMIND_EVERY: Duration = Duration::from_secs(10);
 const ADVERTISE_EVERY: Duration = Duration::from_secs(5);
-const LEAVER_REMEMBERED_FOR: Duration = Duration::from_secs(10);
 const WRITE_OFFS_KEPT: usize = 4096;
 
 #[derive(Default)]
 pub struct Watch {
     last_view: Option<Arc<View>>,
-    /// The job's first view, if this process saw it.
-    pub first_view: Option<Arc<View>>,
     absent_since: HashMap<Incarnation, Instant>,
-    /// Workers that had stepped out to leave, and when a view dropped them.
-    dropped_leavers: Vec<(Peer, Instant)>,
     stopped_since: Option<Duration>,
     complained: Option<Instant>,
     told_of_replay: Option<Instant>,
@@ -31,12 +26,6 @@ pub struct Watch {
 }
 
 impl Watch {
-    /// Those that may be leaving, or may have yet to learn that they have left.
-    pub fn leavers(&self) -> Vec<Peer> {
-        let listed = self.last_view.iter().flat_map(|view| leavers_in(view));
-        listed.chain(self.dropped_leavers.iter().map(|(peer, _)| peer)).cloned().collect()
-    }
-
     pub fn stopped_for(&mut self, now: Duration) -> Duration {
         now - *self.stopped_since.get_or_insert(now)
     }
@@ -45,10 +34,6 @@ impl Watch {
     pub fn should_advertise(&mut self) -> bool {
         is_due(&mut self.advertised, ADVERTISE_EVERY)
     }
-}
-
-fn leavers_in(view: &View) -> impl Iterator<Item = &Peer> {
-    view.absent.iter().filter(|a| a.reason == Reason::Leaving).map(|absentee| &absentee.worker)
 }
 
 fn is_due(last: &mut Option<Instant>, every: Duration) -> bool {
@@ -68,7 +53,7 @@ impl Node {
                 }
                 self.complain(state);
                 self.tell_of_replay(state);
-                self.write_off_the_long_absent(state, now);
+                self.write_off_the_long_absent(state);
                 (
                     state.worker.tick_interval().min(state.worker.next_look().saturating_sub(now)),
                     state.worker.is_stopped(),
@@ -102,7 +87,7 @@ impl Node {
 
     fn tell_of_replay(&self, state: &mut State) {
         let (step, goal) = (state.worker.position().step, state.catch_up.target().step);
-        if step >= goal || state.catch_up.needs_snapshot() || state.handoff == Handoff::Leaving {
+        if step >= goal || state.catch_up.needs_snapshot() {
             return state.watch.told_of_replay = Some(Instant::now());
         }
         if is_due(&mut state.watch.told_of_replay, REMIND_EVERY) {
@@ -110,13 +95,13 @@ impl Node {
         }
     }
 
-    fn write_off_the_long_absent(&self, state: &mut State, now: Duration) {
+    fn write_off_the_long_absent(&self, state: &mut State) {
         if state.worker.rank() != Some(0) {
             return;
         }
         for (&of, since) in &state.watch.absent_since {
             if since.elapsed() >= self.config.write_off_after {
-                state.worker.propose(Proposal::WriteOff { of }, now);
+                state.worker.propose(Proposal::WriteOff { of });
             }
         }
     }
@@ -126,14 +111,6 @@ impl Node {
         let watch = &mut state.watch;
         let last = watch.last_view.replace(view.clone());
         watch.stopped_since = None;
-        watch.dropped_leavers.retain(|(_, dropped)| dropped.elapsed() < LEAVER_REMEMBERED_FOR);
-        let leavers = last.iter().flat_map(|last| leavers_in(last));
-        let dropped = leavers.filter(|leaver| view.find(&leaver.name).is_none());
-        watch.dropped_leavers.extend(dropped.map(|leaver| (leaver.clone(), Instant::now())));
-
-        if view.ring.number == 1 {
-            watch.first_view = Some(view.clone());
-        }
 
         let mut since = std::mem::take(&mut watch.absent_since);
         let mut evicted = Vec::<(Reason, Vec<&str>)>::new();
@@ -151,7 +128,7 @@ impl Node {
         self.say(Level::Info, format!("ring {number} has {members} members from step {step}"));
         for (reason, names) in evicted.into_iter().filter(|_| last.is_some()) {
             self.say(
-                if reason == Reason::Leaving { Level::Info } else { Level::Warning },
+                Level::Warning,
                 format!("{} evicted from step {step}: {reason}", some_of(&names)),
             );
         }

@@ -2,38 +2,31 @@
 //!
 //! The protocol's [`Holdings`] decides which counts. This only reads and writes them.
 
-mod inherited;
 mod slot;
 
+use std::borrow::Cow;
 use std::fs::{self, DirBuilder};
 use std::io;
 use std::ops::Range;
 use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::PathBuf;
 
-use parking_lot::Mutex;
 use ringsum_codec::Codec;
 use ringsum_protocol::{Attempt, Holdings, ResidualVersion, Settlement, Stamp};
 
-use self::inherited::Inherited;
-pub use self::inherited::Leaver;
 use self::slot::{Home, Slot};
 use crate::config::Config;
 use crate::encoding::digest;
 use crate::floats::Floats;
 use crate::log::Level;
 
-/// A thread sums this many blocks at a time, so that they are still in its cache to be measured.
-const BLOCKS_AT_ONCE: usize = 256;
-
 pub struct Residual {
-    home: Home,
     slots: [Slot; 2],
     /// The slot that counts. `None` if neither does, which stands for zero.
     current: Option<usize>,
-    /// As in [`Holdings::checkpoint`].
-    checkpoint: u64,
-    pub inherited: Inherited,
+    /// As in [`Position::epoch`](ringsum_protocol::Position::epoch), but counting a load that has
+    /// yet to commit. Loading a checkpoint changes only this, and leaves the files alone.
+    pub epoch: u64,
 }
 
 impl Residual {
@@ -70,19 +63,19 @@ impl Residual {
                 first.remove();
             }
         })?;
-        let inherited =
-            Inherited::from_earlier_life(first.stamp().into_iter().chain(second.stamp()));
-        Ok(Self { slots: [first, second], current: None, checkpoint: 0, home, inherited })
+        Ok(Self { slots: [first, second], current: None, epoch: 0 })
     }
 
     pub fn holdings(&self) -> Holdings {
-        Holdings { slots: self.slots.each_ref().map(Slot::stamp), checkpoint: self.checkpoint }
+        Holdings { slots: self.slots.each_ref().map(Slot::stamp) }
     }
 
     /// The norm of the last residual known to have counted, among those that an earlier life left
     /// here and whose stamp `matches`. Zero if there is none.
     pub fn leftover(&mut self, matches: impl Fn(Stamp) -> bool) -> f64 {
-        self.latest(matches).map_or(0.0, |slot| self.slots[slot].norm().unwrap_or(f64::NAN))
+        let slot = self.latest(matches).map(|slot| &self.slots[slot]);
+        let slot = slot.filter(|slot| slot.stamp().is_some_and(|s| !s.version.is_zero(0)));
+        slot.map_or(0.0, |slot| slot.norm().unwrap_or(f64::NAN))
     }
 
     fn latest(&mut self, matches: impl Fn(Stamp) -> bool) -> Option<usize> {
@@ -98,7 +91,7 @@ impl Residual {
         self.slots.iter_mut().try_for_each(Slot::publish)
     }
 
-    pub fn settle(&mut self, settlement: Settlement, codec: &Codec, threads: usize) {
+    pub fn settle(&mut self, settlement: Settlement, codec: &Codec) {
         match settlement {
             Settlement::Use(slot) => {
                 self.current = Some(slot);
@@ -112,119 +105,38 @@ impl Residual {
                     self.slots.iter_mut().for_each(Slot::unseal);
                 }
                 self.current = kept;
-                self.stage(stamp, codec, threads, |_, new, _| new.fill(0.0));
+                // Its values count as zero, so they need not be written.
+                self.begin_staging();
+                let spare = &mut self.slots[self.spare()];
+                let checksum = codec.checksum(spare.values_mut());
+                spare.seal(stamp, checksum);
                 self.commit();
             }
             Settlement::Wait => self.current = None,
         }
     }
 
-    pub fn checkpoint(&self) -> u64 {
-        self.checkpoint
-    }
-
-    /// Takes a member's word for the job's last checkpoint. A residual from before it is void.
-    pub fn follow_checkpoint(&mut self, checkpoint: u64) {
-        self.checkpoint = checkpoint;
-        if self.stamp().is_some_and(|stamp| self.holdings().is_outdated(stamp)) {
-            self.current = None;
-        }
-    }
-
-    /// Replaces the values with those of a checkpoint. Without a `stamp`, the job lists no residual
-    /// of ours, and only the `checkpoint` is noted.
-    pub fn replace(
-        &mut self,
-        stamp: Option<Stamp>,
-        checkpoint: u64,
-        codec: &Codec,
-        fill: impl FnOnce(&mut [f32]),
-    ) {
-        (self.checkpoint, self.inherited) = (checkpoint, Inherited::default());
-        let Some(stamp) = stamp else { return };
-        self.rewrite(Stamp { checkpoint, ..stamp }, codec, fill);
-        let replaced = self.spare();
-        self.slots[replaced].unseal();
-    }
-
-    /// Writes a new version beside the current one, so that a crash leaves one of them whole.
-    fn rewrite(&mut self, stamp: Stamp, codec: &Codec, write: impl FnOnce(&mut [f32])) {
-        let spare = self.spare();
-        let new = &mut self.slots[spare];
-        new.unseal();
-        write(new.values_mut());
-        let checksum = codec.checksum(new.values_mut());
-        new.measure();
-        new.seal(stamp, checksum);
-        self.commit();
-    }
-
-    /// Writes the sum of the current version and a leaving worker's to the spare slot. `copy` fills
-    /// a slice with the leaver's values, from a given offset on.
-    pub fn stage_sum(
-        &mut self,
-        stamp: Stamp,
-        copy: impl Fn(usize, &mut [f32]) + Sync,
-        codec: &Codec,
-        threads: usize,
-    ) {
-        self.stage(stamp, codec, threads, |part, new, ours| {
-            copy(part.start, new);
-            new.iter_mut().zip(ours).for_each(|(theirs, ours)| *theirs += ours);
-        });
-    }
-
-    /// Writes the spare slot part by part, from the other. The ring may be waiting for this.
-    fn stage(
-        &mut self,
-        stamp: Stamp,
-        codec: &Codec,
-        threads: usize,
-        write: impl Fn(Range<usize>, &mut [f32], &[f32]) + Sync,
-    ) {
-        let spare = self.spare();
-        let [new, old] = self.slots.get_disjoint_mut([spare, 1 - spare]).expect("two slots");
-        new.unseal();
-        let (layout, old, mut unwritten) = (codec.layout(), &*old.values_mut(), new.values_mut());
-        let parts = Mutex::new((0..layout.block_count()).step_by(BLOCKS_AT_ONCE).map(|first| {
-            let blocks = first..layout.block_count().min(first + BLOCKS_AT_ONCE);
-            let len = layout.values(blocks.clone()).len();
-            (blocks, unwritten.split_off_mut(..len).expect("the blocks fill the buffer"))
-        }));
-        let totals = Mutex::new((0_u64, 0.0));
-        let work = || {
-            for (blocks, new) in std::iter::from_fn(|| parts.lock().next()) {
-                let part = layout.values(blocks.clone());
-                write(part.clone(), new, &old[part]);
-                let (checksum, energy) = (codec.checksum_of(blocks, new), slot::energy(new));
-                let mut totals = totals.lock();
-                *totals = (totals.0.wrapping_add(checksum), totals.1 + energy);
-            }
-        };
-        std::thread::scope(|scope| {
-            for _ in 1..threads {
-                scope.spawn(work);
-            }
-            work();
-        });
-        let (checksum, energy) = totals.into_inner();
-        new.set_norm(energy.sqrt());
-        new.seal(stamp, checksum);
-    }
-
     pub fn stamp(&self) -> Option<Stamp> {
         self.slots[self.current?].stamp()
     }
 
-    /// `None` if a step staged the residual.
-    pub fn norm(&self) -> Option<f64> {
-        self.current.map_or(Some(0.0), |slot| self.slots[slot].norm())
+    /// The slot that counts, unless its values count as zero.
+    fn live(&self) -> Option<&Slot> {
+        let is_live = |slot: &&Slot| slot.stamp().is_some_and(|s| !s.version.is_zero(self.epoch));
+        Some(&self.slots[self.current?]).filter(is_live)
     }
 
-    /// `None` stands for zero.
-    pub fn values(&self) -> Option<&[f32]> {
-        // SAFETY: the current slot's values are written only through `&mut self`.
-        self.current.map(|slot| unsafe { self.slots[slot].floats().slice(0..self.home.values) })
+    /// `None` if a step staged the residual.
+    pub fn norm(&self) -> Option<f64> {
+        self.live().map_or(Some(0.0), Slot::norm)
+    }
+
+    pub fn values(&self, range: Range<usize>) -> Cow<'_, [f32]> {
+        match self.live() {
+            // SAFETY: the current slot's values are written only through `&mut self`.
+            Some(slot) => unsafe { slot.floats().slice(range) }.into(),
+            None => vec![0.0; range.len()].into(),
+        }
     }
 
     /// Where an attempt writes the next version.
@@ -238,9 +150,9 @@ impl Residual {
     }
 
     /// Every piece is staged. From now on `attempt` may commit without our knowledge.
-    pub fn seal_staged(&self, attempt: Attempt, checksum: u64) {
+    pub fn seal_staged(&self, attempt: Attempt, flushed: bool, checksum: u64) {
         let stamp = self.stamp().expect("a member's residual is settled");
-        let version = ResidualVersion { counted: Some(attempt), ..stamp.version };
+        let version = ResidualVersion { counted: Some(attempt), flushed, ..stamp.version };
         let stamp = Stamp { version, ..stamp };
         self.slots[self.spare()].seal(stamp, checksum);
     }

@@ -65,7 +65,7 @@ impl Slot {
             && seal == digest(&(stamp, home.owner, checksum(slot.values_mut())))
         {
             *slot.stamp.get_mut() = Some(stamp);
-            slot.measure();
+            slot.norm = Some(energy(slot.values_mut()).sqrt());
         }
         Ok(slot)
     }
@@ -80,15 +80,6 @@ impl Slot {
 
     pub fn norm(&self) -> Option<f64> {
         self.norm
-    }
-
-    /// Takes the norm of the values.
-    pub fn measure(&mut self) {
-        self.norm = Some(energy(self.values_mut()).sqrt());
-    }
-
-    pub fn set_norm(&mut self, norm: f64) {
-        self.norm = Some(norm);
     }
 
     pub fn stamp(&self) -> Option<Stamp> {
@@ -197,7 +188,7 @@ impl Drop for Backing {
     }
 }
 
-pub fn energy(values: &[f32]) -> f64 {
+fn energy(values: &[f32]) -> f64 {
     // Independent sums, so that the compiler can add several at once.
     let mut energies = [0.0_f64; 16];
     for values in values.chunks(energies.len()) {

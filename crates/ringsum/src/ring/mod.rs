@@ -94,19 +94,6 @@ impl Ring {
         view.members.iter().map(|member| member.worker.name.clone()).collect()
     }
 
-    /// Those of the job's first workers that still have their residuals.
-    pub fn founders(&self) -> Vec<String> {
-        let view = self.node.state.lock().worker.view().clone();
-        view.founders().map(|worker| worker.name.clone()).collect()
-    }
-
-    /// All of the job's first workers, if this process saw them. If not, only [`Ring::founders`].
-    pub fn first_ring(&self) -> Vec<String> {
-        let state = self.node.state.lock();
-        let view = state.watch.first_view.as_ref().unwrap_or(state.worker.view());
-        view.founders().map(|worker| worker.name.clone()).collect()
-    }
-
     /// The schedule in use. `None` while we are not a member.
     pub fn schedule(&self) -> Option<Schedule> {
         self.node.state.lock().routing.as_ref().map(|routing| routing.schedule)
@@ -127,7 +114,6 @@ impl Ring {
 
     /// Ends this worker, and gives up its residual. A worker that has failed keeps it for the next.
     pub fn close(&self) {
-        self.wait_for_leavers();
         let healthy = self.node.update(|state, now| {
             state.worker.excuse(Reason::Closed, now);
             state.failure.is_none()

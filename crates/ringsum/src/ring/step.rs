@@ -90,8 +90,8 @@ impl Ring {
         }
     }
 
-    /// Waits for the next round's outcome.
-    pub fn finish(&self, caller: &mut dyn Caller) -> Result<Step, Error> {
+    /// No more tensors are coming for this round.
+    pub(super) fn hand_in(&self) {
         let began = Instant::now();
         self.node.timeline.mark(Activity::Finish);
         self.node.update(|state, now| {
@@ -103,6 +103,11 @@ impl Ring {
                 state.worker.hand_in(now);
             }
         });
+    }
+
+    /// Waits for the next round's outcome.
+    pub fn finish(&self, caller: &mut dyn Caller) -> Result<Step, Error> {
+        self.hand_in();
         let mut limit = WaitLimit::new(&self.node.config);
         let step = self.wait(caller, Model::AtRest, |state| {
             self.next_round(state).or_else(|| match &state.submission {
@@ -148,7 +153,7 @@ impl Ring {
         }
     }
 
-    fn next_round(&self, state: &mut MutexGuard<'_, State>) -> Option<Result<Step, Error>> {
+    pub(super) fn next_round(&self, state: &mut MutexGuard<'_, State>) -> Option<Result<Step, Error>> {
         let took_part = state.outcome.is_some();
         if !took_part {
             self.node.take_skipped(state);

@@ -44,9 +44,7 @@ impl RpcClient {
             Request::CatchUp(Query::History { .. } | Query::DialBack) => {
                 2 * self.identity.dial_timeout
             }
-            Request::Handoff { .. } | Request::Probe => {
-                BULK_STALL.max(2 * self.identity.dial_timeout)
-            }
+            Request::Probe => BULK_STALL.max(2 * self.identity.dial_timeout),
             _ => self.identity.dial_timeout,
         };
         let exchange = async |mut line: Stream| -> Option<io::Result<Response>> {

@@ -6,15 +6,13 @@ mod hedge;
 
 use std::sync::Arc;
 
-use ringsum_protocol::{Query, Reply, Stamp, View, rendezvous};
+use ringsum_protocol::{Query, Reply, View, rendezvous};
 use serde::{Deserialize, Serialize};
-use serde_bytes::ByteBuf;
 
 pub use self::client::{RpcClient, answer, next_request};
 pub use self::hedge::{first_response, shuffled};
 use crate::history::WireShard;
 use crate::node::{CollectiveRequest, SetUpLog};
-use crate::residual::Leaver;
 use crate::status::{Metrics, RendezvousStatus, TransferStatus};
 
 #[derive(Serialize, Deserialize)]
@@ -29,17 +27,6 @@ pub enum Request {
     Probe,
     CatchUp(Query),
     Collective(CollectiveRequest),
-    /// Answered with `Busy` if so.
-    IsLeaving,
-    /// The next part of the residual of a worker that is leaving.
-    Handoff {
-        stamp: Stamp,
-        /// Workers whose residuals the leaver has itself taken over since its last step, if it
-        /// can name them.
-        inherited: Option<Vec<Leaver>>,
-        offset: usize,
-        bytes: ByteBuf,
-    },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -47,8 +34,6 @@ pub enum Response {
     Done,
     /// Not now, or not from this worker.
     Later,
-    /// It is in the middle of a handoff.
-    Busy,
     Rendezvous(rendezvous::Reply),
     View(Arc<View>),
     Metrics(Box<Metrics>),

@@ -29,12 +29,6 @@ pub struct Ledger {
 }
 
 impl Ledger {
-    pub fn may_inherit(&mut self, recipient: Holder, tokens: &[Token]) {
-        for token in tokens {
-            self.debts.entry(*token).and_modify(|debt| debt.holders.push(recipient));
-        }
-    }
-
     /// Books a committed step.
     pub fn settle(
         &mut self,

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use ringsum_protocol::{Attempt, Founder, Incarnation, Position, RingId, View};
 
 use crate::tokens::{Contribution, Gradient, Name, Outcome, Token};
-use ledger::{Holder, Ledger};
+use ledger::Ledger;
 use lineage::Lineage;
 
 /// Ends the run, if a promise is broken. The promise's name comes first.
@@ -87,12 +87,6 @@ impl Checker {
 
     pub fn doubles(&mut self, worker: Name) {
         self.doubled.insert(worker);
-    }
-
-    pub fn may_inherit(&mut self, recipient: Name, ring: RingId, tokens: &[Token]) {
-        for (_, ledger) in &mut self.ledgers {
-            ledger.may_inherit(Holder { name: recipient, since_ring: ring.number }, tokens);
-        }
     }
 
     pub fn loaded(&mut self, caller: Incarnation, position: Position) {

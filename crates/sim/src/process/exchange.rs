@@ -41,15 +41,8 @@ impl Exchange {
 }
 
 impl Process {
-    /// Whether the current attempt has written to the spare slot.
-    pub(super) fn is_staging(&self) -> bool {
-        let is_current = |exchange: &&Exchange| self.worker.attempt() == Some(exchange.attempt);
-        self.exchange.as_ref().filter(is_current).is_some_and(Exchange::has_sent)
-    }
-
     /// Does whatever the pieces at hand allow.
     pub(super) fn exchange_pieces(&mut self, env: &mut Env) {
-        self.merge_handoff(env);
         let (Some(attempt), Some(rank)) = (self.worker.attempt(), self.worker.rank()) else {
             return;
         };
@@ -104,7 +97,7 @@ impl Process {
 
         exchange.reduced[lane] = true;
         let last = !exchange.reduced.contains(&false);
-        self.file.stage(attempt, last.then(|| exchange.staged.as_slice().into()));
+        self.file.stage(attempt, is_flush, last.then(|| exchange.staged.as_slice().into()));
         self.save_file(env);
         if last {
             let (residual_before, residual_after) =
@@ -155,11 +148,13 @@ impl Process {
             digest,
             refused: sum.is_none(),
             asks_flush: roll.asks_flush && sum.is_some(),
-            resumed: false,
+            flushed: position.is_flush(),
+            exact: position.is_flush() && self.worker.view().holds_all_residuals(0),
             restarts: attempt.restarts,
+            ..ResultDigest::default()
         };
         let after = position.after(attempt.ring, result);
-        exchange.outcome = Some(Outcome { attempt, skipped: Vec::new(), sum, after });
+        exchange.outcome = Some(Outcome { attempt, skipped: Vec::new(), sum, result, after });
 
         self.note(env, format_args!("is ready with round {}", attempt.round));
         let non_finite = exchange.gradient.is_some_and(|gradient| gradient.bad).into();

@@ -2,7 +2,7 @@
 
 mod catch_up;
 mod exchange;
-mod handoff;
+mod settling;
 mod snapshot;
 mod trainer;
 
@@ -25,7 +25,6 @@ use crate::store::Operation;
 use crate::tokens::{Name, Outcome, Shard};
 use crate::trace::{Trace, note};
 use exchange::{Exchange, Inbox};
-use handoff::Arrived;
 pub use snapshot::Call as StateCall;
 use snapshot::Snapshots;
 use trainer::Trainer;
@@ -52,7 +51,6 @@ pub struct Process {
     /// The last ring in which we were asked for admission, which that ring will stop to give.
     asked_in: Option<RingId>,
     wants_to_leave: bool,
-    arrived: Option<Arrived>,
     diverges: bool,
     next_tick: Duration,
 }
@@ -80,7 +78,6 @@ impl Process {
             listed: false,
             asked_in: None,
             wants_to_leave: false,
-            arrived: None,
             diverges: false,
             next_tick: Duration::MAX,
         };
@@ -107,7 +104,6 @@ impl Process {
     pub fn is_untroubled(&self) -> bool {
         let doomed = self.fuse < u64::MAX / 2;
         let ordered = self.wants_to_leave
-            || self.arrived.is_some()
             || self.diverges
             || self.trainer.bad_gradients > 0
             || self.worker.is_faulty();
@@ -183,7 +179,6 @@ impl Process {
         match packet {
             Packet::Protocol(message) => self.worker.receive(from, message, env.now()),
             Packet::Piece(attempt, label, piece) => _ = self.inbox.insert((attempt, label), piece),
-            Packet::Handoff(handoff) => self.take_handoff(from, handoff, env),
         }
     }
 
@@ -212,7 +207,6 @@ impl Process {
                 self.worker.suspect(peer, Fault::Gone, env.now());
             }
         }
-        self.offer_residual(env);
         let delay = env.rng.up_to(CHORES_EVERY);
         env.agenda.after(delay, Event::Process(self.id(), Input::Chores));
     }

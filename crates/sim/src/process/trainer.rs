@@ -86,9 +86,7 @@ impl Process {
         self.trainer.has_sent = false;
         if self.wants_to_leave {
             self.trainer.state = State::Leaving;
-            self.catch_up.caller_is_leaving();
-            self.worker.step_out(env.now());
-            return self.worker.forbid_skipping(env.now());
+            return self.obey(Order::Close, env);
         }
         let id = env.new_gradient_id();
         self.trainer.state = State::Computing(id);
@@ -195,7 +193,7 @@ impl Process {
             Order::Leave => self.wants_to_leave = true,
             Order::WriteOff(of) => {
                 env.checker.forfeits(env.hosts[host_of(of)].name);
-                self.worker.propose(Proposal::WriteOff { of }, env.now());
+                self.worker.propose(Proposal::WriteOff { of });
             }
             Order::Close => {
                 env.checker.forfeits(self.name);

@@ -1,4 +1,4 @@
-//! However long a checkpoint takes to copy, its worker goes on serving the ring.
+//! However long its residual takes to copy, a worker goes on serving the ring.
 
 use std::sync::mpsc;
 use std::thread;
@@ -97,19 +97,5 @@ fn a_view_change_does_not_wait_for_the_residual_to_be_read() {
         let has_changed = change_view();
         drop(reading);
         assert!(has_changed);
-    });
-}
-
-#[test]
-fn a_view_change_does_not_wait_for_the_residual_to_be_replaced() {
-    with_two_workers(|ring, change_view| {
-        let mut has_changed = false;
-        let fill = |values: &mut [f32]| {
-            has_changed = change_view();
-            values.fill(1.0);
-        };
-        ring.restore(None, Some(fill), &mut Script(NoState)).unwrap();
-        assert!(has_changed);
-        assert!(ring.residual(&mut Script(NoState)).unwrap().iter().all(|&value| value == 1.0));
     });
 }

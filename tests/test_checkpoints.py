@@ -46,6 +46,43 @@ def test_resuming_without_a_flush_is_announced_once_on_every_member(job: Job, wo
     assert [lost_by(ring) for ring in rings] == [[("*", 0)]] * workers
 
 
+def flush(job: Job, rings: list[ringsum.Ring]) -> None:
+    rings[0].request_flush()
+    job.step(rings)
+    assert not rings[0].state_dict()["exact"]
+    job.step(rings)
+
+
+@pytest.mark.parametrize("workers", [3, 2, 5])
+def test_a_checkpoint_after_a_flush_resumes_bit_for_bit_on_any_workers(
+    job: Job, workers: int
+) -> None:
+    first = job.found(3, min_workers=2, job="first")
+    flush(job, first)
+    state = first[1].state_dict()
+    second = resume(job, state, workers)
+    # The first job goes on with as many, and no load.
+    job.each(first[workers:], ringsum.Ring.close)
+    first[workers:] = []
+    first += [job.join(f"w{i}", workers=3, min_workers=2, job="first") for i in range(3, workers)]
+    for step in range(3):
+        gradients = [gradient(SHAPES, 99, step, i) for i in range(workers)]
+        assert bits_of(job.step(first, gradients)) == bits_of(job.step(second, gradients))
+    assert state["exact"] and not any(ring.write_offs for ring in first + second)
+
+
+def test_a_flush_is_exact_only_if_no_evicted_worker_has_a_residual(job: Job) -> None:
+    *others, victim = rings = job.found(4, min_workers=1)
+    flush(job, rings)
+    crash(victim)
+    flush(job, others)
+    assert others[0].state_dict()["exact"]
+    job.step(others)
+    crash(others.pop())
+    flush(job, others)
+    assert not others[0].state_dict()["exact"]
+
+
 def test_an_uncompressed_job_loses_nothing_to_a_checkpoint_or_a_close(job: Job) -> None:
     *others, last = rings = job.found(3, bits=32)
     job.step(rings)

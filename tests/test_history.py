@@ -101,7 +101,9 @@ def peak_through_faults(state_dir: Path, values: int) -> float:
             job.each(stepping, lambda ring, tensors=tensors: ring.allreduce(tensors))
         for tensors in [spike, calm, calm]:
             job.each([*others, leaver], lambda ring, tensors=tensors: ring.allreduce(tensors))
-        leaver.leave()
+        leaving = job.start(leaver.leave)
+        while not leaving.done():
+            job.each(others, lambda ring: ring.allreduce(calm))
     peak = re.search(r"VmHWM:\s*(\d+)", Path("/proc/self/status").read_text())
     assert peak is not None
     return (1024 * int(peak[1]) - before) / 4

@@ -243,7 +243,7 @@ class Ring:
 
         Returns whether its residual was delivered. If the flush has not come within `timeout`
         seconds, or cannot come, the residual is written off aloud. The flush is the step after
-        next, and this worker is given neither step.
+        next, and this worker is given neither step, so save anything first.
         """
         with self._call():
             return self._core.leave(timeout)

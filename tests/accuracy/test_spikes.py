@@ -60,7 +60,7 @@ def test_a_worker_with_large_gradients_leaves_no_lasting_error(job, size):
     training = Training(job)
     for _ in range(10):
         training.step(size, only=training.rings[5])
-    training.rings.pop(5).leave()
+    training.rings.pop(5).close()
     training.assert_recovers()
 
 

@@ -7,7 +7,6 @@ use ringsum_protocol::{Attempt, Message, Roll};
 use crate::tokens::Token;
 
 #[derive(Clone, Debug)]
-#[expect(clippy::large_enum_variant, reason = "most packets are the larger")]
 pub enum Packet {
     Protocol(Message),
     Piece(Attempt, Label, Piece),

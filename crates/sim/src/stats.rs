@@ -18,6 +18,7 @@ pub struct Stats {
     pub replays: u64,
     /// Rounds that a member abstained from, and those of them that it had first sent a part for.
     pub abstentions: u64,
+    pub leaves: u64,
     pub abstentions_part_way: u64,
     /// Requests for history that waited for another worker of the machine to fetch it.
     pub waits_for_siblings: u64,
@@ -47,6 +48,7 @@ impl Stats {
         self.commits_after_stopping += other.commits_after_stopping;
         self.waits_for_siblings += other.waits_for_siblings;
         self.replays += other.replays;
+        self.leaves += other.leaves;
         self.abstentions += other.abstentions;
         self.abstentions_part_way += other.abstentions_part_way;
         self.write_offs += other.write_offs;

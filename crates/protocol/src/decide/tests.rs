@@ -3,8 +3,15 @@ use crate::reports::Fault;
 use crate::suspicions::Suspicion;
 use crate::view::ResultDigest;
 
-const SUM: ResultDigest =
-    ResultDigest { digest: 7, refused: false, asks_flush: false, flushed: false, exact: false, epoch: 0, restarts: 0 };
+const SUM: ResultDigest = ResultDigest {
+    digest: 7,
+    refused: false,
+    asks_flush: false,
+    flushed: false,
+    exact: false,
+    epoch: 0,
+    restarts: 0,
+};
 const READY: Progress = Progress::Ready(SUM);
 
 pub(crate) fn candidate(name: &str, incarnation: u64, holds: &[ResidualVersion]) -> Candidate {

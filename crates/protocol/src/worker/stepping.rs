@@ -55,7 +55,8 @@ impl Worker {
         Roll {
             late: us_if(is_late),
             abstained: us_if(is_late || !has_gradient),
-            asks_flush: self.needs_flush_to_leave() || due.any(|&step| Some(step) > self.position.flush),
+            asks_flush: self.needs_flush_to_leave()
+                || due.any(|&step| Some(step) > self.position.flush),
         }
     }
 

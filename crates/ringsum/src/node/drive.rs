@@ -237,7 +237,11 @@ impl Node {
         };
         if let Some(checksum) = run.complete(done) {
             let workspace = self.workspace.read();
-            workspace.residual.seal_staged(attempt, workspace.is_flush(state.worker.position()), checksum);
+            workspace.residual.seal_staged(
+                attempt,
+                workspace.is_flush(state.worker.position()),
+                checksum,
+            );
             drop(workspace);
             failpoint::reach("staged", attempt.step);
             state.worker.contributed();
@@ -266,7 +270,8 @@ impl Node {
     fn vote(&self, state: &mut State, finished: Finished) {
         let workspace = self.workspace.read();
         let (state_digest, measures) = (workspace.state_digest(), workspace.codec.measures());
-        let (flushed, epoch) = (workspace.is_flush(state.worker.position()), workspace.residual.epoch);
+        let (flushed, epoch) =
+            (workspace.is_flush(state.worker.position()), workspace.residual.epoch);
         drop(workspace);
 
         let refusal = finished.refusal.clone();

@@ -21,7 +21,7 @@ impl Ring {
         };
         let mut state = self.node.state.lock();
         let has_left = state.worker.has_left();
-        if let Some(error) = obstacle.as_ref().filter(|e| !has_left && !matches!(e, Error::Closed)) {
+        if let (Some(error), false, None) = (&obstacle, has_left, &state.failure) {
             let (name, norm) = (self.node.config.name.clone(), state.worker.residual_norm());
             self.node.write_off(&mut state, name, norm, &format!("it left with no flush: {error}"));
         }

@@ -153,7 +153,10 @@ impl Ring {
         }
     }
 
-    pub(super) fn next_round(&self, state: &mut MutexGuard<'_, State>) -> Option<Result<Step, Error>> {
+    pub(super) fn next_round(
+        &self,
+        state: &mut MutexGuard<'_, State>,
+    ) -> Option<Result<Step, Error>> {
         let took_part = state.outcome.is_some();
         if !took_part {
             self.node.take_skipped(state);

@@ -76,6 +76,16 @@ impl Checker {
         }
     }
 
+    pub fn name_at(&self, ring: RingId, rank: usize) -> Name {
+        Name::parse(self.views[&ring].name(rank))
+    }
+
+    /// A round has gone on without this many late members.
+    pub fn skipped(&self, ring: RingId, late: usize) {
+        let View { members, quorum, .. } = &*self.views[&ring];
+        promise!("one side", members.len() - late >= quorum.min_workers, "{ring:?} skipped {late}");
+    }
+
     pub fn withdrawn(&mut self, gradient: Gradient) {
         self.withdrawn.insert(gradient.id);
     }
@@ -133,7 +143,7 @@ impl Checker {
     fn check_contributions(&self, Outcome { attempt, skipped, sum, .. }: &Outcome) {
         let (view, given) = (&self.views[&attempt.ring], &self.contributions[attempt]);
         let members = BTreeSet::from_iter(view.members.iter().map(|s| Name::parse(&s.worker.name)));
-        let enough = members.len() - skipped.len() >= view.quorum.min_workers;
+        let enough = members.len() >= view.quorum.min_workers;
         promise!("one side", enough, "only {members:?} committed {attempt:?}");
         let all = members.len() == view.members.len() && given.keys().eq(&members);
         promise!("exactly once", all, "{attempt:?} sums {:?} for {members:?}", given.keys());

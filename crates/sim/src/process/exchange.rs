@@ -30,11 +30,6 @@ impl Exchange {
         Self { attempt, gradient: None, reduced, results, staged: Vec::new(), outcome: None }
     }
 
-    /// Once it has sent anything.
-    pub fn abstains(&self) -> bool {
-        self.gradient.is_none()
-    }
-
     pub fn has_sent(&self) -> bool {
         self.reduced.contains(&true)
     }
@@ -69,6 +64,7 @@ impl Process {
         let gradient = match (self.worker.role(), self.trainer.supplied(lane)) {
             _ if exchange.reduced[lane] => return,
             (Role::Contributes, Some(gradient)) => Some(gradient),
+            (Role::Contributes, None) if self.trainer.is_leaving() => None,
             (Role::Abstains, _) => None,
             _ => return,
         };
@@ -154,7 +150,7 @@ impl Process {
             ..ResultDigest::default()
         };
         let after = position.after(attempt.ring, result);
-        exchange.outcome = Some(Outcome { attempt, skipped: Vec::new(), sum, result, after });
+        exchange.outcome = Some(Outcome { attempt, skipped: roll.abstained(), sum, result, after });
 
         self.note(env, format_args!("is ready with round {}", attempt.round));
         let non_finite = exchange.gradient.is_some_and(|gradient| gradient.bad).into();

@@ -22,7 +22,7 @@ use crate::env::{Env, Moment, host_of};
 use crate::packet::Packet;
 use crate::residual::ResidualFile;
 use crate::store::Operation;
-use crate::tokens::{Name, Outcome, Shard};
+use crate::tokens::{Name, Shard};
 use crate::trace::{Trace, note};
 use exchange::{Exchange, Inbox};
 pub use snapshot::Call as StateCall;
@@ -235,10 +235,12 @@ impl Process {
 
     fn commit(&mut self, commit: &Commit, env: &mut Env) {
         let exchange = self.exchange.take().filter(|exchange| exchange.attempt == commit.attempt);
-        let exchange_abstained = exchange.as_ref().is_some_and(Exchange::abstains);
+        let is_us = |&rank: &usize| env.checker.name_at(commit.attempt.ring, rank) == self.name;
+        let was_late = commit.skipped.iter().any(is_us);
         let outcome = exchange.and_then(|exchange| exchange.outcome);
         let outcome = outcome.expect("told to commit an attempt whose result we do not hold");
-        let outcome = Rc::new(Outcome { skipped: commit.skipped.clone(), ..outcome });
+        let outcome = Rc::new(outcome);
+        env.checker.skipped(commit.attempt.ring, commit.skipped.len());
         if outcome.sum.is_some() {
             self.file.commit();
             self.save_file(env);
@@ -250,7 +252,7 @@ impl Process {
             let (next, view) = (commit.attempt.round + 1, self.worker.view());
             self.snapshots.transfer.committed(summary.snapshots, next, view, env.now());
         }
-        if exchange_abstained {
+        if was_late {
             self.keep_skipped(outcome, env);
         } else {
             self.trainer.last_counted = Some(commit.attempt.step);

@@ -39,9 +39,12 @@ enum State {
     Streaming(Gradient),
     Waiting(Gradient),
     /// It has no gradient, and waits for the round that goes on without it.
-    SittingOut,
     #[default]
-    Leaving,
+    SittingOut,
+    /// It hands in nothing to each round, and closes if it has not left by then.
+    Leaving {
+        until: Duration,
+    },
 }
 
 impl Trainer {
@@ -61,7 +64,7 @@ impl Trainer {
     }
 
     pub fn is_in_a_call(&self, now: Duration) -> bool {
-        !self.is_leaving() && now >= self.hung_until
+        now >= self.hung_until
     }
 
     pub fn is_backlog_full(&self) -> bool {
@@ -77,7 +80,7 @@ impl Trainer {
     }
 
     pub fn is_leaving(&self) -> bool {
-        matches!(self.state, State::Leaving)
+        matches!(self.state, State::Leaving { .. })
     }
 }
 
@@ -85,12 +88,31 @@ impl Process {
     pub(super) fn compute(&mut self, env: &mut Env) {
         self.trainer.has_sent = false;
         if self.wants_to_leave {
-            self.trainer.state = State::Leaving;
-            return self.obey(Order::Close, env);
+            if !self.trainer.is_leaving() {
+                let patience = env.rng.up_to(2 * env.scenario.timing.heartbeat_timeout);
+                self.trainer.state = State::Leaving { until: env.now() + patience };
+                self.worker.leave();
+            }
+            return self.relay(env);
         }
         let id = env.new_gradient_id();
         self.trainer.state = State::Computing(id);
         self.work_on(id, env);
+    }
+
+    /// What a caller does while it is in `leave`.
+    pub(super) fn relay(&mut self, env: &mut Env) {
+        let State::Leaving { until } = self.trainer.state else { return };
+        self.take_skipped(usize::MAX, env);
+        if self.worker.has_left() {
+            env.stats.leaves += 1;
+            self.carry_out(env);
+            self.exit_for_good(env);
+        } else if env.now() >= until || self.catch_up.needs_snapshot() {
+            self.obey(Order::Close, env);
+        } else {
+            self.worker.hand_in(env.now());
+        }
     }
 
     fn work_on(&mut self, id: u64, env: &mut Env) {
@@ -122,6 +144,7 @@ impl Process {
     /// Gives the caller the rounds that skipped it, if it is in a call. It then usually catches up
     /// before it computes again.
     pub(super) fn serve_skipped(&mut self, env: &mut Env) {
+        self.relay(env);
         let is_sitting_out = matches!(self.trainer.state, State::SittingOut);
         let has_outcome = self.trainer.gradient().is_some() && !self.trainer.backlog.is_empty();
         if !(is_sitting_out || has_outcome) {
@@ -163,7 +186,7 @@ impl Process {
     }
 
     pub(super) fn has_room_to_abstain(&self) -> bool {
-        !self.trainer.is_leaving() && !self.trainer.is_backlog_full()
+        !self.trainer.is_backlog_full()
     }
 
     pub(super) fn deliver(&mut self, outcome: &Rc<Outcome>, env: &mut Env) {

@@ -1,0 +1,106 @@
+"""`leave()` is a flush and a close. Nobody waits for it, and it loses nothing or says so."""
+
+from collections.abc import Sequence
+from typing import Any
+
+import numpy as np
+import pytest
+import ringsum
+from support import until
+from threaded_job import SHAPES, Job, Tensors, copy, crash, gradient, norm_of, total
+
+CALLBACKS = {"save_state": lambda: b"model", "load_state": lambda state: None}
+
+
+def train(job: Job, rings: list[ringsum.Ring], leaving: Sequence[Any]) -> np.ndarray:
+    """Steps until these calls have returned. Gives what left `rings` beyond their own gradients."""
+    given: list[Tensors] = [ring.residuals() for ring in rings]
+    sums: list[Tensors] = []
+    while not sums or not all(call.done() for call in leaving):
+        given += (gradients := [gradient(SHAPES, len(sums), i) for i in range(len(rings))])
+        steps = job.each(zip(rings, gradients, strict=True), lambda p: p[0].allreduce(p[1]))
+        assert set(steps[0].members) == {ring.name for ring in rings}
+        sums.append(copy(steps[0].sums))
+    return total([*sums, *(ring.residuals() for ring in rings)]) - total(given)
+
+
+def assert_they_leave(job: Job, stayers: list[ringsum.Ring], leavers: list[ringsum.Ring]) -> None:
+    owed = total(ring.residuals() for ring in leavers)
+    leaving = [job.start(ring.leave) for ring in leavers]
+    np.testing.assert_allclose(train(job, stayers, leaving), owed, atol=0.02)
+    assert abs(owed).max() > 1 and all(call.result() for call in leaving)
+    job.step(stayers)
+    assert not any(ring.write_offs for ring in stayers + leavers)
+
+
+@pytest.mark.parametrize(("stay", "go"), [(2, 1), (1, 5)])
+def test_a_flush_delivers_the_residuals_of_those_that_leave(job: Job, stay: int, go: int) -> None:
+    rings = job.found(stay + go, min_workers=1)
+    job.step(rings)
+    assert_they_leave(job, rings[:stay], rings[stay:])
+
+
+@pytest.mark.parametrize("callbacks", [{}, CALLBACKS], ids=["no model", "model"])
+def test_an_evicted_worker_catches_up_to_leave(job: Job, callbacks: Any) -> None:
+    *others, leaver = rings = job.found(3, step_timeout=2, **callbacks)
+    job.step(rings)
+    job.step(others)
+    assert_they_leave(job, others, [leaver])
+
+
+def test_a_restarted_worker_leaves_with_the_residual_of_its_last_life(job: Job) -> None:
+    *others, leaver = rings = job.found(3)
+    job.step(rings)
+    crash(leaver)
+    job.step(others)
+    assert_they_leave(job, others, [job.join("w2", workers=3)])
+
+
+def test_a_ring_at_min_workers_flushes_for_a_leaver_and_then_waits_for_a_newcomer(job: Job) -> None:
+    stayer, leaver = rings = job.found(2, min_workers=2)
+    job.step(rings)
+    leaving = job.start(leaver.leave)
+    steps = [stayer.allreduce(gradient(SHAPES, step)) for step in range(2)]
+    assert leaving.result() and steps[1].flushed
+    job.step([stayer, job.join("w2", workers=2, min_workers=2)])
+    assert stayer.write_offs == []
+
+
+def test_all_may_leave_at_once(job: Job) -> None:
+    rings = job.found(4)
+    job.step(rings)
+    assert all(job.each(rings, ringsum.Ring.leave))
+
+
+def test_a_worker_with_no_residual_leaves_without_a_step(job: Job) -> None:
+    *others, leaver = job.found(3)
+    assert leaver.leave() and leaver.leave()
+    job.step(others)
+    assert others[0].write_offs == []
+
+
+def test_a_leaver_whose_flush_does_not_come_is_written_off_on_every_member(job: Job) -> None:
+    *others, leaver = rings = job.found(3)
+    job.step(rings)
+    lost = ("w2", pytest.approx(norm_of(leaver), rel=1e-3), 1)
+    assert not leaver.leave(timeout=0.2)
+    job.step(others)
+    until(lambda: all(ring.write_offs == [lost] for ring in rings))
+
+
+def test_a_leaver_that_misses_a_rollback_does_not_keep_the_job_from_going_on(job: Job) -> None:
+    *others, leaver = rings = job.found(3, **CALLBACKS)
+    state = leaver.state_dict()
+    job.step(rings)
+    leaving = job.start(leaver.leave)
+    job.each(others, lambda ring: ring.load_state_dict(state))
+    np.testing.assert_allclose(train(job, others, [leaving]), 0, atol=0.02)
+    leaving.result()
+
+
+def test_a_worker_that_has_left_saves_no_state_for_steps_that_it_was_not_given(job: Job) -> None:
+    (ring,) = job.found(1)
+    job.step([ring])
+    ring.leave()
+    with pytest.raises(ringsum.Error, match="before that"):
+        ring.state_dict()

@@ -106,8 +106,10 @@ impl Decision<'_> {
                 evicted.retain(|_, reason| *reason != doubt);
             }
         }
-        // A store that has forgotten is given even a short ring, so that absent workers find us.
-        if size(&evicted) < quorum.min_workers && self.memory != StoreState::Lost {
+        // A store that has forgotten is given even a short ring, so that absent workers find us. So
+        // is a worker that waits to be let go.
+        let let_go = evicted.values().filter(|&&reason| reason == Reason::Left).count();
+        if size(&evicted) + let_go < quorum.min_workers && self.memory != StoreState::Lost {
             return Err(Blocked::too_few(view, size(&evicted), evicted.into_keys()));
         }
         check_acks(view, &self.standing(), &self.likely_acks())?;
@@ -122,7 +124,8 @@ impl Decision<'_> {
         }
         next.write_off_where(|absentee| {
             let proposal = Proposal::WriteOff { of: absentee.worker.incarnation };
-            absentee.reason == Reason::Closed || self.proposals.contains(&proposal)
+            matches!(absentee.reason, Reason::Closed | Reason::Left)
+                || self.proposals.contains(&proposal)
         });
         Ok(next.put_in_order())
     }

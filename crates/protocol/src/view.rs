@@ -155,12 +155,14 @@ pub enum Reason {
     Diverged,
     NonFinite,
     Closed,
+    /// As `Closed`, but it has no residual, and stays to acknowledge the next view.
+    Left,
 }
 
 impl Reason {
     /// Whether the same incarnation may come back, and so need the steps that it missed.
     pub fn may_return(self) -> bool {
-        !matches!(self, Self::Died | Self::Diverged | Self::NonFinite | Self::Closed)
+        !matches!(self, Self::Died | Self::Diverged | Self::NonFinite | Self::Closed | Self::Left)
     }
 }
 
@@ -177,6 +179,7 @@ impl fmt::Display for Reason {
             Self::Diverged => "it computed other bits than the rest",
             Self::NonFinite => "its gradients held a NaN or an infinity, step after step",
             Self::Closed => "it closed its ring",
+            Self::Left => "it has left",
         })
     }
 }

@@ -159,6 +159,10 @@ impl Ring {
         self.callbacks.block(py, |caller| self.ring.restore(&checkpoint, caller))
     }
 
+    fn write_off(&self, py: Python<'_>, worker: String, norm: f64, why: &str) {
+        py.detach(|| self.ring.write_off(worker, norm, why));
+    }
+
     fn next_step(&self, py: Python<'_>) -> u64 {
         py.detach(|| self.ring.next_step())
     }

@@ -11,6 +11,7 @@ fn twenty_thousand_schedules_reach_every_fault_and_break_no_promise() {
         [stats.commits_after_stopping, stats.replays, stats.waits_for_siblings, stats.restorations];
     assert!(paths.iter().all(|&count| count > 500), "{stats:?}");
     assert!(stats.abstentions > 10_000 && stats.abstentions_part_way > 500, "{stats:?}");
+    assert!(stats.leaves > 500, "{stats:?}");
     assert!(stats.largest_ring >= 300);
 }
 

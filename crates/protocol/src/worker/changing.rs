@@ -316,7 +316,7 @@ impl Worker {
         for proposal in proposals {
             self.propose(proposal);
         }
-        // A store that has forgotten is given even a short ring. It waits for more workers.
+        // A short ring waits for more workers.
         if view.members.len() < view.quorum.min_workers {
             self.stop(now);
         }

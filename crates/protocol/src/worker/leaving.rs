@@ -1,11 +1,12 @@
-//! A worker that leaves: it asks for a flush, relays until its residual is zero, and closes.
+//! A worker that leaves: it asks for a flush, relays until its residual is zero, and steps out.
 //!
 //! Meanwhile the driver hands in no gradient to each round, at once, so nobody waits for it. If the
 //! driver loses patience and closes, or the process dies, the residual is written off as any other.
 
 use std::time::Duration;
 
-use super::Worker;
+use super::{Phase, Worker};
+use crate::reports::Reports;
 use crate::view::Reason;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -13,7 +14,8 @@ pub(super) enum Leaving {
     #[default]
     No,
     AwaitsFlush,
-    Done,
+    /// Its residual is zero, and it has asked to be let go.
+    Flushed,
 }
 
 impl Worker {
@@ -28,9 +30,25 @@ impl Worker {
         self.leaving != Leaving::No
     }
 
-    /// Whether we have closed with no residual, so that the driver may end.
+    /// Whether we are leaving, and may close without losing a residual.
+    pub fn is_flushed(&self) -> bool {
+        self.leaving == Leaving::Flushed
+    }
+
+    /// Whether the ring needs us no longer. A store that has forgotten would need our
+    /// acknowledgement of the next view, so we stay for that, unless nobody else does.
     pub fn has_left(&self) -> bool {
-        self.leaving == Leaving::Done
+        let stays = |reports: &Reports, rank| {
+            reports.excused.get(&rank) != Some(&Reason::Left) && !reports.dead().contains(rank)
+        };
+        self.is_flushed()
+            && match &self.phase {
+                Phase::Stopped(change) => {
+                    !(0..self.view.members.len()).any(|rank| stays(&change.reports, rank))
+                }
+                Phase::Stepping(_) => false,
+                Phase::Outside => true,
+            }
     }
 
     /// Whether we need the step after this one to be a flush.
@@ -40,6 +58,10 @@ impl Worker {
 
     /// This comes before any further attempt, in which to relay would give us a residual again.
     pub(super) fn tick_leaving(&mut self, now: Duration) {
+        // A view may have been written before its writer heard that we were flushed.
+        if self.leaving == Leaving::No || (self.is_flushed() && self.is_stopped()) {
+            return;
+        }
         let latest = self.position.max(self.view.start);
         let listed = self.view.find(&self.me.name);
         let version = match (self.rank(), listed) {
@@ -49,8 +71,9 @@ impl Worker {
             (None, listed) => listed.map(|(_, version)| version),
         };
         if version.is_none_or(|version| version.is_zero(latest.epoch)) && !self.in_doubt() {
-            self.leaving = Leaving::Done;
-            self.excuse(Reason::Closed, now);
+            self.leaving = Leaving::Flushed;
+            self.excuse(Reason::Left, now);
+            self.handed_in.get_or_insert(now);
         }
     }
 }

@@ -358,9 +358,7 @@ impl Worker {
     }
 
     pub fn tick(&mut self, now: Duration) {
-        if self.leaving == Leaving::AwaitsFlush {
-            self.tick_leaving(now);
-        }
+        self.tick_leaving(now);
         match self.phase {
             Phase::Stepping(_) => self.tick_stepping(now),
             Phase::Stopped(_) => self.tick_stopped(now),

@@ -80,11 +80,9 @@ impl Node {
 
     /// Logs and lists a loss that no view announces.
     pub fn write_off(&self, state: &mut State, worker: String, norm: f64, why: &str) {
-        let what = match worker.as_str() {
-            WriteOff::EVERYONE => "every worker's residual".to_owned(),
-            _ => format!("the residual of {worker}, of norm {norm:.3e},"),
-        };
-        self.say(Level::Warning, format!("{what} is written off: {why}"));
+        let owner = if worker == WriteOff::EVERYONE { "all workers" } else { &worker };
+        let size = if norm.is_nan() { String::new() } else { format!(", of norm {norm:.3e},") };
+        self.say(Level::Warning, format!("the residual of {owner}{size} is written off: {why}"));
         let view = state.worker.view();
         let (step, ring) = (state.seen.step, view.ring.number);
         state.write_offs.push_back(WriteOff { worker, norm, step, ring });

@@ -68,6 +68,11 @@ impl Ring {
         })
     }
 
+    /// Logs and lists a loss that only the caller knows of.
+    pub fn write_off(&self, worker: String, norm: f64, why: &str) {
+        self.node.write_off(&mut self.node.state.lock(), worker, norm, why);
+    }
+
     /// A copy of the residual that counts, as far as this worker knows.
     pub fn residual(&self, caller: &mut dyn Caller) -> Result<Vec<f32>, Error> {
         let mut copy = vec![0.0; self.layout().buffer_len()];

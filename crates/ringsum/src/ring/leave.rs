@@ -20,8 +20,8 @@ impl Ring {
             }
         };
         let mut state = self.node.state.lock();
-        let has_left = state.worker.has_left();
-        if let (Some(error), false, None) = (&obstacle, has_left, &state.failure) {
+        let is_flushed = state.worker.is_flushed();
+        if let (Some(error), false, None) = (&obstacle, is_flushed, &state.failure) {
             let (name, norm) = (self.node.config.name.clone(), state.worker.residual_norm());
             self.node.write_off(&mut state, name, norm, &format!("it left with no flush: {error}"));
         }
@@ -29,7 +29,7 @@ impl Ring {
         self.close();
         match obstacle {
             Some(interrupt @ Error::Caller(_)) => Err(interrupt),
-            _ => Ok(has_left),
+            _ => Ok(is_flushed),
         }
     }
 

@@ -9,6 +9,7 @@ use ringsum_protocol::{NON_FINITE_LIMIT, Proposal, Reason};
 use super::Process;
 use crate::agenda::{Event, Input, Order};
 use crate::env::{Env, host_of};
+use crate::harm::Harm;
 use crate::residual::ResidualFile;
 use crate::routes::LANES;
 use crate::tokens::{Gradient, Outcome};
@@ -89,7 +90,7 @@ impl Process {
         self.trainer.has_sent = false;
         if self.wants_to_leave {
             if !self.trainer.is_leaving() {
-                let patience = env.rng.up_to(2 * env.scenario.timing.heartbeat_timeout);
+                let patience = env.rng.up_to(2 * env.scenario.timing.step_timeout);
                 self.trainer.state = State::Leaving { until: env.now() + patience };
                 self.worker.leave();
             }
@@ -106,10 +107,10 @@ impl Process {
         self.take_skipped(usize::MAX, env);
         if self.worker.has_left() {
             env.stats.leaves += 1;
-            self.carry_out(env);
-            self.exit_for_good(env);
+            self.close(env);
         } else if env.now() >= until || self.catch_up.needs_snapshot() {
-            self.obey(Order::Close, env);
+            *env.stats.faults.entry(Harm::Close).or_default() += 1;
+            self.close(env);
         } else {
             self.worker.hand_in(env.now());
         }
@@ -218,12 +219,7 @@ impl Process {
                 env.checker.forfeits(env.hosts[host_of(of)].name);
                 self.worker.propose(Proposal::WriteOff { of });
             }
-            Order::Close => {
-                env.checker.forfeits(self.name);
-                self.worker.excuse(Reason::Closed, env.now());
-                self.carry_out(env);
-                self.exit_for_good(env);
-            }
+            Order::Close => self.close(env),
         }
     }
 
@@ -254,7 +250,12 @@ impl Process {
         }
     }
 
-    pub(super) fn exit_for_good(&mut self, env: &mut Env) {
+    fn close(&mut self, env: &mut Env) {
+        if !self.worker.is_flushed() {
+            env.checker.forfeits(self.name);
+        }
+        self.worker.excuse(Reason::Closed, env.now());
+        self.carry_out(env);
         self.file = ResidualFile::default();
         self.save_file(env);
         env.hosts[self.host()].retired = true;

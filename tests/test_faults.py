@@ -54,8 +54,9 @@ def test_a_kill_during_a_hand_over_neither_loses_nor_doubles_the_residual(tmp_pa
 
 
 def test_faults_among_spikes_and_their_flushes_break_no_promise(tmp_path: Path) -> None:
-    faults = [*(f"kill-at-{stage}" for stage in STAGES), "leave", "pause", "stall"]
-    verdict = survive(replace(SKIPPING, spikes=0.4), faults, tmp_path)
+    faults = [*(f"kill-at-{stage}" for stage in STAGES), "leave", "pause", "stall", "slow-compute"]
+    # Half of this is a stall that fits the backlog. One that does not is rightly evicted.
+    verdict = survive(replace(SKIPPING, spikes=0.4, step_timeout=20), faults, tmp_path)
     assert verdict.history.write_offs == {}
     assert verdict.ledger.balanced_steps == len(verdict.history.steps)
     assert "times the size of the others" in (tmp_path / record.LOG).read_text()

@@ -10,11 +10,13 @@ from pathlib import Path
 
 import numpy as np
 import pytest
-from ringsum.lab.check import check
+from ringsum.lab.check import Verdict, check
 from ringsum.lab.check.recovery import BUSY_MACHINE_ALLOWANCE_S
 from ringsum.lab.faults import nemesis, record
 from ringsum.lab.faults.record import Entry, pack, unpack
 from ringsum.lab.faults.scene import RecordedJob
+
+CHECKPOINTS = "checkpoints say what they lack"
 
 
 @pytest.fixture(scope="module")
@@ -25,9 +27,20 @@ def true_record(tmp_path_factory: pytest.TempPathFactory) -> Path:
     return folder
 
 
+@pytest.fixture(scope="module")
+def flushing_record(tmp_path_factory: pytest.TempPathFactory) -> Path:
+    folder = tmp_path_factory.mktemp("record")
+    job = RecordedJob(3, topology=None, values=4000, bad_input=0, flushes=0.2, absences=0.3)
+    nemesis.run(job, ["intruder", "pause-in-flush", "rollback", "rollback"], folder)
+    return folder
+
+
 class Forgery:
     def __init__(self, folder: Path) -> None:
         self.files = {path: list(record.read(path)) for path in sorted(folder.glob("*.jsonl"))}
+        members = []
+        for step in self.all("step"):
+            members = step.setdefault("members", members)
 
     def all(self, kind: str, worker: str = "", **fields: object) -> list[Entry]:
         runs = [run for path, run in self.files.items() if path.name.startswith(worker)]
@@ -103,43 +116,84 @@ def a_residual_is_lost_in_silence(forgery: Forgery) -> None:
 
 
 def one_member_is_not_told_of_a_write_off(forgery: Forgery) -> None:
-    lost = forgery.all("told")[0]["write_offs"][0][0]
+    lost = forgery.all("struck")[3]["victims"][0]
     forgery.remove(forgery.all("told", "w0" if lost != "w0" else "w1"))
 
 
-def a_residual_appears_though_nobody_left(forgery: Forgery) -> None:
-    forgery.remove(forgery.all("leaving") + forgery.all("left"))
+def a_leaver_takes_its_residual_with_it(forgery: Forgery) -> None:
+    run, index = forgery.find(forgery.counted("w1"))
+    left = {"kind": "left", "time": 0, "step": 3, "flushed": True}
+    run.insert(index, left)
 
 
-def a_resumed_worker_takes_anothers_share(forgery: Forgery) -> None:
-    first, last = sorted(forgery.all("restored"), key=lambda entry: entry["time"])[:2]
-    first["values"] = last["values"]
+def a_lost_residual_is_announced_as_far_smaller(forgery: Forgery) -> None:
+    for told in forgery.all("told"):
+        told["write_offs"] = [(name, norm / 1e6, step) for name, norm, step in told["write_offs"]]
+
+
+def lose_unseen(forgery: Forgery, times_its_norm: float) -> None:
+    """Nobody saw the residual that was lost, and its last step is off by a multiple of its norm."""
+    told = [lost for entry in forgery.all("told") for lost in entry["write_offs"]]
+    worker, norm, after = min(told, key=lambda lost: lost[2])
+    counted = [step["number"] for step in forgery.all("step") if worker in step["members"]]
+    last = max(number for number in counted if number < after)
+    run, index = forgery.find(forgery.all("submit", worker, step=last)[-1])
+    run[index:] = [entry for entry in run[index:] if entry["kind"] != "residual"]
+    for step in forgery.all("step", number=last):
+        step["sums"] = pack(unpack(step["sums"]) + times_its_norm * norm)
+
+
+def a_step_is_off_by_more_than_its_write_off(forgery: Forgery) -> None:
+    lose_unseen(forgery, 2)
 
 
 def a_new_launch_keeps_the_last_ones_residual(forgery: Forgery) -> None:
-    step = max(entry["step"] for entry in forgery.all("restored"))
-    run, _ = forgery.find(forgery.all("restored", "w1", step=step)[0])
+    run = last_run(forgery, "w1")
     earlier = forgery.all("residual", "w1")[5]
     next(entry for entry in run if entry["kind"] == "residual").update(earlier)
 
 
 def a_new_launch_keeps_the_very_residual_that_was_written_off(forgery: Forgery) -> None:
-    step = max(entry["step"] for entry in forgery.all("restored"))
-    run, _ = forgery.find(forgery.all("restored", "w1", step=step)[0])
-    earlier = [sight for sight in forgery.all("residual", "w1") if sight["time"] < run[0]["time"]]
+    run = last_run(forgery, "w1")
+    earlier = [s for s in forgery.all("residual", "w1") if s["time"] < run[0]["time"] and s["norm"]]
     next(entry for entry in run if entry["kind"] == "residual").update(earlier[-1])
+
+
+def last_run(forgery: Forgery, worker: str) -> list[Entry]:
+    return forgery.find(forgery.all("start", worker)[-1])[0]
+
+
+def one_worker_saves_another_state(forgery: Forgery) -> None:
+    forgery.all("state", "w1", number=3)[0]["digest"] = "other"
+
+
+def a_checkpoint_with_no_flush_is_called_exact(forgery: Forgery) -> None:
+    for state in forgery.all("state", number=3):
+        state["exact"] = True
+
+
+def an_inexact_checkpoint_is_resumed_in_silence(forgery: Forgery) -> None:
+    forgery.all("restored", announced=True)[0]["announced"] = False
+
+
+def an_exact_checkpoint_is_resumed_with_a_write_off(forgery: Forgery) -> None:
+    forgery.all("restored", announced=False)[0]["announced"] = True
 
 
 def a_harmless_fault_removes_a_worker(forgery: Forgery) -> None:
     forgery.all("begin", fault="kill")[0]["promise"] = "removes nobody"
 
 
-def a_recovery_takes_20_s_longer(forgery: Forgery) -> None:
-    run, index = forgery.find(forgery.all("begin", fault="kill")[0])
+def delay_recovery(forgery: Forgery, fault: str, seconds: float) -> None:
+    run, index = forgery.find(forgery.all("begin", fault=fault)[0])
     killed = run[index + 1]["since"]
     for entry in itertools.chain(*forgery.files.values()):
         for key in entry.keys() & {"time", "since"}:
-            entry[key] += 20 * (entry[key] > killed)
+            entry[key] += seconds * (entry[key] > killed)
+
+
+def a_recovery_takes_20_s_longer(forgery: Forgery) -> None:
+    delay_recovery(forgery, "kill", 20)
 
 
 def the_job_never_recovers(forgery: Forgery) -> None:
@@ -160,10 +214,15 @@ def the_job_never_recovers(forgery: Forgery) -> None:
         (a_sum_is_off_by_a_thousandth, "conservation"),
         (a_refusal_changes_a_residual, "conservation"),
         (a_residual_is_lost_in_silence, "conservation"),
-        (a_residual_appears_though_nobody_left, "conservation"),
+        (a_leaver_takes_its_residual_with_it, "conservation"),
+        (a_lost_residual_is_announced_as_far_smaller, "conservation"),
+        (a_step_is_off_by_more_than_its_write_off, "conservation"),
         (a_new_launch_keeps_the_last_ones_residual, "conservation"),
         (a_new_launch_keeps_the_very_residual_that_was_written_off, "conservation"),
-        (a_resumed_worker_takes_anothers_share, "checkpoints conserve"),
+        (one_worker_saves_another_state, CHECKPOINTS),
+        (a_checkpoint_with_no_flush_is_called_exact, CHECKPOINTS),
+        (an_inexact_checkpoint_is_resumed_in_silence, CHECKPOINTS),
+        (an_exact_checkpoint_is_resumed_with_a_write_off, CHECKPOINTS),
         (one_member_is_not_told_of_a_write_off, "write-offs are told to all"),
         (a_harmless_fault_removes_a_worker, "recovery"),
         (the_job_never_recovers, "recovery"),
@@ -173,18 +232,92 @@ def the_job_never_recovers(forgery: Forgery) -> None:
 def test_a_doctored_record_is_caught(
     doctor: Callable[[Forgery], None], promise: str, true_record: Path, tmp_path: Path
 ) -> None:
-    shutil.copytree(true_record, tmp_path, dirs_exist_ok=True)
-    forgery = Forgery(tmp_path)
+    assert forged(true_record, doctor, tmp_path).broken[promise]
+
+
+def forged(original: Path, doctor: Callable[[Forgery], None], folder: Path) -> Verdict:
+    assert check(original).violations == []
+    shutil.copytree(original, folder, dirs_exist_ok=True)
+    forgery = Forgery(folder)
     doctor(forgery)
     forgery.save()
-    assert check(tmp_path).broken[promise]
+    return check(folder)
+
+
+def test_a_write_off_accounts_for_a_residual_that_nobody_saw(
+    true_record: Path, tmp_path: Path
+) -> None:
+    verdict = forged(true_record, lambda forgery: lose_unseen(forgery, 0), tmp_path)
+    assert verdict.violations == []
+    assert verdict.ledger.balanced_steps < len(verdict.history.steps)
+
+
+def a_whole_flush(forgery: Forgery) -> int:
+    flushes = forgery.all("step", flushed=True)
+    return next(step["number"] for step in flushes if len(step["members"]) == 3)
+
+
+def a_flush_leaves_a_little(forgery: Forgery) -> None:
+    run, index = forgery.find(forgery.all("step", "w1", number=a_whole_flush(forgery))[0])
+    next(entry for entry in run[index:] if entry["kind"] == "residual")["norm"] = 1e-30
+
+
+def a_flushed_residual_is_written_off(forgery: Forgery) -> None:
+    lost = ("w1", 0.0, a_whole_flush(forgery) + 1)
+    last_run(forgery, "w0").append({"kind": "told", "time": 0, "write_offs": [lost]})
+
+
+def one_worker_is_not_told_of_a_flush(forgery: Forgery) -> None:
+    del forgery.all("step", "w1", number=a_whole_flush(forgery))[0]["flushed"]
+
+
+def a_request_for_a_flush_is_dropped(forgery: Forgery) -> None:
+    for submission in forgery.all("submit"):
+        submission["asks_for_flush"] = True
+
+
+def a_checkpoint_after_a_flush_is_not_exact(forgery: Forgery) -> None:
+    for state in forgery.all("state", number=a_whole_flush(forgery)):
+        state["exact"] = False
+
+
+def a_rollback_drops_residuals_in_silence(forgery: Forgery) -> None:
+    forgery.remove(forgery.all("told"))
+
+
+def an_unused_tensor_drains_its_residual(forgery: Forgery) -> None:
+    for submission in forgery.all("submit"):
+        submission["gradient"] = pack(unpack(submission["gradient"]) + np.nan)
+
+
+def a_worker_that_abstained_is_named(forgery: Forgery) -> None:
+    forgery.all("submit", "w1", step=a_whole_flush(forgery))[-1]["abstains"] = True
+
+
+@pytest.mark.parametrize(
+    ("doctor", "how"),
+    [
+        (a_flush_leaves_a_little, "is not zero, though that was a flush"),
+        (a_flushed_residual_is_written_off, "was written off, though that was a flush"),
+        (one_worker_is_not_told_of_a_flush, "got other flushed"),
+        (a_request_for_a_flush_is_dropped, "is not the flush that"),
+        (a_checkpoint_after_a_flush_is_not_exact, "with nobody evicted"),
+        (a_rollback_drops_residuals_in_silence, "is gone, and no write-off says so"),
+        (an_unused_tensor_drains_its_residual, "a tensor that no member added"),
+        (a_worker_that_abstained_is_named, "who abstained"),
+    ],
+)
+def test_a_doctored_record_of_flushes_and_rollbacks_is_caught(
+    doctor: Callable[[Forgery], None], how: str, flushing_record: Path, tmp_path: Path
+) -> None:
+    assert any(how in each for each in forged(flushing_record, doctor, tmp_path).violations)
 
 
 @pytest.fixture(scope="module")
 def skipping_record(tmp_path_factory: pytest.TempPathFactory) -> Path:
     folder = tmp_path_factory.mktemp("record")
     job = RecordedJob(3, topology=None, values=4000, bad_input=0, straggler_wait=0.5)
-    nemesis.run(job, ["stall"], folder)
+    nemesis.run(job, ["stall", "bypass"], folder)
     return folder
 
 
@@ -203,28 +336,6 @@ def a_sum_is_off_while_a_worker_is_away(forgery: Forgery, late: str, number: int
         step["sums"] = pack(unpack(step["sums"]) * 1.001)
 
 
-def add_a_leaver(forgery: Forgery, *sights: Entry) -> None:
-    """It leaves before the first step, and no worker takes its residual in."""
-    path = record.run_path(next(iter(forgery.files)).parent, "w3")
-    start = forgery.all("start")[0] | {"worker": "w3"}
-    forgery.files[path] = [entry | {"time": 0} for entry in (start, *sights, {"kind": "left"})]
-
-
-def a_handoff_is_lost_long_before_a_spike(forgery: Forgery, late: str, number: int) -> None:
-    sight = next(sight for sight in forgery.all("residual", late) if sight["norm"])
-    sight = sight | {"step": 0, "model": "its own"}
-    add_a_leaver(forgery, sight | {"kind": "saved"}, sight | {"kind": "restored"})
-    steps = forgery.all("step", number=number)
-    submission = forgery.all("submit", min({"w0", "w1"} - {late}), step=number)[-1]
-    for entry, key in [(submission, "gradient"), *((step, "sums") for step in steps)]:
-        entry[key] = pack(unpack(entry[key]) + 1e9)
-
-
-def a_sum_is_off_long_after_an_unseen_handoff(forgery: Forgery, late: str, number: int) -> None:
-    add_a_leaver(forgery)
-    a_sum_is_off_while_a_worker_is_away(forgery, late, number)
-
-
 def a_worker_is_always_skipped(forgery: Forgery, late: str, number: int) -> None:
     for submission in forgery.all("submit", late):
         submission["behind"] = 0
@@ -238,8 +349,6 @@ def a_worker_is_always_skipped(forgery: Forgery, late: str, number: int) -> None
         (a_skipped_gradient_counts, "exactly once"),
         (workers_disagree_on_who_was_skipped, "agreement"),
         (a_sum_is_off_while_a_worker_is_away, "conservation"),
-        (a_handoff_is_lost_long_before_a_spike, "conservation"),
-        (a_sum_is_off_long_after_an_unseen_handoff, "conservation"),
         (a_worker_is_always_skipped, "nobody is starved"),
     ],
 )
@@ -255,6 +364,13 @@ def test_a_doctored_record_of_skipping_is_caught(
     doctor(forgery, late, number)
     forgery.save()
     assert check(tmp_path).broken[promise]
+
+
+def test_a_bypass_that_waits_for_the_heartbeat_timeout_is_late(
+    skipping_record: Path, tmp_path: Path
+) -> None:
+    forged(skipping_record, lambda forgery: delay_recovery(forgery, "bypass", 2.7), tmp_path)
+    assert "LATE: bypass took" in run_check(tmp_path).stdout
 
 
 def run_check(folder: Path, *options: str) -> subprocess.CompletedProcess[str]:

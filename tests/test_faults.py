@@ -4,6 +4,7 @@ That includes the bound on recovery, to which `check` adds 8 s for a busy machin
 """
 
 import time
+from collections import Counter
 from dataclasses import replace
 from pathlib import Path
 
@@ -19,6 +20,7 @@ from support import needs_root
 LOOPBACK = RecordedJob(workers=5, topology=None, bad_input=0.1)
 SKIPPING = replace(LOOPBACK, straggler_wait=0.1, step_timeout=600)
 LAB = RecordedJob(workers=7, topology=Topology(20e6, rack_size=3), bad_input=0.1)
+EVENTFUL = {"flushes": 0.15, "absences": 0.1}
 SCHEDULES = ["flat", "nested", "direct"]
 NO_RESTORATION = "cannot rule out a later one"
 
@@ -44,13 +46,48 @@ def test_old_torn_and_missing_residuals_are_written_off_and_never_count(tmp_path
     assert len(verdict.history.write_offs) == 3
 
 
-def test_leaving_workers_hand_over_their_residuals_under_load(tmp_path: Path) -> None:
-    verdict = survive(LOOPBACK, ["leave"] * 3, tmp_path)
-    assert verdict.ledger.hand_overs >= 3 and verdict.history.write_offs == {}
+def test_leaving_workers_flush_their_residuals_under_load(tmp_path: Path) -> None:
+    history = survive(LOOPBACK, ["leave"] * 3, tmp_path).history
+    assert len(history.entries("left")) >= 3 and history.write_offs == {}
 
 
-def test_a_kill_during_a_hand_over_neither_loses_nor_doubles_the_residual(tmp_path: Path) -> None:
-    assert survive(LOOPBACK, ["kill-in-handoff"] * 6, tmp_path).history.write_offs == {}
+def test_a_kill_during_a_leave_neither_loses_nor_doubles_the_residual(tmp_path: Path) -> None:
+    assert survive(LOOPBACK, ["kill-in-leave"] * 6, tmp_path).history.write_offs == {}
+
+
+def test_faults_among_flushes_and_absent_gradients_lose_nothing(tmp_path: Path) -> None:
+    faults = [*["kill-in-flush"] * 6, "pause-in-flush", "kill-at-voted", "leave"]
+    verdict = survive(replace(LOOPBACK, **EVENTFUL), faults, tmp_path)
+    assert verdict.history.write_offs == {}
+    assert verdict.ledger.balanced_steps == len(verdict.history.steps)
+    assert any(not step.members for step in verdict.history.steps.values())
+
+
+def test_faults_during_rollbacks_deliver_no_residual_to_other_weights(tmp_path: Path) -> None:
+    faults = ["rollback", *["kill-in-rollback"] * 4, "pause-in-rollback"]
+    history = survive(replace(LOOPBACK, **EVENTFUL), faults, tmp_path).history
+    assert history.entries("restored")
+
+
+def test_a_skipped_worker_takes_part_in_flushes_checkpoints_and_rollbacks(tmp_path: Path) -> None:
+    faults = ["stall-in-flush", "stall-in-rollback", "resume-while-skipped"]
+    history = survive(replace(SKIPPING, **EVENTFUL), faults, tmp_path).history
+    last_launch = max(entry["launch"] for _, entry in history.entries("start"))
+    assert ("*", last_launch) not in history.write_offs
+
+
+def test_a_checkpoint_that_is_saved_or_loaded_under_faults_says_what_it_lacks(
+    tmp_path: Path,
+) -> None:
+    faults = ["resume-while-evicted", "resume-from-behind", *["kill-in-resume"] * 3]
+    history = survive(LOOPBACK, faults, tmp_path).history
+    launches = sorted({entry["launch"] for _, entry in history.entries("start")})
+    assert all(("*", step) in history.write_offs for step in launches[1:3])
+
+
+def test_a_frozen_worker_is_bypassed_within_the_bound(tmp_path: Path) -> None:
+    (bypass,) = survive(replace(SKIPPING, heartbeat_timeout=30), ["bypass"], tmp_path).recoveries
+    assert bypass.removed == bypass.victims
 
 
 def test_faults_among_spikes_and_their_flushes_break_no_promise(tmp_path: Path) -> None:
@@ -72,7 +109,8 @@ def test_a_job_that_is_run_again_or_resumed_on_other_workers_breaks_no_promise(
     tmp_path: Path,
 ) -> None:
     history = survive(LOOPBACK, ["rerun", "resume", "kill", "rerun"], tmp_path).history
-    assert len({entry["workers"] for _, entry in history.entries("restored")}) == 2
+    loads = Counter((e["step"], e["announced"]) for _, e in history.entries("restored"))
+    assert len(set(loads.values())) == 2 and {announced for _, announced in loads} == {True, False}
 
 
 def test_a_brief_pause_or_slow_compute_removes_nobody(tmp_path: Path) -> None:

@@ -35,8 +35,10 @@ def check(folder: Path, allowance_s: float = recovery.BUSY_MACHINE_ALLOWANCE_S) 
         "at most one side commits": steps.quorum(history),
         "nobody is starved": steps.nobody_starves(history),
         "conservation": ledger.violations,
-        "checkpoints conserve": checkpoints.violations(history),
-        "write-offs are told to all": conservation.write_offs_are_told(history),
+        "flushes are granted": conservation.flushes_are_granted(history),
+        "absent gradients wait": conservation.absent_gradients_wait(history),
+        "checkpoints say what they lack": checkpoints.violations(history, ledger),
+        "write-offs are told to all": conservation.write_offs_are_told(history, ledger),
         "recovery": recovery.violations(history, allowance_s),
     }
     broken = {promise: list(violations) for promise, violations in found.items()}

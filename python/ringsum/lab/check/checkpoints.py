@@ -1,35 +1,50 @@
-"""The promise about checkpoints: whoever resumes from one, its residuals' sum is conserved."""
+"""The promises about checkpoints: any worker can save one, and it says truly what it lacks."""
 
 from collections import defaultdict
 from collections.abc import Iterator
 
-import numpy as np
-
+from ringsum.lab.check.conservation import Ledger
 from ringsum.lab.check.history import History
-from ringsum.lab.faults.record import Entry, unpack
+from ringsum.lab.faults.launch import first_step_of
+from ringsum.lab.faults.record import Entry
 
-_EPSILON = 2.0**-23
 
+def violations(history: History, ledger: Ledger) -> Iterator[str]:
+    states: dict[int, Entry] = {}
+    for worker, entry in history.entries("state"):
+        first = states.setdefault(entry["number"], entry)
+        if (entry["digest"], entry["exact"]) != (first["digest"], first["exact"]):
+            yield f"{worker} has another state_dict() after step {entry['number']}"
 
-def violations(history: History) -> Iterator[str]:
-    saved: dict[str, dict[str, Entry]] = defaultdict(dict)
-    for worker, entry in history.entries("saved"):
-        saved[entry["model"]][worker] = entry
-    launches: dict[int, dict[str, Entry]] = defaultdict(dict)
+    evicted = _evicted(history)
+    for number, state in sorted(states.items()):
+        where = f"a checkpoint after step {number}"
+        if state["exact"] and (owing := ledger.owing[number]):
+            yield f"{where} is called exact, and lacks the residuals of {owing}"
+        if not state["exact"] and history.steps[number].is_flush and not evicted[number]:
+            yield f"{where} is not exact, though that was a flush with nobody evicted"
+
     for worker, entry in history.entries("restored"):
-        launches[entry["step"]][worker] = entry
+        # To roll back is to lose the residuals of the moment too.
+        ends = [n for n in (entry["saved_after"], entry["step"] - 1) if n in states]
+        lacks_residuals = not all(states[number]["exact"] for number in ends)
+        if entry["announced"] != lacks_residuals:
+            said = "a false write-off" if entry["announced"] else "no write-off"
+            yield f"{worker} loaded a checkpoint at step {entry['step']}, and announced {said}"
 
-    for step, restored in launches.items():
-        first = next(iter(restored.values()))
-        # The job may go on before a worker has loaded its share, and must then say so.
-        launched = {worker for worker, entry in history.entries("loaded") if entry["step"] == step}
-        if any(history.lost_its_share(worker, step) for worker in launched):
-            continue
-        before = np.array([unpack(entry["values"]) for entry in saved[first["model"]].values()])
-        after = np.array([unpack(entry["values"]) for entry in restored.values()])
-        drift = abs(after.sum(axis=0) - before.sum(axis=0))
-        if (drift > len(before) * _EPSILON * abs(before).sum(axis=0)).any():
-            yield (
-                f"the residuals that {len(after)} workers resumed with at step {step} are off by "
-                f"up to {drift.max():.3g} from those that {len(before)} saved"
-            )
+
+def _evicted(history: History) -> dict[int, set[str]]:
+    """For each step, the workers of its launch that are not in its ring, and have not left."""
+    launched: dict[int, set[str]] = defaultdict(set)
+    for worker, entry in history.entries("start"):
+        launched[entry["launch"]].add(worker)
+    left: dict[int, set[str]] = defaultdict(set)
+    for worker, entry in history.entries("left"):
+        left[entry["step"]] |= {worker} if entry["flushed"] else set()
+    evicted, gone = {}, set[str]()
+    for number, step in history.steps.items():
+        evicted[number] = launched[first_step_of(number)].difference(step.ring, gone)
+        # A worker that is back has a residual again as soon as it relays.
+        was_out = gone.difference(history.steps.get(number - 1, step).ring)
+        gone = gone.difference(was_out.intersection(step.ring), step.members) | left[number]
+    return evicted

@@ -1,51 +1,82 @@
 """Follows every residual through the record, and balances the books of every step.
 
-A worker's residual has one *version* from each step that counts it to the next. Within a version it
-may change in four ways only: a checkpoint replaces it, it is written off aloud, its owner leaves,
-or it takes in that of a worker that left. The last may show at any time, even in the first sight of
-a version.
+A worker's residual has one *version* from each step whose ring it is in to the next. A flush leaves
+it zero. It never changes within a version, except that a write-off may take it away whole.
 
-A step that skips a worker gives it a new version too, since it still relays. Its caller is away,
-and may never see that version. Such steps are balanced together, until all the versions show.
+A caller that is skipped, or killed, may never see a version. Steps are then balanced together until
+the residual shows again. If it is written off first, they may be off by its announced norm.
 """
 
 import itertools
 import math
-from bisect import bisect_left, bisect_right
-from collections import defaultdict
+from bisect import bisect_left
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 
 import numpy as np
 from numpy.typing import NDArray
 
-from ringsum.lab.check.history import History, Step
+from ringsum.lab.check.history import EVERYONE, History, Step
+from ringsum.lab.faults.launch import first_step_of
 from ringsum.lab.faults.record import Entry, unpack
 
 Values = NDArray[np.float64]
 
 _BEFORE_ANY_STEP = -1
 _ZERO = np.zeros(1)
+_NOTHING: Entry = {"norm": 0.0}
 _EPSILON = 2.0**-23
-# A write-off gives the norm "as last heard", which may be a step old, or from before a handoff.
+# A write-off gives the norm "as last heard", which may be a step old.
 _NORM_SLACK = 4.0
-_MOST_GIFTS_AT_ONCE = 8
+# The codec flushes tensors by itself after a spike, and does not tell the caller.
+_STEPS_AFTER_A_SPIKE = 4
 
 
-@dataclass(eq=False)
-class _Gift:
-    """The residual of a worker that left, until it turns up in another's."""
-
-    giver: str
+@dataclass
+class _Version:
+    worker: str
     step: int
-    values: Values
-    left_at: float
-    is_unseen: bool = False
-    """It was last changed by a step that skipped the giver, so it may hold anything."""
-    is_masked: bool = False
-    """Some step balanced both with it and without, as if it is zero, or a spike dwarfs it."""
-    is_overdue: bool = False
-    """Every possible heir has been balanced without it, so it can neither hide nor excuse now."""
+    is_flushed: bool
+    write_offs: dict[tuple[str, int], float] = field(default_factory=dict)
+    """Those that may have taken it."""
+    sights: list[Entry] = field(default_factory=list)
+
+    def __str__(self) -> str:
+        return f"the residual of {self.worker} after step {self.step}"
+
+    @property
+    def is_known_to_be_zero(self) -> bool:
+        return self.is_flushed or self.step == _BEFORE_ANY_STEP
+
+    @property
+    def norm(self) -> float:
+        return self.sights[0]["norm"] if self.sights else 0.0
+
+    @property
+    def values(self) -> Values:
+        return unpack(self.sights[0]["values"]) if self.norm else _ZERO
+
+    @property
+    def is_unseen(self) -> bool:
+        is_gone = self.write_offs and not self.norm
+        return not self.is_known_to_be_zero and bool(is_gone or not self.sights)
+
+    def violations(self) -> Iterator[str]:
+        if self.is_known_to_be_zero and any(sight["norm"] for sight in self.sights):
+            yield f"{self} is not zero" + (", though that was a flush" if self.is_flushed else "")
+        for earlier, later in itertools.pairwise(self.sights):
+            if earlier["norm"] and not later["norm"] and not self.write_offs:
+                yield f"{self} is gone, and no write-off says so"
+            elif later["norm"] and later["digest"] != earlier.get("digest"):
+                yield f"{self} changed, and no step counted it"
+        for (worker, step), told in self.write_offs.items():
+            # The last launch may have ended with a step that no caller lived to record.
+            if worker == EVERYONE or first_step_of(step) > self.step:
+                continue
+            if self.is_flushed:
+                yield f"{self} was written off, though that was a flush"
+            elif self.norm and (told > self.norm * _NORM_SLACK or told < self.norm / _NORM_SLACK):
+                yield f"{self} had norm {self.norm:.3g}, and was written off as {told:.3g}"
 
 
 @dataclass
@@ -55,191 +86,135 @@ class _Span:
     drift: Values = field(default_factory=_ZERO.copy)
     sizes: Values = field(default_factory=_ZERO.copy)
     steps: int = 0
-    is_spoilt: bool = False
-    """A residual was lost before anyone saw it."""
+    written_off: float = 0.0
+    """The most that the norms can add up to, of residuals that were lost before anyone saw them."""
 
 
 class Ledger:
     def __init__(self, history: History) -> None:
         self.violations: list[str] = []
         self.balanced_steps = 0
-        """The rest counted a worker whose residual was lost before anyone saw it."""
+        """To within rounding. The rest left a residual that nobody saw."""
         self.worst_share_of_bound = 0.0
-        self.hand_overs = 0
+        self.owing: dict[int, list[str]] = {}
+        """After each step, the workers whose residuals are surely neither zero nor written off."""
+        self.losses: list[set[tuple[str, int]]] = []
+        """The write-offs of each residual that no load made void. Its owner may list one too."""
         self._history = history
-        self._gifts: list[_Gift] = []
         self._span = _Span()
-        self._skipped_in: dict[str, set[int]] = defaultdict(set)
-        for number, step in history.steps.items():
-            for worker in step.skipped:
-                self._skipped_in[worker].add(number)
-        self._counted_in: dict[str, list[int]] = defaultdict(list)
-        self._sights: dict[tuple[str, int], list[Entry]] = defaultdict(list)
-        self._lost_at: dict[str, list[int]] = defaultdict(list)
-        for worker, number in history.write_offs:
-            self._lost_at[worker].append(number)
-        for worker in history.runs:
-            self._sort_sights(worker)
-            self._check_launches(worker)
-        deadlines = {gift: self._deadline(gift) for gift in self._gifts}
+        self._largest_norm = 0.0
 
-        carried = {worker: self._follow(worker, _BEFORE_ANY_STEP) for worker in history.runs}
+        versions = {worker: self._versions(worker) for worker in history.runs}
+        for worker, by_step in versions.items():
+            self._sort_sights(worker, by_step)
+            self.violations += [how for each in by_step.values() for how in each.violations()]
+            named = (set(each.write_offs) for each in by_step.values())
+            self.losses += [each for each in named if {name for name, _ in each} == {worker}]
+        current = {worker: by_step[_BEFORE_ANY_STEP] for worker, by_step in versions.items()}
         for number, step in history.steps.items():
-            self._balance(number, step, carried)
-            for gift in self._gifts:
-                gift.is_overdue |= number >= deadlines[gift] and not self._span.steps
-            carried |= {
-                worker: self._follow(worker, number) for worker in [*step.counted, *step.skipped]
-            }
-        for gift in self._gifts:
-            # Its heir's residual may have been lost with the gift inside.
-            is_lost = any(step >= gift.step for _, step in history.write_offs)
-            if not is_lost and not gift.is_masked:
-                self.violations.append(f"{gift.giver} left after step {gift.step}, to no heir")
+            moved = [(current[worker], versions[worker][number]) for worker in step.ring]
+            current |= {after.worker: after for _, after in moved}
+            self._balance(number, step, moved, [v for v in current.values() if v.is_unseen])
+            self.owing[number] = [v.worker for v in current.values() if _is_owed(v, number)]
 
-    def _sort_sights(self, worker: str) -> None:
-        version, leaving = _BEFORE_ANY_STEP, False
-        skips = sorted(self._skipped_in[worker])
-        next_step = 0
+    def _versions(self, worker: str) -> dict[int, _Version]:
+        steps = self._history.steps
+        numbers = [_BEFORE_ANY_STEP, *(n for n, step in steps.items() if worker in step.ring)]
+        versions = [_Version(worker, n, n in steps and steps[n].is_flush) for n in numbers]
+        for (name, step), norm in self._history.write_offs.items():
+            if name in (worker, EVERYONE):
+                versions[bisect_left(numbers, step) - 1].write_offs[name, step] = norm
+        return {version.step: version for version in versions}
+
+    def _sort_sights(self, worker: str, versions: dict[int, _Version]) -> None:
+        steps = self._history.steps
+        skips = [number for number, step in steps.items() if worker in step.skipped]
+        version, next_step, launch = _BEFORE_ANY_STEP, 0, 0
         for entry in itertools.chain.from_iterable(self._history.runs[worker]):
-            if entry["kind"] in ("step", "loaded"):
-                next_step = entry["number"] + 1 if entry["kind"] == "step" else entry["step"]
-            elif entry["kind"] == "left":
-                while next_step in self._skipped_in[worker]:
-                    next_step += 1
+            kind = entry["kind"]
+            is_relaunch = kind == "start" and entry["launch"] != launch
+            if is_relaunch:
+                next_step = launch = entry["launch"]
+            elif kind in ("step", "loaded"):
+                next_step = entry["number"] + 1 if kind == "step" else entry["step"]
+            elif kind == "submit" and (step := steps.get(entry["step"])):
+                version = entry["step"] if step.counted.get(worker) is entry else version
+            is_skipped = next_step in steps and worker in steps[next_step].skipped
+            # A leaver relays the steps up to its flush, and its caller is given none of them.
+            while kind == "left" and next_step in steps and worker in steps[next_step].skipped:
+                next_step += 1
             if earlier := bisect_left(skips, next_step):
                 version = max(version, skips[earlier - 1])
-            if entry.get("behind") and next_step in self._skipped_in[worker] and "norm" in entry:
-                continue  # There is no telling which version it saw.
-            # A worker that was killed while leaving has left if it comes back with nothing.
-            if entry["kind"] == "left" or (leaving and entry.get("norm") == 0):
-                sights = self._sights[worker, version]
-                values = unpack(sights[-1]["values"]) if sights else _ZERO
-                self._gifts.append(_Gift(worker, version, values, entry["time"], not sights))
-                self.hand_overs += 1
-                sights.append({"kind": "left"})
-            if entry["kind"] in ("leaving", "left", "residual"):
-                leaving = entry["kind"] == "leaving"
-            if entry["kind"] == "submit":
-                step = self._history.steps.get(entry["step"])
-                if step and step.counted.get(worker) is entry:
-                    version = entry["step"]
-                    self._counted_in[worker].append(version)
-            elif entry["kind"] in ("residual", "restored"):
-                self._sights[worker, version].append(entry)
-        self._counted_in[worker] = sorted(self._counted_in[worker] + skips)
 
-    def _check_launches(self, worker: str) -> None:
-        """A new launch begins with nothing, even if nobody saw what the last one ended with."""
-        for run in self._history.runs[worker]:
-            sights = [entry for entry in run if entry["kind"] in ("residual", "restored")]
-            is_founder = any(sight["kind"] == "restored" for sight in sights)
-            if is_founder and sights[0]["kind"] == "residual" and sights[0]["norm"]:
-                self.violations.append(f"{worker} brought a residual into a new launch")
+            if is_relaunch or kind in ("left", "restored"):
+                versions[version].sights.append(_NOTHING)
+            # Otherwise there is no telling which version it saw.
+            elif kind == "residual" and not (entry["behind"] and is_skipped):
+                versions[version].sights.append(entry)
 
-    def _next_count(self, worker: str, version: int) -> float:
-        counts = self._counted_in[worker]
-        later = bisect_right(counts, version)
-        return counts[later] if later < len(counts) else math.inf
-
-    def _deadline(self, gift: _Gift) -> float:
-        """The step by which every other worker has taken part since the giver left."""
-        submissions = (entry for _, entry in self._history.entries("submit"))
-        begun = [entry["step"] for entry in submissions if entry["time"] <= gift.left_at]
-        first_after = max(begun, default=_BEFORE_ANY_STEP) + 1
-        heirs = self._history.runs.keys() - {gift.giver}
-        counts = (self._next_count(heir, first_after) for heir in heirs)
-        return max(filter(math.isfinite, counts), default=math.inf)
-
-    def _write_off(self, worker: str, version: int) -> int | None:
-        end = self._next_count(worker, version)
-        return next((step for step in self._lost_at[worker] if version < step <= end), None)
-
-    def _balance(self, number: int, step: Step, carried: dict[str, Values]) -> None:
+    def _balance(
+        self,
+        number: int,
+        step: Step,
+        moved: list[tuple[_Version, _Version]],
+        unseen: list[_Version],
+    ) -> None:
         """Asserts the bound of docs/conservation.md, for each sampled value."""
-        span, sums, is_open = self._span, unpack(step.entry["sums"]), False
+        span, sums = self._span, unpack(step.entry["sums"])
         span.drift, span.steps = span.drift + sums, span.steps + 1
-        for worker in [*step.counted, *step.skipped]:
-            sights = [sight for sight in self._sights[worker, number] if "values" in sight]
-            if not sights and number + 1 in self._skipped_in[worker]:
-                is_open = True
-            elif not sights or (sights[0]["norm"] == 0 and self._write_off(worker, number)):
-                span.is_spoilt = True
-            submission = step.counted.get(worker)
-            gradient = unpack(submission["gradient"]) if submission else _ZERO
-            before, after = carried[worker], unpack(sights[0]["values"]) if sights else _ZERO
-            span.drift = span.drift + after - before - gradient
-            span.sizes = span.sizes + abs(gradient) + abs(before) + abs(after)
-        if is_open:
+        for gradient in step.gradients():
+            span.drift = span.drift - np.nan_to_num(gradient)
+            span.sizes = span.sizes + abs(np.nan_to_num(gradient))
+        self._largest_norm = max(self._largest_norm, *(after.norm for _, after in moved))
+        for before, after in moved:
+            # What was written off, and then counts after all, shows as drift.
+            carried = _ZERO if before.write_offs else before.values
+            span.drift = span.drift + after.values - carried
+            span.sizes = span.sizes + abs(carried) + abs(after.values)
+            if after.is_unseen and after.write_offs:
+                told = [norm for norm in after.write_offs.values() if math.isfinite(norm)]
+                span.written_off += _NORM_SLACK * max(told, default=self._largest_norm)
+        if any(not version.write_offs for version in unseen):
             span.sizes = span.sizes + abs(sums)  # Stands in for the residuals that nobody saw.
             return
         self._span = _Span()
-        if span.is_spoilt:
-            return
-        self.balanced_steps += span.steps
-        roundings = len(step.members) + len(step.skipped) + 1
-        if not self._is_explained(span.drift, span.sizes, roundings, number):
-            self.violations.append(f"step {number} is off by up to {abs(span.drift).max():.3g}")
-
-    def _is_explained(self, drift: Values, sizes: Values, roundings: int, step: float) -> bool:
-        """Whether rounding explains the drift, once some gifts, now spent, are taken off it."""
-        due = [gift for gift in self._gifts if gift.step <= step]
-        pending = [gift for gift in due if not gift.is_unseen][-_MOST_GIFTS_AT_ONCE:]
-        for count in range(len(pending) + 1):
-            for gifts in itertools.combinations(pending, count):
-                rest = abs(drift - sum(gift.values for gift in gifts))
-                all_sizes = sizes + sum(abs(gift.values) for gift in gifts)
-                bound = (roundings + count) * _EPSILON * all_sizes
-                if (rest <= bound).all():
-                    self._gifts = [gift for gift in self._gifts if gift not in gifts]
-                    for gift in pending:
-                        fits = bool((rest + abs(gift.values) <= bound).all())
-                        gift.is_masked |= fits and not gift.is_overdue
-                    share = np.divide(rest, bound, out=np.zeros_like(rest), where=bound > 0).max()
-                    self.worst_share_of_bound = max(self.worst_share_of_bound, float(share))
-                    return True
-        unseen = [gift for gift in due if gift.is_unseen and not gift.is_overdue][:1]
-        self._gifts = [gift for gift in self._gifts if gift not in unseen]
-        return bool(unseen)
-
-    def _follow(self, worker: str, version: int) -> Values:
-        """Returns what the worker carries into its next step."""
-        sights, lost_at = self._sights[worker, version], self._write_off(worker, version)
-        where = f"the residual of {worker} after step {version}"
-        if lost_at is not None:
-            told, seen = (
-                self._history.write_offs[worker, lost_at],
-                sights[0]["norm"] if sights else 0,
-            )
-            if seen and (told > seen * _NORM_SLACK or told < seen / _NORM_SLACK):
-                self.violations.append(f"{where} had norm {seen:.3g}, written off as {told:.3g}")
-
-        last = sights[0] if sights and version != _BEFORE_ANY_STEP else None
-        may_vanish = lost_at is not None
-        for sight in sights:
-            if sight["kind"] == "left":
-                last = None
-            elif sight["kind"] == "restored":
-                last, may_vanish = sight, self._history.lost_its_share(worker, sight["step"])
-            elif sight["norm"] == 0 and (may_vanish or last is None):
-                last, may_vanish = None, False
-            elif last is None or sight["digest"] != last["digest"]:
-                if not self._took_gifts(last, sight, self._next_count(worker, version)):
-                    self.violations.append(f"{where} changed, and no step counted it")
-                last = sight
-        # What was written off and then counts after all will show in the next step's drift.
-        return _ZERO if last is None or may_vanish else unpack(last["values"])
-
-    def _took_gifts(self, earlier: Entry | None, later: Entry, step: float) -> bool:
-        after = unpack(later["values"])
-        before = unpack(earlier["values"]) if earlier else _ZERO
-        pending = len(self._gifts)
-        explained = self._is_explained(after - before, abs(after) + abs(before), 1, step)
-        return explained and len(self._gifts) < pending
+        drift, bound = abs(span.drift), (len(step.ring) + 1) * _EPSILON * span.sizes
+        if not np.linalg.norm(np.maximum(drift - bound, 0)) <= span.written_off:
+            self.violations.append(f"step {number} is off by up to {drift.max():.3g}")
+        elif not span.written_off:
+            self.balanced_steps += span.steps
+            share = np.divide(drift, bound, out=np.zeros_like(drift), where=bound > 0).max()
+            self.worst_share_of_bound = max(self.worst_share_of_bound, float(share))
 
 
-def write_offs_are_told(history: History) -> Iterator[str]:
-    """A member must know of a write-off by the time that it is given the first step after it."""
+def _is_owed(version: _Version, after_step: int) -> bool:
+    """A member may know of a loss once the step before it is over. It cannot foresee a load."""
+    known = (step <= after_step + (name != EVERYONE) for name, step in version.write_offs)
+    return bool(version.norm) and not any(known) and version.step >= first_step_of(after_step)
+
+
+def absent_gradients_wait(history: History) -> Iterator[str]:
+    """Only a flush delivers the residual of a tensor for which nobody has a gradient."""
+    last_spike = -math.inf
+    for number, step in history.steps.items():
+        may_flush = step.is_flush or number <= last_spike + _STEPS_AFTER_A_SPIKE
+        is_absent = np.isnan(step.gradients()).all(axis=0)
+        if not may_flush and np.where(is_absent, unpack(step.entry["sums"]), 0).any():
+            yield f"step {number} has a sum for a tensor that no member added"
+        if any(entry.get("spike") for entry in step.counted.values()):
+            last_spike = number
+
+
+def flushes_are_granted(history: History) -> Iterator[str]:
+    """A request rides with the next gradient. If that counts, the step after it is a flush."""
+    for number, step in history.steps.items():
+        asking = [worker for worker, entry in step.counted.items() if entry.get("asks_for_flush")]
+        if asking and (flush := history.steps.get(number + 1)) and not flush.is_flush:
+            yield f"step {number + 1} is not the flush that {asking[0]} asked for"
+
+
+def write_offs_are_told(history: History, ledger: Ledger) -> Iterator[str]:
+    """A member must know of a loss by the time that it is given the first step after it."""
     for worker, run in history.all_runs():
         told_at = {
             (name, step): entry["time"]
@@ -248,8 +223,10 @@ def write_offs_are_told(history: History) -> Iterator[str]:
             for name, _, step in entry["write_offs"]
         }
         submitted = {entry["step"]: entry["time"] for entry in run if entry["kind"] == "submit"}
-        for name, number in history.write_offs:
+        for write_offs in ledger.losses:
+            name, number = max(write_offs)
             step, next_call = history.steps.get(number), submitted.get(number + 1)
             was_member = step and worker in step.received and number in submitted
-            if was_member and next_call and told_at.get((name, number), math.inf) > next_call:
+            told = min(told_at.get(write_off, math.inf) for write_off in write_offs)
+            if was_member and next_call and told > next_call:
                 yield f"{worker} was not told of the write-off of {name} at step {number}"

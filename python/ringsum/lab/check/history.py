@@ -1,14 +1,18 @@
 """A record, arranged for the checks: by step, and by worker."""
 
-import math
 from collections import defaultdict
 from dataclasses import dataclass, field
 from pathlib import Path
+
+import numpy as np
+from numpy.typing import NDArray
 
 from ringsum.lab.errors import LabError
 from ringsum.lab.faults import record
 from ringsum.lab.faults.record import Entry
 
+EVERYONE = "*"
+"""The worker that a write-off names when a checkpoint is loaded."""
 _ANSWERS = ("step", "refusal", "aborted", "stale")
 
 
@@ -28,6 +32,18 @@ class Step:
         """The ring's other workers. They added no gradient, but their residuals moved on."""
         return list(self.entry["skipped"])
 
+    @property
+    def ring(self) -> list[str]:
+        return self.members + self.skipped
+
+    @property
+    def is_flush(self) -> bool:
+        return bool(self.entry["flushed"])
+
+    def gradients(self) -> list[NDArray[np.float64]]:
+        """The samples of those that counted. An absent tensor's are NaN."""
+        return [record.unpack(entry["gradient"]) for entry in self.counted.values()]
+
 
 @dataclass
 class History:
@@ -37,7 +53,6 @@ class History:
     steps: dict[int, Step] = field(default_factory=dict)
     write_offs: dict[tuple[str, int], float] = field(default_factory=dict)
     """The norm of each, by worker and step."""
-    written_off_twice: set[tuple[str, int]] = field(default_factory=set)
 
     @classmethod
     def read(cls, folder: Path) -> "History":
@@ -62,30 +77,19 @@ class History:
     def entries(self, kind: str) -> list[tuple[str, Entry]]:
         return [(worker, e) for worker, run in self.all_runs() for e in run if e["kind"] == kind]
 
-    def lost_its_share(self, worker: str, first_step: int) -> bool:
-        """Whether a worker was written off between resuming at this step and counting in one.
-
-        The first write-off at that step is of what the launch before had left.
-        """
-        counts = (n for n, step in self.steps.items() if n >= first_step and worker in step.members)
-        counted = min(counts, default=math.inf)
-        later = any(name == worker and first_step < at <= counted for name, at in self.write_offs)
-        return later or (worker, first_step) in self.written_off_twice
-
     def _add_outcomes(self, run: list[Entry]) -> None:
-        told = set()
         members: list[str] = []
         for entry in run:
             if entry["kind"] == "step":
                 members = entry.setdefault("members", members)
                 entry.setdefault("skipped", [])
+                entry.setdefault("flushed", False)
                 self.steps.setdefault(entry["number"], Step(entry, members))
+            elif entry["kind"] == "start":
+                entry.setdefault("launch", 0)
             elif entry["kind"] == "told":
                 for worker, norm, step in entry["write_offs"]:
                     self.write_offs.setdefault((worker, step), norm)
-                    if (worker, step) in told:
-                        self.written_off_twice.add((worker, step))
-                    told.add((worker, step))
 
     def _add_submissions(self, worker: str, run: list[Entry]) -> None:
         """Gives each submission its `answer`, which is None if the worker died waiting for it."""

@@ -78,7 +78,7 @@ def _recovery(
     def shows_recovery(step: Step) -> bool:
         # A step that was nearly done when the fault came may commit, and says nothing.
         last_in = max((entry["time"] for entry in step.counted.values()), default=0)
-        return len(step.members) < len(everyone) or last_in > struck["time"]
+        return len(step.ring) < len(everyone) or last_in > struck["time"]
 
     recovered = (time for time, step in committed if time >= since and shows_recovery(step))
     times = [since, *(time for time, _ in during)]
@@ -88,9 +88,7 @@ def _recovery(
         seconds=next(recovered, math.inf) - since,
         within=_bound(begin, struck, [time for time, _ in committed]),
         longest_wait=max((b - a for a, b in itertools.pairwise(times)), default=0.0),
-        removed=frozenset().union(
-            *(everyone.difference(step.members, step.skipped) for _, step in during)
-        ),
+        removed=frozenset().union(*(everyone.difference(step.ring) for _, step in during)),
         victims=frozenset(struck["victims"]),
     )
 

@@ -20,7 +20,9 @@ def summary(verdict: Verdict) -> Iterator[str]:
         f"{len(history.entries('unknown'))} unknown, "
         f"{len(history.entries('interrupted'))} interrupted, "
         f"{sum(len(step.skipped) for step in history.steps.values())} skips, "
-        f"{ledger.hand_overs} handoffs, {len(history.write_offs)} write-offs"
+        f"{sum(step.is_flush for step in history.steps.values())} flushes, "
+        f"{len({entry['step'] for _, entry in history.entries('restored')})} loads, "
+        f"{len(history.entries('left'))} leaves, {len(history.write_offs)} write-offs"
     )
     yield (
         f"the books of {ledger.balanced_steps} steps can be drawn up, and rounding takes at most "

@@ -6,8 +6,9 @@ import numpy as np
 
 from ringsum.lab.check.history import History
 
-# The third is waited for, and so is each later one, unless it takes twice as long as any before it.
 _MOST_SKIPPED_IN_A_ROW = 5
+# The next gradient is waited for, unless it takes twice as long as those, and this much more.
+_STARVED_SLACK_S = 1.0
 
 
 def agreement(history: History) -> Iterator[str]:
@@ -18,7 +19,7 @@ def agreement(history: History) -> Iterator[str]:
         first = history.steps[entry["number"]].entry
         if differing := [
             key
-            for key in ("members", "skipped", "digest", "tickets", "sums")
+            for key in ("members", "skipped", "flushed", "digest", "tickets", "sums")
             if entry[key] != first[key]
         ]:
             yield f"{worker} got other {' and '.join(differing)} for step {entry['number']}"
@@ -41,13 +42,13 @@ def no_gaps(history: History) -> Iterator[str]:
 def exactly_once(history: History) -> Iterator[str]:
     """A call that raised is never among `counted`, so the tickets would show if it had counted."""
     for number, step in history.steps.items():
-        if len({*step.members, *step.skipped}) < len(step.members) + len(step.skipped):
+        if len(set(step.ring)) < len(step.ring):
             yield f"step {number} names a member twice"
         elif missing := [name for name in step.members if name not in step.counted]:
             yield f"step {number} names {missing}, who submitted nothing that may count"
         else:
             submitted = np.sum([entry["tickets"] for entry in step.counted.values()], axis=0)
-            if (excess := step.entry["tickets"] - submitted).any():
+            if (excess := np.array(step.entry["tickets"]) - submitted).any():
                 yield f"step {number} {_explain(history, excess.tolist())}"
 
 
@@ -66,6 +67,8 @@ def only_sound_gradients(history: History) -> Iterator[str]:
         if len({entry["model"] for entry in step.counted.values()}) > 1:
             yield f"step {number} counts gradients that were computed on different models"
         for worker, entry in step.counted.items():
+            if entry.get("abstains"):
+                yield f"step {number} names {worker} among its members, who abstained"
             if entry["bad"]:
                 yield f"step {number} counts the bad input of {worker}"
             if entry["answer"] and entry["answer"]["number"] != number:
@@ -80,20 +83,35 @@ def only_sound_gradients(history: History) -> Iterator[str]:
 def nobody_starves(history: History) -> Iterator[str]:
     """Of the gradients that a worker hands in while it is not behind, few in a row are skipped."""
     for worker, run in history.all_runs():
-        in_a_row = 0
+        took: list[float] = []
+        began = run[0]["time"]
         for entry in run:
             answer = entry.get("answer") or {}
-            if worker in answer.get("members", ()) or answer.get("kind") == "refusal":
-                in_a_row = 0
-            elif worker in answer.get("skipped", ()) and not entry["behind"]:
-                in_a_row += 1
-                if in_a_row == _MOST_SKIPPED_IN_A_ROW + 1:
-                    yield f"{worker} was skipped {in_a_row} times running, by step {entry['step']}"
+            has_counted = worker in answer.get("members", ()) or answer.get("kind") == "refusal"
+            if has_counted or entry.get("abstains"):
+                took = []
+            elif worker in answer.get("skipped", ()) and not entry.get("behind"):
+                patience = 2 * max(took, default=0) + _STARVED_SLACK_S
+                if len(took) >= _MOST_SKIPPED_IN_A_ROW and answer["time"] - began < patience:
+                    times = f"{len(took) + 1} times running"
+                    yield f"{worker} was skipped {times}, by step {entry['step']}"
+                took.append(entry["time"] - began)
+            elif entry["kind"] in ("step", "refusal"):
+                began = entry["time"]
 
 
 def quorum(history: History) -> Iterator[str]:
-    """Two sides that both committed would also break agreement, since they would share a number."""
+    """Two sides that both committed would also break agreement, since they would share a number.
+
+    A worker that chose to abstain is there all the same.
+    """
     needed = min(entry["min_workers"] for _, entry in history.entries("start"))
+    idle = {(w, entry["step"]) for w, entry in history.entries("submit") if entry.get("abstains")}
+    for worker, entry in history.entries("leaving"):
+        number = entry["step"]
+        while number in history.steps and worker not in history.steps[number].members:
+            idle.add((worker, number))
+            number += 1
     for number, step in history.steps.items():
-        if len(step.members) < needed:
+        if len(step.members) + sum((name, number) in idle for name in step.skipped) < needed:
             yield f"step {number} has {len(step.members)} members, and min_workers is {needed}"

@@ -11,6 +11,7 @@ Bound = Callable[[RecordedJob], float]
 
 _VIEW_CHANGE_S = 1.0
 _ELECTION_S = 6.0
+_BYPASS_S = 0.3
 
 
 def death(job: RecordedJob) -> float:
@@ -25,6 +26,11 @@ def several_deaths(job: RecordedJob) -> float:
 def silence(job: RecordedJob) -> float:
     """A fifth more to detect it, and a quarter for those whose neighbours all went silent too."""
     return 1.45 * job.heartbeat_timeout + _VIEW_CHANGE_S
+
+
+def bypass(job: RecordedJob) -> float:
+    """Of one frozen worker or silent machine, in a ring that may skip."""
+    return _BYPASS_S + _VIEW_CHANGE_S
 
 
 def hung_trainer(job: RecordedJob) -> float:

@@ -16,6 +16,9 @@ from ringsum.lab.stores import EtcdStore, StoreKind
 
 STAGES = ("staged", "sent", "ready", "voted", "decided", "committed", "reported", "swapped")
 _STAGES_OF_A_CHANGE = ("reported", "swapped")
+_STAGES_OF_A_STEP = [stage for stage in STAGES if stage not in _STAGES_OF_A_CHANGE]
+# The early bypass starts 3 s after a worker's first step.
+_BYPASS_STARTS_S = 3.5
 
 
 class Promise(str, Enum):
@@ -87,6 +90,10 @@ def kill_at(stage: str, scene: Scene) -> None:
     scene.struck = time.time()
 
 
+def kill_in_a_step(scene: Scene) -> None:
+    kill_at(scene.random.choice(_STAGES_OF_A_STEP), scene)
+
+
 def kill_and_spoil(spoil: Callable[[Path, bytes], object], scene: Scene) -> None:
     """`spoil` is given each of the victim's files, and what it held a few steps earlier."""
     worker = scene.pick_worker()
@@ -107,6 +114,17 @@ def _tear(path: Path, old: bytes) -> None:
 
 def pause(scene: Scene) -> None:
     scene.pick_worker().pause()
+
+
+def once_warm(blow: Callable[[Scene], object], scene: Scene) -> None:
+    time.sleep(_BYPASS_STARTS_S)
+    _steps_and_then(blow, scene)
+
+
+def _steps_and_then(blow: Callable[[Scene], object], scene: Scene) -> None:
+    scene.until_steps()
+    scene.struck = time.time()
+    blow(scene)
 
 
 def pause_briefly(scene: Scene) -> None:
@@ -176,17 +194,36 @@ def leave(scene: Scene) -> None:
     scene.until_ended(leavers, "workers to leave")
 
 
-def kill_in_hand_over(scene: Scene) -> None:
-    """Of the leaver, or of a worker that may be its recipient."""
+def kill_in_leave(scene: Scene) -> None:
+    """Of the leaver or of another, at some stage of the flush or of the step that agrees on it."""
     leaver = scene.pick_worker()
-    scene.order(Order.LEAVE, leaver.name)
-    scene.until(lambda: (leaver.name, Order.LEAVE) in scene.obeyed, f"{leaver.name} to leave")
-    rate = scene.job.topology and scene.job.topology.rate
-    time.sleep(32 * scene.job.values / rate if rate else 0)
-    scene.linger(scene.random.choice([0.01, 0.1]))
     victim = leaver if scene.random.random() < 0.5 else scene.pick_worker()
-    victim.kill()
-    scene.until_ended([leaver], f"{leaver.name} to leave")
+    # A failpoint is set at the start, so first see how many steps a restart takes.
+    before = scene.step
+    victim.restart()
+    scene.until_whole()
+    step = scene.step + 2 * (scene.step - before)
+    scene.order(Order.LEAVE, leaver.name, step)
+    victim.restart(_failpoint(scene, step + scene.random.randrange(2)))
+    scene.until_ended([leaver, victim], f"{leaver.name} to leave")
+    scene.struck = time.time()
+
+
+def _failpoint(scene: Scene, step: int) -> dict[str, str]:
+    stage = scene.random.choice(_STAGES_OF_A_STEP)
+    return {"RINGSUM_FAILPOINT": f"{stage}@{step - launch.first_step_of(step)}"}
+
+
+def among(order: Order, blow: Callable[[Scene], object], scene: Scene) -> None:
+    """Some worker keeps asking for flushes, or for rollbacks."""
+    scene.order(order, scene.random.choice(list(scene.fleet.workers)))
+    _steps_and_then(blow, scene)
+
+
+def _briefly_stall(scene: Scene) -> None:
+    """The step after a load skips nobody, so the ring may wait."""
+    scene.order(scene.random.choice([Order.STALL, Order.STALL_PART_WAY]), scene.pick()[0])
+    time.sleep(scene.random.uniform(0.5, 2))
 
 
 def replace(scene: Scene) -> None:
@@ -318,12 +355,16 @@ def kill_with_leader(scene: Scene) -> None:
     kill(scene)
 
 
-def _relaunch(scene: Scene, names: Sequence[str], checkpoint: str | None = None) -> None:
+def _relaunch(
+    scene: Scene, names: Sequence[str], checkpoint: str | None = None, doomed: str | None = None
+) -> None:
     """Every worker is killed, and these are started under the same job name."""
     kill_together(list(scene.fleet.workers.values()))
+    scene.withdraw_orders()
     scene.step = launch.Launch.announce_next(scene.folder, checkpoint).first_step
     for name in names:
-        scene.fleet.workers[name].start({"RINGSUM_WORKERS": str(len(names))})
+        failpoint = _failpoint(scene, scene.step) if name == doomed else {}
+        scene.fleet.workers[name].start({"RINGSUM_WORKERS": str(len(names)), **failpoint})
     scene.until_steps()
 
 
@@ -338,20 +379,46 @@ def resume(scene: Scene) -> None:
     fewest = scene.job.min_workers or len(everyone) // 2 + 1
     count = scene.random.randint(fewest, max(fewest, len(everyone) - 1))
     some = scene.random.sample(everyone, count)
-    for saving, resuming in [(everyone, some), (some, everyone)]:
-        checkpoint = _take_checkpoint(scene, saving)
+    orders = scene.random.sample([Order.SAVE, Order.SAVE_FLUSHED], 2)
+    for order, saving, resuming in [(orders[0], everyone, some), (orders[1], some, everyone)]:
+        checkpoint = _take_checkpoint(scene, order, scene.random.choice(saving))
         scene.until_steps()
         _relaunch(scene, resuming, checkpoint)
 
 
-def _take_checkpoint(scene: Scene, names: Sequence[str]) -> str:
-    old = {path.name for path in launch.checkpoints(scene.folder)}
-    for name in names:
-        scene.order(Order.SAVE, name)
-    scene.until(lambda: launch.saved_by_all(scene.folder, len(names)) - old, "a checkpoint")
-    for name in names:
-        Order.SAVE.path(scene.folder, name).unlink()
-    return min(launch.saved_by_all(scene.folder, len(names)) - old)
+def resume_despite(blow: Callable[[Scene], object], scene: Scene) -> None:
+    """From a checkpoint after a flush for which some worker was evicted, or skipped."""
+    blow(scene)
+    scene.until_steps()
+    saver = scene.random.choice(scene.others(scene.victims))
+    _relaunch(scene, list(scene.fleet.workers), _take_checkpoint(scene, Order.SAVE_FLUSHED, saver))
+
+
+def resume_from_behind(scene: Scene) -> None:
+    """From what an evicted worker saves of the first flush that it replays."""
+    worker = scene.pick_worker()
+    worker.pause()
+    scene.until_steps()
+    scene.order(Order.FLUSH, scene.random.choice(scene.others(scene.victims)))
+    scene.until_steps(4)
+    checkpoint = _take_checkpoint(scene, Order.SAVE_FLUSHED, worker.name)
+    _relaunch(scene, list(scene.fleet.workers), checkpoint)
+
+
+def kill_in_resume(scene: Scene) -> None:
+    """At some stage of the first step."""
+    everyone = list(scene.fleet.workers)
+    order = scene.random.choice([Order.SAVE, Order.SAVE_FLUSHED])
+    checkpoint = _take_checkpoint(scene, order, scene.random.choice(everyone))
+    _relaunch(scene, everyone, checkpoint, doomed=scene.pick()[0])
+
+
+def _take_checkpoint(scene: Scene, order: Order, name: str) -> str:
+    old = launch.checkpoints(scene.folder)
+    scene.order(order, name)
+    scene.fleet.workers[name].resume()
+    scene.until(lambda: launch.checkpoints(scene.folder) - old, "a checkpoint")
+    return min(launch.checkpoints(scene.folder) - old)
 
 
 def intrude(scene: Scene) -> None:
@@ -392,6 +459,10 @@ FAULTS = {
     "torn-state": Fault(partial(kill_and_spoil, _tear)),
     "lost-state": Fault(partial(kill_and_spoil, lambda path, _: path.unlink())),
     "pause": Fault(pause, bound=bounds.silence),
+    "bypass": Fault(partial(once_warm, pause), bound=bounds.bypass, skips=True),
+    "bypass-host": Fault(
+        partial(once_warm, silence_host), bound=bounds.bypass, needs_lab=True, skips=True
+    ),
     "pause-with-store": Fault(pause_with_store, Promise.MAY_STALL),
     "brief-pause": Fault(pause_briefly, Promise.REMOVES_NOBODY, skips=False),
     "slow-compute": Fault(compute_slowly, Promise.REMOVES_NOBODY),
@@ -402,7 +473,16 @@ FAULTS = {
     "stall-again": _skipping_fault(stall_again_and_again),
     "kill-while-skipping": Fault(kill_while_skipping, skips=True),
     "leave": Fault(leave, lasts=True),
-    "kill-in-handoff": Fault(kill_in_hand_over, lasts=True, needs_workers=5),
+    "kill-in-leave": Fault(kill_in_leave, bound=bounds.several_deaths, needs_workers=5),
+    "kill-in-flush": Fault(partial(among, Order.FLUSH, kill_in_a_step)),
+    "pause-in-flush": Fault(partial(among, Order.FLUSH, pause), bound=bounds.silence),
+    "stall-in-flush": _skipping_fault(partial(among, Order.FLUSH, stall_several)),
+    "rollback": Fault(
+        partial(among, Order.ROLL_BACK, lambda scene: scene.until_steps(15)), Promise.REMOVES_NOBODY
+    ),
+    "kill-in-rollback": Fault(partial(among, Order.ROLL_BACK, kill_in_a_step)),
+    "pause-in-rollback": Fault(partial(among, Order.ROLL_BACK, pause), bound=bounds.silence),
+    "stall-in-rollback": _skipping_fault(partial(among, Order.ROLL_BACK, _briefly_stall)),
     "replace": Fault(replace, bound=bounds.silence),
     "silent-host": Fault(silence_host, bound=bounds.silence, needs_lab=True),
     "silent-rack": Fault(silence_rack, bound=bounds.silence, needs_lab=True),
@@ -419,6 +499,10 @@ FAULTS = {
     "misled-minority": Fault(mislead_minority, Promise.MAY_STALL, needs_lab=True, needs_etcd=True),
     "rerun": Fault(rerun, Promise.MAY_STALL),
     "resume": Fault(resume, Promise.MAY_STALL),
+    "resume-while-evicted": Fault(partial(resume_despite, pause), Promise.MAY_STALL),
+    "resume-while-skipped": Fault(partial(resume_despite, stall), Promise.MAY_STALL, skips=True),
+    "resume-from-behind": Fault(resume_from_behind, Promise.MAY_STALL),
+    "kill-in-resume": Fault(kill_in_resume, Promise.MAY_STALL),
     "intruder": Fault(intrude, Promise.REMOVES_NOBODY),
     "storm": Fault(storm, bound=bounds.in_turn(bounds.hung_trainer, bounds.silence), lasts=True),
 }

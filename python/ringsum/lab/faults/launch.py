@@ -31,25 +31,23 @@ class Launch:
         return launch
 
 
-def save(folder: Path, model: str, worker: str, state: dict[str, Any]) -> None:
-    draft = folder / _CHECKPOINTS / model / f"{worker}.draft"
-    draft.parent.mkdir(parents=True, exist_ok=True)
-    draft.write_bytes(pickle.dumps(state))
-    draft.replace(draft.with_suffix(".state"))
+def first_step_of(step: int) -> int:
+    """Of the launch that a step of the record belongs to."""
+    return step - step % _STEPS_APART
 
 
-def load(folder: Path, model: str) -> list[dict[str, Any]]:
-    return [pickle.loads(path.read_bytes()) for path in _states(folder / _CHECKPOINTS / model)]
+def save(folder: Path, checkpoint: dict[str, Any]) -> None:
+    """One worker writes it, in one file."""
+    path = folder / _CHECKPOINTS / f"{checkpoint['model']}.draft"
+    path.parent.mkdir(exist_ok=True)
+    path.write_bytes(pickle.dumps(checkpoint))
+    path.replace(path.with_suffix(".state"))
 
 
-def checkpoints(folder: Path) -> list[Path]:
-    return list(folder.glob(f"{_CHECKPOINTS}/*"))
+def load(folder: Path, model: str) -> Any:
+    return pickle.loads((folder / _CHECKPOINTS / f"{model}.state").read_bytes())
 
 
-def saved_by_all(folder: Path, workers: int) -> set[str]:
-    """The models of which this many workers have saved their states."""
-    return {path.name for path in checkpoints(folder) if len(_states(path)) == workers}
-
-
-def _states(checkpoint: Path) -> list[Path]:
-    return sorted(checkpoint.glob("*.state"))
+def checkpoints(folder: Path) -> set[str]:
+    """The digests of the models that have been saved."""
+    return {path.stem for path in folder.glob(f"{_CHECKPOINTS}/*.state")}

@@ -2,23 +2,26 @@
 
 Every line has a `kind` and a `time`. A worker writes, in the order that they happen:
 
-    start     worker, min_workers
+    start     worker, min_workers, launch
     submit    step, model, tickets, gradient, bad, behind   before the call is made
-    step      number, digest, model, tickets, sums      and members if they changed, skipped if any
+              and spike, abstains, asks_for_flush, if so  NaN in `gradient` is an absent tensor
+    step      number, digest, model, tickets, sums      and members if they changed
+              and skipped, flushed, if so
+    state     number, digest, exact                     state_dict, after each step
     refusal   step, worker                              BadInput
     aborted, unknown, stale                             StepAborted, OutcomeUnknown, StaleGradient
     loaded    step, model                               load_state
     residual  digest, norm, values, behind              whenever the outcome of every call is known
     told      write_offs                                those that are new
-    saved     model, values                             state_dict
-    restored  step, model, workers, digest, norm, values    load_state_dict
+    restored  step, saved_after, announced              load_state_dict, and if it wrote off
+    leaving, left   step; and flushed, once it has      leave
     interrupted, forked                                 a call is made again; a child is forked
-    leaving, left, done, failed
+    done, failed
 
 Steps are numbered apart for each launch of the job: see `launch`.
 
 Gradients, sums and residuals appear as a digest and a few sampled values, so that a step costs each
-worker about 700 bytes however large the job is. The lab adds `FAULTS`, and the workers' `LOG`.
+worker about 800 bytes however large the job is. The lab adds `FAULTS`, and the workers' `LOG`.
 """
 
 import base64

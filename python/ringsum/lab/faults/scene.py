@@ -42,6 +42,12 @@ class RecordedJob:
     bad_input: float = 0.02
     spikes: float = 0.0
     """The share of steps in which some gradient is up to 1e6 times too large."""
+    flushes: float = 0.0
+    """The share of steps in which some worker asks for a flush."""
+    rollbacks: float = 0.0
+    """The share of steps after which all load a recent checkpoint."""
+    absences: float = 0.0
+    """The share of steps in which some worker abstains, and in which one lacks each tensor."""
     light: bool = False
     """Spends next to no time on the record, which then cannot show conservation."""
     loaders: int = 0
@@ -87,7 +93,8 @@ class Scene:
         command += [f"--backward={job.backward}", f"--loaders={job.loaders}"]
         command += [f"--bad-input={job.bad_input}", *(["--light"] if job.light else [])]
         command += [f"--signals={job.signals}", f"--forks={job.forks}"]
-        command += [f"--spikes={job.spikes}"]
+        command += [f"--spikes={job.spikes}", f"--flushes={job.flushes}"]
+        command += [f"--rollbacks={job.rollbacks}", f"--absences={job.absences}"]
         env = {
             "RINGSUM_SCHEDULE": job.schedule,
             "RINGSUM_MIN_WORKERS": str(job.min_workers or job.workers // 2 + 1),
@@ -148,8 +155,10 @@ class Scene:
     def others(self, names: Sequence[str]) -> list[str]:
         return [name for name in self.fleet.workers if name not in names]
 
-    def order(self, order: Order, name: str) -> None:
-        order.path(self.folder, name).touch()
+    def order(self, order: Order, name: str, from_step: int = 0) -> None:
+        draft = self.folder / "order.draft"
+        draft.write_text(str(from_step))
+        draft.replace(order.path(self.folder, name))
 
     def until_obeyed(self, order: Order, name: str) -> None:
         self.order(order, name)
@@ -186,7 +195,7 @@ class Scene:
         self._check_exits()
         if self.job.topology:
             self.fleet.network.heal()
-        self._withdraw_orders()
+        self.withdraw_orders()
         self.obeyed.clear()
         for process in [*self.fleet.store.members.values(), *self.fleet.workers.values()]:
             process.resume()
@@ -206,13 +215,13 @@ class Scene:
         self.order(Order.STOP, "w0")
         self.until_ended(list(self.fleet.workers.values()), "the workers to end")
         self._check_exits()
-        self._withdraw_orders()
+        self.withdraw_orders()
 
     def _store_has_record(self) -> bool:
         ring = (self.fleet.look() or {}).get("ring")
         return ring is not None and not ring["may_be_rolled_back"]
 
-    def _withdraw_orders(self) -> None:
+    def withdraw_orders(self) -> None:
         for order in Order:
             for name in self.fleet.workers:
                 order.path(self.folder, name).unlink(missing_ok=True)

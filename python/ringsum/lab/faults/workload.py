@@ -11,12 +11,14 @@ import hashlib
 import logging
 import math
 import os
+import pickle
 import sys
 import time
 from collections.abc import Mapping, Sequence
 from enum import Enum
 from functools import partial
 from pathlib import Path
+from typing import Any
 
 import numpy as np
 
@@ -36,14 +38,28 @@ _WIDTH = 250
 _LAYERS = 8
 # Every block of 256 values is still looked at.
 _LIGHT_STRIDE = 251
+_EXACT = {"tickets": (_TICKETS,), "stop": (), "roll back": ()}
+# A rollback goes to the last flush, or to the last step whose number this divides.
+_KEPT_EVERY = 5
+_ORDERED_ROLLBACKS = 0.2
 
 
 class Order(str, Enum):
-    """What a worker does while a file of this name is in the record's folder."""
+    """What a worker does while a file of this name is in the record's folder.
 
+    The file holds the first step at which it applies.
+    """
+
+    FLUSH = "flush"
+    """Asks that every step be one."""
     HANG = "hang"
     LEAVE = "leave"
+    ROLL_BACK = "rollback"
+    """Asks for that now and then."""
     SAVE = "save"
+    """After the next step that it is given, even one that it replays."""
+    SAVE_FLUSHED = "checkpoint"
+    """Asks for a flush, and saves after it."""
     STALL = "stall"
     """Like `HANG`, but once the gradient is all but begun."""
     STALL_PART_WAY = "midway"
@@ -58,9 +74,15 @@ class Model:
 
     def __init__(self) -> None:
         self.step, self.digest = 0, "start"
+        self.kept: dict[str, Any] | None = None
+        """The checkpoint that a rollback goes to."""
 
     def apply(self, outcome: str) -> None:
         self.digest = hashlib.sha1(f"{self.digest} {outcome}".encode()).hexdigest()[:12]
+
+    def chance(self, of: str) -> float:
+        """A random number below 1 that is the same on every worker."""
+        return hashlib.sha1(f"{self.digest} {of}".encode()).digest()[0] / 256
 
 
 class Trainer:
@@ -75,7 +97,7 @@ class Trainer:
             key: np.linspace(0, math.prod(shape) - 1, _SAMPLES_PER_TENSOR).astype(int)
             for key, shape in shapes.items()
         }
-        self.shapes = {**shapes, "tickets": (_TICKETS,), "stop": ()}
+        self.shapes = {**shapes, **_EXACT}
         self.members: tuple[str, ...] = ()
         self.told = 0
         self.done = False
@@ -87,17 +109,18 @@ class Trainer:
     def run(self) -> None:
         majority = int(os.environ["RINGSUM_WORKERS"]) // 2 + 1
         min_workers = int(os.environ.get("RINGSUM_MIN_WORKERS", majority))
-        self.note("start", worker=self.name, min_workers=min_workers)
+        first_step, checkpoint = self.launch.first_step, self.launch.checkpoint
+        self.note("start", worker=self.name, min_workers=min_workers, launch=first_step)
         try:
-            if self.launch.first_step:
-                self.load(f"{self.launch.first_step} {self.launch.checkpoint or 'anew'}".encode())
-            join = partial(ringsum.join, self.shapes, exact=["tickets", "stop"])
+            if first_step:
+                self.load(pickle.dumps({"step": first_step, "digest": checkpoint or "anew"}))
+            join = partial(ringsum.join, self.shapes, exact=list(_EXACT))
             join = partial(join, save_state=self.save, load_state=self.load)
             self.ring = self.abuse.ring = self.abuse.call(join)
             fork_loaders(self.options.loaders)
             self.observe()
-            if self.launch.checkpoint:
-                self.resume(self.launch.checkpoint)
+            if checkpoint:  # As scripts do, even when they are restarted long after.
+                self.restore(launch.load(self.options.record, checkpoint))
             self.catch_up()
             while not self.done:
                 self.turn()
@@ -110,8 +133,6 @@ class Trainer:
 
     def turn(self) -> None:
         self.wait_while_ordered(Order.HANG)
-        if self.is_ordered(Order.SAVE):
-            self.take_checkpoint()
         if self.is_ordered(Order.LEAVE):
             self.leave()
         elif self.options.backward:
@@ -140,11 +161,22 @@ class Trainer:
         stop = self.is_ordered(Order.STOP) or self.model.step + 1 >= self.options.steps
         stop |= time.monotonic() - self.began > self.options.seconds
         tensors = dict(self.gradients.tensors)
-        if self.random.random() * len(self.ring.members) < self.options.spikes:
+        if spike := self.is_our_turn(self.options.spikes):
             size = np.float32(10 ** self.random.uniform(1, 6))
             tensors = {name: size * values for name, values in tensors.items()}
-        tensors |= {"tickets": tickets.astype(np.float32), "stop": np.array(stop, np.float32)}
-        bad = self.random.random() * len(self.ring.members) < self.options.bad_input
+        rolls_back = self.is_our_turn(self.options.rollbacks) or (
+            self.is_ordered(Order.ROLL_BACK) and self.random.random() < _ORDERED_ROLLBACKS
+        )
+        exact = {"tickets": tickets, "stop": stop, "roll back": rolls_back}
+        tensors = {key: values for key, values in tensors.items() if not self.lacks(key)}
+        tensors |= {key: np.array(values, np.float32) for key, values in exact.items()}
+        abstains = self.lacks("gradient")
+        bad = not abstains and self.is_our_turn(self.options.bad_input)
+        asks_for_flush = self.is_our_turn(self.options.flushes) or any(
+            map(self.is_ordered, [Order.FLUSH, Order.SAVE_FLUSHED])
+        )
+        if asks_for_flush:
+            self.abuse.call(self.ring.request_flush, self.model.step + 1 - self.launch.first_step)
         self.note(
             "submit",
             step=self.model.step,
@@ -153,13 +185,14 @@ class Trainer:
             gradient=self.sample(tensors),
             bad=bad,
             behind=self.ring.behind,
+            **_if_so(spike=spike, abstains=abstains, asks_for_flush=asks_for_flush),
         )
         if bad:
             spoilt = [np.full(self.shapes["bias"], np.nan, np.float32), np.zeros(3, np.float32)]
             tensors["bias"] = spoilt[self.random.integers(len(spoilt))]
         while True:
             try:
-                self.apply(self.call(tensors))
+                self.apply(self.call(tensors, abstains))
             except ringsum.BadInput as refusal:
                 self.apply(refusal)
             except ringsum.OutcomeUnknown:
@@ -171,23 +204,39 @@ class Trainer:
                 self.note("stale")
             return self.observe()
 
-    def call(self, tensors: Mapping[str, Array]) -> ringsum.Step:
-        if self.options.backward:
-            return self.stream(tensors, list(tensors)[::-1])
-        if self.random.random() < 0.5 and not self.is_ordered(Order.STALL_PART_WAY):
-            return self.abuse.call(self.ring.allreduce, tensors)
-        return self.stream(tensors, self.random.permutation(list(tensors)).tolist())
+    def is_our_turn(self, share_of_steps: float) -> bool:
+        return self.random.random() * len(self.ring.members) < share_of_steps
 
-    def stream(self, tensors: Mapping[str, Array], keys: Sequence[str]) -> ringsum.Step:
+    def lacks(self, what: str) -> bool:
+        """Now and then this worker alone has no such thing, and now and then nobody has."""
+        share = self.options.absences
+        return self.is_our_turn(share) or self.model.chance(what) < share / 2
+
+    def call(self, tensors: Mapping[str, Array], abstains: bool) -> ringsum.Step:
+        if self.options.backward and not abstains:
+            return self.stream(tensors, list(tensors)[::-1])
+        is_whole = len(tensors) == len(self.shapes) and not abstains
+        if is_whole and self.random.random() < 0.5 and not self.is_ordered(Order.STALL_PART_WAY):
+            return self.abuse.call(self.ring.allreduce, tensors)
+        keys = self.random.permutation(list(tensors)).tolist()
+        if abstains:  # Often after part of a gradient, which must then be taken back.
+            keys = keys[: self.random.choice([0, 1, len(keys)])]
+        return self.stream(tensors, keys, abstains)
+
+    def stream(
+        self, tensors: Mapping[str, Array], keys: Sequence[str], abstains: bool = False
+    ) -> ringsum.Step:
         pending = self.abuse.call(self.ring.begin)
         seconds_a_value = self.options.backward / sum(t.size for t in tensors.values())
-        stalls_after = self.random.choice(keys)
+        stalls_after = self.random.choice(list(tensors))
         for key in keys:
             if seconds_a_value:
                 time.sleep(seconds_a_value * tensors[key].size)
             self.abuse.call(pending.add, key, tensors[key])
             if key == stalls_after:
                 self.wait_while_ordered(Order.STALL_PART_WAY)
+        if abstains:
+            self.abuse.call(pending.abstain)
         return self.abuse.call(pending.finish)
 
     def catch_up(self) -> None:
@@ -204,30 +253,32 @@ class Trainer:
     def next_missed(self) -> ringsum.Step | ringsum.BadInput | None:
         return next(self.ring.catch_up(refusals=True), None)
 
-    def take_checkpoint(self) -> None:
+    def take_checkpoint(self, number: int, is_flush: bool) -> None:
         state = self.abuse.call(self.ring.state_dict)
-        if not state["lost"]:
-            self.note("saved", model=self.model.digest, values=self.sample(state["residuals"]))
-            launch.save(self.options.record, self.model.digest, self.name, state)
+        digest = hashlib.sha1(repr(sorted(state.items())).encode()).hexdigest()[:12]
+        self.note("state", number=number, digest=digest, exact=state["exact"])
+        checkpoint = {"model": self.model.digest, "number": number, "ring": state}
+        if is_flush or number % _KEPT_EVERY == 0:
+            self.model.kept = checkpoint
+        for order in [Order.SAVE, Order.SAVE_FLUSHED] if is_flush else [Order.SAVE]:
+            if self.is_ordered(order):
+                order.path(self.options.record, self.name).unlink(missing_ok=True)
+                launch.save(self.options.record, checkpoint)
 
-    def resume(self, model: str) -> None:
-        """As scripts do, even when they are restarted long after."""
-        self.abuse.call(self.ring.load_state_dict, launch.load(self.options.record, model))
-        if not self.ring.joined_late:
-            workers = int(os.environ["RINGSUM_WORKERS"])
-            self.note("restored", step=self.model.step, model=model, workers=workers, **self.look())
-        self.observe()
+    def restore(self, checkpoint: dict[str, Any]) -> None:
+        is_ignored = self.ring.joined_late and self.ring.last_outcome is None
+        self.abuse.call(self.ring.load_state_dict, checkpoint["ring"])
+        if not is_ignored:
+            here = ("*", self.model.step - self.launch.first_step)
+            announced = any((lost.worker, lost.step) == here for lost in self.ring.write_offs)
+            fields = {"saved_after": checkpoint["number"], "announced": announced}
+            self.note("restored", step=self.model.step, **fields)
+        self.tell_write_offs()
 
     def leave(self) -> None:
-        self.note("leaving")
-        _tell_lab(Order.LEAVE.value)
-        try:
-            self.abuse.call(self.ring.leave)
-        except (ringsum.StepAborted, ringsum.OutcomeUnknown) as error:
-            logging.warning("%s: still leaving: %s", self.name, error)
-        else:
-            self.note("left")
-            self.done = True
+        self.note("leaving", step=self.model.step)
+        self.note("left", step=self.model.step, flushed=self.abuse.call(self.ring.leave))
+        self.done = True
 
     def apply(self, outcome: ringsum.Step | ringsum.BadInput) -> None:
         if isinstance(outcome, ringsum.BadInput):
@@ -245,11 +296,17 @@ class Trainer:
             model=self.model.digest,
             tickets=outcome.sums["tickets"].tolist(),
             sums=self.sample(outcome.sums),
-            **({"skipped": outcome.skipped} if outcome.skipped else {}),
+            **_if_so(skipped=outcome.skipped, flushed=outcome.flushed),
             **({} if outcome.members == self.members else {"members": outcome.members}),
         )
         self.members = outcome.members
         self.done = bool(outcome.sums["stop"])
+        if not self.options.light:
+            self.take_checkpoint(number, outcome.flushed)
+        if outcome.sums["roll back"] and self.model.kept:
+            self.observe()
+            self.model.apply(f"back to {self.model.kept['model']}")
+            self.restore(self.model.kept)
         if self.options.progress and self.name in outcome.members:
             _tell_lab(f"{number} {len(outcome.members)}")
 
@@ -257,6 +314,9 @@ class Trainer:
         if self.options.light:
             return
         self.note("residual", **self.look())
+        self.tell_write_offs()
+
+    def tell_write_offs(self) -> None:
         if news := self.ring.write_offs[self.told :]:
             self.told += len(news)
             first = self.launch.first_step
@@ -270,19 +330,29 @@ class Trainer:
 
     def save(self) -> bytes:
         # As large as a real model, so that a copy takes time and faults can hit it.
-        return f"{self.model.step} {self.model.digest}".encode().ljust(self.gradients.flat.size)
+        return pickle.dumps(vars(self.model)).ljust(self.gradients.flat.size)
 
     def load(self, state: bytes) -> None:
-        step, self.model.digest = state.decode().split()
-        self.model.step = int(step)
+        vars(self.model).update(pickle.loads(state))
         self.note("loaded", step=self.model.step, model=self.model.digest)
 
     def is_ordered(self, order: Order) -> bool:
-        return order.path(self.options.record, self.name).exists()
+        try:
+            return self.model.step >= int(order.path(self.options.record, self.name).read_text())
+        except FileNotFoundError:
+            return False
 
     def sample(self, tensors: Mapping[str, Array]) -> str:
-        picks = [tensors[key].reshape(-1)[places] for key, places in self.samples.items()]
+        absent = np.full(_SAMPLES_PER_TENSOR, np.nan, np.float32)
+        picks = [
+            tensors[key].reshape(-1)[places] if key in tensors else absent
+            for key, places in self.samples.items()
+        ]
         return record.pack(np.concatenate(picks))
+
+
+def _if_so(**fields: object) -> dict[str, object]:
+    return {name: value for name, value in fields.items() if value}
 
 
 def _tell_lab(line: str) -> None:
@@ -321,6 +391,11 @@ def main() -> None:
     add("--backward", type=float, default=0.0, help="seconds over which to hand tensors in")
     add("--bad-input", type=float, default=0.02, help="the share of steps that someone spoils")
     add("--spikes", type=float, default=0.0, help="the share of steps with a huge gradient")
+    add("--flushes", type=float, default=0.0, help="the share of steps that ask for a flush")
+    add("--rollbacks", type=float, default=0.0, help="the share that end in loading a checkpoint")
+    add(
+        "--absences", type=float, default=0.0, help="the share that lack each tensor, or a gradient"
+    )
     add("--loaders", type=int, default=0, help="children to fork, as a data loader does")
     add("--signals", type=float, default=0.0, help="a second; each raises from a call, if in one")
     add("--forks", type=float, default=0.0, help="a second, between any two calls")

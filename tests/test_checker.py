@@ -336,6 +336,15 @@ def a_sum_is_off_while_a_worker_is_away(forgery: Forgery, late: str, number: int
         step["sums"] = pack(unpack(step["sums"]) * 1.001)
 
 
+def a_worker_is_skipped_three_times_running(forgery: Forgery, late: str, number: int) -> None:
+    for step in forgery.all("step"):
+        if step["number"] < 3:
+            step |= {"members": sorted({"w0", "w1", "w2"} - {late}), "skipped": [late]}
+    began = forgery.all("begin")[0]["time"]
+    for entry in itertools.chain(*forgery.files.values()):
+        entry["time"] = max(entry["time"], began)
+
+
 def a_worker_is_always_skipped(forgery: Forgery, late: str, number: int) -> None:
     for submission in forgery.all("submit", late):
         submission["behind"] = 0
@@ -349,6 +358,7 @@ def a_worker_is_always_skipped(forgery: Forgery, late: str, number: int) -> None
         (a_skipped_gradient_counts, "exactly once"),
         (workers_disagree_on_who_was_skipped, "agreement"),
         (a_sum_is_off_while_a_worker_is_away, "conservation"),
+        (a_worker_is_skipped_three_times_running, "nobody is starved"),
         (a_worker_is_always_skipped, "nobody is starved"),
     ],
 )

@@ -6,7 +6,7 @@ import numpy as np
 
 from ringsum.lab.check.history import History
 
-_MOST_SKIPPED_IN_A_ROW = 5
+_MOST_SKIPPED_IN_A_ROW = 2
 # The next gradient is waited for, unless it takes twice as long as those, and this much more.
 _STARVED_SLACK_S = 1.0
 

@@ -22,13 +22,14 @@ SIZES = [
 ]
 # The labs share one machine.
 ALLOWANCE_S = 2.0
+MIX = {"bad_input": 0.05, "flushes": 0.05, "absences": 0.05}
 JOBS = [
-    RecordedJob(store=store, schedule=schedule, bad_input=0.05, signals=2, forks=0.2, **size)
+    RecordedJob(store=store, schedule=schedule, signals=2, forks=0.2, rollbacks=0.02, **MIX, **size)
     for size, schedule, store in itertools.product(SIZES, ["flat", "nested", "direct"], StoreKind)
 ]
 # The shortest wait has some worker skipped in most steps, whatever else goes on.
 JOBS += [
-    RecordedJob(store=store, bad_input=0.05, straggler_wait=wait, **size)
+    RecordedJob(store=store, straggler_wait=wait, **MIX, **size)
     for size, (wait, store) in itertools.product(
         SIZES, [(0.005, StoreKind.COORDINATOR), (0.2, StoreKind.ETCD)]
     )

@@ -12,21 +12,58 @@ Only the last was built.
 | a function of the step's members | Any change voids every worker's prefetched batches. With 2% of workers skipped in every step, nothing could ever be prefetched. |
 | a queue for each worker, with stealing | A worker that returns holds prefetched batches that are now another's. |
 | larger batches for those that are left | Memory, and it cannot make up for the last step. |
-| **passes: fixed places for a whole pass, and what was lost makes the next** | An epoch gets a few small steps at its end. |
+| **passes: fixed places for a whole pass, and what was lost makes the next** | An epoch gets a few more steps at its end. |
 
 A restarted or skipped worker keeps its place, so it costs the others no prefetched batch. Only a newcomer does.
 
 **It wraps the loader, and is not a sampler.** A sampler has said its last index while the final steps are still to come, so
 what they lose could not be redone. Nor can it take back a prefetched batch, or see which one the script is at.
 
-**`step.members` is not enough.** A member that has just been given a copy of the model is listed, and contributes nothing. So
-each place has a bit in the step: 344 bytes for 2,064 workers.
+**`step.members` says whose batches counted.** It once listed a member that had just been given a copy of the model, so each place had a
+bit in the step (`claims.py`). Now such a worker abstains. The price is that a step on other data would tick off the loader's batches, so that is refused.
 
 **Frameworks that fix the number of steps keep it.** Trainer's usual schedule gives extra steps a rate of zero, and `OneCycleLR`
 raises. Their epochs are then a count of steps over an endless stream.
 
 A run with skipping, 16 kills and 32 pauses among five workers made 1,703 steps, 133 of them without a late worker. Each of 3,603
 samples counted once in each of eight epochs, and every worker had the same answer to every collective.
+
+## Replay without data
+
+Where loading set the pace, an evicted worker loaded a batch for each step that it replayed, and so never gained on the ring.
+
+| option | against |
+|---|---|
+| the loader replays by itself, and yields nothing | It cannot: clipping, the schedule and `optimizer.step()` are the script's. |
+| yield `None` | Every script and framework would have to change. |
+| **yield a copy of the first batch that was loaded** | A forward pass for each replayed step, unless the script uses `model.replay()`. |
+
+That makes a worker level, but not on time. Its loader's processes deliver a batch many steps after it is asked for, and no faster than the job
+uses them. So when a step goes by during a wait for data, the next request is for a step beyond that delay. Starting the processes afresh after each replay was
+rejected on paper: it would pay the same delay each time. Leaving batches out after every skip would cost a worker with eight processes 26 batches for each.
+
+## Tiny steps
+
+An epoch's last step of 3 samples at 64 workers left unclipped AdamW 64% above float32 (measured from outside, not repeated). Sharing the last two steps
+cures that, and lost batches can join them. But whatever is last can itself lose a batch, and with 2% of 256 workers late it nearly always does.
+
+| what the last step loses | against |
+|---|---|
+| makes a step of its own | A step of 5 batches in 256, in every epoch. |
+| is filled up with samples that have counted | Repeats nearly a whole step to save a few batches. |
+| is left out | Lost data. |
+| **opens the next epoch** | An exception to "once in an epoch", and the last epoch's are left out. |
+
+The limit of an eighth is a judgement, and not measured: such a step has 2.8 times the usual noise.
+
+## Unreadable samples
+
+An idle worker used to be given another's batch, so at an epoch's end all read the one bad file, and died together. It is now given its own old batch,
+or one that has counted. A dead worker cannot say why it died, and an out-of-memory kill raises nothing, so the dealer decides from the members alone.
+
+Counting every loss as a try would, with 2% of workers late and three tries, drop 160 good samples in 20 million each epoch. So a try is only the first share
+that a worker missed before it left the ring. The dealer's random test, in which about 5% of the workers go in each step, still dropped good samples in 3 of 60
+runs. We accept that: they are named, and the chance falls with the cube of that rate.
 
 ## Uneven lengths
 

@@ -3,8 +3,9 @@
 import json
 import random
 import threading
+import time
 import wave
-from collections import Counter
+from collections import Counter, defaultdict
 from pathlib import Path
 
 import numpy as np
@@ -14,7 +15,7 @@ from launching import command
 from loader_training import EPOCHS, SAMPLES
 from ringsum.lab import Fleet
 from ringsum.torch import DataParallel, Loader, Unsupported
-from ringsum.torch.dealing import Dealer, Rules
+from ringsum.torch.dealing import TRIES, Dealer, Rules
 from torch.utils.data import DataLoader, DistributedSampler, WeightedRandomSampler
 
 
@@ -30,6 +31,8 @@ def test_a_dealer_counts_each_sample_once_whatever_is_lost_and_whenever_it_is_co
     rules = Rules(samples, rng.randint(1, 5), rng.randint(1, 3), seed % 5 > 0, lengths=lengths)
     present = names(rng.randint(1, 6))
     dealer, counts = Dealer(rules, present), [Counter(), Counter()]
+    owed = [Counter(range(samples)) for _ in range(3)]
+    missed, gone_with, dropped = defaultdict(set), Counter(), set()
     while dealer.epoch < 2:
         assert dealer.steps < 20 * samples + 50
         if rng.random() < 0.1:
@@ -38,18 +41,35 @@ def test_a_dealer_counts_each_sample_once_whatever_is_lost_and_whenever_it_is_co
         counted = {
             p for p, name in enumerate(dealer.workers) if name in members and rng.random() < 0.9
         }
+        epoch = dealer.epoch
         for place in counted:
             share = dealer.plan.shares(dealer.position)[place]
             batches = dealer.plan.batches(share)
             assert len(batches) == rules.accumulation
             assert not len(share) or (all(batches) and set().union(*batches) == set(share.tolist()))
             counts[dealer.epoch].update(share.tolist())
-        dealer.advance(members, counted)
-        assert dealer.epoch == 2 or dealer.samples_left == samples - counts[dealer.epoch].total()
+        # The ring is `present`, so a member that misses a step is skipped, and has not gone.
+        names_counted = {dealer.workers[place] for place in counted}
+        for name in dealer.workers:
+            missed[name] |= set(dealer.share_of(name, dealer.position).tolist())
+        for name in [*missed]:
+            if name in names_counted or name not in present:
+                samples_missed = missed.pop(name)
+                gone_with.update(samples_missed if name not in present else ())
+        dealer.advance(names_counted, set(present) - names_counted)
+        dropped.update(dealer.dropped)
+        assert all(gone_with[sample] >= TRIES for sample in dropped)
+        if dealer.epoch != epoch:
+            assert len(dealer.postponed) < len(dealer.workers) * rules.share / 8
+            owed[epoch].subtract(dealer.postponed)
+            owed[epoch + 1].update(dealer.postponed)
+        if dealer.epoch < 2 and not dropped:
+            assert dealer.samples_left == (owed[dealer.epoch] - counts[dealer.epoch]).total()
         if rng.random() < 0.2:
             state = json.loads(json.dumps(dealer.state_dict()))
             (dealer := Dealer(rules, names(3))).load_state_dict(state)
-    assert counts == [Counter(range(samples))] * 2
+    for sample in set(range(samples)) - dropped:
+        assert [each[sample] for each in counts] == [each[sample] for each in owed[:2]]
 
 
 def test_without_faults_a_worker_gets_the_batches_of_a_distributed_sampler():
@@ -59,7 +79,7 @@ def test_without_faults_a_worker_gets_the_batches_of_a_distributed_sampler():
         batches = []
         while dealer.epoch == epoch:
             batches += dealer.plan.batches(dealer.plan.shares(dealer.position)[11])
-            dealer.advance(names(12), range(12))
+            dealer.advance(names(12))
         assert batches == np.reshape(list(sampler), (-1, 4)).tolist()
 
 
@@ -78,7 +98,96 @@ def test_the_slowest_of_64_workers_has_at_most_3_percent_more_frames_than_the_me
         assert max(totals) <= 1.03 * np.mean(totals)
         assert frozenset(shares[0].tolist()) not in rows
         rows.add(frozenset(shares[0].tolist()))
-        dealer.advance(names(64), range(64))
+        dealer.advance(names(64))
+
+
+@pytest.mark.parametrize("late", [0, 0.02])
+@pytest.mark.parametrize("has_lengths", [False, True])
+def test_no_step_is_tiny_whether_of_odd_samples_or_of_lost_ones(has_lengths, late):
+    rng, full = random.Random(0), 64 * 16
+    samples = 20 * full + (67 if has_lengths else 3)
+    rules = Rules(samples, 16, lengths=np.ones(samples) if has_lengths else None)
+    dealer, counts = Dealer(rules, names(64)), Counter()
+    while dealer.epoch < 4:
+        assert len(dealer.plan.rows[dealer.position]) >= full / 8
+        skipped = {name for name in names(64) if rng.random() < late}
+        for name in (members := set(names(64)) - skipped):
+            counts.update(dealer.share_of(name, dealer.position).tolist())
+        dealer.advance(members, skipped)
+    assert late or not dealer.postponed
+    assert counts + Counter(dealer.postponed) == Counter([*range(samples)] * 4)
+
+
+@pytest.mark.parametrize("bad", [0, 777, 2559])
+@pytest.mark.parametrize("steps_skipped", [0, 2])
+def test_a_sample_that_kills_its_readers_is_named_and_dropped(bad, steps_skipped, caplog):
+    """A worker that is dying may be skipped first. It is back some steps later."""
+    dealer, died_at, deaths = Dealer(Rules(2560, 8, shuffle=False), names(8)), {}, 0
+    counts = Counter()
+    while dealer.epoch < 3:
+        assert dealer.steps < 200
+        died_at = {name: step for name, step in died_at.items() if dealer.steps < step + 6}
+        for name in set(names(8)) - died_at.keys():
+            if bad in (share := dealer.share_of(name, dealer.position).tolist()):
+                died_at[name], deaths = dealer.steps, deaths + 1
+            else:
+                counts.update(share)
+        dying = [name for name, step in died_at.items() if dealer.steps < step + steps_skipped]
+        dealer.advance(set(names(8)) - died_at.keys(), dying)
+        (copy := Dealer(dealer.rules, names(8))).load_state_dict(dealer.state_dict())
+        dealer = copy
+    assert bad in dealer.dropped
+    assert f"{bad}" in caplog.text
+    assert deaths <= TRIES + steps_skipped
+    assert len(dealer.dropped) <= (8 if steps_skipped else 2)
+    assert {counts[sample] for sample in range(2560) if sample not in dealer.dropped} == {3}
+
+
+def test_a_worker_that_is_often_late_gets_no_sample_dropped():
+    dealer = Dealer(Rules(8, 4), names(2))
+    for _ in range(4 * TRIES):
+        dealer.advance([], names(2))
+    assert (dealer.epoch, dealer.samples_left, dealer.dropped) == (0, 8, [])
+
+
+def train_through(fault, folder, workers, **env):
+    """Restarts each worker that dies, and returns what each printed."""
+    lines, deaths = defaultdict(list), []
+    env |= {"OMP_NUM_THREADS": "1", "RINGSUM_BITS": "32"}
+    script = command("loader_faults.py", fault, folder)
+    with Fleet(script, workers, env=env, output=lambda w, line, _: lines[w].append(line)) as fleet:
+        fleet.start()
+        while not (folder / "done").exists():
+            assert len(deaths) < workers and not (folder / "failed").exists(), lines
+            for name, worker in fleet.workers.items():
+                if not worker.running and not (folder / "done").exists():
+                    deaths.append(name)
+                    worker.start()
+            time.sleep(0.05)
+        assert fleet.wait() == 0, lines
+    return lines, deaths
+
+
+def test_an_unreadable_file_costs_three_tries_and_is_given_to_no_idle_worker(tmp_path):
+    lines, deaths = train_through("unreadable", tmp_path, 5, RINGSUM_MIN_WORKERS="2")
+    assert len(deaths) == TRIES
+    assert "samples [77] of the dataset are dropped" in str(lines)
+
+
+@pytest.mark.parametrize("loop", ["backward", "replay"])
+def test_a_worker_that_replays_loads_no_data(tmp_path, loop):
+    _, deaths = train_through(loop, tmp_path, 3, RINGSUM_STRAGGLER_WAIT="0.2")
+    assert not deaths
+
+
+def test_a_loader_with_processes_returns_to_a_job_whose_pace_is_set_by_loading(tmp_path):
+    _, deaths = train_through("data-bound", tmp_path, 3, RINGSUM_STRAGGLER_WAIT="0.1")
+    assert not deaths
+
+
+def test_a_restarted_worker_that_loads_an_old_state_goes_on_where_the_job_is(tmp_path):
+    _, deaths = train_through("old-state", tmp_path, 3)
+    assert deaths == ["w2"]
 
 
 def test_each_sample_counts_once_through_kills_restarts_a_pause_and_a_newcomer(tmp_path):
@@ -165,7 +274,7 @@ def model(job):
 def test_a_checkpoint_of_other_workers_resumes_with_the_samples_that_are_left(model):
     before = Dealer(Rules(50, 4), names(3))
     done = before.plan.shares(0)[1].tolist()
-    before.advance(names(3), {1})
+    before.advance(["w1"], ["w0", "w2"])
     loader = Loader(model, DataLoader(torch.arange(50.0)[:, None], 4, shuffle=True))
     loader.load_state_dict(before.state_dict())
     for batch in loader:
@@ -173,6 +282,61 @@ def test_a_checkpoint_of_other_workers_resumes_with_the_samples_that_are_left(mo
         assert loader.counted == loader.samples == batch[:, 0].tolist()
         done += loader.counted
     assert sorted(done) == list(range(50))
+
+
+@pytest.mark.parametrize(
+    "settings",
+    [{"batch_size": 2}, {"batch_size": 8}, {"accumulation": 2}, {"seed": 1}, {"lengths": [1] * 50}],
+    ids=str,
+)
+@pytest.mark.parametrize("workers", [1, 3])
+def test_a_checkpoint_with_other_batches_resumes_with_the_samples_that_are_left(
+    model, workers, settings
+):
+    before, done = Dealer(Rules(50, 4), names(workers)), []
+    for _ in range(2):
+        done += before.plan.rows[before.position].tolist()
+        before.advance(names(workers))
+    settings = {"batch_size": 4, "accumulation": 1} | settings
+    plain = DataLoader(torch.arange(50.0)[:, None], settings.pop("batch_size"), shuffle=True)
+    loader = Loader(model, plain, **settings)
+    loader.load_state_dict(before.state_dict())
+    for index, batch in enumerate(loader, 1):
+        model.require_backward_grad_sync = ends_step = index % settings["accumulation"] == 0
+        model(batch).sum().backward()
+        done += loader.counted if ends_step else []
+    assert sorted(done) == list(range(50))
+
+
+def test_a_checkpoint_with_other_lengths_is_refused(model):
+    before = Dealer(Rules(50, 4, lengths=np.arange(50.0)), names(1))
+    with pytest.raises(ValueError, match="other lengths"):
+        Loader(model, DataLoader(range(50), 4)).load_state_dict(before.state_dict())
+
+
+def test_a_loader_goes_on_when_the_model_goes_back_whether_or_not_it_was_looked_at(model):
+    loader, seen = Loader(model, DataLoader(torch.arange(8.0)[:, None])), []
+    for batch in loader:
+        model(batch).sum().backward()
+        seen.append(batch.item())
+        if len(seen) == 5:
+            model._replica.step = 2
+    assert seen == list(range(8))
+
+
+def test_a_look_at_the_first_batch_costs_no_sample_and_no_step(model):
+    loader = Loader(model, DataLoader(torch.arange(4.0)[:, None], num_workers=1))
+    next(iter(loader))
+    for index, batch in enumerate(loader):
+        model(batch).sum().backward()
+        assert loader.counted == [index]
+
+
+def test_a_second_step_on_one_batch_is_refused(model):
+    with pytest.raises(Unsupported, match="made a step on none"):
+        for batch in Loader(model, DataLoader(torch.ones(40, 1), 2)):
+            model(batch).sum().backward()
+            model(batch).sum().backward()
 
 
 @pytest.mark.parametrize(("accumulation", "takes"), [(2, 1), (1, 2)])

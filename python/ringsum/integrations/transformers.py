@@ -17,7 +17,8 @@ from transformers.trainer_callback import ExportableState
 from ringsum.integrations.accelerate import check_accelerator
 from ringsum.integrations.job import Job, check_version, overriding, start_backend_early
 from ringsum.torch import Unsupported
-from ringsum.torch.loader import EndlessLoader, loading_settings
+from ringsum.torch.loader import EndlessLoader
+from ringsum.torch.prefetch import loading_settings
 
 check_version("transformers")
 start_backend_early()  # Scripts make their TrainingArguments first.

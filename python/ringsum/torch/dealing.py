@@ -5,13 +5,19 @@ Every worker runs the same `Dealer` on the same committed steps, so they need no
 An epoch is made of passes. A pass deals its samples to a fixed list of workers, all in advance, so
 that loaders can prefetch. What did not count is the next pass's, and the epoch ends when nothing is
 left. A worker that is not on the list ends the pass early.
+
+There are two exceptions. Samples too few for a step are postponed to the next epoch, and a sample
+that keeps killing its readers is dropped.
 """
 
 import base64
+import dataclasses
 import heapq
+import logging
 import zlib
 from collections.abc import Collection, Mapping, Sequence
 from dataclasses import dataclass
+from functools import cached_property
 from typing import Any
 
 import numpy as np
@@ -19,11 +25,18 @@ import torch
 from numpy.typing import NDArray
 
 from ringsum.collectives import by_number
+from ringsum.errors import Error
+
+logger = logging.getLogger("ringsum")
 
 Indices = NDArray[np.int64]
 
 # A worker that is skipped for being late is absent for a step or two, and keeps its place.
 _ABSENT_STEPS = 4
+_SMALLEST_STEP = 1 / 8
+"""Of a full one. The noise in a gradient grows as its samples get fewer."""
+TRIES = 3
+"""A sample is dropped when so many workers in a row have gone while they had it."""
 
 
 @dataclass(frozen=True)
@@ -41,15 +54,30 @@ class Rules:
         """A worker's samples in a full step."""
         return self.batch_size * self.accumulation
 
+    @cached_property
+    def summary(self) -> dict[str, Any]:
+        """Small enough to save, and to compare between workers."""
+        values = {field.name: getattr(self, field.name) for field in dataclasses.fields(self)}
+        checksum = None if self.lengths is None else zlib.crc32(self.lengths.tobytes())
+        return values | {"lengths": checksum}
+
+    def are_too_few(self, count: int, workers: int) -> bool:
+        """For a step of their own."""
+        return count < _SMALLEST_STEP * min(workers * self.share, self.samples)
+
 
 class Pass:
     """Some samples, cut into steps, and each step into a share for every worker."""
 
-    def __init__(self, rules: Rules, samples: Indices, workers: int, seed: Sequence[int]) -> None:
+    def __init__(
+        self, rules: Rules, samples: Indices, workers: int, seed: Sequence[int], spreads: bool
+    ) -> None:
         self._rules, self._workers = rules, workers
+        # Few samples make a few full batches, unless a bad one is to be told from its neighbours.
+        self._usual_share = min(2, rules.share) if spreads else rules.share
         if rules.lengths is None:
             size = workers * rules.share
-            self.rows = np.split(samples, range(size, len(samples), size))
+            self.rows = _cut(rules, samples, range(size, len(samples), size), workers)
         else:
             self.rows = _rows_of_like_length(rules, rules.lengths, samples, workers, seed)
 
@@ -58,8 +86,7 @@ class Pass:
         row, rules = self.rows[step], self._rules
         if rules.lengths is not None:
             return _balance(row, rules.lengths, self._workers)
-        # Few samples make a few full batches, and not many tiny ones.
-        busy = -(-len(row) // rules.share)
+        busy = min(self._workers, -(-len(row) // self._usual_share))
         return [row[place::busy] if place < busy else row[:0] for place in range(self._workers)]
 
     def batches(self, share: Indices) -> list[list[int]]:
@@ -72,6 +99,20 @@ class Pass:
         return [part.tolist() for part in parts]
 
 
+@dataclass(frozen=True)
+class _Deal:
+    """All that a pass is made from, besides the rules and the epoch."""
+
+    number: int
+    workers: list[str]
+    left: str | None = None
+    """A bit for each sample, or None for a whole epoch."""
+    extra: list[int] = dataclasses.field(default_factory=list)
+    """Samples that an earlier epoch still owes. They come first."""
+    dropped: list[int] = dataclasses.field(default_factory=list)
+    spreads: bool = False
+
+
 class Dealer:
     def __init__(self, rules: Rules, workers: Sequence[str]) -> None:
         self.rules = rules
@@ -79,115 +120,210 @@ class Dealer:
         self.steps = 0
         """Since training began."""
         self.epoch = 0
+        self.postponed: list[int] = []
+        """What the last epoch left to this one."""
+        self.readable: list[int] = []
+        """A batch that has counted, and so is safe to give to a worker that has none."""
         self._last_seen = dict.fromkeys(self._founders, 0)
         self._lost: dict[int, list[int]] = {}
         """For some steps of this pass, the places whose shares did not count."""
-        self._start_pass(0, self._founders, None)
+        self._first_miss: dict[str, list[int]] = {}
+        """For some workers, the first share that they have missed since they last counted."""
+        self._tries: dict[int, int] = {}
+        """For some samples, how many workers have gone with them since they last counted."""
+        self._start_pass(_Deal(0, self._founders))
         self.steps_per_epoch = len(self.plan.rows)
         """If the first workers all count in every step."""
 
-    def advance(self, members: Sequence[str] | None, counted: Collection[int]) -> None:
-        """Takes a step's members, and the places on the list of those whose share counted.
+    @property
+    def workers(self) -> list[str]:
+        return self._deal.workers
 
-        A refused step has no members. Its samples are skipped, or one bad one would come for ever.
+    @property
+    def dropped(self) -> list[int]:
+        return sorted(sample for sample, tries in self._tries.items() if tries >= TRIES)
+
+    def share_of(self, worker: str, position: int) -> Indices:
+        if worker not in self.workers:
+            return np.empty(0, np.int64)
+        return self.plan.shares(position)[self.workers.index(worker)]
+
+    def advance(self, members: Collection[str] | None, skipped: Collection[str] = ()) -> None:
+        """Takes the workers whose gradients counted in a step, and the rest of its ring.
+
+        A refused step has neither. Its samples are skipped, or one bad one would come for ever.
         """
         self.steps += 1
+        present = {*(members or ()), *skipped}
         if members is not None:
-            self._last_seen |= dict.fromkeys(members, self.steps)
-            lost = [place for place in range(len(self.workers)) if place not in counted]
-            if lost:
-                self._lost[self.position] = lost
-                shares = self.plan.shares(self.position)
-                self.samples_left += sum(len(shares[place]) for place in lost)
+            self._settle(set(members), present)
         self.samples_left -= len(self.plan.rows[self.position])
         self.position += 1
-        if self.position == len(self.plan.rows) or not set(members or ()) <= set(self.workers):
+        # What was lost joins the last step's samples, or it might be too little for a step.
+        is_over = self.position >= len(self.plan.rows) - bool(self._lost)
+        if is_over or not present <= set(self.workers):
             latest = max(self._last_seen.values())
             self._last_seen = {
                 name: step
                 for name, step in self._last_seen.items()
                 if step > latest - _ABSENT_STEPS
             }
-            # Those that are surely there come first, since a short pass may reach no others.
-            order = sorted(self._last_seen, key=lambda n: (-self._last_seen[n], by_number(n)))
+            # Those that surely count come first, since a short pass may reach no others.
+            order = sorted(
+                self._last_seen,
+                key=lambda n: (-self._last_seen[n], n in self._first_miss, by_number(n)),
+            )
             self._deal_the_rest(order)
 
     def skip(self, steps: int) -> None:
         """As if that many steps had gone by without a fault."""
         self.steps, (self.epoch, position) = steps, divmod(steps, self.steps_per_epoch)
         self._last_seen = dict.fromkeys(self._founders, steps)
-        self._start_pass(0, self._founders, None)
+        self.postponed, self._first_miss, self._tries = [], {}, {}
+        self._start_pass(_Deal(0, self._founders))
         self.position = position
         self.samples_left = sum(map(len, self.plan.rows[position:]))
 
-    def resume(self) -> None:
-        """The state came from a checkpoint, which other workers may have made."""
-        self._last_seen = dict.fromkeys(self._founders, self.steps)
-        if set(self.workers) != set(self._founders):
+    def resume(self, state: Mapping[str, Any]) -> None:
+        """From a checkpoint, which other workers may have made, with other batches."""
+        ours = self.rules
+        try:
+            self.load_state_dict(state)
+        finally:
+            saved, self.rules = self.rules, ours
+        self._last_seen, self._first_miss = dict.fromkeys(self._founders, self.steps), {}
+        if saved.summary != ours.summary or set(self.workers) != set(self._founders):
             self._deal_the_rest(self._founders)
+        if self.dropped:
+            logger.warning("the checkpoint has dropped samples %s as unreadable", self.dropped)
+
+    def fingerprint(self) -> bytes:
+        """Differs between two dealers that have come apart."""
+        place = (self.steps, self.epoch, self._deal.number, self.position, self.samples_left)
+        return repr(place).encode()
 
     def state_dict(self) -> dict[str, Any]:
         """Text and numbers: at most a bit for each sample, and a number for each lost share."""
         return {
-            "samples": self.rules.samples,
+            "rules": dict(self.rules.summary),
             "steps": self.steps,
             "epoch": self.epoch,
-            "pass": self._number,
-            "workers": list(self.workers),
-            "left": self._left,
+            "deal": dataclasses.asdict(self._deal),
             "position": self.position,
             "samples_left": self.samples_left,
+            "postponed": list(self.postponed),
+            "readable": list(self.readable),
             "lost": [[step, list(places)] for step, places in self._lost.items()],
             "last_seen": dict(self._last_seen),
+            "first_miss": dict(self._first_miss),
+            "tries": [list(each) for each in self._tries.items()],
         }
 
     def load_state_dict(self, state: Mapping[str, Any]) -> None:
-        if state["samples"] != self.rules.samples:
+        """Takes the state's rules too, since its place is a count of their steps."""
+        theirs, lengths = state["rules"], self.rules.lengths
+        if theirs["samples"] != self.rules.samples:
             raise ValueError(
-                f"the loader's state is for {state['samples']} samples, and the dataset has "
+                f"the loader's state is for {theirs['samples']} samples, and the dataset has "
                 f"{self.rules.samples}"
             )
+        if theirs["lengths"] not in (None, self.rules.summary["lengths"]):
+            raise ValueError(
+                "the loader's state was saved with other lengths=, so which samples have counted "
+                "cannot be told. Give those lengths, or call resume_at() in place of loading it"
+            )
+        self.rules = Rules(**{**theirs, "lengths": None if theirs["lengths"] is None else lengths})
         self.steps, self.epoch = state["steps"], state["epoch"]
-        self._start_pass(state["pass"], state["workers"], state["left"])
+        self._start_pass(_Deal(**state["deal"]))
         self.position, self._lost = state["position"], dict(state["lost"])
         self._last_seen, self.samples_left = dict(state["last_seen"]), state["samples_left"]
+        self.postponed, self.readable = list(state["postponed"]), list(state["readable"])
+        self._first_miss, self._tries = dict(state["first_miss"]), dict(state["tries"])
+
+    def _settle(self, members: set[str], present: set[str]) -> None:
+        shares = self.plan.shares(self.position)
+        counted, latest = [], max(self._last_seen.values())
+        for place, (name, share) in enumerate(zip(self.workers, shares, strict=True)):
+            if name in members:
+                self._first_miss.pop(name, None)
+                counted += [share] if len(share) else []
+            elif len(share):
+                self._lost.setdefault(self.position, []).append(place)
+                self.samples_left += len(share)
+                if self._last_seen.get(name) == latest:
+                    self._first_miss.setdefault(name, share.tolist())
+        if counted:
+            self.readable = self.plan.batches(counted[0])[0]
+        if counted and self._tries:
+            for sample in self._tries.keys() & np.concatenate(counted).tolist():
+                del self._tries[sample]
+        # A worker that is dying may be skipped for some steps first. One that is only late returns.
+        for name in sorted(self._first_miss.keys() - present):
+            self._blame(name, sorted(set(self._first_miss.pop(name))))
+        self._last_seen |= dict.fromkeys(present, self.steps)
+
+    def _blame(self, worker: str, samples: Sequence[int]) -> None:
+        for sample in samples:
+            self._tries[sample] = self._tries.get(sample, 0) + 1
+        if bad := [sample for sample in samples if self._tries[sample] == TRIES]:
+            logger.error(
+                "samples %s of the dataset are dropped for good: %d workers in a row, lastly %s, "
+                "died or hung at the step that had them. See that worker's log for why",
+                *(bad, TRIES, worker),
+            )
 
     def _deal_the_rest(self, workers: Sequence[str]) -> None:
-        left = np.zeros(self.rules.samples, bool)
-        for row in self.plan.rows[self.position :]:
-            left[row] = True
+        parts = [np.empty(0, np.int64), *self.plan.rows[self.position :]]
         for step, places in self._lost.items():
             shares = self.plan.shares(step)
-            left[np.concatenate([shares[place] for place in places])] = True
-        if left.any():
-            packed = base64.b64encode(zlib.compress(np.packbits(left).tobytes())).decode()
-            self._start_pass(self._number + 1, workers, packed)
+            parts += [shares[place] for place in places]
+        left, dropped = np.concatenate(parts), self.dropped
+        left = left[~np.isin(left, dropped)]
+        spreads = TRIES - 1 in self._tries.values()
+        if self.rules.are_too_few(len(left), len(workers)):
+            self.epoch, self.postponed = self.epoch + 1, left.tolist()
+            self._start_pass(_Deal(0, list(workers), None, self.postponed, dropped, spreads))
         else:
-            self.epoch += 1
-            self._start_pass(0, workers, None)
+            counts = np.bincount(left, minlength=self.rules.samples)
+            bits = base64.b64encode(zlib.compress(np.packbits(counts > 0).tobytes())).decode()
+            twice = np.flatnonzero(counts > 1)
+            extra = np.repeat(twice, counts[twice] - 1).tolist()
+            self._start_pass(_Deal(self._deal.number + 1, list(workers), bits, extra, [], spreads))
 
-    def _start_pass(self, number: int, workers: Sequence[str], left: str | None) -> None:
-        """`left` has a bit for each sample, and is None for a whole epoch."""
-        rules = self.rules
+    def _start_pass(self, deal: _Deal) -> None:
+        rules, workers = self.rules, len(deal.workers)
         if rules.shuffle:
             # The order of DistributedSampler, and of Accelerate's and Trainer's samplers.
             generator = torch.Generator().manual_seed(rules.seed + self.epoch)
             order = torch.randperm(rules.samples, generator=generator, device="cpu").numpy()
         else:
             order = np.arange(rules.samples)
-        if left is not None:
-            bits = np.frombuffer(zlib.decompress(base64.b64decode(left)), np.uint8)
+        if deal.left is not None:
+            bits = np.frombuffer(zlib.decompress(base64.b64decode(deal.left)), np.uint8)
             order = order[np.unpackbits(bits)[order] == 1]
-        elif rules.drop_last and len(order) >= (full := len(workers) * rules.batch_size):
+        order = np.concatenate(
+            [np.array(deal.extra, np.int64), order[~np.isin(order, deal.dropped)]]
+        )
+        if not len(order):
+            raise Error("every sample of the dataset has been dropped as unreadable")
+        full = workers * rules.batch_size
+        if deal.left is None and rules.drop_last and len(order) >= full:
             order = order[: len(order) // full * full]
-        self.workers = list(workers)
-        self.plan = Pass(rules, order, len(workers), (rules.seed, self.epoch, number))
+        self._deal = deal
+        self.plan = Pass(rules, order, workers, (rules.seed, self.epoch, deal.number), deal.spreads)
         self.position = 0
         """The next step, within the pass."""
         self.samples_left = len(order)
         """In this epoch."""
-        self._number, self._left = number, left
         self._lost = {}
+
+
+def _cut(rules: Rules, samples: Indices, ends: Sequence[int], workers: int) -> list[Indices]:
+    """Into steps. If the last would be tiny, the last two share alike."""
+    if ends and rules.are_too_few(len(samples) - ends[-1], workers):
+        start = ends[-2] if len(ends) > 1 else 0
+        ends = [*ends[:-1], (start + len(samples) + 1) // 2]
+    return np.split(samples, ends)
 
 
 def _rows_of_like_length(
@@ -212,7 +348,7 @@ def _rows_of_like_length(
         ends.pop()
     rng = np.random.default_rng(seed)
     keys = lengths[samples] * (1 + noise * rng.random(len(samples)) * rules.shuffle)
-    rows = np.split(samples[np.argsort(-keys, kind="stable")], ends)
+    rows = _cut(rules, samples[np.argsort(-keys, kind="stable")], ends, workers)
     return [rows[index] for index in rng.permutation(len(rows))] if rules.shuffle else rows
 
 

@@ -1,8 +1,6 @@
 """`Loader`: an ordinary DataLoader's batches, dealt out so that they follow the job."""
 
-import dataclasses
 import json
-import zlib
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from typing import Any
 
@@ -11,22 +9,12 @@ from torch import nn
 from torch.utils import data
 
 from ringsum.collectives import Collectives
-from ringsum.torch import claims
+from ringsum.errors import BadInput
+from ringsum.step import Step
 from ringsum.torch.dealing import Dealer, Pass, Rules
 from ringsum.torch.parallel import DataParallel
+from ringsum.torch.prefetch import Prefetcher
 from ringsum.torch.support import Unsupported
-
-_KEPT_SETTINGS = (
-    "num_workers",
-    "collate_fn",
-    "pin_memory",
-    "timeout",
-    "worker_init_fn",
-    "multiprocessing_context",
-    "generator",
-    "prefetch_factor",
-    "persistent_workers",
-)
 
 
 class Loader:
@@ -34,7 +22,8 @@ class Loader:
 
     Batches that did not count, because their worker was dead, evicted or late, are dealt out again
     at the epoch's end. A worker that joins goes on where the job is, and all end an epoch together.
-    One that has nothing in some step is given a batch all the same, whose gradient is ignored.
+    One that has nothing in some step, or is replaying it, is given a copy of an old batch, whose
+    gradient is ignored.
 
     Args:
         model: A `DataParallel`, or a wrapper of one, that has not begun to train.
@@ -51,8 +40,6 @@ class Loader:
     """
 
     _transform: Callable[[Any], Any] | None = None
-    _outcome: tuple[int, tuple[str, ...] | None, set[int]] | None
-    """The last step, if the dealer has yet to be told of it."""
 
     def __init__(
         self,
@@ -72,10 +59,11 @@ class Loader:
         self.follow(wrapper)
 
     def follow(self, model: DataParallel) -> None:
-        if model._claims.listener is not None:
+        if model._listener is not None:
             raise Unsupported("a model can follow only one Loader; join the datasets into one")
-        model.track(self)
-        self._model, model._claims.listener = model, self._note
+        model.track(self._dealer)
+        self._model, model._listener = model, self._note
+        self._joined_late = model.ring.joined_late
 
     def epochs(self, total: int) -> Iterator[int]:
         """`range(total)`, except that a worker that joins or resumes starts where the job is."""
@@ -90,12 +78,17 @@ class Loader:
     def progress(self) -> float:
         """Epochs so far, by the samples that have counted. Faults do not hurry it."""
         dealer = self._current()
-        return dealer.epoch + 1 - dealer.samples_left / dealer.rules.samples
+        return dealer.epoch + 1 - min(1, dealer.samples_left / dealer.rules.samples)
 
     @property
-    def counted(self) -> list[int]:
-        self._current()
-        return self._counted
+    def postponed(self) -> list[int]:
+        """Samples that the last epoch's last step lost, too few for a step. This epoch has them."""
+        return list(self._current().postponed)
+
+    @property
+    def dropped(self) -> list[int]:
+        """Samples that are dealt out no more, since their readers kept dying."""
+        return self._current().dropped
 
     @property
     def steps_per_epoch(self) -> int:
@@ -114,17 +107,16 @@ class Loader:
 
     def state_dict(self) -> dict[str, Any]:
         """The same on every worker. It can be loaded by any number of workers."""
-        return self._settled().state_dict()
+        return self._dealer.state_dict()
 
     def load_state_dict(self, state: Mapping[str, Any]) -> None:
-        self._outcome = None
-        self._dealer.load_state_dict(state)
-        if self._is_setting_up():
-            self._dealer.resume()
+        """The batch size may differ. A worker that is joining a running job loads nothing."""
+        if self._has_dealt or not self._joined_late:
+            self._dealer.resume(state)
 
     def resume_at(self, steps: int) -> None:
         """For a checkpoint that may lack this loader's state, such as one of DDP's."""
-        if self._is_setting_up() and self._dealer.steps != steps:
+        if not (self._has_dealt or self._joined_late) and self._dealer.steps != steps:
             self._dealer.skip(steps)
 
     def _plan(
@@ -140,76 +132,84 @@ class Loader:
         self._dealer = Dealer(rules, _agree(collectives, rules))
         self.dataset, self.batch_size = loader.dataset, rules.batch_size
         self.samples: list[int] = []
-        self._counted: list[int] = []
-        self._feed = _Feed()
-        settings = loading_settings(loader)
-        self._loader = data.DataLoader(loader.dataset, batch_sampler=self._feed, **settings)
-        self._batches: Iterator[Any] = iter(())
-        self._prefetching: tuple[Pass, int] | None = None
-        """The step whose first batch `_batches` gives next."""
-        self._outcome = None
+        self.counted: list[int] = []
+        self._prefetcher = Prefetcher(loader, accumulation)
+        self._prefetched: Pass | None = None
+        self._last_outcome: Step | BadInput | None = None
+        self._has_dealt = self._has_dealt_this_step = False
+        self._has_strayed = False
+        """A step has counted a gradient that was not of this loader's batches."""
         self._epoch_has_ended = False
 
     def _next_step(self) -> Iterator[Any]:
         dealer, model = self._current(), self._model
-        step, plan, position = model.step, dealer.plan, dealer.position
-        place = self._place()
-        batches, is_own = _batches(plan, position, place)
-        if self._prefetching != (plan, position):
-            self._batches = iter(())  # Ends the loader's processes before it starts new ones.
-            self._feed.start = (plan, position, place)
-            self._batches = iter(self._loader)
-        self._prefetching = None
-        model._claims.make(step, place if is_own else None)
-        model.weigh(sum(map(len, batches)) / dealer.rules.share if is_own else 0)
-        for index, samples in enumerate(batches):
-            if self._current().plan is plan and model.step != step:
+        if self._has_strayed:
+            raise self._out_of_step("made a step on none")
+        steps, plan, accumulation = dealer.steps, dealer.plan, dealer.rules.accumulation
+        share = dealer.share_of(self._name, dealer.position)
+        own = plan.batches(share) if len(share) else []
+        self._has_dealt = self._has_dealt_this_step = True
+        model.weigh(sum(map(len, own)) / dealer.rules.share)
+        for index in range(accumulation):
+            if dealer.plan is plan and dealer.steps != steps:
                 raise self._out_of_step(f"made a step after {index}")
-            batch = next(self._batches)
-            if index == len(batches) - 1:
-                self._prefetching = (plan, position + 1)
-            self.samples = samples if is_own else []
+            # A copy of the job's model brings another plan.
+            loaded = self._load(index) if own and dealer.plan is plan else []
+            own = own if loaded else []
+            model._is_idle, self.samples = not own, own[index] if own else []
+            batch = loaded.pop() if loaded else self._prefetcher.spare(self._safe_batch)
             yield batch if self._transform is None else self._transform(batch)
-        if model.step == step:
-            raise self._out_of_step(f"made no step after {len(batches)}")
-        self._current()
+        if self._has_dealt_this_step:
+            raise self._out_of_step(f"made no step after {accumulation}")
+
+    def _load(self, index: int) -> list[Any]:
+        """This step's batch of that index, or nothing if it is not worth waiting for."""
+        dealer, is_behind = self._dealer, self._model._is_behind
+        if is_behind():
+            return []
+        if self._prefetched is not dealer.plan:
+            plan, place = dealer.plan, dealer.workers.index(self._name)
+
+            def batches(position: int) -> list[list[int]]:
+                share = plan.shares(position)[place]
+                return plan.batches(share) if len(share) else []
+
+            self._prefetcher.plan(batches, len(plan.rows))
+            self._prefetched = plan
+        return self._prefetcher.take(dealer.position, index, is_behind)
+
+    def _safe_batch(self) -> list[int]:
+        dealer = self._dealer
+        return dealer.readable or dealer.plan.batches(dealer.plan.shares(dealer.position)[0])[0]
 
     def _out_of_step(self, what: str) -> Unsupported:
         return Unsupported(
             f"the script {what} of this loader's batches, and accumulation is "
             f"{self._dealer.rules.accumulation}. Give accumulation= the number of batches in a "
-            "step, and evaluate with an ordinary DataLoader"
+            "step, sum all of a step's losses in one backward pass or inside no_sync(), and "
+            "evaluate with an ordinary DataLoader"
         )
-
-    def _is_setting_up(self) -> bool:
-        """Whether this is one of the job's first workers, and has not begun to train."""
-        return not (self._model._replica.started or self._model._replica.joined_late)
-
-    def _place(self) -> int | None:
-        workers = self._dealer.workers[: claims.MAX_WORKERS]
-        return workers.index(self._name) if self._name in workers else None
 
     def _current(self) -> Dealer:
         """Training has begun by the time that anyone asks, so the state is the job's."""
         _ = self._model.step
-        return self._settled()
-
-    def _note(self, step: int, members: tuple[str, ...] | None, places: set[int]) -> None:
-        self._settled()
-        self._outcome = (step, members, places)
-
-    def _settled(self) -> Dealer:
-        """A step moves the dealer only once the script has it. Until then it may be given again."""
-        if self._outcome is not None and self._outcome[0] < self._model._replica.step:
-            (_, members, places), dealer = self._outcome, self._dealer
-            place, epoch = self._place(), dealer.epoch
-            self._counted = []
-            if place is not None and place in places:
-                self._counted = dealer.plan.shares(dealer.position)[place].tolist()
-            self._outcome = None
-            dealer.advance(members, places)
-            self._epoch_has_ended |= dealer.epoch != epoch
         return self._dealer
+
+    def _note(self, outcome: Step | BadInput) -> None:
+        """Steps before the first batch, such as a warm-up's, are none of the loader's."""
+        was_dealt, self._has_dealt_this_step = self._has_dealt_this_step, False
+        if outcome is self._last_outcome or not (self._has_dealt or self._joined_late):
+            return
+        self._last_outcome, dealer = outcome, self._dealer
+        epoch, self.counted = dealer.epoch, []
+        if isinstance(outcome, BadInput):
+            dealer.advance(None)
+        else:
+            if self._name in outcome.members:
+                self.counted = dealer.share_of(self._name, dealer.position).tolist()
+                self._has_strayed |= self._has_dealt and not (was_dealt or self._model._is_idle)
+            dealer.advance(outcome.members, outcome.skipped)
+        self._epoch_has_ended |= dealer.epoch != epoch
 
 
 class EndlessLoader(Loader):
@@ -238,30 +238,6 @@ class EndlessLoader(Loader):
     def __iter__(self) -> Iterator[Any]:
         while True:
             yield from self._next_step()
-
-
-class _Feed:
-    """The inner DataLoader's batch sampler: one worker's batches, to the end of a pass."""
-
-    start: tuple[Pass, int, int | None]
-
-    def __iter__(self) -> Iterator[list[int]]:
-        plan, position, place = self.start
-        steps = range(position, len(plan.rows))
-        return (batch for step in steps for batch in _batches(plan, step, place)[0])
-
-
-def loading_settings(loader: "data.DataLoader[Any]") -> dict[str, Any]:
-    """Those that say how batches are loaded, and not which."""
-    return {key: getattr(loader, key) for key in _KEPT_SETTINGS}
-
-
-def _batches(plan: Pass, step: int, place: int | None) -> tuple[list[list[int]], bool]:
-    """This place's batches and True, or if it has none another's and False."""
-    shares = plan.shares(step)
-    if place is not None and len(shares[place]):
-        return plan.batches(shares[place]), True
-    return plan.batches(next(share for share in reversed(shares) if len(share))), False
 
 
 def _rules(
@@ -302,8 +278,7 @@ def _rules(
 
 def _agree(collectives: Collectives, rules: Rules) -> list[str]:
     """The job's first workers, once they are seen to have the same rules as we have."""
-    ours = {field.name: getattr(rules, field.name) for field in dataclasses.fields(rules)}
-    ours["lengths"] = None if rules.lengths is None else zlib.crc32(rules.lengths.tobytes())
+    ours = rules.summary
     gathered = collectives.gather_bytes(json.dumps(ours).encode(), "Loader")
     for name, theirs in zip(gathered, map(json.loads, gathered.values()), strict=True):
         if differing := {key: (ours[key], theirs[key]) for key in ours if ours[key] != theirs[key]}:

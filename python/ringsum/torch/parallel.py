@@ -19,7 +19,7 @@ from torch.optim import Optimizer
 
 from ringsum.errors import BadInput
 from ringsum.step import Array, Step
-from ringsum.torch import backend, claims, private
+from ringsum.torch import backend, private
 from ringsum.torch.buffers import Buffers
 from ringsum.torch.checkpoint import RingsumState
 from ringsum.torch.delivery import Delivery, Pass, call_of_backward
@@ -104,9 +104,12 @@ class DataParallel(nn.Module):
         self._set_aside: tuple[int, int] | None = None
         """The digest and step of weights that the script has replaced, and may yet put back."""
 
-        self._claims = claims.Claims()
+        self._listener: Callable[[Outcome], None] | None = None
+        """A Loader's, which is told of each outcome."""
+        self._is_idle = False
+        """The batch is not the Loader's for this step, so its gradient must not count."""
+
         metadata = {
-            "(batches)": claims.FLOAT_COUNT,
             "(buffers)": self._shared_buffers.float_count,
             "(fingerprint)": FINGERPRINT_BITS,
         }
@@ -196,6 +199,7 @@ class DataParallel(nn.Module):
         if (outcome := self._missed) is not None:
             self._exchange.abandon()
             self._deliver(outcome, self._replica.fingerprint(), sys._getframe())
+            self._is_idle = self._listener is not None  # Until the Loader gives the next batch.
         return outcome is not None
 
     def close(self) -> None:
@@ -270,6 +274,13 @@ class DataParallel(nn.Module):
     def _takes_part(self) -> bool:
         return self._missed is None and not self._sits_out
 
+    def _is_behind(self) -> bool:
+        """Whether the next gradient is known not to count. It does not wait to find out."""
+        ring = self.ring
+        if self._is_stale or not self._takes_part:
+            return True
+        return ring.behind > 0 or ring.is_sitting_out or ring.name not in ring.members
+
     def _look_for_missed(self) -> None:
         """Waiting here for a step that skips us would put the rest of this pass after its commit,
         and so make us late for the next step too."""
@@ -318,7 +329,7 @@ class DataParallel(nn.Module):
         private.call_at_end(self._finish)
         self._look_for_missed()
         if self._takes_part:
-            is_void = self._is_stale or self._claims.is_idle(self._replica.step)
+            is_void = self._is_stale or self._is_idle
             self._exchange.begin(None if is_void else self._weight, self._replica.loss_scale())
 
     @torch.compiler.disable
@@ -347,8 +358,6 @@ class DataParallel(nn.Module):
 
     def _metadata(self, fingerprint: Array) -> Metadata:
         metadata = {"(fingerprint)": fingerprint}
-        if not self._is_stale:
-            metadata["(batches)"] = self._claims.encode(self._replica.step)
         # The first member, unless it has just been skipped and so may be again.
         members = self.ring.members
         if next((m for m in self._last_counted if m in members), members[0]) == self.ring.name:
@@ -375,11 +384,12 @@ class DataParallel(nn.Module):
             gradients = {p: self._exchange.overflowed(p) for p in self._summed if p in updated}
         for parameter in self._summed:
             private.set_gradient(parameter, gradients.get(parameter))
-        self._claims.note(self._replica.step, outcome)
+        if self._listener is not None:
+            self._listener(outcome)
         self.collectives.pin()
 
         self._weight, self._set_aside, self._is_stale = 1.0, None, False
-        self._sits_out = False
+        self._sits_out = self._is_idle = False
         self.last_step = outcome if isinstance(outcome, Step) else None
         if isinstance(outcome, BadInput) and self._replica.scaler is None:
             self._objection = None

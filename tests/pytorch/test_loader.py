@@ -239,13 +239,13 @@ def test_the_batches_of_a_worker_that_is_skipped_are_dealt_out_again(tmp_path):
     for epoch in range(EPOCHS):
         (tmp_path / f"epoch {epoch} may end").touch()
     env = {"OMP_NUM_THREADS": "1", "RINGSUM_BITS": "32", "WORLD_SIZE": "3"}
-    env |= {"RINGSUM_STRAGGLER_WAIT": "0.2", "LATE_WORKER": "w0"}
+    env |= {"RINGSUM_STRAGGLER_WAIT": "0.2", "LATE_WORKER": "w2"}
     lines = set()
     script = command("loader_training.py", tmp_path)
     with Fleet(script, 3, env=env, output=lambda _, line, __: lines.add(line)) as fleet:
         fleet.start()
         assert fleet.wait() == 0, lines
-    assert "members w1 w2" in lines
+    assert "members w0 w1" in lines
     assert_each_sample_counted_once(tmp_path, workers=3)
 
 

@@ -1,10 +1,13 @@
 """Small collectives, with workers that are threads of this process."""
 
 import threading
+from concurrent.futures import wait
+from contextlib import contextmanager
 
 import numpy as np
 import pytest
 import ringsum
+from ringsum import CollectiveTimeout, WorkerMissing
 from support import until
 from threaded_job import SHAPES, crash, gradient
 
@@ -53,8 +56,17 @@ def test_the_others_go_on_when_the_worker_that_they_wait_for_dies(job, victim, m
     assert not any(future.done() for future in waiting)
     crash(rings[victim])
     assert [future.result() for future in waiting] == [111 - 10**victim] * 2
-    sent = job.each(survivors, lambda rank: groups[rank].broadcast(rank, f"w{victim}"))
+    sent = job.each(survivors, lambda rank: groups[rank].broadcast(rank))
     assert sent == [survivors[0]] * 2
+
+
+def test_a_broadcast_from_a_dead_worker_raises_on_all_and_the_next_call_works(job, caplog):
+    rings, groups = start(job, 3)
+    crash(rings[0])
+    errors = job.errors(groups[1:], lambda group: group.broadcast(0.0, "w0"))
+    assert [(type(error), error.workers) for error in errors] == [(WorkerMissing, ("w0",))] * 2
+    assert job.each(groups[1:], lambda group: group.barrier()) == [("w1", "w2")] * 2
+    assert "went on without w0" in caplog.text
 
 
 def test_a_worker_that_goes_on_to_its_step_without_calling_holds_nobody_up(job):
@@ -66,7 +78,35 @@ def test_a_worker_that_goes_on_to_its_step_without_calling_holds_nobody_up(job):
     assert job.each(groups, lambda group: group.sum(1)) == [2, 2]
 
 
-def test_a_worker_that_replays_gets_the_answers_that_it_missed_and_is_not_waited_for(job):
+def test_a_call_that_most_workers_do_not_make_raises(job):
+    rings, groups = start(job, 3)
+    stepping = [job.start(ring.allreduce, gradient(SHAPES, 1)) for ring in rings[1:]]
+    with pytest.raises(ringsum.CallMismatch, match="w1, w2 made no call"):
+        groups[0].sum(1)
+    rings[0].allreduce(gradient(SHAPES, 0))
+    assert all(future.result() for future in stepping)
+
+
+def step(ring):
+    """The next one, whether it is replayed or not."""
+    return next(ring.catch_up(), None) or ring.allreduce(gradient(SHAPES, 0))
+
+
+def leave_w2_behind(job, how, steps=3, **settings):
+    """Its trainer stands still while the others make some steps."""
+    settings |= {"skipped": {"straggler_wait": 0.1}, "evicted": {"step_timeout": 1}}[how]
+    rings, groups = start(job, 3, min_workers=2, **settings)
+    job.step(rings)
+    for _ in range(steps):
+        assert job.each(rings[:2], step)[0].members == ("w0", "w1")
+    assert ("w2" in rings[0].members) == (how == "skipped")
+    return rings, groups
+
+
+BEHIND = pytest.mark.parametrize("how", ["skipped", "evicted"])
+
+
+def test_a_worker_that_replays_gets_the_means_that_it_missed_and_is_not_waited_for(job):
     rings, groups = start(job, 3, step_timeout=2)
     others_are_ahead = threading.Event()
 
@@ -75,16 +115,137 @@ def test_a_worker_that_replays_gets_the_answers_that_it_missed_and_is_not_waited
             others_are_ahead.wait()
         ring, answers = rings[rank], []
         while len(answers) < 10 or answers[-1][1] < 3:
-            answers.append(groups[rank].sum([ring.next_step * 10**rank, 1]).tolist())
-            if not next(ring.catch_up(), None):
-                ring.allreduce(gradient(SHAPES, rank))
+            mean = groups[rank].mean(ring.next_step * 10**rank).item()
+            answers.append([mean, len(groups[rank].members)])
+            step(ring)
             if len(answers) == 8:
                 others_are_ahead.set()
         return answers
 
     first, second, late = job.each(range(3), train)
     assert first == second == late
-    assert first[:8] == [[11 * step, 2] for step in range(8)]
+    assert first[:8] == [[5.5 * step, 2] for step in range(8)]
+
+
+@BEHIND
+def test_only_a_mean_goes_on_without_a_worker_that_is_behind(job, how):
+    rings, groups = leave_w2_behind(job, how)
+    has_mean = threading.Barrier(3)
+
+    def calls(rank):
+        group = groups[rank]
+        mean = group.mean(rank).item()
+        if rank < 2:
+            has_mean.wait()
+        return mean, group.sum(10**rank), group.broadcast(rank, "w2"), group.barrier()
+
+    waiting = [job.start(calls, rank) for rank in range(2)]
+    has_mean.wait()
+    assert not wait(waiting, timeout=1).done
+    for _ in range(3):
+        step(rings[2])
+    answers = [calls(2), *(future.result() for future in waiting)]
+    assert answers == [(0.5, 111, 2, ("w0", "w1", "w2"))] * 3
+
+
+@BEHIND
+def test_calls_over_those_present_wait_for_no_replay(job, how):
+    _, groups = leave_w2_behind(job, how)
+
+    def calls(group):
+        with group.over_present():
+            return group.gather_objects(group.name.upper()), group.broadcast_object(group.name)
+
+    assert job.each(groups[:2], calls) == [({"w0": "W0", "w1": "W1"}, "w0")] * 2
+
+
+@pytest.mark.parametrize("how", ["level", "skipped", "evicted"])
+def test_a_barrier_that_times_out_raises_on_all_and_names_the_worker(job, how):
+    rings, groups = start(job, 3) if how == "level" else leave_w2_behind(job, how)
+    errors = job.errors(groups[:2], lambda group: group.barrier(timeout=0.5))
+    while rings[2].next_step < rings[0].next_step:
+        step(rings[2])
+    errors += job.errors(groups[2:], lambda group: group.barrier(timeout=0.5))
+    assert [(type(error), error.workers) for error in errors] == [(CollectiveTimeout, ("w2",))] * 3
+    assert job.each(groups, lambda group: group.sum(1)) == [3] * 3
+
+
+def test_a_barrier_holds_for_longer_than_step_timeout(job):
+    _, groups = start(job, 2, step_timeout=0.2)
+    waiting = job.start(groups[1].barrier)
+    assert not wait([waiting], timeout=1.5).done
+    assert groups[0].barrier() == waiting.result() == ("w0", "w1")
+
+
+def test_a_barrier_goes_on_when_the_evicted_worker_that_it_waits_for_dies(job):
+    rings, groups = leave_w2_behind(job, "evicted")
+    waiting = [job.start(group.barrier) for group in groups[:2]]
+    assert not wait(waiting, timeout=1).done
+    crash(rings[2])
+    assert [future.result() for future in waiting] == [("w0", "w1")] * 2
+
+
+def test_a_worker_that_a_barrier_waits_for_is_not_written_off_meanwhile(job):
+    rings, groups = leave_w2_behind(job, "evicted", steps=1, write_off_after=3)
+    waiting = [job.start(group.barrier) for group in groups[:2]]
+    assert not wait(waiting, timeout=5).done
+    step(rings[2])
+    assert groups[2].barrier() == waiting[0].result() == ("w0", "w1", "w2")
+
+
+def test_a_barrier_does_not_wait_for_a_worker_that_needs_a_copy_from_its_callers(job):
+    model = {"save_state": lambda: b"model", "load_state": lambda _: None}
+    _, groups = leave_w2_behind(job, "evicted", steps=300, history=0, **model)
+    assert job.each(groups[:2], lambda group: group.barrier()) == [("w0", "w1")] * 2
+
+
+def test_the_leader_is_the_first_that_counted_and_never_one_that_replays(job):
+    rings, groups = start(job, 3, straggler_wait=0.1, min_workers=2)
+
+    def leaders(ranks):
+        return [(groups[rank].leader_rank, groups[rank].is_leader) for rank in ranks]
+
+    assert leaders([0, 1, 2]) == [(0, True), (0, False), (0, False)]
+    job.step(rings)
+    for _ in range(2):
+        job.each(rings[1:], step)
+        assert leaders([1, 2]) == [(1, True), (1, False)]
+    assert leaders([0]) == [(0, False)]  # Its step has long been followed by others.
+    step(rings[0])
+    assert leaders([0]) == [(1, False)]
+
+
+@BEHIND
+def test_workers_that_have_finished_stay_for_one_that_is_behind(job, how):
+    rings, groups = leave_w2_behind(job, how)
+
+    def finish(rank):
+        groups[rank].finish()
+        rings[rank].close()
+
+    waiting = [job.start(finish, rank) for rank in range(2)]
+    assert not wait(waiting, timeout=1).done
+    assert [step(rings[2]).number for _ in range(3)] == [1, 2, 3]
+    finish(2)
+    assert [future.result() for future in waiting] == [None] * 2
+
+
+@pytest.mark.parametrize(
+    ("before", "after", "uses_leader", "unfinished"),
+    [(0, 3, False, "w0"), (0, 3, True, None), (0, 1, True, "w1"), (3, 1, False, None)],
+)
+def test_a_job_fails_unless_the_worker_that_saves_has_finished(
+    job, before, after, uses_leader, unfinished
+):
+    """One worker dies before the last step, and one after it."""
+    rings, groups = start(job, 4, min_workers=2)
+    crash(rings[before])
+    job.step([ring for ring in rings if ring is not rings[before]])
+    crash(rings[after])
+    survivors = [group for rank, group in enumerate(groups) if rank not in (before, after)]
+    assert not uses_leader or survivors[0].leader == "w1"
+    errors = job.errors(survivors, lambda group: group.finish())
+    assert [error and error.workers for error in errors] == [unfinished and (unfinished,)] * 2
 
 
 def test_only_the_worker_that_made_another_call_than_most_is_told_so(job):
@@ -120,3 +281,92 @@ def test_a_restarted_worker_gets_the_answers_of_the_first_workers_while_it_sets_
     ring, group, again = set_up(0, 99)
     assert again == first
     assert train(ring, group) == running.result() == 2
+
+
+@contextmanager
+def restart(job, set_up, in_loop=lambda group, ring: None):
+    """Two workers set up and train. Yields a function that starts w0 again, as far as its ring."""
+    place = {"coordinator": job.coordinator.url, "state_dir": job.state_dir, "workers": 2}
+    is_over = threading.Event()
+
+    def begin(name, set_up):
+        group = ringsum.Collectives(name=name, **place)
+        set_up(group)
+        group.attach(ring := job.join(name, workers=2, min_workers=1))
+        return group, ring
+
+    def train(group, ring):
+        while not is_over.is_set():
+            in_loop(group, ring)
+            ring.allreduce(gradient(SHAPES, 0))
+
+    (_, crashing), (group, ring) = first = job.each(["w0", "w1"], lambda name: begin(name, set_up))
+    job.each(first, lambda worker: in_loop(*worker))
+    job.step([crashing, ring])
+    crash(crashing)
+    job.start(train, group, ring)
+    try:
+        yield lambda set_up: begin("w0", set_up)
+    finally:
+        is_over.set()
+
+
+def test_a_restarted_worker_gets_a_large_answer_and_not_the_next_of_its_kind(job):
+    lists = []
+
+    def set_up(group):
+        lists.append([group.broadcast(np.full(n, len(lists)), "w1") for n in (1_200_000, 100)])
+
+    with restart(job, set_up) as start_again:
+        start_again(set_up)
+    assert [[(len(each), each[0]) for each in got] for got in lists] == [
+        [(1_200_000, 0), (100, 0)]
+    ] * 3
+
+
+def test_a_restarted_worker_may_differ_in_its_barriers_and_in_no_other_call(job):
+    def set_up(group):
+        group.barrier()
+        group.sum(1)
+        group.max(1)
+
+    def again(group):
+        with pytest.raises(ringsum.CallMismatch, match="first workers called a sum"):
+            group.max(5)
+        assert group.sum(5) == 2
+        group.barrier()
+        assert group.max(5) == 1
+        with pytest.raises(ringsum.CallMismatch, match="first workers called no more"):
+            group.max(5)
+
+    with restart(job, set_up) as start_again:
+        start_again(again)
+
+
+def test_set_up_that_is_too_large_to_keep_is_announced_at_once(job, caplog, monkeypatch):
+    monkeypatch.setattr("ringsum.set_up._LOG_BYTES", 5000)
+
+    def set_up(group):
+        group.broadcast(np.zeros(1000), "w1")
+        group.broadcast(np.zeros(1), "w1")
+
+    with restart(job, set_up) as start_again:
+        assert "no worker will be able to restart" in caplog.text
+        with pytest.raises(ringsum.CallMismatch):
+            start_again(set_up)
+
+
+def test_from_the_top_of_its_loop_a_restarted_worker_gets_the_answers_of_the_current_step(job):
+    def at_top(group, ring):
+        group.begin_step()
+        return group.sum(100 + ring.next_step)
+
+    def in_loop(group, ring):
+        if ring.next_step:
+            group.sum(-1)  # The end of the step before, which a restarted worker never made.
+        at_top(group, ring)
+
+    with restart(job, lambda group: None, in_loop) as start_again:
+        group, ring = start_again(lambda group: None)
+        assert (at_top(group, ring), group.members) == (100 + ring.next_step, ("w1",))
+        assert ring.next_step > 0 and not group.is_leader

@@ -12,12 +12,16 @@ from ringsum.collectives import Collectives
 from ringsum.coordinator import Coordinator
 from ringsum.errors import (
     BadInput,
+    CallMismatch,
+    CollectiveTimeout,
     Error,
     JoinError,
     OutcomeUnknown,
     StaleGradient,
     StepAborted,
     TooFarBehind,
+    Unfinished,
+    WorkerMissing,
 )
 from ringsum.joining import join
 from ringsum.ring import Pending, Ring, WriteOff
@@ -28,6 +32,8 @@ __version__ = VERSION
 
 __all__ = [
     "BadInput",
+    "CallMismatch",
+    "CollectiveTimeout",
     "Collectives",
     "Coordinator",
     "Error",
@@ -42,6 +48,8 @@ __all__ = [
     "StepAborted",
     "TensorReport",
     "TooFarBehind",
+    "Unfinished",
+    "WorkerMissing",
     "WriteOff",
     "join",
     "simd_level",

@@ -1,50 +1,78 @@
-"""Small exact collectives between steps, which go on when a worker dies. See docs/collectives.md.
+"""Small exact collectives between steps, and the leader. docs/collectives.md is the contract.
 
-All are made from one primitive, which gives every caller the same contributions as bytes.
+`exchanges` carries a call. This file decides which of the job's calls it is, and what it means
+that a worker is missing from the answer.
 """
 
 import functools
 import json
 import logging
 import os
-import time
-from collections import Counter
+import pickle
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
+from dataclasses import dataclass, replace
 from typing import Any, Concatenate, ParamSpec, TypeVar
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from ringsum.errors import Error, StepAborted
+from ringsum import ending, exchanges
+from ringsum.errors import CallMismatch, CollectiveTimeout, Error, WorkerMissing
+from ringsum.exchanges import Answer, Call, Wait, some_of
+from ringsum.exchanges import by_number as by_number
 from ringsum.ring import Ring
-from ringsum.set_up import SetUp
+from ringsum.set_up import BARRIER, SetUp
+from ringsum.settings import rank_in
 
 logger = logging.getLogger("ringsum")
 
-MAX_BYTES = 1 << 28
-"""Of all members' contributions to one collective, since every caller holds them all."""
-_PIECE_BYTES = 1 << 23
-"""Of all members' contributions to one message."""
-_BARRIER = "barrier"
-
+TIMEOUT = 1800.0
+"""Seconds, as PyTorch's default."""
+_QUORUM_TIMEOUT = 300.0
+_WHICH_CALLS = (
+    "Every worker must make the same calls. They may depend on the job's step, and not on a count "
+    "that a restart resets"
+)
 
 P = ParamSpec("P")
 T = TypeVar("T")
 
 
+@dataclass(frozen=True)
+class _Place:
+    """Where the script is in the job."""
+
+    round: int = 0
+    leader: str | None = None
+    is_copy: bool = False
+    """It came here by a copy of the model, and so only listens to this round's calls."""
+    index: int | None = 0
+    """Of its next call. After a copy that is unknown, until it has found the top of the loop."""
+    since_top: int | None = None
+    """How many calls it has made since the top of the loop, once it has come to that."""
+    is_leader: bool | None = None
+
+
 def _repeatable(
     method: "Callable[Concatenate[Collectives, P], T]",
 ) -> "Callable[Concatenate[Collectives, P], T]":
-    """After an exception, even once it has its answer, the next call is this same collective."""
+    """After an exception, even once it has its answer, the next call is this same collective.
+
+    An error that every caller raises is an answer like any other.
+    """
 
     @functools.wraps(method)
     def call(self: "Collectives", /, *args: P.args, **kwargs: P.kwargs) -> T:
-        before = self._next, self._recalled
+        if os.getpid() != self._pid:
+            raise Error("collectives do not survive a fork, so a data loader's workers make none")
+        before = self._locate(), self._set_up.cursor
         try:
             return method(self, *args, **kwargs)
+        except (CollectiveTimeout, WorkerMissing):
+            raise
         except BaseException:
-            self._next, self._recalled = before
+            self._place, self._set_up.cursor = before
             raise
 
     return call
@@ -53,67 +81,140 @@ def _repeatable(
 class Collectives:
     """Every worker makes the same calls in the same order, and each gets the same answer.
 
-    A worker that took no part in the last step is not waited for, and gets the others' answer when
-    it replays. One that joins a running job gets, until its first step, the answers that the job's
-    first workers got before theirs.
+    A call waits for a worker that is behind, and goes on without one that is gone. Only `mean`, and
+    calls inside `over_present`, go on without both.
 
     Args:
         ring: Leave it out to make calls before `join`, and `attach` the ring afterwards.
-        timeout: Seconds for which a call waits while the ring cannot go on.
+        timeout: Seconds for which a call waits for a live worker, before all raise.
         settings: With no ring, those of `join` that say where the job is and who this worker is.
     """
 
-    def __init__(self, ring: Ring | None = None, *, timeout: float = 300.0, **settings: Any):
-        self._timeout = timeout
+    def __init__(self, ring: Ring | None = None, *, timeout: float = TIMEOUT, **settings: Any):
+        self.timeout = timeout
+        self.quorum_timeout = min(timeout, _QUORUM_TIMEOUT)
+        """Seconds for which a call waits while the ring cannot go on."""
         self._pid = os.getpid()
         self._set_up = SetUp(ring, settings)
         self.name = self._set_up.name
         self.members: tuple[str, ...] = ()
         """The workers that contributed to the last collective."""
-        self.was_shared = False
-        """Whether the others got the last answer at this point too, and it is not a stand-in."""
-        self._next: tuple[Ring | None, int, int] = (None, 0, 0)
-        """The ring, round and index of the next primitive."""
-        self._recalled: dict[str, int] = {}
-        """How many of the first workers' answers we have been given, by kind."""
-        self._pinned: tuple[int | None] | None = None
+        self._place = _Place()
+        self._is_pinned = self._is_over_present = self._uses_leader = False
         self._first_round: int | None = None
-        self._warned: set[str] = set()
+        self._known: set[str] = set()
+        self._logged_missing: tuple[str, ...] = ()
+        self._start()
         if ring is None:
             self.barrier()  # Until this has returned, nobody can take this worker for a latecomer.
 
     @property
     def joined_late(self) -> bool:
         """Whether the job had made a step when this worker came."""
+        self._set_up.allows_for_restarts = True
         return self._set_up.is_complete
+
+    @property
+    def leader(self) -> str:
+        """The first worker that counted in the last step. All agree on it."""
+        self._uses_leader = True
+        return self._leader()
+
+    @property
+    def leader_rank(self) -> int:
+        """For `src=` and the like."""
+        ring = self._set_up.ring
+        rank = rank_in(self.leader)
+        if rank is None or (ring is not None and ring._rank not in (None, rank_in(self.name))):
+            raise Error(
+                f"{self.name} cannot tell the leader's rank from its name; leave the workers their "
+                "default names, or use collectives.broadcast(values, collectives.leader)"
+            )
+        return rank
+
+    @property
+    def is_leader(self) -> bool:
+        """Whether this worker is the `leader`, and is not replaying. It holds for the step."""
+        is_named, place, ring = self.leader == self.name, self._place, self._set_up.ring
+        if place.is_leader is None:
+            if ring is None:
+                return is_named and not self._set_up.is_complete
+            is_current = ring._core.rounds_known() <= place.round
+            is_current &= not (place.is_copy and place.round > 0)
+            if is_named and not is_current and place.leader:
+                logger.warning("%s: it is replaying, so this step has no leader", self.name)
+            self._place = replace(place, is_leader=is_named and is_current)
+        return bool(self._place.is_leader)
 
     def attach(self, ring: Ring) -> None:
         """Calls go over `ring` from now on. Every worker does this between the same two calls."""
         self._set_up.attach(ring)
+        self._start()
 
-    def pin(self, *, is_copy: bool = False) -> None:
+    def begin_step(self) -> None:
+        """Marks the top of the loop, where a worker that has restarted joins the others' calls.
+
+        Only the first call after a step counts. A loop whose collectives all follow its step needs
+        none.
+        """
+        self._set_up.note_top()
+        self._mark_top()
+
+    def note_forward(self) -> None:
+        """For wrappers: stands for `begin_step`, in a script that never calls that."""
+        if not self._set_up.has_top:
+            self._mark_top()
+
+    def pin(self) -> None:
         """For wrappers that take a missed step from the ring before their caller's pass is over.
 
-        They call this when the caller is given a step, or a copy of the model. Calls then belong
-        to that point of the job, however far the ring has gone.
+        They call this when the caller is given a step. Calls then belong to that point of the job,
+        however far the ring has gone.
         """
-        ring = self._set_up.ring
-        self._pinned = (None if is_copy or ring is None else ring._core.collective_round(),)
+        self._is_pinned = False
+        self._locate()
+        self._is_pinned = True
+
+    @contextmanager
+    def over_present(self) -> Iterator[None]:
+        """Calls in here take a worker that is behind for gone, and so never wait for a replay."""
+        before, self._is_over_present = self._is_over_present, True
+        try:
+            yield
+        finally:
+            self._is_over_present = before
+
+    def finish(self) -> None:
+        """Waits until every live worker has finished too. No step or call may follow.
+
+        Raises:
+            Unfinished: Rank 0 did not, or the leader if the script has used that.
+        """
+        place, ring = self._locate(), self._set_up.ring
+        if ring is not None and not place.is_copy:
+            wait = Wait(True, self.timeout, self.quorum_timeout)
+            ending.finish(ring, place.round, self._leader(), self._uses_leader, wait)
 
     def close(self) -> None:
         """Needed only if no ring was attached. It leaves an attached one open."""
         self._set_up.close()
 
     @_repeatable
-    def barrier(self) -> tuple[str, ...]:
+    def barrier(self, timeout: float | None = None) -> tuple[str, ...]:
         """Waits for the other workers, and returns the names of those that came."""
-        return tuple(self.gather_bytes(b"", _BARRIER))
+        return tuple(self.gather_bytes(b"", BARRIER, timeout))
 
     @_repeatable
     def gather(self, values: ArrayLike) -> dict[str, NDArray[Any]]:
         """Each contributor's array, by name. Their shapes may differ."""
         gathered = self.gather_bytes(_encode(values), "gather")
         return {name: _decode(data) for name, data in gathered.items()}
+
+    @_repeatable
+    def gather_objects(self, own: T) -> dict[str, T]:
+        """Each contributor's object, by name."""
+        gathered = self.gather_bytes(pickle.dumps(own), "gather of objects")
+        return {name: pickle.loads(data) for name, data in gathered.items()}
 
     @_repeatable
     def sum(self, values: ArrayLike) -> NDArray[Any]:
@@ -125,128 +226,159 @@ class Collectives:
         return self._reduce(values, "max", np.maximum)
 
     @_repeatable
+    def mean(self, values: ArrayLike) -> NDArray[Any]:
+        """Over the workers that are present, as a gradient's is."""
+        with self.over_present():
+            return np.asarray(self._reduce(values, "mean", np.add) / len(self.members))
+
+    @_repeatable
     def broadcast(self, values: ArrayLike, source: str | None = None) -> NDArray[Any]:
-        """The array of `source`. By default, or if it is missing, that of the first contributor."""
+        """The array of `source`, or by default that of the first worker that is there."""
         return _decode(self.broadcast_bytes(lambda: _encode(values), source == self.name, source))
 
     @_repeatable
-    def broadcast_bytes(self, own: Callable[[], bytes], is_source: bool, source: object) -> bytes:
-        """`own` is called only on the worker that sends. `source` names it in messages, if any."""
-        while True:
-            data = b"!" + own() if is_source else b""
-            gathered = self.gather_bytes(data, f"broadcast from {source}")
-            if sent := next(filter(None, gathered.values()), None):
-                return sent[1:]
-            first = next(iter(gathered))
-            if source is not None:
-                self._warn_once(f"a broadcast's source ({source}) is missing, so {first} stands in")
-            is_source = first == self.name
+    def broadcast_object(self, own: T, source: str | None = None) -> T:
+        """As `broadcast`."""
+        sent = self.broadcast_bytes(
+            lambda: pickle.dumps(own), source == self.name, source, "objects"
+        )
+        return pickle.loads(sent)  # type: ignore[no-any-return]
 
     @_repeatable
-    def gather_bytes(self, data: bytes, kind: str) -> dict[str, bytes]:
-        """The primitive. Callers that give another `kind` than most have made another call."""
-        if os.getpid() != self._pid:
-            raise Error("collectives do not survive a fork, so a data loader's workers make none")
-        ring = self._set_up.ring
-        (round,) = self._pinned or (None if ring is None else ring._core.collective_round(),)
-        if ring is not None and round is not None:
-            gathered = self._gather(ring, round, data, kind)
-            self.was_shared = bool(gathered)
-            if round == 0:
-                self._set_up.record((id(ring), self._next[2]), kind, gathered)
-            else:
-                self._set_up.end()
-        else:
-            self.was_shared = False
-            count = self._recalled.get(kind, 0)
-            gathered = self._set_up.recall(kind, count, self._timeout, needed=kind != _BARRIER)
-            self._recalled = {**self._recalled, kind: count + bool(gathered)}
-            if not gathered and kind != _BARRIER:
-                self._warn_once(
-                    "it has just been given a copy of the model, so until its next step it cannot "
-                    f"take part in collectives. Its {kind} holds only its own values"
-                )
-        gathered = gathered or {self.name: data}
-        self.members = tuple(gathered)
-        return gathered
-
-    def _gather(self, ring: Ring, round: int, data: bytes, kind: str) -> dict[str, bytes]:
-        """A large contribution goes in pieces, and counts only if all of them did."""
-        size = max(1, _PIECE_BYTES // max(1, len(ring.members)))
-        with self._indices(ring, round) as index:
-            self._first_round = round if self._first_round is None else self._first_round
-            header = json.dumps([kind, len(data), self._first_round]).encode() + b"\n"
-            first = self._exchange(ring, round, index(), header + data[:size])
-            calls = {name: piece.partition(b"\n") for name, piece in first.items()}
-            kinds = {name: json.loads(call[0]) for name, call in calls.items()}
-            self._check_kind(kind, kinds)
-            lengths = {name: length for name, (each, length, _) in kinds.items() if each == kind}
-            if sum(lengths.values()) > MAX_BYTES:
-                raise Error(
-                    f"a {kind} of {sum(lengths.values())} bytes in all is too large: these "
-                    "collectives are for metrics and the like, and every worker gets every part"
-                )
-            parts = {name: bytearray(calls[name][2]) for name in lengths}
-            while any(len(part) < lengths[name] for name, part in parts.items()):
-                sent = len(parts.get(self.name, data))
-                pieces = self._exchange(ring, round, index(), data[sent : sent + size])
-                for name in [name for name, part in parts.items() if len(part) < lengths[name]]:
-                    if name in pieces:
-                        parts[name] += pieces[name]
-                    else:
-                        del parts[name]
-        return {name: bytes(parts[name]) for name in sorted(parts, key=by_number)}
-
-    @contextmanager
-    def _indices(self, ring: Ring, round: int) -> Iterator[Callable[[], int]]:
-        """If the call is interrupted, the next one uses the same indices, and so is its retry."""
-        index = self._next[2] if self._next[:2] == (ring, round) else 0
-
-        def take() -> int:
-            nonlocal index
-            index += 1
-            return index - 1
-
-        yield take
-        self._next = (ring, round, index)
-
-    def _exchange(self, ring: Ring, round: int, index: int, data: bytes) -> dict[str, bytes]:
-        deadline = time.monotonic() + self._timeout
+    def broadcast_bytes(
+        self, own: Callable[[], bytes], is_source: bool, source: str | None, what: str = "values"
+    ) -> bytes:
+        """`own` is called only on the worker that sends. `source` names it in messages, if any."""
+        kind = f"broadcast of {what} from {source or 'the first worker'}"
         while True:
-            try:
-                return dict(ring._core.gather(round, index, data))
-            except StepAborted as error:
-                if time.monotonic() > deadline:
-                    raise
-                logger.warning("%s: still trying: %s", self.name, error)
+            gathered = self.gather_bytes(b"!" + own() if is_source else b"", kind)
+            if sent := next(filter(None, gathered.values()), None):
+                return sent[1:]
+            if source is not None:
+                raise WorkerMissing(
+                    f"{self.name}: a {kind} has no value, since {source} is gone. To survive that, "
+                    "do the work under `if model.is_leader:`, and give src=model.leader",
+                    (source,),
+                )
+            is_source = next(iter(gathered)) == self.name
 
-    def _check_kind(self, ours: str, headers: dict[str, Any]) -> None:
-        """The fewer are taken to be wrong, or else the newer, so that the job itself goes on."""
-        oldest_first = sorted(headers, key=lambda name: (headers[name][2], name))
-        kinds = {name: headers[name][0] for name in oldest_first}
-        counts = Counter(kinds.values())
-        if counts and (usual := counts.most_common(1)[0][0]) != ours:
-            others = [name for name, kind in kinds.items() if kind == usual]
-            raise Error(
-                f"{self.name} called a {ours} where {others[0]} and most others called a {usual}. "
-                "Which collectives a script calls may depend on the job's step, and not on a count "
-                "that a restart resets"
+    @_repeatable
+    def gather_bytes(
+        self, data: bytes, kind: str, timeout: float | None = None
+    ) -> dict[str, bytes]:
+        """The contributions by name. A caller whose `kind` is not that of most others raises."""
+        timeout = self.timeout if timeout is None else timeout
+        wait = Wait(not self._is_over_present, timeout, self.quorum_timeout)
+        if (ring := self._set_up.ring) is None or self._is_setting_up_again(ring):
+            answer = self._set_up.recall(kind, timeout)
+        else:
+            answer = self._ask(ring, kind, data, wait)
+            self._check_kind(kind, answer, wait)
+            if self._place.round == 0 and not self._place.is_copy:
+                self._set_up.record(answer)
+            self._log_missing(answer, wait)
+        if wait.for_behind and (late := answer.that_are("late", "behind")):
+            raise CollectiveTimeout(
+                f"{self.name}: {some_of(late)} did not come to a {kind} within {timeout:g} s, "
+                "though alive. Look at what it is doing, or give a longer timeout=",
+                late,
             )
+        self.members = tuple(answer.parts)
+        return answer.parts
+
+    def _start(self) -> None:
+        self._place = _Place()
+        self._locate()
+        if self._set_up.ring is not None:
+            self._known.update(self._set_up.ring.members)
+
+    def _locate(self) -> _Place:
+        """Follows the ring's steps, unless pinned, and its copies of the model."""
+        if (ring := self._set_up.ring) is None:
+            return self._place
+        place = self._place
+        round, copied_at, leader = ring._core.collective_place()
+        if self._is_pinned:
+            # A pass that has made calls is matched with its old round to its end.
+            if copied_at is None or copied_at <= place.round or place.since_top:
+                return place
+            round, leader = copied_at, None
+        if (round, round == copied_at) == (place.round, place.is_copy):
+            return place
+        if round == copied_at:
+            self._place = _Place(round, None, True, None, 0 if place.since_top == 0 else None)
+        else:
+            self._place = _Place(round, leader)
+            self._set_up.end()
+        return self._place
+
+    def _mark_top(self) -> None:
+        if (place := self._locate()).since_top is None:
+            self._place = replace(place, since_top=0)
+
+    def _is_setting_up_again(self, ring: Ring) -> bool:
+        has_stepped = self._set_up.has_ended or not (self._is_pinned or ring.last_outcome is None)
+        return self._place.is_copy and self._place.since_top is None and not has_stepped
+
+    def _leader(self) -> str:
+        place, ring = self._locate(), self._set_up.ring
+        if place.leader is not None:
+            return place.leader
+        if ring is None:
+            return "w0"
+        if place.is_copy and place.round > 0 and not self._is_setting_up_again(ring):
+            # It has seen no step yet. Should this be wrong, a broadcast from it raises.
+            return min(set(ring.members) - {self.name} or ring.members, key=by_number)
+        return min(ring.members, key=by_number) if rank_in(self.name) is None else "w0"
+
+    def _ask(self, ring: Ring, kind: str, data: bytes, wait: Wait) -> Answer:
+        place = self._place
+        self._first_round = place.round if self._first_round is None else self._first_round
+        call = Call(kind, place.since_top == 0, self._first_round)
+        if place.index is not None:
+            answer, index = exchanges.gather(ring, place.round, place.index, call, data, wait)
+        elif place.since_top is None:
+            raise CallMismatch(
+                f"{self.name} has been given a copy of the model, and cannot tell which of the "
+                f"others' calls its {kind} is. Call collectives.begin_step() at the top of the loop"
+            )
+        else:
+            # Should the others have yet to make one of these, it must not hurry them.
+            patient, index = wait._replace(for_behind=True, timeout=self.timeout), 0
+            while True:
+                answer, index = exchanges.gather(ring, place.round, index, call, b"", patient)
+                if answer.is_first or not answer.parts:
+                    break
+        since_top = None if place.since_top is None else place.since_top + 1
+        self._place = replace(place, index=index, since_top=since_top)
+        return answer
+
+    def _check_kind(self, kind: str, answer: Answer, wait: Wait) -> None:
+        passed = answer.that_are("passed")
+        if not answer.parts or (wait.for_behind and len(passed) > len(answer.parts)):
+            theirs = f"{some_of(passed) or 'the others'} made no call"
+        elif answer.kind != kind:
+            theirs = f"{next(iter(answer.parts))} and most others called a {answer.kind}"
+        else:
+            return
+        raise CallMismatch(f"{self.name} called a {kind} where {theirs}. {_WHICH_CALLS}")
+
+    def _log_missing(self, answer: Answer, wait: Wait) -> None:
+        """Once, for as long as the same workers are missing."""
+        self._known.update(answer.parts, answer.missing)
+        if wait.for_behind:
+            gone = self._known.difference(answer.parts, answer.that_are("late", "behind"))
+            missing = tuple(sorted(gone, key=by_number))
+            before, self._logged_missing = self._logged_missing, missing
+        else:
+            before, missing = (), answer.that_are("late")
+        if missing and missing != before:
+            logger.warning("%s: a %s went on without %s", self.name, answer.kind, some_of(missing))
 
     def _reduce(self, values: ArrayLike, verb: str, combine: np.ufunc) -> NDArray[Any]:
         array = np.asarray(values)
         gathered = self.gather_bytes(_encode(array), f"{verb} of {array.dtype}{list(array.shape)}")
         return np.asarray(functools.reduce(combine, map(_decode, gathered.values())))
-
-    def _warn_once(self, message: str) -> None:
-        if message not in self._warned:
-            self._warned.add(message)
-            logger.warning("%s: %s", self.name, message)
-
-
-def by_number(name: str) -> tuple[int, str]:
-    """Sorts w2 before w10."""
-    return len(name), name
 
 
 def _encode(values: ArrayLike) -> bytes:

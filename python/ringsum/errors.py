@@ -41,3 +41,25 @@ class StaleGradient(Error):
 
 class TooFarBehind(Error):
     """The steps that this worker missed are no longer kept, and it has no `load_state`."""
+
+
+class CallMismatch(Error):
+    """This worker made another collective than most others. Its next call takes that place."""
+
+
+class _NamesWorkers(Error):
+    def __init__(self, message: str, workers: tuple[str, ...] = ()) -> None:
+        super().__init__(message)
+        self.workers = workers
+
+
+class WorkerMissing(_NamesWorkers):
+    """A collective needs the values of `workers`, which are gone. Every caller raises it."""
+
+
+class CollectiveTimeout(_NamesWorkers):
+    """`workers` are alive, and did not come to a collective in time. Every caller raises it."""
+
+
+class Unfinished(_NamesWorkers):
+    """The job is over, and the worker that was to save its result did not finish."""

@@ -51,6 +51,7 @@ class Ring:
         self, core: _core.Ring, shapes: dict[str, tuple[int, ...]], settings: Settings
     ) -> None:
         self.name = settings.name
+        self._rank = settings.rank
         self.bits = settings.bits
         self.shapes = shapes
         self.last_outcome: Step | BadInput | None = None

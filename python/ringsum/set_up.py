@@ -5,37 +5,49 @@ first workers form a small ring of its own for those. A worker that starts later
 when the others are long past them, so it is answered from a log that every worker keeps.
 """
 
-import base64
-import json
+import io
+import logging
+import pickle
 import threading
 import time
-from collections import defaultdict
 from collections.abc import Mapping
 from concurrent.futures import Future, wait
 from typing import Any
 
 from ringsum import _core
-from ringsum.errors import StepAborted
+from ringsum.errors import CallMismatch, CollectiveTimeout
+from ringsum.exchanges import Answer
 from ringsum.joining import join
 from ringsum.ring import Ring
 from ringsum.settings import Settings, resolve
 
-_LOG_BYTES = 1 << 23
-_POLL_SECONDS = 0.25
+logger = logging.getLogger("ringsum")
 
-Gathered = dict[str, bytes]
+BARRIER = "barrier"
+_TOP = "step"
+"""The last entry of a log, if the script marks the top of its loop."""
+_LOG_BYTES = 1 << 26
+_POLL_SECONDS = 0.25
 
 
 class SetUp:
     def __init__(self, ring: Ring | None, given: Mapping[str, Any]) -> None:
         self.ring = ring
         """What carries collectives now. None for a latecomer, until its ring is attached."""
+        self.is_complete = False
+        """This worker is a latecomer to a job that has made a step, and has its whole log."""
+        self.has_top = self.has_ended = False
+        self.cursor = 0
+        """The entry that answers this worker's next call, or that its answer becomes."""
+        self.checkpoint: str | None = None
+        """What may be one, whose path was broadcast."""
+        self.allows_for_restarts = False
+        """The script has asked whether it joined late."""
         self._own_ring: Ring | None = None
         self._observers: list[_core.Observer] = []
         self._log = b""
-        self.is_complete = self._has_ended = False
-        self._answers: defaultdict[str, list[Gathered]] = defaultdict(list)
-        self._recorded: set[object] = set()
+        self._entries: list[Answer] = []
+        self._is_closed = False
         if ring is None:
             settings = resolve(**given)
             self.name = settings.name
@@ -47,7 +59,9 @@ class SetUp:
     def attach(self, ring: Ring) -> None:
         # The job's ring needs all the first workers, so none of them still needs the small one.
         self.ring = ring
-        if ring._core.collective_round() is None and not self.is_complete:
+        if self._is_founder():
+            self.cursor = len(self._entries)
+        elif not self.is_complete:
             self._fetch()
         self._publish()
         self.close()
@@ -57,33 +71,70 @@ class SetUp:
             self._own_ring.close()
         self._own_ring, self._observers = None, []
 
-    def record(self, call: object, kind: str, gathered: Gathered) -> None:
-        """Once for each `call`, although it may be made again after an exception."""
-        texts = {name: base64.b64encode(data).decode() for name, data in gathered.items()}
-        line = json.dumps([kind, texts]).encode() + b"\n"
-        if call not in self._recorded and len(self._log) + len(line) <= _LOG_BYTES:
-            self._log += line
-            self._recorded.add(call)
-        self._publish()
+    def record(self, answer: Answer) -> None:
+        """A call that is made again, after an exception, finds its entry already there."""
+        if self._is_closed:
+            return
+        if self.cursor == len(self._entries):
+            entry = pickle.dumps(answer)
+            if len(self._log) + len(entry) > _LOG_BYTES:
+                self._is_closed = True
+                return logger.warning(
+                    "%s: no worker will be able to restart, since the collectives before the first "
+                    "step exceed %d MB with this %s. Pass such data in a file",
+                    *(self.name, _LOG_BYTES >> 20, answer.kind),
+                )
+            self._log, self._entries = self._log + entry, [*self._entries, answer]
+            self._publish()
+        self.cursor += 1
+
+    def note_top(self) -> None:
+        if not self.has_top and self._is_founder():
+            self.record(Answer(_TOP, {}, {}))
+        self.has_top = self._is_closed = True
 
     def end(self) -> None:
         """This worker has made a step, so none of its later calls is part of setting up."""
-        self._has_ended = True
+        checkpoint, self.checkpoint, self.has_ended = self.checkpoint, None, True
+        if checkpoint is not None and not self.allows_for_restarts:
+            logger.warning(
+                "%s: a worker that restarts will be given the path %s again, and can never return "
+                "if that has been deleted. If it is a checkpoint, such a worker needs none: load "
+                "it under `if not ringsum.torch.joined_late():`",
+                *(self.name, checkpoint),
+            )
 
-    def recall(self, kind: str, index: int, timeout: float, needed: bool) -> Gathered:
-        """An answer of this kind, or nothing. Restarts may differ in calls of other kinds."""
-        if self._has_ended or not needed:
-            return {}
+    def recall(self, kind: str, timeout: float) -> Answer:
+        """The next answer in the log. Barriers carry nothing, and may be added or left out."""
+        while (entry := self._next_entry(kind, timeout)) and entry.kind in (kind, BARRIER):
+            self.cursor += 1
+            if entry.kind == kind:
+                return entry
+        if kind == BARRIER:
+            return Answer(BARRIER, {self.name: b""}, {})
+        theirs = "no more" if entry is None or entry.kind == _TOP else f"a {entry.kind}"
+        raise CallMismatch(
+            f"{self.name} joined a job that had begun, and called a {kind} where the job's first "
+            f"workers called {theirs}. A script must make the same calls each time that it sets up"
+        )
+
+    def _next_entry(self, kind: str, timeout: float) -> Answer | None:
+        """The first workers may still be setting up, and then we must not overtake them."""
         deadline = time.monotonic() + timeout
-        while index >= len(self._answers[kind]) and not self.is_complete:
+        while self.cursor >= len(self._entries) and not self.is_complete:
+            if self._fetch():
+                continue
             if time.monotonic() > deadline:
-                raise StepAborted(
-                    f"{self.name} joined a job that had begun, and called a {kind} for which no "
-                    "worker has an answer. Every worker must make the same calls while it sets up"
+                raise CollectiveTimeout(
+                    f"{self.name} joined a job that had begun, and called a {kind} that the others "
+                    f"have not made within {timeout:g} s. Every worker must make the same calls"
                 )
-            if not self._fetch():
-                time.sleep(_POLL_SECONDS)
-        return self._answers[kind][index] if index < len(self._answers[kind]) else {}
+            time.sleep(_POLL_SECONDS)
+        return self._entries[self.cursor] if self.cursor < len(self._entries) else None
+
+    def _is_founder(self) -> bool:
+        """Whether this worker began the job, and is still before its first step."""
+        return self.ring is not None and self.ring._core.collective_place()[:2] == (0, None)
 
     def _find_job(self, settings: Settings) -> Ring | None:
         """The small ring, or None if it turns out that the job has begun without this process."""
@@ -123,15 +174,18 @@ class SetUp:
         self.is_complete |= is_complete
         if not log.startswith(self._log) or log == self._log:
             return is_complete
-        for kind, texts in map(json.loads, log[len(self._log) :].splitlines()):
-            self._answers[kind].append({name: base64.b64decode(t) for name, t in texts.items()})
+        news = io.BytesIO(log)
+        news.seek(len(self._log))
+        while news.tell() < len(log):
+            self._entries.append(pickle.load(news))
+        self.has_top |= self._entries[-1].kind == _TOP
         self._log = log
         self._publish()
         return True
 
     def _publish(self) -> None:
         """A latecomer publishes no log until it has the whole, or others would take it for that."""
-        if self.ring is not None and (self.is_complete or self.ring._core.collective_round() == 0):
+        if self.ring is not None and (self.is_complete or self._is_founder()):
             self.ring._core.publish_set_up_log(self._log)
 
 

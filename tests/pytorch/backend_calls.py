@@ -2,6 +2,10 @@
 
 import os
 import signal
+import sys
+import time
+from datetime import timedelta
+from pathlib import Path
 
 import pytest
 import ringsum.torch
@@ -54,6 +58,15 @@ for _ in range(2):  # Before there is a model, and with one.
         layer = torch.nn.Linear(2, 2)
         model = ringsum.torch.DataParallel(layer, torch.optim.SGD(layer.parameters()))
         model(torch.ones(2)).sum().backward()
+if RANK != 1:
+    with pytest.raises(ringsum.CollectiveTimeout, match="w1 did not come"):
+        dist.monitored_barrier(timeout=timedelta(seconds=0.2))
+    Path(sys.argv[1], f"timed-out-{RANK}").touch()
+else:
+    while len(os.listdir(sys.argv[1])) < 2:
+        time.sleep(0.01)
+    with pytest.raises(ringsum.CollectiveTimeout, match="w1 did not come"):
+        dist.barrier()
 with pytest.raises(ringsum.torch.Unsupported, match="every rank alive"):
     dist.send(torch.ones(1), (RANK + 1) % 3)
 with pytest.raises(ringsum.torch.Unsupported, match="one group"):
@@ -66,11 +79,18 @@ with pytest.raises(ringsum.torch.Unsupported, match="DataParallel instead"):
 dist.barrier()
 if RANK == 0:
     os.kill(os.getpid(), signal.SIGKILL)
-results, objects = calls()
-assert results["async"] == 5
-assert results["broadcast"][0, 0] == 11
-assert [each[0, 0] for each in results["all_gather"]] == [11, 11, 21]
-assert objects["sent"] == [{"rank": 1}, "x" * 100]
-assert [len(each) for each in objects["all"]] == [200, 200, 100]
+dist.all_reduce(total := torch.tensor(RANK + 1))
+assert total == 5
 dist.all_reduce(mean := torch.tensor(float(RANK)), dist.ReduceOp.AVG)
 assert mean == 1.5
+dist.broadcast_object_list(sent := [RANK], 2)
+assert sent == [2]
+for needs_rank_0 in (
+    lambda: dist.broadcast(torch.zeros(()), 0),
+    lambda: dist.broadcast_object_list([None], 0),
+    lambda: dist.all_gather([torch.zeros(()) for _ in range(3)], torch.ones(())),
+    lambda: dist.all_gather_object([None] * 3, RANK),
+):
+    with pytest.raises(ringsum.WorkerMissing, match="w0 is gone"):
+        needs_rank_0()
+dist.barrier()

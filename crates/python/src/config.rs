@@ -61,9 +61,6 @@ impl Config {
         for (key, value) in &settings.tuning {
             codec.tune(key, value).map_err(invalid)?;
         }
-        // Infinity is a natural way to say "never", and a year can be added to any instant.
-        let seconds =
-            |seconds: f64| Duration::try_from_secs_f64(seconds.min(3.2e7)).map_err(invalid);
         let address = |text: Option<String>| {
             text.map(|text| text.parse::<SocketAddr>()).transpose().map_err(invalid)
         };
@@ -103,6 +100,11 @@ impl Config {
             log: log.writer.lock().take().ok_or_else(|| invalid("this log is in use"))?,
         }))
     }
+}
+
+/// Infinity is a natural way to say "never", and a year can be added to any instant.
+pub fn seconds(seconds: f64) -> PyResult<Duration> {
+    Duration::try_from_secs_f64(seconds.min(3.2e7)).map_err(invalid)
 }
 
 pub fn invalid(error: impl Display) -> PyErr {

@@ -5,6 +5,7 @@ mod caller;
 mod config;
 mod coordinator;
 mod digest;
+mod exit;
 mod fork;
 mod observer;
 mod outputs;
@@ -23,6 +24,7 @@ fn _core(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add("SHORTEST_SECRET", ringsum_secure::SHORTEST_SECRET)?;
     module.add_function(wrap_pyfunction!(simd_level, module)?)?;
     module.add_function(wrap_pyfunction!(digest::digest, module)?)?;
+    module.add_function(wrap_pyfunction!(exit::set_exit_code, module)?)?;
     module.add_function(wrap_pyfunction!(plan::plan_cost, module)?)?;
     module.add_class::<config::Config>()?;
     module.add_class::<config::Log>()?;

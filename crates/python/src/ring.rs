@@ -9,11 +9,13 @@ use parking_lot::Mutex;
 use pyo3::prelude::*;
 use pyo3::types::PyTuple;
 use pyo3::{PyTraverseError, PyVisit};
-use ringsum::{Caller, Checkpoint, Error, Floats, Gradient, Report, Step};
+use ringsum::{
+    Absence, Caller, Checkpoint, Error, Floats, Gradient, Key, Place, Report, Step, Wait,
+};
 
 use crate::arrays::Borrowed;
 use crate::caller::{Callbacks, to_python};
-use crate::config::Config;
+use crate::config::{Config, seconds};
 use crate::fork::Threaded;
 use crate::timeline::{RawEvent, raw_events};
 
@@ -46,6 +48,7 @@ pub struct RawError {
     culprit: Option<(String, String, u32)>,
 }
 
+type RawAnswer = (Vec<(String, Vec<u8>)>, Vec<(String, &'static str)>);
 type Names = (Arc<Vec<String>>, Py<PyTuple>);
 
 #[pyclass(frozen)]
@@ -191,20 +194,37 @@ impl Ring {
         self.ring.bytes_sent()
     }
 
-    fn collective_round(&self, py: Python<'_>) -> Option<u64> {
-        py.detach(|| self.ring.collective_round())
+    fn collective_place(&self, py: Python<'_>) -> (u64, Option<u64>, Option<String>) {
+        let Place { round, copied_at, leader } = py.detach(|| self.ring.collective_place());
+        (round, copied_at, leader)
     }
 
+    fn rounds_known(&self, py: Python<'_>) -> u64 {
+        py.detach(|| self.ring.rounds_known())
+    }
+
+    /// No `index` stands for the last. Returns the contributions, and who made none and why.
     fn gather(
         &self,
         py: Python<'_>,
         round: u64,
-        index: u64,
+        index: Option<u64>,
         bytes: &[u8],
-    ) -> PyResult<Vec<(String, Vec<u8>)>> {
-        let key = ringsum::Key { round, index };
-        let all = self.callbacks.block(py, |caller| self.ring.gather(key, bytes.into(), caller))?;
-        Ok(all.iter().map(|one| (one.worker.clone(), one.bytes.to_vec())).collect())
+        for_behind: bool,
+        timeout: f64,
+    ) -> PyResult<RawAnswer> {
+        let key = index.map_or(Key::last_of(round), |index| Key { round, index });
+        let wait = Wait { for_behind, timeout: seconds(timeout)? };
+        let all =
+            self.callbacks.block(py, |caller| self.ring.gather(key, bytes.into(), wait, caller))?;
+        let (mut given, mut missing) = RawAnswer::default();
+        for one in all.iter() {
+            match &one.bytes {
+                Ok(bytes) => given.push((one.worker.clone(), bytes.to_vec())),
+                Err(why) => missing.push((one.worker.clone(), name_of(*why))),
+            }
+        }
+        Ok((given, missing))
     }
 
     fn publish_set_up_log(&self, py: Python<'_>, log: &[u8]) {
@@ -327,5 +347,14 @@ impl Ring {
             outlier,
             tensors,
         })
+    }
+}
+
+fn name_of(absence: Absence) -> &'static str {
+    match absence {
+        Absence::Late => "late",
+        Absence::Behind => "behind",
+        Absence::Passed => "passed",
+        Absence::Gone => "gone",
     }
 }

@@ -44,7 +44,7 @@ pub use node::SetUpLog;
 pub use observer::Observer;
 pub use report::Report;
 pub use ring::{Caller, Checkpoint, Description, NoState, Ring, SharedState, Sink, Step};
-pub use ringsum_protocol::collective::Key;
+pub use ringsum_protocol::collective::{Absence, Key, Place, Wait};
 pub use status::Status;
 pub use timeline::{Activity, Event, Timeline};
 

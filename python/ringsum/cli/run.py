@@ -15,7 +15,8 @@ def run(
     """Start a store and workers on this machine: ringsum run -n 8 -- python train.py
 
     When a worker dies the others go on. The exit code is 0 if every worker's last run succeeded,
-    and otherwise that of the first to fail for good.
+    and otherwise that of the first to fail for good. Workers exit with 70, and are not restarted,
+    if the job ended without its rank 0.
     """
     with Fleet(command, workers, store=store) as fleet:
         fleet.start()

@@ -51,9 +51,8 @@ class Job:
 
         A worker that replays gets the answer of the time, and so never writes over a later file.
         """
-        return (
-            self.collectives.barrier()[0] == self.collectives.name and self.collectives.was_shared
-        )
+        self.collectives.barrier()
+        return self.collectives.is_leader
 
     def is_writer(self) -> bool:
         """For calls that a script may make on rank 0 alone: the first member of the last step."""

@@ -11,6 +11,7 @@ from queue import Empty
 from typing import Any
 
 from ringsum import _core
+from ringsum.ending import UNFINISHED
 from ringsum.lab.errors import LabError
 from ringsum.lab.network import Network
 from ringsum.lab.process import Process, kill_together
@@ -92,7 +93,7 @@ class Fleet:
             for worker in [worker for worker in waiting if not worker.running]:
                 code = failures[worker] if is_stranded else worker.returncode or 0
                 failures[worker] = code
-                may_restart = code != 0 and worker.starts <= restarts
+                may_restart = code not in (0, UNFINISHED) and worker.starts <= restarts
                 if may_restart and not is_stranded and not self._is_over():
                     self._announce(worker, code, f"restart {worker.starts} of {restarts}")
                     worker.start()
@@ -138,7 +139,9 @@ class Fleet:
     def _is_over(self) -> bool:
         """A restart needs a ring to come back to, or else all the workers to start a new one."""
         workers = self.workers.values()
-        return any(w.returncode == 0 for w in workers) and not any(w.running for w in workers)
+        return any(w.returncode in (0, UNFINISHED) for w in workers) and not any(
+            w.running for w in workers
+        )
 
     def _announce(self, worker: Process, code: int, consequence: str) -> None:
         fate = f"exited with code {code}" if code > 0 else f"died ({signal.strsignal(-code)})"

@@ -5,6 +5,7 @@ compresses, inside a DistributedDataParallel that is already there. `Loader` dea
 the data. Importing this package also adds the backend "ringsum" to `torch.distributed`.
 """
 
+from ringsum.torch.backend import joined_late
 from ringsum.torch.checkpoint import RingsumState
 from ringsum.torch.hook import HookState, ddp_hook
 from ringsum.torch.loader import Loader
@@ -20,4 +21,5 @@ __all__ = [
     "RingsumState",
     "Unsupported",
     "ddp_hook",
+    "joined_late",
 ]

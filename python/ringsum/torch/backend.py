@@ -2,8 +2,11 @@
 
 import functools
 import json
+import logging
+import os
 import weakref
 from collections.abc import Callable, Mapping, Sequence
+from contextlib import nullcontext
 from datetime import timedelta
 from typing import Any, NoReturn
 
@@ -11,10 +14,15 @@ import torch
 import torch.distributed as dist
 from torch import Tensor
 
+from ringsum import ending
 from ringsum.collectives import Collectives
+from ringsum.errors import WorkerMissing
+from ringsum.exchanges import some_of
 from ringsum.ring import Ring
 from ringsum.torch import private
 from ringsum.torch.support import Unsupported
+
+logger = logging.getLogger("ringsum")
 
 NAME = "ringsum"
 
@@ -39,9 +47,14 @@ class Group(dist.ProcessGroup):
         super().__init__(rank, size)
         self.collectives = collectives
         self.has_model = collectives in _of_models
-        self._second_half: Callable[[Sequence[Tensor]], object] | None = None
-        """PyTorch sends an object as its size and then its bytes. A worker could die between the
-        two, so both go in the first call, and this fills in the second's tensors."""
+        self._objects: bytes | None = None
+        """PyTorch broadcasts objects as their sizes and then their bytes. Both go in the first
+        call, since a restarted source must get the job's objects, which differ in size."""
+
+    @property
+    def _device_types(self) -> list[torch.device]:
+        """`monitored_barrier` asks for this. A group that is being made must have none."""
+        return [torch.device("cpu")] if self is dist.group.WORLD else []
 
     def getBackendName(self) -> str:
         return NAME
@@ -50,8 +63,13 @@ class Group(dist.ProcessGroup):
         self.collectives.close()
 
     def barrier(self, opts: Any = None) -> Any:
-        self.collectives.barrier()
+        self.collectives.barrier(_seconds(getattr(opts, "timeout", None)))
         return private.finished_work([])
+
+    def monitored_barrier(
+        self, timeout: timedelta | None = None, wait_all_ranks: bool = False
+    ) -> None:
+        self.collectives.barrier(_seconds(timeout))
 
     def allreduce(self, tensors: list[Tensor], opts: Any = None) -> Any:  # type: ignore[override]
         for tensor in tensors:
@@ -68,22 +86,26 @@ class Group(dist.ProcessGroup):
         return private.finished_work(tensors)
 
     def broadcast(self, tensors: list[Tensor], opts: Any) -> Any:  # type: ignore[override]
-        is_source, source = self.rank() == opts.rootRank, f"rank {opts.rootRank}"
+        send = functools.partial(
+            self.collectives.broadcast_bytes,
+            is_source=self.rank() == opts.rootRank,
+            source=f"w{opts.rootRank}",
+        )
         if (call := private.enclosing_object_broadcast()) is None:
             for tensor in tensors:
-                what = f"{source}, of {tensor.dtype}{list(tensor.shape)}"
-                own = functools.partial(_bytes, tensor)
-                _fill(tensor, _like(tensor, self.collectives.broadcast_bytes(own, is_source, what)))
-        elif not self._finish_objects(tensors, is_second=tensors[0].dtype == torch.uint8):
-            sent = self.collectives.broadcast_bytes(lambda: _pack(call.dump()), is_source, source)
-            parts = _unpack(sent)
-            if is_source:
-                # It may be replaying a call in which another stood in for it.
+                what = f"{tensor.dtype}{list(tensor.shape)}"
+                _fill(tensor, _like(tensor, send(functools.partial(_bytes, tensor), what=what)))
+        elif tensors[0].dtype != torch.uint8:
+            parts = _unpack(send(lambda: _pack(call.dump()), what="objects"))
+            if self.rank() == opts.rootRank:
                 call.load(parts)
-                self._second_half = lambda _: None
+                self._note_checkpoint(call.objects)
             else:
                 _fill(tensors[0], torch.tensor([len(part) for part in parts]))
-                self._second_half = lambda outputs: _fill_start(outputs[0], b"".join(parts))
+                self._objects = b"".join(parts)
+        elif self._objects is not None:
+            objects, self._objects = self._objects, None
+            _fill(tensors[0], _like(tensors[0], objects))
         return private.finished_work(tensors)
 
     def allgather(  # type: ignore[override]
@@ -121,7 +143,8 @@ class Group(dist.ProcessGroup):
         if op not in _COMBINE or tensor.layout != torch.strided:
             raise Unsupported(f"the ringsum backend cannot reduce {tensor.layout} tensors by {op}")
         kind = f"{op.name.lower()} of {tensor.dtype}{list(tensor.shape)}"
-        gathered = self.collectives.gather_bytes(_bytes(tensor), kind).values()
+        with self.collectives.over_present() if op == dist.ReduceOp.AVG else nullcontext():
+            gathered = self.collectives.gather_bytes(_bytes(tensor), kind).values()
         parts = [_like(tensor, data) for data in gathered]
         if tensor.is_floating_point():
             parts = [part.double() for part in parts]  # So that the result is rounded only once.
@@ -129,27 +152,37 @@ class Group(dist.ProcessGroup):
         return result / len(parts) if op == dist.ReduceOp.AVG else result
 
     def _gather(self, outputs: Sequence[Tensor], tensor: Tensor) -> None:
-        if (own := private.enclosing_object_gather()) is None:
-            kind = f"gather of {tensor.dtype}{list(tensor.shape)}"
-            for output, data in zip(outputs, self._by_rank(_bytes(tensor), kind), strict=False):
-                _fill(output, _like(output, data))
-        elif not self._finish_objects(outputs, is_second=tensor.dtype == torch.uint8):
-            parts = self._by_rank(_bytes(own), "gather of objects")
-            for output, part in zip(outputs, parts, strict=True):
-                output.fill_(len(part))
-            self._second_half = lambda outputs: [*map(_fill_start, outputs, parts)]
+        kind = f"gather of {tensor.dtype}{list(tensor.shape)}"
+        own = self.rank().to_bytes(4, "little") + _bytes(tensor)
+        gathered = self.collectives.gather_bytes(own, kind).values()
+        found = {int.from_bytes(each[:4], "little"): each[4:] for each in gathered}
+        if missing := tuple(f"w{rank}" for rank in range(self.size()) if rank not in found):
+            raise WorkerMissing(
+                f"{self.collectives.name}: a {kind} has a place for every rank, and "
+                f"{some_of(missing)} is gone. To survive that, use all_reduce, or "
+                "model.collectives.gather_objects(), which names the workers that are there",
+                missing,
+            )
+        for rank, output in enumerate(outputs):
+            _fill(output, _like(output, found[rank]))
 
-    def _finish_objects(self, outputs: Sequence[Tensor], is_second: bool) -> bool:
-        second_half, self._second_half = self._second_half, None
-        if is_second and second_half is not None:
-            second_half(outputs)
-        return is_second
+    def _note_checkpoint(self, objects: Sequence[object]) -> None:
+        """A path that set-up broadcasts may be rotated away, unlike a run's folder."""
+        set_up = self.collectives._set_up
+        for each in () if set_up.has_ended or set_up.has_top else objects[:16]:
+            if isinstance(each, str | os.PathLike):
+                name = os.path.basename(path := os.fspath(each))
+                is_numbered = "checkpoint" in name and name[-1].isdigit()
+                if os.path.isfile(path) or (is_numbered and os.path.isdir(path)):
+                    set_up.checkpoint = path
 
-    def _by_rank(self, data: bytes, kind: str) -> list[bytes]:
-        """A missing rank's place holds a copy of the first that is there, so means stay fair."""
-        gathered = self.collectives.gather_bytes(self.rank().to_bytes(4, "little") + data, kind)
-        found = {int.from_bytes(each[:4], "little"): each[4:] for each in gathered.values()}
-        return [found.get(rank, found[min(found)]) for rank in range(self.size())]
+
+def joined_late() -> bool:
+    """Whether the job was already training when this worker came. It then needs no checkpoint."""
+    group = dist.group.WORLD if dist.is_initialized() else None
+    if not isinstance(group, Group):
+        raise Unsupported(f'call init_process_group("{NAME}") first, or use model.ring.joined_late')
+    return group.collectives.joined_late
 
 
 def init(settings: Mapping[str, Any]) -> Collectives:
@@ -169,15 +202,23 @@ def init(settings: Mapping[str, Any]) -> Collectives:
     return group.collectives
 
 
-def collectives_for(ring: Ring, timeout: float) -> Collectives:
+def collectives_for(ring: Ring, quorum_timeout: float) -> Collectives:
     """A model's collectives, which are the default group's too if it has no model yet."""
     group = dist.group.WORLD if dist.is_initialized() else None
     if isinstance(group, Group) and not group.has_model and group.collectives.name == ring.name:
         group.has_model, collectives = True, group.collectives
         collectives.attach(ring)
     else:
-        collectives = Collectives(ring, timeout=timeout)
+        collectives = Collectives(ring)
+    if group is not None and not isinstance(group, Group):
+        logger.warning(
+            "%s: no worker will be able to restart, since it would wait for ever to join the %s "
+            'group, whose calls also fail once one is dead. Call init_process_group("%s") instead',
+            *(ring.name, dist.get_backend(), NAME),
+        )
+    collectives.quorum_timeout = quorum_timeout
     collectives.pin()
+    ending.finish_at_exit(ring, collectives.finish)
     _of_models.add(collectives)
     return collectives
 
@@ -192,7 +233,15 @@ def _create(_store: object, rank: int, size: int, timeout: timedelta) -> Group:
         return Group(rank, size, world.collectives)
     if len(_of_models) > 1:
         raise Unsupported("call init_process_group before wrapping the first of several models")
-    return Group(rank, size, next(iter(_of_models), None) or Collectives())
+    seconds = timeout.total_seconds()
+    collectives = next(iter(_of_models), None) or Collectives(timeout=seconds)
+    collectives.timeout = seconds
+    return Group(rank, size, collectives)
+
+
+def _seconds(timeout: timedelta | None) -> float | None:
+    """PyTorch gives a negative one where the script gave none."""
+    return None if timeout is None or timeout < timedelta() else timeout.total_seconds()
 
 
 def _bytes(tensor: Tensor) -> bytes:
@@ -211,10 +260,6 @@ def _fill(tensor: Tensor, values: Tensor) -> None:
     # Like other backends, we write to tensors that autograd or inference mode would protect.
     with torch.inference_mode(tensor.is_inference()), torch.no_grad():
         tensor.detach().copy_(values)
-
-
-def _fill_start(tensor: Tensor, data: bytes) -> None:
-    _fill(start := tensor[: len(data)], _like(start, data))
 
 
 def _pack(parts: Sequence[bytes]) -> bytes:

@@ -17,6 +17,7 @@ from torch import Tensor, nn
 from torch.amp.grad_scaler import GradScaler
 from torch.optim import Optimizer
 
+from ringsum import ending
 from ringsum.errors import BadInput
 from ringsum.step import Array, Step
 from ringsum.torch import backend, private
@@ -137,9 +138,20 @@ class DataParallel(nn.Module):
         self._start()
         return self._replica.step
 
+    @property
+    def is_leader(self) -> bool:
+        """Use it for `rank == 0`. It is true on one live worker, and never on one that replays."""
+        return self.collectives.is_leader
+
+    @property
+    def leader(self) -> int:
+        """The leader's rank, for `src=`. It is 0 whenever that rank counted in the last step."""
+        return self.collectives.leader_rank
+
     def steps(self, total: int) -> Iterator[int]:
         """`range(total)`, except that a worker that joins or resumes starts where the job is."""
         while self.step < total:
+            self.collectives.begin_step()
             yield self.step
 
     @torch.compiler.disable(recursive=False)
@@ -203,10 +215,13 @@ class DataParallel(nn.Module):
         return outcome is not None
 
     def close(self) -> None:
-        """Ends this worker, and leaves `module` an ordinary model. Exiting does it too."""
+        """Ends this worker, and leaves `module` an ordinary model. Exiting does it too.
+
+        At the end of the job it waits for the others, and may raise `ringsum.Unfinished`.
+        """
         for hook in self._hooks:
             hook.remove()
-        self.ring.close()
+        ending.close(self.ring)
 
     def _save_to_state_dict(self, destination: Any, prefix: str, keep_vars: bool) -> None:
         """The step goes with the layers' versions, which `torch.save` keeps and no key shows."""
@@ -261,7 +276,6 @@ class DataParallel(nn.Module):
 
     def _on_load(self) -> None:
         self.ringsum_state.note_copy()
-        self.collectives.pin(is_copy=True)
         self._is_stale, self._set_aside = True, None
         self._exchange.discard()
 
@@ -294,6 +308,7 @@ class DataParallel(nn.Module):
         self._start()
         if torch.is_grad_enabled() and not private.is_running():
             self._pass = None  # If it raised, it would keep that pass's graph alive.
+            self.collectives.note_forward()
             self._forward_syncs = self.require_backward_grad_sync
             # Until a backward pass, other weights may be there only to be evaluated.
             if not self.ringsum_state.has_other_weights():

@@ -232,24 +232,18 @@ def enclosing_object_broadcast() -> ObjectBroadcast | None:
     return ObjectBroadcast(frame.f_locals["object_list"], frame.f_locals.get("weights_only", False))
 
 
-def enclosing_object_gather() -> Tensor | None:
-    """The bytes of this worker's object, if we were called by a gather of objects."""
-    frame = _enclosing("all_gather_object", "gather_object")
-    return None if frame is None else frame.f_locals["input_tensor"]
-
-
 def is_inside_ddp() -> bool:
     """Whether a DistributedDataParallel that is being made has called us."""
     frames = (frame for frame, _ in traceback.walk_stack(None))
     return any(frame.f_code is DistributedDataParallel.__init__.__code__ for frame in frames)
 
 
-def _enclosing(*functions: str) -> FrameType | None:
+def _enclosing(function: str) -> FrameType | None:
     frame: FrameType | None = sys._getframe()
     for _ in range(_FRAMES_SEARCHED):
         if frame is None:
             break
-        if frame.f_code.co_name in functions and frame.f_globals is vars(distributed_c10d):
+        if frame.f_code.co_name == function and frame.f_globals is vars(distributed_c10d):
             return frame
         frame = frame.f_back
     return None

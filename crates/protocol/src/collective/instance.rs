@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Answer, Contribution, RESEND_AFTER};
+use super::{Answer, Contribution, RESEND_AFTER, Wait};
 use crate::commit_tree::{children, parent};
 use crate::view::{Incarnation, View};
 
@@ -28,6 +28,10 @@ impl Tree {
         let rank = alive.iter().position(|&member| member == me)?;
         let children = alive[children(rank, alive.len())].to_vec();
         Some(Self { parent: parent(rank).map(|rank| alive[rank]), children })
+    }
+
+    pub fn is_root(&self) -> bool {
+        self.parent.is_none()
     }
 
     pub fn neighbours(&self) -> impl Iterator<Item = Incarnation> {
@@ -90,6 +94,10 @@ impl Body {
 
 pub struct Instance {
     pub own: Option<Contribution>,
+    /// At the root, what evicted workers have reported.
+    pub of_absentees: BTreeMap<Incarnation, Contribution>,
+    /// As the first caller that we heard of asked.
+    pub wait: Wait,
     pub opened: Duration,
     accepted: Option<(Ballot, Answer)>,
     attempt: Attempt,
@@ -107,16 +115,16 @@ struct Attempt {
 }
 
 impl Instance {
-    pub fn new(now: Duration) -> Self {
-        Self { own: None, opened: now, accepted: None, attempt: Attempt::default() }
+    pub fn new(wait: Wait, opened: Duration) -> Self {
+        let (of_absentees, attempt) = Default::default();
+        Self { own: None, of_absentees, wait, opened, accepted: None, attempt }
     }
 
     pub fn start_over(&mut self) {
         self.attempt = Attempt::default();
     }
 
-    pub fn offer(&self, vouched: bool) -> Offer {
-        let contributions = Vec::from_iter(self.own.clone());
+    pub fn offer(&self, contributions: Vec<Contribution>, vouched: bool) -> Offer {
         Offer { contributions, accepted: self.accepted.clone(), vouched }
     }
 

@@ -9,18 +9,25 @@
 //! starts over. Leaving out the dead needs no view change, so a ring that is below `min_workers`
 //! still gets through its collectives to the next step, where it can give a joiner its model.
 //!
-//! A member's thread speaks for its caller. It waits for a contribution only while one is to be
-//! expected: see [`Collectives::awaits_caller`].
+//! A member's thread speaks for its caller (`caller`), and the root for the evicted (`absentees`).
+//! Each offers a contribution, or the [`Absence`] that explains why there is none. So all callers
+//! also agree on who is missing, and on whether the call has timed out.
 
+mod absentees;
+mod caller;
 mod instance;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
+use self::absentees::Absentees;
+use self::caller::{Caller, Standing};
+pub use self::caller::{Place, Progress};
 use self::instance::{Body, Instance, Offer, Tree};
 use crate::view::{Incarnation, Peer, View};
 
@@ -36,10 +43,45 @@ pub struct Key {
     pub index: u64,
 }
 
+impl Key {
+    /// Where callers meet when their scripts end before `round`, whatever calls each has made.
+    pub fn last_of(round: u64) -> Self {
+        Self { round, index: u64::MAX }
+    }
+}
+
+/// For whom a collective waits, and how long. It always waits for those that counted in the last
+/// step, and never for one that is gone.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Wait {
+    /// For a worker that was skipped or evicted too, while it is heard from and can replay.
+    pub for_behind: bool,
+    pub timeout: Duration,
+}
+
+/// Why a worker has made no contribution.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Absence {
+    /// It had been given the step before, and did not come in time.
+    Late,
+    /// It had not, or was evicted, or the collective did not wait for it.
+    Behind,
+    /// Its caller went on without making this call.
+    Passed,
+    /// It will never make this call. The dead are not listed at all.
+    Gone,
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Contribution {
     pub worker: String,
-    pub bytes: Arc<ByteBuf>,
+    pub bytes: Result<Arc<ByteBuf>, Absence>,
+}
+
+impl Contribution {
+    fn absent(worker: &Peer, why: Absence) -> Self {
+        Self { worker: worker.name.clone(), bytes: Err(why) }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -52,7 +94,8 @@ pub enum Answer {
 impl Answer {
     fn bytes(&self) -> usize {
         let Self::Gathered(all) = self else { return BYTES_PER_ENTRY };
-        BYTES_PER_ENTRY + all.iter().map(|one| BYTES_PER_ENTRY + one.bytes.len()).sum::<usize>()
+        let given = all.iter().flat_map(|one| &one.bytes).map(|bytes| bytes.len());
+        BYTES_PER_ENTRY * (1 + all.len()) + given.sum::<usize>()
     }
 }
 
@@ -68,6 +111,7 @@ struct Term {
 pub struct Message {
     term: Term,
     key: Key,
+    wait: Wait,
     body: Body,
 }
 
@@ -76,22 +120,18 @@ impl Message {
     pub fn id(&self) -> (Key, u32, usize, u8) {
         (self.key, self.term.view, self.term.dead.len(), self.body.kind())
     }
-}
 
-/// What this worker's caller is doing.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub enum Progress {
-    /// It has been given every round before this one, and has not begun to hand in a gradient.
-    Before(u64),
-    HandingIn,
-    /// It has handed in its gradient for this round, and waits for the outcome.
-    Awaiting(u64),
+    pub fn is_decision(&self) -> bool {
+        matches!(self.body, Body::Decided(_))
+    }
 }
 
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
-    /// How long a member waits for its own caller, before it says that there is no contribution.
-    pub caller_timeout: Duration,
+    /// The longest wait of a collective that does not wait for those that are behind.
+    pub step_timeout: Duration,
+    /// An evicted worker that has answered no call for this long is gone.
+    pub heartbeat_timeout: Duration,
     /// Of the answers that are kept for workers that replay.
     pub kept_bytes: usize,
 }
@@ -105,10 +145,8 @@ pub struct Collectives {
     tree: Option<Tree>,
     /// Of any answer to this key or a later one, we hold the proposal.
     vouches_from: Key,
-    /// The round whose collectives the caller is making, in step with the others' callers.
-    caller_round: Option<u64>,
-    /// The caller took part in the round before, and has not kept the others waiting too long.
-    caller_is_expected: bool,
+    caller: Caller,
+    absentees: Absentees,
     undecided: BTreeMap<Key, Instance>,
     answers: BTreeMap<Key, Answer>,
     answer_bytes: usize,
@@ -125,8 +163,8 @@ impl Collectives {
         let round = view.start.round;
         Self {
             vouches_from: Key { round, index: 0 },
-            caller_round: tree.as_ref().map(|_| round),
-            caller_is_expected: tree.is_some(),
+            caller: Caller::new(round, tree.is_some()),
+            absentees: Absentees::default(),
             me,
             limits,
             view,
@@ -172,22 +210,28 @@ impl Collectives {
         }
     }
 
-    /// The caller has been given `round`. `counted` is `None` for a refusal, which lists nobody.
-    pub fn note_delivered(&mut self, round: u64, counted: Option<bool>) {
-        self.caller_round = Some(round + 1);
-        self.caller_is_expected = counted.unwrap_or(self.caller_is_expected);
+    /// The caller has been given `round`, in which `members` counted. It may have taken part with no
+    /// gradient. That is `None` for a refusal, which says nothing of who was there.
+    pub fn note_delivered(&mut self, round: u64, members: &[String], took_part: Option<bool>) {
+        self.caller.note_delivered(round, members, took_part);
     }
 
-    /// The round for the caller's next key. `None` from when it is given a copy of the model until
-    /// its next step, since it cannot know how many collectives the others have made meanwhile.
-    pub fn caller_round(&self, next_round: u64) -> Option<u64> {
-        self.caller_round.filter(|&round| round == next_round)
+    /// The caller has been given a copy of the model, as it was before `round`.
+    pub fn note_copied(&mut self, round: u64) {
+        self.caller.note_copied(round);
     }
 
-    /// The caller's contribution. It counts unless we have already said that there is none.
-    pub fn contribute(&mut self, key: Key, bytes: Vec<u8>, now: Duration) {
-        let own = Contribution { worker: self.me.name.clone(), bytes: Arc::new(bytes.into()) };
-        if let Some(instance) = self.open(key, now) {
+    pub fn place(&self) -> &Place {
+        &self.caller.place
+    }
+
+    /// The caller's contribution. It counts unless we have already said that there is none, or the
+    /// caller has lost its place, and so only listens.
+    pub fn contribute(&mut self, key: Key, bytes: Vec<u8>, wait: Wait, now: Duration) {
+        let may_count = self.caller.note_call(key);
+        let bytes = may_count.then(|| Arc::new(bytes.into())).ok_or(Absence::Gone);
+        let own = Contribution { worker: self.me.name.clone(), bytes };
+        if let Some(instance) = self.open(key, wait, now) {
             instance.own.get_or_insert(own);
         }
     }
@@ -198,17 +242,20 @@ impl Collectives {
     }
 
     /// A worker outside the ring asks. If there is no answer yet, we see to it that there will be.
-    pub fn query(&mut self, key: Key, now: Duration) -> Option<Answer> {
+    pub fn query(&mut self, key: Key, wait: Wait, now: Duration) -> Option<Answer> {
         if self.tree.is_some() {
-            self.open(key, now);
+            self.open(key, wait, now);
         }
         self.answer(key).cloned()
     }
 
     /// The keys that we must [`query`](Self::query) a member for, since we are not one.
-    pub fn to_query(&self) -> Vec<Key> {
+    pub fn to_query(&self) -> Vec<(Key, Wait)> {
         let wanted = self.undecided.iter().filter(|(_, instance)| instance.own.is_some());
-        wanted.map(|(&key, _)| key).filter(|_| self.tree.is_none()).collect()
+        wanted
+            .map(|(&key, instance)| (key, instance.wait))
+            .filter(|_| self.tree.is_none())
+            .collect()
     }
 
     /// What another worker knows to have been decided.
@@ -216,8 +263,49 @@ impl Collectives {
         self.decide(key, answer, None);
     }
 
+    /// The evicted workers that we must keep calling for their [`report`](Self::report).
+    pub fn absentees(&self) -> impl Iterator<Item = &Peer> {
+        self.absentees.to_call()
+    }
+
+    /// The collectives that still wait for this evicted worker.
+    pub fn awaited_of(&self, peer: Incarnation) -> Vec<Key> {
+        let awaits = |i: &Instance| i.wait.for_behind && !i.of_absentees.contains_key(&peer);
+        self.undecided.iter().filter(|(_, instance)| awaits(instance)).map(|(&k, _)| k).collect()
+    }
+
+    /// Our part in each of these, except those that our caller has yet to come to.
+    pub fn report(&self, keys: &[Key], progress: Progress) -> Vec<(Key, Contribution)> {
+        let part = |key| match self.undecided.get(&key).and_then(|i| i.own.clone()) {
+            Some(own) => Some(own),
+            None => match self.caller.standing(key, progress) {
+                Standing::Level | Standing::Behind => None,
+                Standing::Passed => Some(Contribution::absent(&self.me, Absence::Passed)),
+                Standing::Gone => Some(Contribution::absent(&self.me, Absence::Gone)),
+            },
+        };
+        keys.iter().filter_map(|&key| Some((key, part(key)?))).collect()
+    }
+
+    pub fn hear_report(&mut self, from: Incarnation, report: Vec<(Key, Contribution)>) {
+        self.absentees.note_heard(from);
+        for (key, part) in report {
+            if let Some(instance) = self.undecided.get_mut(&key) {
+                instance.of_absentees.insert(from, part);
+            }
+        }
+    }
+
+    /// A call for a report, made over this time, has had no answer.
+    pub fn miss_report(&mut self, from: Incarnation, call: Range<Duration>, is_dead: bool) {
+        match is_dead {
+            true => self.absentees.note_dead(from),
+            false => self.absentees.note_unanswered(from, call, self.limits.heartbeat_timeout),
+        }
+    }
+
     pub fn receive(&mut self, from: Incarnation, message: Message, now: Duration) {
-        let Message { term, key, body } = message;
+        let Message { term, key, wait, body } = message;
         if let Body::Decided(answer) = body {
             return self.decide(key, answer, Some(from));
         }
@@ -228,7 +316,7 @@ impl Collectives {
             return;
         }
         term.dead.iter().for_each(|&dead| self.leave_out(dead));
-        self.open(key, now);
+        self.open(key, wait, now);
         if term != self.term {
             return self.send(from, key, Body::Open);
         }
@@ -261,47 +349,55 @@ impl Collectives {
         std::mem::take(&mut self.outbox)
     }
 
-    /// `None` while our caller may yet contribute.
+    /// `None` while the collective waits for our caller or, if we are the root, for the evicted.
     fn own_offer(&mut self, key: Key, progress: Progress, now: Duration) -> Option<Offer> {
         let instance = self.undecided.get(&key)?;
-        if instance.own.is_none() && self.awaits_caller(key, progress) {
-            if now < instance.opened + self.limits.caller_timeout {
-                return None;
-            }
-            self.caller_is_expected = false;
+        let Wait { for_behind, timeout } = instance.wait;
+        let timeout = if for_behind { timeout } else { timeout.min(self.limits.step_timeout) };
+        let is_over = now >= instance.opened.saturating_add(timeout);
+
+        let absent = |why| Contribution::absent(&self.me, why);
+        let mut parts = vec![match (&instance.own, self.caller.standing(key, progress)) {
+            (Some(own), _) => own.clone(),
+            (None, Standing::Passed) => absent(Absence::Passed),
+            (None, Standing::Gone) => absent(Absence::Gone),
+            (None, Standing::Behind) if !for_behind => absent(Absence::Behind),
+            _ if !is_over => return None,
+            _ if self.caller.place.round < key.round => absent(Absence::Behind),
+            _ => absent(Absence::Late),
+        }];
+        for (peer, is_gone) in self.absentees.all().filter(|_| for_behind) {
+            parts.push(match instance.of_absentees.get(&peer.incarnation) {
+                Some(part) => part.clone(),
+                None if is_gone => Contribution::absent(peer, Absence::Gone),
+                None if is_over => Contribution::absent(peer, Absence::Behind),
+                None => return None,
+            });
         }
-        Some(instance.offer(key >= self.vouches_from))
+        if parts[0].bytes == Err(Absence::Late) {
+            self.caller.give_up_on();
+        }
+        Some(instance.offer(parts, key >= self.vouches_from))
     }
 
-    /// Only a caller that took part in the last step is waited for, and only until it begins the
-    /// next. So nobody waits for one that replays, was skipped, has just joined, or makes no call.
-    fn awaits_caller(&self, key: Key, progress: Progress) -> bool {
-        match progress {
-            Progress::Before(round) => {
-                self.caller_is_expected && self.caller_round(round) == Some(key.round)
-            }
-            Progress::HandingIn => false,
-            Progress::Awaiting(round) => key.round == round + 1,
-        }
-    }
-
-    fn open(&mut self, key: Key, now: Duration) -> Option<&mut Instance> {
+    fn open(&mut self, key: Key, wait: Wait, now: Duration) -> Option<&mut Instance> {
         let is_undecided = self.answer(key).is_none();
-        is_undecided.then(|| self.undecided.entry(key).or_insert_with(|| Instance::new(now)))
+        is_undecided.then(|| self.undecided.entry(key).or_insert_with(|| Instance::new(wait, now)))
     }
 
     fn start_over(&mut self) {
         self.tree = Tree::new(&self.view, &self.term.dead, self.me.incarnation);
+        self.absentees.enter(&self.view, self.tree.as_ref().is_some_and(Tree::is_root));
         self.undecided.values_mut().for_each(Instance::start_over);
     }
 
     fn decide(&mut self, key: Key, answer: Answer, from: Option<Incarnation>) {
         // Unless we are waiting for it, it is an echo of one that we have, or have dropped.
-        if self.undecided.remove(&key).is_none() {
-            return;
-        }
+        let Some(instance) = self.undecided.remove(&key) else { return };
+        // The evicted would ask for it, but after the job's last there is nobody to ask.
         let neighbours = self.tree.iter().flat_map(Tree::neighbours);
-        for to in Vec::from_iter(neighbours.filter(|&to| Some(to) != from)) {
+        let waiting = neighbours.chain(instance.of_absentees.into_keys());
+        for to in Vec::from_iter(waiting.filter(|&to| Some(to) != from)) {
             self.send(to, key, Body::Decided(answer.clone()));
         }
         // First, so that the newest answer stays until the caller has read it, however large.
@@ -309,16 +405,18 @@ impl Collectives {
             && let Some((old, dropped)) = self.answers.pop_first()
         {
             self.answer_bytes -= dropped.bytes();
-            self.kept_from = self.kept_from.max(Key { index: old.index + 1, ..old });
+            self.kept_from = self.kept_from.max(Key { index: old.index.saturating_add(1), ..old });
         }
         self.answer_bytes += answer.bytes();
         self.answers.insert(key, answer);
     }
 
     fn send(&mut self, to: Incarnation, key: Key, body: Body) {
-        if let Some(rank) = self.view.rank_of(to) {
-            let message = Message { term: self.term.clone(), key, body };
-            self.outbox.push((self.view.members[rank].worker.clone(), message));
+        let members = self.view.members.iter().map(|member| &member.worker);
+        let mut listed = members.chain(self.view.absent.iter().map(|absentee| &absentee.worker));
+        if let Some(peer) = listed.find(|peer| peer.incarnation == to) {
+            let wait = self.undecided.get(&key).map(|instance| instance.wait).unwrap_or_default();
+            self.outbox.push((peer.clone(), Message { term: self.term.clone(), key, wait, body }));
         }
     }
 }

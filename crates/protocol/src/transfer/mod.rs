@@ -259,6 +259,11 @@ impl Transfer {
         self.is_half_loaded
     }
 
+    /// Whether we are being given the job's first model, which needs nothing of others' callers.
+    pub fn is_founding(&self) -> bool {
+        self.joiner.as_ref().is_some_and(|joiner| joiner.broadcast.is_some())
+    }
+
     /// Whether it is our own state that the job is to start from.
     pub fn is_origin(&self) -> bool {
         self.joiner.as_ref().and_then(|j| j.broadcast.as_ref()).is_some_and(|b| b.is_origin())

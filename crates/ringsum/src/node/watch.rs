@@ -96,7 +96,8 @@ impl Node {
     }
 
     fn write_off_the_long_absent(&self, state: &mut State) {
-        if state.worker.rank() != Some(0) {
+        // A collective may be waiting for one, and would take it for gone.
+        if state.worker.rank() != Some(0) || state.collectives.machine.is_active() {
             return;
         }
         for (&of, since) in &state.watch.absent_since {

@@ -2,19 +2,22 @@
 
 use std::sync::Arc;
 
-use ringsum_protocol::collective::{Answer, Contribution, Key};
+use ringsum_protocol::collective::{Answer, Contribution, Key, Place, Wait};
 
 use super::wait_limit::WaitLimit;
-use super::{Caller, Model, Ring};
+use super::{Caller, FAREWELL, Model, Ring};
 use crate::error::Error;
-use crate::node::{SetUpLog, fetch_set_up_log};
+use crate::node::{SetUpLog, State, fetch_set_up_log};
 
 impl Ring {
-    /// The round for the caller's next [`Key`], or `None` if it has been given a copy of the model
-    /// since its last step.
-    pub fn collective_round(&self) -> Option<u64> {
+    pub fn collective_place(&self) -> Place {
+        self.node.state.lock().collectives.machine.place().clone()
+    }
+
+    /// The first round that is not known to have committed.
+    pub fn rounds_known(&self) -> u64 {
         let state = self.node.state.lock();
-        state.collectives.machine.caller_round(state.seen.round)
+        state.catch_up.target().max(state.worker.position()).round
     }
 
     /// The same contributions for every caller with this key. It may be called again.
@@ -22,11 +25,12 @@ impl Ring {
         &self,
         key: Key,
         bytes: Vec<u8>,
+        wait: Wait,
         caller: &mut dyn Caller,
     ) -> Result<Arc<Vec<Contribution>>, Error> {
         {
             let state = &mut *self.node.state.lock();
-            state.collectives.machine.contribute(key, bytes, self.node.now());
+            state.collectives.machine.contribute(key, bytes, wait, self.node.now());
             self.node.drive_collectives(state);
         }
         let mut limit = WaitLimit::new(&self.node.config);
@@ -43,6 +47,14 @@ impl Ring {
                 Err(Error::StepAborted(format!("a collective has no answer yet: {why}")))
             }),
         })
+    }
+
+    /// Others may still be waiting for us to pass on the answer to the job's last collective.
+    pub(super) fn pass_on_decisions(&self) {
+        let is_busy = |state: &mut State| {
+            state.failure.is_none() && state.collectives.is_passing_on_a_decision()
+        };
+        self.node.news.wait_while_for(&mut self.node.state.lock(), is_busy, FAREWELL);
     }
 
     /// Keeps `log` for workers that join later. The runtime does not look inside it.

@@ -114,6 +114,7 @@ impl Ring {
 
     /// Ends this worker, and gives up its residual. A worker that has failed keeps it for the next.
     pub fn close(&self) {
+        self.pass_on_decisions();
         let healthy = self.node.update(|state, now| {
             state.worker.excuse(Reason::Closed, now);
             state.failure.is_none()

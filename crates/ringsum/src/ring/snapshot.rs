@@ -209,6 +209,7 @@ impl Ring {
             self.node.write_off(state, self.node.config.name.clone(), norm, why);
         }
         state.catch_up.snapshot_loaded(position);
+        state.collectives.machine.note_copied(position.round);
         self.node.lagging.notify_one();
         Ok(())
     }

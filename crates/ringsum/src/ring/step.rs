@@ -172,7 +172,7 @@ impl Ring {
 
         let counted = took_part || round.members.contains(&self.node.config.name);
         let counted = round.refusal.is_none().then_some(counted);
-        state.collectives.machine.note_delivered(round.number, counted);
+        state.collectives.machine.note_delivered(round.number, &round.members, counted);
 
         let attempts = state.submission.as_ref().map_or(0, |submission| submission.attempts);
         let report = Report::new(measures, summary, number, attempts);

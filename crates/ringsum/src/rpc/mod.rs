@@ -6,6 +6,7 @@ mod hedge;
 
 use std::sync::Arc;
 
+use ringsum_protocol::collective::{Answer, Contribution, Key};
 use ringsum_protocol::{Query, Reply, View, rendezvous};
 use serde::{Deserialize, Serialize};
 
@@ -42,6 +43,8 @@ pub enum Response {
     /// In bits a second.
     Rate(f64),
     CatchUp(Reply<WireShard>),
-    Collective(ringsum_protocol::collective::Answer),
+    Collective(Answer),
+    /// An evicted worker's part in the collectives that wait for it.
+    Report(Vec<(Key, Contribution)>),
     SetUpLog(SetUpLog),
 }

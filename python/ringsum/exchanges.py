@@ -1,0 +1,115 @@
+"""The one primitive under all collectives, which gives every caller the same contributions."""
+
+import json
+import logging
+import time
+from collections import Counter
+from dataclasses import dataclass
+from typing import Literal, NamedTuple
+
+from ringsum.errors import Error, StepAborted
+from ringsum.ring import Ring
+
+logger = logging.getLogger("ringsum")
+
+MAX_BYTES = 1 << 28
+"""Of all members' contributions to one collective, since every caller holds them all."""
+_PIECE_BYTES = 1 << 23
+"""Of all members' contributions to one message."""
+
+Absence = Literal["late", "behind", "passed", "gone"]
+"""As in the protocol. The dead are not listed at all."""
+
+
+class Wait(NamedTuple):
+    for_behind: bool
+    timeout: float
+    quorum_timeout: float
+    """For a ring that cannot go on."""
+
+
+class Call(NamedTuple):
+    """What a caller says of its call, beside its data."""
+
+    kind: str
+    is_first: bool
+    """It is the first since the top of the loop."""
+    since: int
+    """The round of this process's first call."""
+
+
+@dataclass(frozen=True)
+class Answer:
+    kind: str
+    """What most callers called. Only they have `parts`."""
+    parts: dict[str, bytes]
+    missing: dict[str, Absence]
+    is_first: bool = False
+
+    def that_are(self, *reasons: Absence) -> tuple[str, ...]:
+        return tuple(
+            sorted((n for n, why in self.missing.items() if why in reasons), key=by_number)
+        )
+
+
+def gather(
+    ring: Ring, round: int, index: int, call: Call, data: bytes, wait: Wait
+) -> tuple[Answer, int]:
+    """Returns the next index too. Large data goes in pieces, and counts only if all of them did."""
+    size = max(1, _PIECE_BYTES // max(1, len(ring.members)))
+    header = json.dumps([len(data), *call]).encode() + b"\n"
+    first = exchange(ring, round, index, header + data[:size], wait)
+    calls, lengths, parts = {}, {}, {}
+    for name, piece in first.parts.items():
+        theirs, _, start = piece.partition(b"\n")
+        lengths[name], *fields = json.loads(theirs)
+        calls[name], parts[name] = Call(*fields), bytearray(start)
+    if not calls:
+        return first, index + 1
+
+    # The fewer are taken to be wrong, or else the newer, so that the job itself goes on.
+    oldest_first = sorted(calls, key=lambda name: (calls[name].since, name))
+    kind = Counter(calls[name].kind for name in oldest_first).most_common(1)[0][0]
+    parts = {name: part for name, part in parts.items() if calls[name].kind == kind}
+    is_first = 2 * sum(calls[name].is_first for name in parts) > len(parts)
+    if (total := sum(lengths[name] for name in parts)) > MAX_BYTES:
+        raise Error(
+            f"a {kind} of {total} bytes in all is too large: these collectives are for metrics "
+            "and the like, and every worker gets every part"
+        )
+
+    missing = first.missing
+    while unfinished := [name for name, part in parts.items() if len(part) < lengths[name]]:
+        index, sent = index + 1, len(parts.get(ring.name, data))
+        pieces = exchange(ring, round, index, data[sent : sent + size], wait)
+        for name in unfinished:
+            if name in pieces.parts:
+                parts[name] += pieces.parts[name]
+            else:
+                del parts[name]
+                missing[name] = pieces.missing.get(name, "gone")
+    whole = {name: bytes(parts[name]) for name in sorted(parts, key=by_number)}
+    return Answer(kind, whole, missing, is_first), index + 1
+
+
+def exchange(ring: Ring, round: int, index: int | None, data: bytes, wait: Wait) -> Answer:
+    """One instance of the protocol. No `index` stands for the last."""
+    deadline = None
+    while True:
+        try:
+            parts, missing = ring._core.gather(round, index, data, wait.for_behind, wait.timeout)
+            return Answer("", dict(parts), dict(missing))
+        except StepAborted as error:
+            deadline = deadline or time.monotonic() + wait.quorum_timeout
+            if time.monotonic() >= deadline:
+                raise
+            logger.warning("%s: still trying: %s", ring.name, error)
+
+
+def by_number(name: str) -> tuple[int, str]:
+    """Sorts w2 before w10."""
+    return len(name), name
+
+
+def some_of(names: tuple[str, ...]) -> str:
+    return ", ".join(names[:8]) + (f" and {len(names) - 8} more" if len(names) > 8 else "")

@@ -159,7 +159,7 @@ fn the_wait_runs_from_when_the_last_of_the_others_began() {
 #[test]
 fn a_spared_member_is_waited_for_while_another_is_skipped() {
     let mut ring = Ring::new(8, StragglerWait::After(Duration::from_secs(1)));
-    ring.workers[3].spare();
+    ring.workers[3].set_spared(true);
     ring.hand_in_over(TICK, &[3, 5]);
     ring.wait(Duration::from_secs(30));
     assert_eq!(ring.commit(), None);

@@ -27,7 +27,7 @@ pub struct Config {
     pub quorum: Quorum,
 
     pub name: String,
-    /// As the launcher numbers its workers. Rank 0 is never skipped or bypassed.
+    /// As the launcher numbers its workers.
     pub rank: Option<u32>,
     pub rack: String,
     /// By default, any port of the address that routes to the coordinator.
@@ -54,6 +54,13 @@ pub struct Config {
 }
 
 impl Config {
+    /// Rank 0 is never skipped or bypassed. Nor is a leader that stands in for it, which takes the
+    /// launcher's names, or it would be replaying by the time that it came to save.
+    pub(crate) fn is_spared(&self, leader: Option<&str>) -> bool {
+        let leads = |rank| leader == Some(&self.name) && self.name == format!("w{rank}");
+        self.rank.is_some_and(|rank| rank == 0 || leads(rank))
+    }
+
     /// How long a connection may take to open, or a small question to be answered. A short
     /// `heartbeat_timeout` suits open links, but not a handshake on a busy machine.
     pub(crate) fn dial_timeout(&self) -> Duration {

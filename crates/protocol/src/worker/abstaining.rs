@@ -46,10 +46,10 @@ impl Worker {
         self.skipping.attendance.epoch.restarts
     }
 
-    /// The ring is to wait for this worker, and never skip or bypass it. That is for the launcher's
-    /// rank 0, whose script does what no other's does.
-    pub fn spare(&mut self) {
-        self.skipping.participation.is_spared = true;
+    /// Whether the ring is to wait for this worker, and never skip or bypass it. That is for one
+    /// whose script does what no other's does.
+    pub fn set_spared(&mut self, is_spared: bool) {
+        self.skipping.participation.is_spared = is_spared;
     }
 
     /// Says whether the driver could run an attempt without the caller, and keep its result.

@@ -182,9 +182,7 @@ impl Node {
         if worker.rank().is_some() {
             worker.caught_up(view.start);
         }
-        if config.rank == Some(0) {
-            worker.spare();
-        }
+        worker.set_spared(config.is_spared(None));
         let result_bytes = layout.result_len(0..layout.block_count());
         let gradient_bytes = size_of::<f32>() * layout.buffer_len();
         let retention = Retention::new(gradient_bytes, config.history);

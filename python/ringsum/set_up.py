@@ -23,6 +23,8 @@ from ringsum.settings import Settings, resolve
 
 logger = logging.getLogger("ringsum")
 
+SUFFIX = "-set-up"
+"""After the job's name, it names the small ring."""
 BARRIER = "barrier"
 _TOP = "step"
 """The last entry of a log, if the script marks the top of its loop."""
@@ -138,7 +140,7 @@ class SetUp:
 
     def _find_job(self, settings: Settings) -> Ring | None:
         """The small ring, or None if it turns out that the job has begun without this process."""
-        jobs = (settings.job, f"{settings.job}-set-up")
+        jobs = (settings.job, settings.job + SUFFIX)
         self._observers = [_core.Observer(settings.coordinator, j, settings.secret) for j in jobs]
         if self._fetch():
             return None

@@ -10,7 +10,7 @@ from pathlib import Path
 from queue import Empty
 from typing import Any
 
-from ringsum import _core
+from ringsum import _core, set_up
 from ringsum.ending import UNFINISHED
 from ringsum.lab.errors import LabError
 from ringsum.lab.network import Network
@@ -106,11 +106,11 @@ class Fleet:
                     first_failure = first_failure or (code if code > 0 else 128 - code)
         return first_failure
 
-    def look(self) -> dict[str, Any] | None:
+    def look(self, suffix: str = "") -> dict[str, Any] | None:
         """The job's status as the native observer gives it, or None if the store is down."""
         # Threads stay in the namespace in which they were started.
         with next(iter(self.store.members.values())).on_its_host(), suppress(ConnectionError):
-            observer = _core.Observer(self.store.url, self.env["RINGSUM_JOB"], self.secret)
+            observer = _core.Observer(self.store.url, self.env["RINGSUM_JOB"] + suffix, self.secret)
             return dict(json.loads(observer.look()))
         return None
 
@@ -128,20 +128,19 @@ class Fleet:
         """Whether these, all that still run, wait at a rendezvous for others that have ended."""
         if len(workers) == len(self.workers) or any(worker.starts == 1 for worker in workers):
             return False
-        rendezvous = (self.look() or {}).get("rendezvous")
         names = {worker.name for worker in workers}
-        return bool(
-            rendezvous
+        return any(
+            (rendezvous := (self.look(suffix) or {}).get("rendezvous"))
             and names == set(rendezvous["present"])
             and len(names) < rendezvous["workers"]
+            for suffix in ("", set_up.SUFFIX)
         )
 
     def _is_over(self) -> bool:
         """A restart needs a ring to come back to, or else all the workers to start a new one."""
         workers = self.workers.values()
-        return any(w.returncode in (0, UNFINISHED) for w in workers) and not any(
-            w.running for w in workers
-        )
+        has_ended = any(worker.returncode in (0, UNFINISHED) for worker in workers)
+        return has_ended and not any(worker.running for worker in workers)
 
     def _announce(self, worker: Process, code: int, consequence: str) -> None:
         fate = f"exited with code {code}" if code > 0 else f"died ({signal.strsignal(-code)})"

@@ -1,0 +1,96 @@
+"""A script gets what DDP would give it on the workers that are left, or an error."""
+
+from contextlib import contextmanager
+
+import pytest
+from launching import command
+from ringsum.lab import Fleet
+
+SKIPPING = {"RINGSUM_STRAGGLER_WAIT": "0.2", "RINGSUM_MIN_WORKERS": "2"}
+
+
+@pytest.fixture
+def start(tmp_path):
+    @contextmanager
+    def start(script, workers=3, **env):
+        env = {"OMP_NUM_THREADS": "1", **SKIPPING, **env}
+        with Fleet(command("usual_scripts.py", tmp_path, script), workers, env=env) as fleet:
+            fleet.start()
+            yield fleet
+
+    return start
+
+
+@pytest.fixture
+def run(start):
+    def run(script, restarts=0, **options):
+        with start(script, **options) as fleet:
+            code = fleet.wait(restarts)
+            codes = [worker.returncode for worker in fleet.workers.values()]
+        assert bool(code) == any(codes)
+        return codes
+
+    return run
+
+
+@pytest.mark.parametrize(
+    "script",
+    [
+        "rank_0_is_late_and_then_evaluates",
+        "rank_0_is_frozen_when_all_are_told_to_stop",
+        "a_worker_is_frozen_for_the_last_steps",
+    ],
+)
+def test_the_final_model_is_saved(run, tmp_path, script):
+    assert run(script) == [0, 0, 0]
+    assert (tmp_path / "final.pt").exists()
+
+
+def test_barriers_and_the_end_go_on_without_a_worker_that_stays_silent(start, capfd):
+    with start("a_host_goes_silent") as fleet:
+        assert [fleet.workers[name].wait() for name in ("w0", "w1")] == [0, 0]
+    assert "a barrier went on without w2" in capfd.readouterr().err
+
+
+def test_a_skipped_worker_has_its_own_place_in_a_gather(run):
+    assert run("a_skipped_worker_pads_to_the_longest") == [0, 0, 0]
+
+
+def test_a_barrier_raises_after_the_groups_timeout_and_does_not_open_after_step_timeout(run):
+    assert run("rank_0_prepares_data_for_too_long", RINGSUM_STEP_TIMEOUT="1") == [0, 0, 0]
+
+
+def test_the_others_fail_at_the_end_if_rank_0_is_gone(run, tmp_path, capfd):
+    assert run("rank_0_dies") == [-9, 70, 0]
+    assert "w1: rank 0 did not finish" in capfd.readouterr().err
+    assert (tmp_path / "log-1").read_text() == "finished"
+
+
+def test_a_job_whose_rank_0_fails_after_the_last_step_fails_and_is_not_run_again(run):
+    first, *others = run("rank_0_dies_while_it_saves", restarts=1)
+    assert first != 0 and others == [70, 70]
+
+
+def test_every_step_has_a_leader_and_the_job_succeeds_without_rank_0(run, tmp_path):
+    assert run("rank_0_dies_and_the_next_leader_is_late", workers=4) == [-9, 0, 0, 0]
+    assert "".join((tmp_path / f"step-{n}").read_text() for n in range(8)) == "00011111"
+
+
+@pytest.mark.parametrize("loop", ["", "_in_a_loop_of_its_own"])
+def test_a_restarted_rank_0_gets_the_first_broadcast_and_the_current_averages(run, tmp_path, loop):
+    assert run("a_worker_restarts_among_averages" + loop, restarts=1) == [0, 0, 0]
+    assert len({(tmp_path / f"run-{rank}").read_text() for rank in range(3)}) == 1
+
+
+@pytest.mark.parametrize(
+    ("script", "advice"),
+    [
+        ("the_checkpoint_is_broadcast", "ringsum.torch.joined_late()"),
+        ("the_checkpoint_is_broadcast_and_loaded_only_at_first", None),
+        ("gloo_is_left_in", 'init_process_group("ringsum")'),
+    ],
+)
+def test_a_script_whose_restart_may_never_succeed_is_told_at_once(run, capfd, script, advice):
+    assert run(script, workers=2) == [0, 0]
+    said = capfd.readouterr().err
+    assert advice in said if advice else "restart" not in said

@@ -12,7 +12,7 @@ TEST_JOBS ?= $(shell echo $$(( $$(nproc) / 4 )))
 
 .PHONY: build demo test lint bench accuracy bench-codec wheel toolchain everything
 .PHONY: simulate planted-bugs fuzz uneven faults recovery transfer returns
-.PHONY: rehearsal bench-pytorch gpu speech overload
+.PHONY: rehearsal bench-pytorch gpu speech overload averaged-loss
 
 # A release build, in .venv.
 build: toolchain
@@ -108,6 +108,10 @@ stragglers: build
 uneven: build
 	scripts/install-debian $(LAB_PACKAGES)
 	$(PYTHON) -m benchmarks.uneven $(ROWS)
+
+# Needs an idle machine with 16 GiB. `OPTIONS="--workers 8 --straggler-wait 0.2"` needs less.
+averaged-loss: everything
+	$(PYTHON) -m benchmarks.averaged_loss $(OPTIONS)
 
 overload: build
 	$(PYTHON) -m benchmarks.overload

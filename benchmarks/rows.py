@@ -101,6 +101,11 @@ ROWS = {
             Target("with FIFO queues", figure("fifo", "floor_multiple"), at_most=1.5),
         ],
     ),
+    "flush": Row(
+        "a flush, 256 workers, 100 Mbit/s, 12e6 values",
+        {"ringsum": f"{AT_256} --flush --warmup 1 --steps 3"},
+        [Target("over float32's floor", figure("ringsum", "floor_multiple"), at_most=1.35)],
+    ),
     "tail-16": Row(
         "1,000 steps at 16 workers",
         {"ringsum": f"{AT_16} --steps 1000"},

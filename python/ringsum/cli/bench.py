@@ -62,6 +62,7 @@ def bench(
     backward: Annotated[
         float, typer.Option(min=0, help="Seconds of backward pass, which the sum overlaps.")
     ] = 0.0,
+    flush: Annotated[bool, typer.Option(help="Flush in every step but the first.")] = False,
     store: options.Store = StoreKind.COORDINATOR,
     as_json: Annotated[bool, typer.Option("--json", help="Print a JSON object a row.")] = False,
     trace: Annotated[Path | None, typer.Option(help="Write a timeline for Perfetto.")] = None,
@@ -88,6 +89,8 @@ def bench(
         raise typer.BadParameter("only ringsum is overlapped here; time its peers without compute")
     if (dtype, device) != (Dtype.FLOAT32, Device.CPU) and not all(b.is_torch for b in backends):
         raise typer.BadParameter("--dtype and --device need --backend torch")
+    if flush and (backends != [Backend.RINGSUM] or not warmup):
+        raise typer.BadParameter("--flush needs --backend ringsum, and a step to warm up")
     with ExitStack() as stack:
         run: Callable[[BenchJob], Record | None]
         if workers:
@@ -112,6 +115,7 @@ def bench(
             warmup=warmup,
             forward=forward,
             backward=backward,
+            flush=flush,
             traced=trace is not None,
         )
         sizes = map(int, values or [_DEFAULT_VALUES])

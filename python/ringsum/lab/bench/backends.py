@@ -73,6 +73,8 @@ class Ringsum(Summer):
             **self.job.ring_settings,
         )
         self.schedule = self._ring.schedule
+        for step in range(1, self.job.warmup + self.job.steps) if self.job.flush else ():
+            self._ring.request_flush(step)
 
     def step(self) -> Tensors:
         if self.job.backward:

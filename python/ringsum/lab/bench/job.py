@@ -65,6 +65,8 @@ class BenchJob:
     """Seconds of pretended compute. Tensors are handed in all through the backward pass."""
     tcp_compression: float | None = None
     """The bare TCP ring moves a float32 ring's bytes over this. By default, 32 / bits."""
+    flush: bool = False
+    """Every step but the first is a flush."""
     traced: bool = False
     """Gathers every worker's times at the end, and not only the slowest's."""
 
@@ -80,4 +82,4 @@ class BenchJob:
         return 2 * (self.workers - 1) / self.workers * 4 * self.values
 
     def floor_seconds(self, rate: float) -> float:
-        return self.float32_ring_bytes * 8 * (self.bits / 32) / rate
+        return self.float32_ring_bytes * 8 * (1 if self.flush else self.bits / 32) / rate

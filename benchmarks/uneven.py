@@ -18,6 +18,7 @@ from pathlib import Path
 from ringsum.lab import Topology
 from ringsum.lab.check import check
 from ringsum.lab.faults.scene import RecordedJob, Scene
+from ringsum.lab.topology import Queue
 
 SPIN = "import os\nparent = os.getppid()\nwhile os.getppid() == parent: pass"
 SMALL = RecordedJob(workers=40, values=20_000, bad_input=0, light=True, step_timeout=600)
@@ -36,6 +37,19 @@ ROWS = {
     # They hand in over 12 s.
     "spread-out": Row(
         replace(SMALL, workers=600, topology=Topology(4e6, 40, 5), compute=12), steps=3
+    ),
+    # Each flush fills the queues, where a heartbeat then waits for most of a second.
+    "flushes": Row(
+        replace(
+            SMALL,
+            workers=61,
+            values=800_000,
+            topology=Topology(6.5e6, 16, 4, Queue.FIFO),
+            compute=0.5,
+            backward=1.0,
+            spikes=0.4,
+        ),
+        steps=16,
     ),
 }
 

@@ -54,7 +54,8 @@ struct Silence {
     worst_lasted: Duration,
     /// Less than `worst_lasted`, if round trips are long.
     counted: Duration,
-    /// The part of `lasted` that its last heartbeat announced. `None` unless we watch the peer.
+    /// The part of `lasted` that its last heartbeat announced, or that queues and one resending can
+    /// explain. `None` unless we watch the peer.
     excused: Option<Duration>,
 }
 
@@ -172,7 +173,7 @@ impl Detector {
             }
             let mut watched = self.group.iter().flat_map(Group::watched);
             let omits = watched.find(|&(_, other, _)| other == peer).map(|(.., beat)| beat.omits);
-            let excused = omits.map(|omits| HEARTBEAT_INTERVAL * u32::from(omits));
+            let excused = omits.map(|omits| HEARTBEAT_INTERVAL * u32::from(omits) + 2 * round_trip);
             let stretch = round_trip.div_duration_f64(LONG_ROUND_TRIP).clamp(1.0, MOST_STRETCH);
             let counted = worst_lasted.div_f64(stretch);
             if counted >= self.heartbeat_timeout / 3 {

@@ -78,6 +78,12 @@ fn a_peer_is_silent_after_the_timeout_and_one_ping_in_any_ring() {
 }
 
 #[test]
+fn a_heartbeat_that_waits_in_a_full_queue_is_not_overdue() {
+    let wait = |round_trip| Watcher { round_trip, ..Watcher::in_group() }.time_until_overdue();
+    assert_eq!(wait(ms(700)), wait(ms(0)) + ms(1_400));
+}
+
+#[test]
 fn only_long_round_trips_excuse_silence_and_never_all_of_it() {
     let detection = |round_trip_ms| {
         Watcher { round_trip: ms(round_trip_ms), ..Watcher::new(None) }.time_until_silent()

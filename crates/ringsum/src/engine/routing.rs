@@ -53,6 +53,7 @@ pub struct Routing {
     /// The chunk that holds only the job's divisor. It is sent first, and waits for no gradient,
     /// since nothing can be encoded, and no average written, until it is back.
     pub divisor: Option<usize>,
+    pub is_flush: bool,
 }
 
 impl Routing {
@@ -118,6 +119,7 @@ impl Routing {
             chunks,
             chunks_of,
             divisor,
+            is_flush: false,
         }
     }
 
@@ -125,7 +127,9 @@ impl Routing {
     pub fn for_step(self: &Arc<Self>, layout: &Layout) -> Arc<Self> {
         let mut routing = self.clone();
         if layout.is_flush() {
-            Arc::make_mut(&mut routing).chunks.iter_mut().for_each(|chunk| chunk.size(layout));
+            let routing = Arc::make_mut(&mut routing);
+            routing.chunks.iter_mut().for_each(|chunk| chunk.size(layout));
+            routing.is_flush = true;
         }
         routing
     }

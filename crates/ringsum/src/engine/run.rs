@@ -114,6 +114,10 @@ impl Run {
         run
     }
 
+    pub fn is_flush(&self) -> bool {
+        self.routing.is_flush
+    }
+
     /// Whether it goes on without the caller. It has then been given all that it will get.
     pub fn abstains(&self) -> bool {
         self.outputs.is_none()

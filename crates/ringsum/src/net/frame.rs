@@ -13,6 +13,8 @@ use tokio::io::{AsyncRead, AsyncReadExt};
 
 /// Far above the largest chunk or view.
 const PAYLOAD_LIMIT_BYTES: usize = 8 << 20;
+/// The most that one TLS record holds.
+pub const RECORD_BYTES: usize = 16 << 10;
 /// Every frame starts with its kind, and its payload's length.
 const PREFIX_BYTES: usize = 5;
 /// A chunk's goes on with its ring, round and number.
@@ -157,7 +159,12 @@ pub fn message(message: &Message) -> Vec<u8> {
     bytes
 }
 
-pub async fn read(from: &mut (impl AsyncRead + Unpin), pool: &Arc<Pool>) -> io::Result<Incoming> {
+/// Calls `on_progress` as a chunk comes in, since a flush's can take seconds on a slow link.
+pub async fn read(
+    from: &mut (impl AsyncRead + Unpin),
+    pool: &Arc<Pool>,
+    on_progress: impl Fn(),
+) -> io::Result<Incoming> {
     let (kind, len) = (from.read_u8().await?, from.read_u32_le().await? as usize);
     match kind {
         _ if len > PAYLOAD_LIMIT_BYTES => Err(ErrorKind::InvalidData.into()),
@@ -180,7 +187,10 @@ pub async fn read(from: &mut (impl AsyncRead + Unpin), pool: &Arc<Pool>) -> io::
                 refused: kind & REFUSED != 0,
             };
             let mut frame = pool.frame(label, len);
-            from.read_exact(frame.payload_mut()).await?;
+            for piece in frame.payload_mut().chunks_mut(RECORD_BYTES) {
+                on_progress();
+                from.read_exact(piece).await?;
+            }
             Ok(Incoming::Chunk(frame))
         }
         _ => Err(ErrorKind::InvalidData.into()),
@@ -211,6 +221,15 @@ mod tests {
         drop(clone);
         assert_eq!(pool.free.lock().bytes, other.footprint());
         assert_eq!(pool.frame(LABEL, 100).wire().as_ptr(), address);
+    }
+
+    #[tokio::test]
+    async fn a_long_chunk_shows_that_its_sender_lives_before_all_of_it_has_come() {
+        let (pool, signs) = (Arc::new(Pool::new(0)), std::cell::Cell::new(0));
+        let frame = pool.frame(LABEL, 20 * RECORD_BYTES);
+        let mut half = &frame.wire()[..10 * RECORD_BYTES];
+        assert!(read(&mut half, &pool, || signs.set(signs.get() + 1)).await.is_err());
+        assert_eq!(signs.get(), 10);
     }
 
     #[test]

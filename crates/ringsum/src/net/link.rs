@@ -14,7 +14,7 @@ use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::sync::Notify;
 
-use super::frame::{self, Frame, Incoming, Pool};
+use super::frame::{self, Frame, Incoming, Pool, RECORD_BYTES};
 use super::meter::Meter;
 
 /// The kernel holds no more than this unsent. It keeps a link busy while we wait for a core, and is
@@ -22,9 +22,8 @@ use super::meter::Meter;
 const UNSENT_BYTES: u32 = 1 << 20;
 /// The most that is handed to TLS at once.
 const BATCH_BYTES: usize = 64 << 10;
-/// What TLS 1.3 adds to each record, and the most that one holds.
+/// What TLS 1.3 adds to each record.
 const RECORD_OVERHEAD_BYTES: usize = 22;
-const RECORD_BYTES: usize = 16 << 10;
 /// The highest priority that needs no privilege. Given to a socket that sends no chunks, it lets
 /// acknowledgements and votes pass the host's own queued data.
 const URGENT: u32 = 6;
@@ -61,7 +60,7 @@ pub struct Link {
     pub(super) meter: Meter,
     open: AtomicBool,
     pub(super) carries_chunks: AtomicBool,
-    /// When a frame last arrived or, before that, when the link was dialled or opened.
+    /// When anything last arrived or, before that, when the link was dialled or opened.
     heard: Mutex<Instant>,
     /// Set by all traffic but pings, and cleared by whoever watches the link.
     pub(super) used: AtomicBool,
@@ -137,9 +136,10 @@ impl Link {
         mut reader: impl AsyncRead + Unpin,
         listener: &impl Listen,
     ) -> io::Result<()> {
+        let hear = || *self.heard.lock() = Instant::now();
         loop {
-            let incoming = frame::read(&mut reader, listener.pool()).await?;
-            *self.heard.lock() = Instant::now();
+            let incoming = frame::read(&mut reader, listener.pool(), hear).await?;
+            hear();
             match incoming {
                 Incoming::Ping => continue,
                 Incoming::Message(message) => listener.on_message(self.peer, message),

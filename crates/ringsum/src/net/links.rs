@@ -21,7 +21,7 @@ use super::tail_probe::TailProbe;
 const LINGER: Duration = Duration::from_secs(5);
 /// A dial that has waited this long speaks of the last ring's troubles, and not of the next one's.
 const DIAL_IS_STALE_AFTER: Duration = Duration::from_millis(300);
-/// Reading round trips costs system calls, and they cannot matter to a shorter silence.
+/// Reading round trips costs system calls, and they seldom matter to a shorter silence.
 const READ_ROUND_TRIPS_AFTER: Duration = Duration::from_millis(400);
 
 struct Watched {
@@ -168,8 +168,10 @@ impl<L: Listen> Links<L> {
         self.tail_probe.enable(links.any(|watched| watched.link.meter.has_lost_packets()));
     }
 
-    /// One for each peer that has an open link.
-    pub fn samples(&self) -> Vec<LinkSample> {
+    /// One for each peer that has an open link. A flush fills queues at once, and so may delay
+    /// heartbeats far more than the steps before it did.
+    pub fn samples(&self, is_flushing: bool) -> Vec<LinkSample> {
+        let read_after = READ_ROUND_TRIPS_AFTER / if is_flushing { 2 } else { 1 };
         // Links that carry chunks see a queue grow, while one with a ping at the back of that
         // queue has yet to learn anything.
         let busy_round_trip = LazyCell::new(|| {
@@ -182,7 +184,7 @@ impl<L: Listen> Links<L> {
             let silences = open.map(|link| (link.silent_for(), link));
             let silent_for = silences.clone().map(|(silent_for, _)| silent_for).min()?;
             let (worst_silent_for, link) = silences.max_by_key(|&(silent_for, _)| silent_for)?;
-            let round_trip = match worst_silent_for < READ_ROUND_TRIPS_AFTER {
+            let round_trip = match worst_silent_for < read_after {
                 true => Duration::ZERO,
                 false => link.meter.longest_round_trip().max(*busy_round_trip),
             };

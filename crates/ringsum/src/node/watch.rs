@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use ringsum_protocol::{Incarnation, Proposal, Reason, View};
 
 use super::{Node, State};
+use crate::engine::Run;
 use crate::log::{Level, some_of};
 
 /// A wait that goes on is logged again this often.
@@ -49,7 +50,8 @@ impl Node {
         loop {
             let (interval, stopped) = self.update(|state, now| {
                 if now >= state.worker.next_look() {
-                    state.worker.look(&state.links.samples(), now);
+                    let is_flushing = state.run.as_ref().is_some_and(Run::is_flush);
+                    state.worker.look(&state.links.samples(is_flushing), now);
                 }
                 self.complain(state);
                 self.tell_of_replay(state);

@@ -113,9 +113,9 @@ fn every_build_gives_the_same_bits() {
     let expected = [
         (1, 0x75de_5731_77f5_42fd),
         (2, 0xd543_2a5b_d4a2_c697),
-        (3, 0xcde5_2c0a_1f60_6f91),
-        (4, 0x4a6f_20f3_6555_b0d5),
-        (8, 0x23d7_a600_3bbd_eff8),
+        (3, 0x491a_a3c7_1169_14da),
+        (4, 0x65b5_6725_7ec2_2712),
+        (8, 0xe4d6_8586_f428_f19f),
         (32, 0xf4cb_7854_07f6_91d7),
     ];
     for (bits, digest) in expected {

@@ -17,6 +17,8 @@ use crate::state::{StateError, take};
 const CHEAP_FLUSH_BITS: u8 = 8;
 /// The part of its size that a residual loses when all of it is fed back, with an input of zero.
 const DRAINED_WHEN_IDLE: f64 = 0.5;
+/// All members' residuals have about this many times the energy of their sum's own quantization error.
+const ERRORS_IN_A_STEP: f64 = 3.0;
 /// How fast the usual energy may rise. Slowly, so that a spike of a few steps is not usual.
 const USUAL_RISE: f64 = 2.0;
 /// How fast it may fall in steps that lack some member, whose gradient may be the largest. That is
@@ -148,7 +150,8 @@ impl SpikeWatch {
         // A residual that came by handoff, or with a returning worker, is not in the estimate.
         let is_drowned = drowned > fresh && limit.is_finite();
         if is_drowned || self.residual > limit * gradient {
-            let is_cheap = !is_drowned && cheap_share * self.residual < limit / 2.0 * self.usual;
+            let flushed = (ERRORS_IN_A_STEP * grid::noise(bits)).min(1.0) * self.residual;
+            let is_cheap = !is_drowned && cheap_share * flushed < limit / 2.0 * self.usual;
             self.flush_bits = Some(if is_cheap { CHEAP_FLUSH_BITS } else { PLAIN_BITS });
         }
     }

@@ -85,6 +85,16 @@ fn a_mild_spike_is_flushed_once_and_at_8_bits() {
 }
 
 #[test]
+fn so_is_a_spike_of_300_times() {
+    let (mut ring, _) = settled(Tree::both_ways(&[2, 3, 4]), 2);
+    let bytes = [300.0, 1.0, 1.0].map(|size| {
+        ring.gaussian_step(size);
+        ring.codec.layout().result_len(0..1)
+    });
+    assert_eq!(bytes, [258, 66, 66]);
+}
+
+#[test]
 fn gradients_that_waver_or_are_skipped_as_by_layerdrop_cause_no_flush() {
     for (mut ring, _) in rings() {
         for size in [1.0, 2.0, 0.7, 0.0, 1.0, 0.0, 0.0, 0.0, 1.5, 3.0, 1.0].repeat(5) {

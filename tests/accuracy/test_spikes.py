@@ -119,3 +119,19 @@ def test_a_skipped_worker_relays_a_flush_and_does_not_shift_the_blame(job):
         assert size == 1 or step.report.outlier[0] == "w5"
         missed.append(bits_of(step.sums))
     assert [bits_of(step.sums) for step in late.catch_up()] == missed
+
+
+@pytest.mark.parametrize("size", [30, 100])
+def test_a_worker_with_large_gradients_that_comes_and_goes_causes_no_flush(job, size):
+    rings, rng = job.found(WORKERS, SHAPES), np.random.default_rng(0)
+
+    def bytes_of_step(takes_part):
+        pending, before = [ring.begin() for ring in rings], rings[0].bytes_sent
+        for rank, each in enumerate(pending[: WORKERS if takes_part else -1]):
+            for name, shape in SHAPES.items():
+                each.add(name, rng.standard_normal(shape, "f4"), size if rank == WORKERS - 1 else 1)
+        job.each(pending, lambda each: each.finish())
+        return rings[0].bytes_sent - before
+
+    sent = [bytes_of_step(part == "x") for part in "xxxxxx..xxx.x..x..xxxx...xxxx"][1:]
+    assert max(sent) < 2 * min(sent)

@@ -52,6 +52,22 @@ def a_resumed_run_continues_bit_for_bit(module):
         assert torch.equal(gradients(resumed, step), gradients(model, step))
 
 
+def the_residual_of_a_parameter_that_nobody_used_waits(module):
+    class Droppable(nn.Sequential):
+        def forward(self, inputs, layers):
+            return nn.Sequential(*[*self][:layers])(inputs).square().mean()
+
+    model = DistributedDataParallel(Droppable(*copy.deepcopy(module)), find_unused_parameters=True)
+    model.register_comm_hook(state := HookState(model, job="unused"), ddp_hook)
+    residuals = []
+    for layers in (4, 3):
+        model.zero_grad()
+        model(torch.randn(8, 64), layers).backward()
+        residuals.append(torch.from_numpy(state.ring.residuals()["6:3.weight"]))
+    assert model.module[3].weight.grad is None
+    assert residuals[0].any() and torch.equal(*residuals)
+
+
 def a_nan_reaches_every_rank_as_under_ddp_and_the_job_goes_on(module):
     model, *_ = hooked(module, "nan")
     assert not gradients(model, 0, [1.0, torch.nan][dist.get_rank()]).isfinite().any()
@@ -71,6 +87,7 @@ if __name__ == "__main__":
     layers = nn.Sequential(*(nn.Linear(64, 64) for _ in range(4)))
     regrouping_buckets_loses_no_residual(layers)
     a_resumed_run_continues_bit_for_bit(layers)
+    the_residual_of_a_parameter_that_nobody_used_waits(layers)
     a_nan_reaches_every_rank_as_under_ddp_and_the_job_goes_on(layers)
     going_on_without_a_rank_is_refused(layers)
     dist.destroy_process_group()

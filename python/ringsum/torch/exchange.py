@@ -131,9 +131,11 @@ class Exchange:
     def has(self, parameter: Tensor) -> bool:
         return parameter in self._added
 
-    def add(self, parameter: Tensor, gradient: Tensor, into: Tensor | None = None) -> None:
+    def add(self, parameter: Tensor, gradient: Tensor | None, into: Tensor | None = None) -> None:
         """The average will go `into` that tensor, if one is given."""
-        if not self._weight:
+        if into is not None:
+            self._into[parameter] = into
+        if gradient is None or not self._weight:
             return
         name = self._names[parameter]
         if self.has(parameter):
@@ -148,8 +150,6 @@ class Exchange:
             self._hand_in(counts, 1.0, rows)
         if gradient.is_sparse:
             gradient = gradient.detach().to_dense()
-        if into is not None:
-            self._into[parameter] = into
         self._expect(parameter)
         self.bridge.send(name, gradient, partial(self._hand_in, name, self._factor))
 
@@ -215,6 +215,8 @@ class Exchange:
             del written
             written = self._decode_again(used, loss_scale)
 
+        for parameter in self._into.keys() - used.keys():
+            self._into[parameter].zero_()
         averages = {}
         for parameter, name in used.items():
             average = written[name]

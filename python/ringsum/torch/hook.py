@@ -68,6 +68,7 @@ class HookState:
         if not optimizers:
             widths = widths_of(parameters, settings, self._exchange.ring.bits)
             weakref.finalize(self, watch_optimizers(widths).remove)
+        self._allows_unused = model.find_unused_parameters or model.static_graph
         self._given_scaler = scaler
         self._loss_scale = 1.0
         self._results: dict[int, Tensor] = {}
@@ -106,7 +107,10 @@ class HookState:
             shift = result.storage_offset() - buffer.storage_offset()
             for parameter, gradient in zip(parameters, bucket.gradients(), strict=True):
                 place = gradient.shape, gradient.stride(), gradient.storage_offset() + shift
-                self._exchange.add(parameter, gradient, result.as_strided(*place))
+                # DDP gives us zeros for an unused parameter, and drops a sum that nobody used.
+                is_unused = self._allows_unused and not gradient.any()
+                own = None if is_unused else gradient
+                self._exchange.add(parameter, own, result.as_strided(*place))
         future: Future[Tensor] = Future(devices=[buffer.device] if buffer.is_cuda else None)
         self._buckets.append((parameters[0], result, future))
         # A step commits whole or not at all, so no bucket is done before the last.

@@ -91,6 +91,14 @@ class Exchange:
             divisor="(weight)",
         )
         self._outputs = self.ring.divert(self._shapes.keys())
+        if self._row_counts and self.ring.bits < 32 and self.ring.members[:1] == (self.ring.name,):
+            logger.warning(
+                "%s: the sparse embeddings %s travel whole and as float32, at %d bytes a step; "
+                "give them sparse=False to have them compressed",
+                self.ring.name,
+                [name for name, p in parameters.items() if p in self._row_counts],
+                sum(4 * table.numel() for table in self._row_counts),
+            )
 
     @cached_property
     def bridge(self) -> Bridge:

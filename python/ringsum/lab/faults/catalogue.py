@@ -410,7 +410,9 @@ def kill_in_resume(scene: Scene) -> None:
     everyone = list(scene.fleet.workers)
     order = scene.random.choice([Order.SAVE, Order.SAVE_FLUSHED])
     checkpoint = _take_checkpoint(scene, order, scene.random.choice(everyone))
-    _relaunch(scene, everyone, checkpoint, doomed=scene.pick()[0])
+    victim = scene.pick_worker()
+    _relaunch(scene, everyone, checkpoint, doomed=victim.name)
+    scene.until_ended([victim], f"{victim.name} to reach its failpoint")
 
 
 def _take_checkpoint(scene: Scene, order: Order, name: str) -> str:

@@ -126,6 +126,13 @@ def a_leaver_takes_its_residual_with_it(forgery: Forgery) -> None:
     run.insert(index, left)
 
 
+def a_leaver_is_told_that_its_lost_residual_was_delivered(forgery: Forgery) -> None:
+    (victim,) = forgery.all("struck")[3]["victims"]
+    killed = forgery.all("struck")[3]["time"]
+    run, _ = forgery.find([s for s in forgery.all("start", victim) if s["time"] < killed][-1])
+    run.append({"kind": "left", "time": killed, "step": 0, "flushed": True})
+
+
 def a_lost_residual_is_announced_as_far_smaller(forgery: Forgery) -> None:
     for told in forgery.all("told"):
         told["write_offs"] = [(name, norm / 1e6, step) for name, norm, step in told["write_offs"]]
@@ -215,6 +222,7 @@ def the_job_never_recovers(forgery: Forgery) -> None:
         (a_refusal_changes_a_residual, "conservation"),
         (a_residual_is_lost_in_silence, "conservation"),
         (a_leaver_takes_its_residual_with_it, "conservation"),
+        (a_leaver_is_told_that_its_lost_residual_was_delivered, "conservation"),
         (a_lost_residual_is_announced_as_far_smaller, "conservation"),
         (a_step_is_off_by_more_than_its_write_off, "conservation"),
         (a_new_launch_keeps_the_last_ones_residual, "conservation"),
@@ -298,7 +306,7 @@ def a_worker_that_abstained_is_named(forgery: Forgery) -> None:
     ("doctor", "how"),
     [
         (a_flush_leaves_a_little, "is not zero, though that was a flush"),
-        (a_flushed_residual_is_written_off, "was written off, though that was a flush"),
+        (a_flushed_residual_is_written_off, "was written off, though a flush"),
         (one_worker_is_not_told_of_a_flush, "got other flushed"),
         (a_request_for_a_flush_is_dropped, "is not the flush that"),
         (a_checkpoint_after_a_flush_is_not_exact, "with nobody evicted"),

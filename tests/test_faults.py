@@ -51,6 +51,14 @@ def test_leaving_workers_flush_their_residuals_under_load(tmp_path: Path) -> Non
     assert len(history.entries("left")) >= 3 and history.write_offs == {}
 
 
+def test_a_worker_that_was_evicted_still_flushes_as_it_leaves(tmp_path: Path) -> None:
+    assert survive(LOOPBACK, ["leave-from-behind"], tmp_path).history.write_offs == {}
+
+
+def test_a_worker_that_goes_without_a_flush_is_written_off_aloud(tmp_path: Path) -> None:
+    assert survive(LOOPBACK, ["close", *["leave-in-haste"] * 5], tmp_path).history.write_offs
+
+
 def test_a_kill_during_a_leave_neither_loses_nor_doubles_the_residual(tmp_path: Path) -> None:
     assert survive(LOOPBACK, ["kill-in-leave"] * 6, tmp_path).history.write_offs == {}
 

@@ -43,8 +43,6 @@ def _evicted(history: History) -> dict[int, set[str]]:
         left[entry["step"]] |= {worker} if entry["flushed"] else set()
     evicted, gone = {}, set[str]()
     for number, step in history.steps.items():
+        gone = (gone | left[number]).difference(step.ring)
         evicted[number] = launched[first_step_of(number)].difference(step.ring, gone)
-        # A worker that is back has a residual again as soon as it relays.
-        was_out = gone.difference(history.steps.get(number - 1, step).ring)
-        gone = gone.difference(was_out.intersection(step.ring), step.members) | left[number]
     return evicted

@@ -40,6 +40,8 @@ class _Version:
     write_offs: dict[tuple[str, int], float] = field(default_factory=dict)
     """Those that may have taken it."""
     sights: list[Entry] = field(default_factory=list)
+    is_delivered: bool = False
+    """So `leave()` said."""
 
     def __str__(self) -> str:
         return f"the residual of {self.worker} after step {self.step}"
@@ -73,8 +75,8 @@ class _Version:
             # The last launch may have ended with a step that no caller lived to record.
             if worker == EVERYONE or first_step_of(step) > self.step:
                 continue
-            if self.is_flushed:
-                yield f"{self} was written off, though that was a flush"
+            if self.is_flushed or self.is_delivered:
+                yield f"{self} was written off, though a flush was said to have delivered it"
             elif self.norm and (told > self.norm * _NORM_SLACK or told < self.norm / _NORM_SLACK):
                 yield f"{self} had norm {self.norm:.3g}, and was written off as {told:.3g}"
 
@@ -135,17 +137,15 @@ class Ledger:
             is_relaunch = kind == "start" and entry["launch"] != launch
             if is_relaunch:
                 next_step = launch = entry["launch"]
-            elif kind in ("step", "loaded"):
+            elif kind in ("step", "loaded", "left"):
                 next_step = entry["number"] + 1 if kind == "step" else entry["step"]
             elif kind == "submit" and (step := steps.get(entry["step"])):
                 version = entry["step"] if step.counted.get(worker) is entry else version
             is_skipped = next_step in steps and worker in steps[next_step].skipped
-            # A leaver relays the steps up to its flush, and its caller is given none of them.
-            while kind == "left" and next_step in steps and worker in steps[next_step].skipped:
-                next_step += 1
             if earlier := bisect_left(skips, next_step):
                 version = max(version, skips[earlier - 1])
 
+            versions[version].is_delivered |= kind == "left" and entry["flushed"]
             if is_relaunch or kind in ("left", "restored"):
                 versions[version].sights.append(_NOTHING)
             # Otherwise there is no telling which version it saw.

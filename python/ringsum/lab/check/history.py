@@ -1,5 +1,6 @@
 """A record, arranged for the checks: by step, and by worker."""
 
+import math
 from collections import defaultdict
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -69,6 +70,7 @@ class History:
         history.steps = dict(sorted(history.steps.items()))
         for worker, run in history.all_runs():
             history._add_submissions(worker, run)
+        history._date_leaves()
         return history
 
     def all_runs(self) -> list[tuple[str, list[Entry]]]:
@@ -90,6 +92,23 @@ class History:
             elif entry["kind"] == "told":
                 for worker, norm, step in entry["write_offs"]:
                     self.write_offs.setdefault((worker, step), norm)
+
+    def _date_leaves(self) -> None:
+        """Makes the `step` of each `left` the first that the worker had no part in.
+
+        A leaver relays the steps up to its flush, and its caller is given none of them.
+        """
+        committed: dict[int, float] = {}
+        for _, entry in self.entries("step"):
+            committed[entry["number"]] = min(
+                entry["time"], committed.get(entry["number"], math.inf)
+            )
+        for worker, left in self.entries("left"):
+            starts = (run[0]["time"] for run in self.runs[worker])
+            back = min((time for time in starts if time > left["time"]), default=math.inf)
+            for number, step in self.steps.items():
+                if number >= left["step"] and worker in step.skipped and committed[number] < back:
+                    left["step"] = number + 1
 
     def _add_submissions(self, worker: str, run: list[Entry]) -> None:
         """Gives each submission its `answer`, which is None if the worker died waiting for it."""

@@ -187,11 +187,21 @@ def kill_while_skipping(scene: Scene) -> None:
     scene.fleet.workers[late if scene.random.random() < 0.5 else scene.pick()[0]].kill()
 
 
-def leave(scene: Scene) -> None:
+def leave(scene: Scene, order: Order = Order.LEAVE) -> None:
     leavers = [scene.pick_worker() for _ in range(scene.random.randint(1, min(3, scene.spare)))]
     for worker in leavers:
-        scene.order(Order.LEAVE, worker.name)
+        scene.order(order, worker.name)
     scene.until_ended(leavers, "workers to leave")
+
+
+def leave_from_behind(scene: Scene) -> None:
+    """A worker that has been evicted must get back in to be flushed."""
+    worker = scene.pick_worker()
+    worker.pause()
+    scene.until_steps()
+    scene.order(Order.LEAVE, worker.name)
+    worker.resume()
+    scene.until_ended([worker], f"{worker.name} to leave")
 
 
 def kill_in_leave(scene: Scene) -> None:
@@ -475,7 +485,11 @@ FAULTS = {
     "stall-again": _skipping_fault(stall_again_and_again),
     "kill-while-skipping": Fault(kill_while_skipping, skips=True),
     "leave": Fault(leave, lasts=True),
+    "leave-from-behind": Fault(leave_from_behind, bound=bounds.silence),
+    "leave-in-haste": Fault(partial(leave, order=Order.LEAVE_IN_HASTE), lasts=True),
+    "close": Fault(partial(leave, order=Order.CLOSE), lasts=True),
     "kill-in-leave": Fault(kill_in_leave, bound=bounds.several_deaths, needs_workers=5),
+    "flush": Fault(partial(among, Order.FLUSH, Scene.until_steps), Promise.REMOVES_NOBODY),
     "kill-in-flush": Fault(partial(among, Order.FLUSH, kill_in_a_step)),
     "pause-in-flush": Fault(partial(among, Order.FLUSH, pause), bound=bounds.silence),
     "stall-in-flush": _skipping_fault(partial(among, Order.FLUSH, stall_several)),

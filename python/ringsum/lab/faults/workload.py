@@ -14,7 +14,7 @@ import os
 import pickle
 import sys
 import time
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from enum import Enum
 from functools import partial
 from pathlib import Path
@@ -50,10 +50,13 @@ class Order(str, Enum):
     The file holds the first step at which it applies.
     """
 
+    CLOSE = "close"
     FLUSH = "flush"
     """Asks that every step be one."""
     HANG = "hang"
     LEAVE = "leave"
+    LEAVE_IN_HASTE = "hurry"
+    """With a timeout that may run out at any stage of the flush."""
     ROLL_BACK = "rollback"
     """Asks for that now and then."""
     SAVE = "save"
@@ -134,7 +137,11 @@ class Trainer:
     def turn(self) -> None:
         self.wait_while_ordered(Order.HANG)
         if self.is_ordered(Order.LEAVE):
-            self.leave()
+            self.leave(self.ring.leave)
+        elif self.is_ordered(Order.LEAVE_IN_HASTE):
+            self.leave(partial(self.ring.leave, self.random.uniform(0, 5 * self.options.compute)))
+        elif self.is_ordered(Order.CLOSE):
+            self.leave(self.ring.close)
         elif self.options.backward:
             self.catch_up()
             if not self.done:
@@ -275,9 +282,9 @@ class Trainer:
             self.note("restored", step=self.model.step, **fields)
         self.tell_write_offs()
 
-    def leave(self) -> None:
+    def leave(self, call: Callable[[], bool | None]) -> None:
         self.note("leaving", step=self.model.step)
-        self.note("left", step=self.model.step, flushed=self.abuse.call(self.ring.leave))
+        self.note("left", step=self.model.step, flushed=bool(self.abuse.call(call)))
         self.done = True
 
     def apply(self, outcome: ringsum.Step | ringsum.BadInput) -> None:

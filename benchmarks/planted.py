@@ -1,17 +1,26 @@
-"""Plants bugs in a copy of the runtime, one at a time. `ringsum check` must find each."""
+"""Plants bugs in a copy of the runtime, one at a time. `ringsum check` must find each.
+
+python -m benchmarks.planted [PART OF A NAME]...
+"""
 
 import os
 import shutil
 import subprocess
 import sys
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 
-from ringsum.lab.check.recovery import BUSY_MACHINE_ALLOWANCE_S
+from ringsum.lab import Topology
+from ringsum.lab.check import check
+from ringsum.lab.faults import nemesis
+from ringsum.lab.faults.scene import RecordedJob
 
 TREE = Path("target/planted").absolute()
-LAB = "lab -n 7 --rack-size 3 --rate 10mbit --values 2e5 --compute 0"
-FAULTS = "kill-at-ready,kill-at-voted,kill-at-committed,leave,lost-state,silent-host,"
+LAB = RecordedJob(7, topology=Topology(10e6, rack_size=3), values=200_000, compute=0)
+LOOPBACK = RecordedJob(5, topology=None, flushes=0.1, absences=0.1)
+SKIPPING = replace(LOOPBACK, straggler_wait=0.1, heartbeat_timeout=30)
+FAULTS = "kill-at-ready kill-at-voted kill-at-committed leave lost-state silent-host "
+CHECKPOINTS = "checkpoints say what they lack"
 
 
 @dataclass(frozen=True)
@@ -21,6 +30,7 @@ class Bug:
     planted: str
     breaks: str
     faults: str = FAULTS * 2
+    job: RecordedJob = LAB
 
 
 BUGS = {
@@ -37,21 +47,16 @@ BUGS = {
         "let messages = messages.clone().chain(messages.filter(|(hop, _)| hop.member == 0));",
         "exactly once",
     ),
-    "an heir adds a leaver's residual twice": Bug(
-        "ringsum/src/residual/mod.rs",
-        "*theirs += ours",
-        "*theirs += ours + *theirs",
-        "conservation",
-    ),
     "a restarted worker ignores the step that committed as it died": Bug(
         "ringsum/src/residual/mod.rs",
         "self.slots[slot].mark_committed();",
         "if !self.slots[slot].is_committed() {"
         "    let stamp = self.stamp().unwrap();"
-        "    self.current = Some(1 - slot);"
-        "    self.stage(stamp, codec, 1, |_, new, old| new.copy_from_slice(old));"
-        "    self.commit();"
-        "}",
+        "    let old = self.slots[1 - slot].values_mut().to_vec();"
+        "    self.slots[slot].values_mut().copy_from_slice(&old);"
+        "    self.slots[slot].seal(stamp, codec.checksum(&old));"
+        "}"
+        "self.slots[slot].mark_committed();",
         "conservation",
     ),
     "a view takes 20 s to reach the store": Bug(
@@ -64,10 +69,83 @@ BUGS = {
     "a lost residual is not announced": Bug(
         "ringsum/src/node/watch.rs", "state.write_offs.push_back(lost.clone());", "", "conservation"
     ),
+    "a flush is announced, and the step is compressed": Bug(
+        "ringsum/src/engine/workspace.rs",
+        "begin(&mut self.codec, at.is_flush());",
+        "begin(&mut self.codec, at.is_flush() && false);",
+        "conservation",
+        "intruder intruder intruder",
+        LOOPBACK,
+    ),
+    "a worker that abstains is named a member": Bug(
+        "ringsum/src/node/drive.rs",
+        "round.skip(&roll.abstained());",
+        "",
+        "nothing stale or refused counts",
+        "intruder intruder intruder",
+        LOOPBACK,
+    ),
+    "a leaver goes without a flush": Bug(
+        "protocol/src/worker/leaving.rs",
+        "version.is_zero(latest.epoch))",
+        "version.is_zero(u64::MAX))",
+        "conservation",
+        "leave leave",
+        LOOPBACK,
+    ),
+    "a checkpoint forgets an evicted worker's residual": Bug(
+        "ringsum/src/node/drive.rs",
+        "flushed && finished.routing.view.holds_all_residuals(epoch)",
+        "flushed",
+        CHECKPOINTS,
+        "resume-while-evicted resume-while-evicted",
+        LOOPBACK,
+    ),
+    "a skipped worker saves the codec's state of a later step": Bug(
+        "ringsum/src/node/skipping.rs",
+        "state.backlog.first_step().map_or_else(current, StepResult::codec_before)",
+        "current()",
+        CHECKPOINTS,
+        "stall",
+        SKIPPING,
+    ),
+    "an inexact checkpoint is resumed in silence": Bug(
+        "ringsum/src/ring/checkpoint.rs",
+        "match (checkpoint.exact, ",
+        "match (true, ",
+        CHECKPOINTS,
+        "resume-while-evicted resume-while-evicted",
+        LOOPBACK,
+    ),
+    "residuals outlive a rollback": Bug(
+        "protocol/src/view.rs",
+        "sum.round + 1 < epoch",
+        "sum.round + 1 < epoch.min(1)",
+        "conservation",
+        "rollback rollback",
+        LOOPBACK,
+    ),
+    "a frozen worker is never bypassed": Bug(
+        "protocol/src/worker/detecting.rs",
+        "} else if self.confirmed_overdue().len() > 0 {",
+        "} else if false {",
+        "recovery",
+        "bypass",
+        SKIPPING,
+    ),
+    "an absent gradient drains its residual": Bug(
+        "codec/src/compressed.rs",
+        "(gradient.is_absent() || share == 0.0)",
+        "share == 0.0",
+        "absent gradients wait",
+        "intruder intruder intruder",
+        LOOPBACK,
+    ),
 }
 
 
-def is_caught(bug: Bug) -> bool:
+def is_caught(name: str) -> bool:
+    bug = BUGS[name]
     source = TREE / "crates" / bug.file
     sound = source.read_text()
     assert sound.count(bug.sound) == 1, f"{bug.file} has changed: plant this bug afresh"
@@ -78,20 +156,19 @@ def is_caught(bug: Bug) -> bool:
     source.write_text(sound)
     shutil.copy(TREE / "target/debug/lib_core.so", TREE / "python/ringsum/_core.abi3.so")
 
-    shutil.rmtree(TREE / "record", ignore_errors=True)
-    command = [
-        sys.executable,
-        "-m",
-        "ringsum",
-        *LAB.split(),
-        "--record=record",
-        f"--allowance={BUSY_MACHINE_ALLOWANCE_S}",
-        f"--faults={bug.faults}",
-    ]
-    verdict = subprocess.run(command, cwd=TREE, env=env, capture_output=True, text=True).stdout
-    _, broken, how = verdict.partition(f"BROKEN  {bug.breaks}\n")
-    print(f"  {bug.breaks}: {how.splitlines()[0].strip()}" if broken else f"  MISSED\n{verdict}")
-    return bool(broken)
+    script = f"from benchmarks.planted import run_lab; run_lab({name!r})"
+    return subprocess.run([sys.executable, "-c", script], env=env).returncode == 0
+
+
+def run_lab(name: str) -> None:
+    """In a process of its own, whose workers import the copy."""
+    bug, folder = BUGS[name], TREE / "record"
+    shutil.rmtree(folder, ignore_errors=True)
+    nemesis.run(bug.job, bug.faults.split(), folder)
+    verdict = check(folder)
+    if not verdict.broken[bug.breaks]:
+        sys.exit(f"  MISSED, though it found {verdict.violations[:3]}")
+    print(f"  {bug.breaks}: {verdict.broken[bug.breaks][0]}")
 
 
 def main() -> None:
@@ -100,9 +177,10 @@ def main() -> None:
     for file in ("Cargo.toml", "Cargo.lock"):
         shutil.copy(file, TREE)
     missed = 0
-    for name, bug in BUGS.items():
-        print(name, flush=True)
-        missed += not is_caught(bug)
+    for name in BUGS:
+        if any(part in name for part in sys.argv[1:] or [""]):
+            print(name, flush=True)
+            missed += not is_caught(name)
     sys.exit(missed)
 
 

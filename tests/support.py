@@ -43,7 +43,10 @@ class Interruption:
             self.points_left -= 1
             if self.points_left < 0:
                 self.has_struck = True
-                raise Interrupt
+                self.strike()
+
+    def strike(self) -> None:
+        raise Interrupt
 
 
 def until(condition: Callable[[], T]) -> T:

@@ -2,7 +2,10 @@
 
 import copy
 import gc
+import io
 import itertools
+import os
+import signal
 import sys
 
 import pytest
@@ -12,9 +15,10 @@ import torch
 import torch.distributed.checkpoint as dcp
 from launching import SIMULATED, assert_identical
 from ringsum.torch import DataParallel, Unsupported
-from support import Interruption
-from threaded_job import crash
+from support import Interrupt, Interruption, until
+from threaded_job import crash, total
 from torch import nn
+from torch.distributed.checkpoint.state_dict import get_state_dict, set_state_dict
 
 pytestmark = pytest.mark.filterwarnings("ignore:torch.distributed is")
 
@@ -25,9 +29,12 @@ START = nn.Sequential(nn.Linear(48, 48), nn.Linear(48, 48))
 def launch(job):
     models = []
 
-    def worker(rank, workers, settings):
+    def worker(rank, workers, settings, kind=torch.optim.SGD, saved=None):
         module = copy.deepcopy(START)
-        optimizer = torch.optim.SGD(module.parameters(), lr=0.1)
+        optimizer = kind(module.parameters(), lr=0.1)
+        if saved is not None:
+            module.load_state_dict(saved["model"])
+            optimizer.load_state_dict(saved["optimizer"])
         place = {"coordinator": job.coordinator.url, "state_dir": job.state_dir}
         model = DataParallel(
             module, optimizer, name=f"w{rank}", workers=workers, **place, **settings
@@ -36,9 +43,11 @@ def launch(job):
         models.append(model)
         return model
 
-    yield lambda workers, ranks=None, **settings: job.each(
-        ranks or range(workers), lambda rank: worker(rank, workers, settings)
-    )
+    def launch(workers, ranks=None, kind=torch.optim.SGD, saved=None, **settings):
+        ranks = ranks or range(workers)
+        return job.each(ranks, lambda rank: worker(rank, workers, settings, kind, saved))
+
+    yield launch
     job.each(models, DataParallel.close)
 
 
@@ -59,6 +68,10 @@ def train(job, models, steps):
     return models
 
 
+def owed(models):
+    return total(model.ring.residuals() for model in models)
+
+
 def test_the_state_dict_has_ddps_keys_and_goes_through_safetensors(job, launch, tmp_path, caplog):
     (first,) = train(job, launch(1, job="first"), 3)
     assert list(first.state_dict()) == [f"module.{key}" for key in START.state_dict()]
@@ -70,33 +83,163 @@ def test_the_state_dict_has_ddps_keys_and_goes_through_safetensors(job, launch, 
     assert "no ringsum_state that goes with them" in caplog.text
 
 
-def test_weights_from_torch_save_bring_their_step(job, launch, tmp_path):
-    torch.save(train(job, launch(1, job="first"), 3)[0].state_dict(), tmp_path / "weights")
-    (second,) = launch(1, job="second")
-    second.load_state_dict(torch.load(tmp_path / "weights"))
-    assert second.step == 3
+def through_a_file(state):
+    torch.save(state, file := io.BytesIO())
+    return torch.load(io.BytesIO(file.getvalue()), weights_only=True)
 
 
-@pytest.mark.parametrize("way", ["files", "dcp folder", "dcp.load"])
-@pytest.mark.parametrize(("before", "after"), [(3, 2), (1, 3)])
-def test_another_number_of_workers_resumes_from_one_workers_state(
-    job, launch, tmp_path, way, before, after
-):
-    first, folder = train(job, launch(before, job="first"), 3)[0], tmp_path / "saved"
-    if way == "files":
-        first.ringsum_state.save(folder)
+def bare(model):
+    """A checkpoint as nanoGPT makes it."""
+    parts = {"model": model.module, "optimizer": model.optimizer}
+    return through_a_file({key: part.state_dict() for key, part in parts.items()})
+
+
+def first_step(model, *bounds):
+    return next(model.steps(*bounds or [100]))
+
+
+@pytest.mark.parametrize("kind", [torch.optim.SGD, torch.optim.AdamW])
+@pytest.mark.parametrize("when", ["before wrapping", "after wrapping", "saved after closing"])
+def test_a_bare_module_and_optimizer_resume_at_their_step(job, launch, kind, when, caplog):
+    (first,) = train(job, launch(1, kind=kind, job="first"), 3)
+    if when == "saved after closing":
+        first.close()
+    saved = bare(first)
+    second = launch(2, kind=kind, saved=None if when == "after wrapping" else saved)
+    for model in second if when == "after wrapping" else ():
+        model.module.load_state_dict(saved["model"])
+        model.optimizer.load_state_dict(saved["optimizer"])
+    assert [first_step(model) for model in second] == [3, 3]
+    train(job, second, 1)
+    assert "written off. Training goes on at step 3" in caplog.text
+
+
+@pytest.mark.parametrize("way", ["not at all", "step", "start"])
+def test_an_optimizer_that_was_trained_elsewhere_needs_to_be_told_its_step(job, launch, way):
+    module = copy.deepcopy(START)
+    optimizer = torch.optim.AdamW(module.parameters())
+    module(torch.ones(48)).sum().backward()
+    optimizer.step()
+    saved = {"model": module.state_dict(), "optimizer": optimizer.state_dict()}
+    (model,) = launch(1, kind=torch.optim.AdamW, saved=saved)
+    if way == "not at all":
+        with pytest.raises(Unsupported, match=r"set model\.step"):
+            first_step(model)
+    elif way == "step":
+        model.step = 7
+        assert first_step(model) == 7
     else:
-        dcp.save({"ringsum": first.ringsum_state}, checkpoint_id=folder, no_dist=True)
+        assert first_step(model, 7, 100) == 7
+
+
+def test_a_worker_that_joins_a_running_job_ignores_the_step_that_its_script_sets(job, launch):
+    first = train(job, launch(2), 3)
+    stepping = job.start(train, job, first[:1], 1)  # Which gives out a copy, and waits.
+    (newcomer,) = launch(2, ranks=[2])
+    newcomer.step = 1
+    assert newcomer.step == first_step(newcomer, 0, 100) == 3
+    job.each([*first, newcomer], DataParallel.close)
+    stepping.exception()
+
+
+def test_loading_a_checkpoint_inside_the_loop_moves_the_step_no_more_than_it_would_range(launch):
+    (model,), made = launch(1), []
+    for step in model.steps(4):
+        loss(model).backward()
+        model.optimizer.step()
+        if step == 0:
+            saved = bare(model)
+        elif step == 2:
+            model.optimizer.load_state_dict(saved["optimizer"])
+        assert len(made := [*made, step]) <= 4
+    assert made == [0, 1, 2, 3]
+
+
+@pytest.mark.parametrize("has_state", [False, True])
+def test_a_distributed_checkpoint_resumes_at_its_step_or_is_refused(
+    job, launch, tmp_path, has_state
+):
+    def parts(model):
+        weights, moments = get_state_dict(model.module, model.optimizer)
+        ours = {"ringsum": model.ringsum_state} if has_state else {}
+        return {"model": weights, "optimizer": moments, **ours}
+
+    (first,) = train(job, launch(1, kind=torch.optim.AdamW, job="first"), 3)
+    dcp.save(parts(first), checkpoint_id=tmp_path / "saved", no_dist=True)
+    (model,) = launch(1, kind=torch.optim.AdamW)
+    dcp.load(saved := parts(model), checkpoint_id=tmp_path / "saved", no_dist=True)
+    loaded = {"model_state_dict": saved["model"], "optim_state_dict": saved["optimizer"]}
+    set_state_dict(model.module, model.optimizer, **loaded)
+    if has_state:
+        assert first_step(model) == 3
+    else:
+        with pytest.raises(Unsupported, match=r"set model\.step"):
+            first_step(model)
+
+
+@pytest.mark.parametrize("way", ["folder", "state_dict"])
+@pytest.mark.parametrize("optimizer", ["old", "new", None])
+def test_old_weights_never_resume_at_a_newer_step(job, launch, tmp_path, way, optimizer):
+    (first,) = launch(1, job="first")
+    saved = {age: bare(train(job, [first], 2)[0]) for age in ("old", "new")}
+    first.ringsum_state.save(tmp_path)
+    (model,) = launch(1)
+    model.module.load_state_dict(saved["old"]["model"])
+    if optimizer:
+        model.optimizer.load_state_dict(saved[optimizer]["optimizer"])
+
+    def resume():
+        if way == "folder":
+            model.ringsum_state.load(tmp_path)
+        else:
+            model.ringsum_state.load_state_dict(first.ringsum_state.state_dict())
+        return first_step(model)
+
+    if optimizer == "old":
+        assert resume() == 2
+    else:
+        with pytest.raises(Unsupported, match="saved with other weights"):
+            resume()
+
+
+@pytest.mark.parametrize("way", ["one file", "state first", "folder"])
+@pytest.mark.parametrize("flush", [None, "every", "at"])
+@pytest.mark.parametrize(("before", "after"), [(3, 2), (1, 3)])
+def test_one_workers_checkpoint_resumes_on_any_number_and_is_exact_after_a_flush(
+    job, launch, tmp_path, way, flush, before, after
+):
+    first = launch(before, job="first")
+    for model in first:
+        model.step = 10
+        model.flush_every(7 if flush == "every" else 0)
+        model.flush_at(14 if flush == "at" else 13)
+    states = [model.ringsum_state.state_dict() for model in train(job, first, 4)]
+    assert states == [states[0]] * before and owed(first).any() == (flush is None)
+    saved = through_a_file({**bare(first[-1]), "ringsum": states[-1]})
+    first[-1].ringsum_state.save(tmp_path)
 
     second = launch(after, job="second")
     for model in second:
-        model.module.load_state_dict(first.module.state_dict())
-        if way == "dcp.load":
-            dcp.load({"ringsum": model.ringsum_state}, checkpoint_id=folder, no_dist=True)
-        else:
-            model.ringsum_state.load(folder)
+        if way == "state first":
+            model.ringsum_state.load_state_dict(saved["ringsum"])
+        model.module.load_state_dict(saved["model"])
+        if way == "one file":
+            model.ringsum_state.load_state_dict(saved["ringsum"])
+        elif way == "folder":
+            model.ringsum_state.load(tmp_path)
     train(job, second, 1)
-    assert {(model.step, len(model.ring.write_offs)) for model in second} == {(4, 1)}
+    assert {(model.step, len(model.ring.write_offs)) for model in second} == {(15, flush is None)}
+
+
+@pytest.mark.parametrize("sets_to_none", [True, False])
+def test_a_save_between_backward_and_the_update_is_right_or_refused(job, launch, sets_to_none):
+    (model,) = train(job, launch(1, job="first"), 3)
+    loss(model).backward()
+    with pytest.raises(Unsupported, match=r"after optimizer\.step"):
+        model.ringsum_state.state_dict()
+    assert launch(1, saved=bare(model))[0].step == 3
+    model.optimizer.zero_grad(sets_to_none)  # The script skips this step.
+    assert model.ringsum_state.state_dict()["step"] == 4
 
 
 def test_a_crashed_run_does_not_poison_the_next(job, launch):
@@ -107,16 +250,9 @@ def test_a_crashed_run_does_not_poison_the_next(job, launch):
     assert [lost.worker for lost in again[0].ring.write_offs] == ["w0", "w1"]
 
 
-@pytest.mark.parametrize("way", ["rollback", "state of other weights"])
-def test_a_residual_is_written_off_when_the_weights_are_not_those_that_made_it(job, launch, way):
+def test_a_residual_is_written_off_when_the_weights_are_not_those_that_made_it(job, launch):
     models = train(job, launch(2), 3)
-    if way == "rollback":
-        job.each(models, lambda model: model.module.load_state_dict(START.state_dict()))
-    else:
-        state = models[0].ringsum_state.state_dict()
-        models = launch(2, job="second")
-        job.each(models, lambda model: model.ringsum_state.load_state_dict(state))
-
+    job.each(models, lambda model: model.module.load_state_dict(START.state_dict()))
     job.each(models, lambda model: (0 * loss(model)).backward())
     for model in models:
         assert not any(parameter.grad.any() for parameter in model.parameters())
@@ -142,6 +278,8 @@ def test_a_newcomer_that_has_yet_to_count_rolls_back_with_the_rest(
         model.load_state_dict(weights)
         if has_state:
             model.ringsum_state.load(tmp_path)
+        else:
+            model.step = 1
     assert [model.step for model in train(job, models, 3)] == [4, 4, 4]
     assert_identical([model.state_dict() for model in models])
 
@@ -172,15 +310,34 @@ def test_one_worker_may_evaluate_other_weights_without_no_grad(job, launch):
     assert [model.ring.write_offs for model in train(job, models, 2)] == [[], []]
 
 
+class Signalling(Interruption):
+    """Sends a real signal at that point, whose handler raises."""
+
+    def strike(self):
+        signal.raise_signal(signal.SIGUSR1)
+
+
+@pytest.fixture
+def raising_handler():
+    def handler(*_):
+        raise Interrupt
+
+    usual = signal.signal(signal.SIGUSR1, handler)
+    yield
+    signal.signal(signal.SIGUSR1, usual)
+
+
+@pytest.mark.usefixtures("raising_handler")
 @pytest.mark.parametrize("device", ["cpu", SIMULATED])
 @pytest.mark.parametrize("repeat", ["forward and backward", "backward alone"])
-def test_an_exception_at_any_point_of_backward_loses_no_step(job, launch, repeat, device):
+def test_a_signal_at_any_point_of_backward_loses_no_step(job, launch, repeat, device):
     model, peer = launch(2)
     gc.collect()
+    held = 0
     for point in itertools.count(repeat == "backward alone", 3):
         theirs = job.start(train, job, [peer], 1)
         step, value = model.step, loss(model)
-        with (interruption := Interruption(point)):
+        with (interruption := Signalling(point)):
             value.backward(retain_graph=True)
         if interruption.came_out:
             assert model.step == step
@@ -191,9 +348,14 @@ def test_an_exception_at_any_point_of_backward_loses_no_step(job, launch, repeat
         theirs.result()
         assert model.step == peer.step == step + 1
         assert_identical([model.state_dict(), peer.state_dict()])
+        try:
+            loss(model)
+        except Interrupt:
+            assert not interruption.came_out
+            held += 1
         if not interruption.has_struck:
             break
-    assert point > 100
+    assert point > 100 and held > 0
 
 
 def test_a_handler_that_reads_the_step_at_any_point_of_backward_changes_nothing(job, launch):
@@ -223,24 +385,79 @@ def test_wrapping_can_be_tried_again_after_an_exception(job, launch, monkeypatch
     assert train(job, launch(1), 1)[0].step == 1
 
 
-def test_a_step_that_backward_did_not_return_is_neither_applied_nor_saved(job, launch):
-    (model,) = launch(1)
-    engine = torch.autograd.Variable._execution_engine
+def signal_at_the_end_of_backward(model, times=1):
+    """After the wrapper's own callback, as Ctrl-C always is on a GPU."""
+    queue = torch.autograd.Variable._execution_engine.queue_callback
 
-    def interrupt():
+    def send():
+        for _ in range(times):
+            signal.raise_signal(signal.SIGUSR1)
+
+    hook = model.module[0].weight.register_hook(lambda _: queue(send))
+    try:
+        loss(model).backward()
+    finally:
+        hook.remove()
+
+
+@pytest.mark.usefixtures("raising_handler")
+@pytest.mark.parametrize("total", [1, 2])
+def test_a_signal_after_the_commit_ends_the_loop_between_two_steps(launch, total):
+    (model,), made = launch(1), []
+    with pytest.raises(Interrupt):
+        for step in model.steps(total):
+            signal_at_the_end_of_backward(model)
+            model.optimizer.step()
+            made.append(step)
+    assert made == [0] and model.ringsum_state.state_dict()["step"] == 1
+
+
+@pytest.mark.usefixtures("raising_handler")
+def test_a_second_signal_is_not_held_and_its_step_is_not_saved_as_applied(launch):
+    (model,) = launch(1)
+    with pytest.raises(Interrupt):
+        signal_at_the_end_of_backward(model, times=2)
+    with pytest.raises(Unsupported, match=r"after optimizer\.step"):
+        model.ringsum_state.state_dict()
+
+
+@pytest.mark.usefixtures("raising_handler")
+def test_a_signal_is_not_held_for_long_if_no_forward_pass_comes(launch, monkeypatch):
+    monkeypatch.setattr(ringsum.torch.signals, "_MOST_SECONDS_HELD", 0.1)
+    (model,) = launch(1)
+    with pytest.raises(Interrupt):
+        signal_at_the_end_of_backward(model)
+        until(lambda: False)
+
+
+@pytest.mark.usefixtures("raising_handler")
+def test_one_signal_ends_the_wait_for_a_step(job, launch):
+    model, _ = launch(2)
+
+    def send():
+        until(lambda: model.ring._is_in_call and model.module[0].weight.grad is not None)
+        os.kill(os.getpid(), signal.SIGUSR1)
+
+    job.start(send)
+    with pytest.raises(Interrupt):
+        loss(model).backward()
+    assert model.step == 0
+
+
+def test_a_step_that_committed_behind_an_interrupt_is_neither_applied_nor_saved(
+    launch, monkeypatch
+):
+    def interrupt(*_):
         raise KeyboardInterrupt
 
-    # After the wrapper's own callback, as Ctrl-C always is on a GPU.
-    hook = model.module[0].weight.register_post_accumulate_grad_hook(
-        lambda _: engine.queue_callback(interrupt)
-    )
-    with pytest.raises(KeyboardInterrupt):
+    (model,) = launch(1, bits=32)
+    expected = torch.autograd.grad(loss(model), list(model.parameters()))
+    with monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt):
+        patch.setattr(ringsum.torch.private, "set_gradients", interrupt)
         loss(model).backward()
-    hook.remove()
-    averages = [parameter.grad.clone() for parameter in model.parameters()]
     for call in (model.optimizer.step, model.ringsum_state.state_dict):
         with pytest.raises(Unsupported):
             call()
     model.optimizer.zero_grad(set_to_none=False)
     assert model.step == 0 and model.replay() and model.step == 1
-    assert_identical([averages, [parameter.grad for parameter in model.parameters()]])
+    assert_identical([list(expected), [parameter.grad for parameter in model.parameters()]])

@@ -320,7 +320,7 @@ def test_a_loader_goes_on_when_the_model_goes_back_whether_or_not_it_was_looked_
         model(batch).sum().backward()
         seen.append(batch.item())
         if len(seen) == 5:
-            model._replica.step = 2
+            model.step = 2
     assert seen == list(range(8))
 
 

@@ -4,6 +4,7 @@ from abc import ABC, abstractmethod
 from collections import defaultdict
 from collections.abc import Callable
 from typing import Any
+from weakref import WeakValueDictionary
 
 import torch
 from numpy.typing import NDArray
@@ -48,6 +49,10 @@ class Bridge(ABC):
     def close(self) -> tuple[dict[str, Tensor], bool]:
         """The tensors that the ring wrote to, and whether they hold the whole of its last step."""
 
+    def own_users(self, gradient: Tensor) -> int:
+        """How many tensors in this one's memory are the bridge's."""
+        return 0
+
 
 class HostBridge(Bridge):
     """For a model on the CPU. The ring reads each gradient where autograd left it, and may have to
@@ -58,6 +63,7 @@ class HostBridge(Bridge):
     def __init__(self, outputs: Outputs) -> None:
         self._outputs = outputs
         self._buffers: dict[str, list[_Buffer]] = defaultdict(list)
+        self._by_address: WeakValueDictionary[int, _Buffer] = WeakValueDictionary()
         self._averages: dict[str, Tensor] = {}
 
     def open(self, multiplier: float) -> None:
@@ -71,6 +77,7 @@ class HostBridge(Bridge):
         else:
             buffer = _Buffer(parameter.shape, dtype)
             buffers[:] = [buffer, *buffers][:_BUFFERS_KEPT]
+            self._by_address[buffer.tensor.data_ptr()] = buffer
         self._averages[name] = buffer.tensor.detach()
         self._outputs.write_to(name, buffer.array)
 
@@ -88,6 +95,10 @@ class HostBridge(Bridge):
         averages, self._averages = self._averages, {}
         return averages, self._outputs.close()
 
+    def own_users(self, gradient: Tensor) -> int:
+        buffer = self._by_address.get(gradient.data_ptr())
+        return buffer.own_users if buffer else 0
+
 
 class _Buffer:
     """Used again from step to step, so that no page is faulted in, but never while the script
@@ -96,7 +107,7 @@ class _Buffer:
     def __init__(self, shape: torch.Size, dtype: torch.dtype) -> None:
         self.tensor = allocate(shape, dtype)
         self.array = as_array(self.tensor)
-        self._own_users = count_users(self.tensor)
+        self.own_users = count_users(self.tensor)
 
     def is_free(self) -> bool:
-        return count_users(self.tensor) == self._own_users
+        return count_users(self.tensor) == self.own_users

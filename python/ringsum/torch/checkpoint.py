@@ -5,20 +5,20 @@ import logging
 import os
 import weakref
 import zlib
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Mapping
 from pathlib import Path
-from typing import Any, Protocol
+from typing import Any
 from urllib.parse import quote
 
 import torch
-from torch import Tensor, nn
+from torch import nn
 
 from ringsum.ring import Ring
 from ringsum.torch import private
+from ringsum.torch.progress import Progress
+from ringsum.torch.support import Unsupported
 
 logger = logging.getLogger("ringsum")
-
-State = Mapping[str, Any]
 
 _VALUES_SAMPLED = 64
 _FILES = "ringsum-{}.pt"
@@ -28,34 +28,62 @@ _states: "weakref.WeakKeyDictionary[nn.Module, weakref.ref[RingsumState]]"
 _states = weakref.WeakKeyDictionary()
 
 
-class Counter(Protocol):
-    step: int
-
-
 class RingsumState:
     """The step and the codec's state. It is small, and the same on every worker.
 
-    All load it between the same two steps. A residual is never delivered to other weights than
-    those that it was computed on: it is written off aloud instead.
+    One worker saves it with the weights, and all load it between the same two steps. It holds no
+    residual: unless it was saved straight after a flush, loading it writes those off aloud.
     """
 
     def __init__(
-        self, ring: Ring, module: nn.Module, counter: Callable[[], Counter] | None = None
+        self,
+        ring: Ring,
+        module: nn.Module,
+        progress: Progress | None,
+        is_mid_step: Callable[[], bool],
     ) -> None:
-        """`counter` gives what counts the script's steps. It raises in the middle of one."""
-        self._ring, self._counter = ring, counter
+        self._ring, self._progress, self._is_mid_step = ring, progress, is_mid_step
         # The ring calls a parameter "<index>:<name>".
-        self._tensors = {key.partition(":")[2]: key for key in ring.shapes if key[0].isdigit()}
-        self._parameters = {name: module.get_parameter(name) for name in self._tensors}
-        self._owner: int | None = self.digest()
-        """Of the weights that the residual belongs to, if they may since have been replaced."""
-        self._awaits_state = False
-        """The script has loaded weights, and so far nothing of ours."""
+        names = [key.partition(":")[2] for key in ring.shapes if key[0].isdigit()]
+        self._parameters = [*map(module.get_parameter, names)]
+        self._owner: int | None = None
+        """The digest of the weights that the residuals go with, if those may have been replaced."""
+        self._awaits_weights = False
+        """A state has been loaded, and so far not the weights that it was saved with."""
+        self._awaits_state = bool(progress and progress.step)
+        """The other way round."""
         _states[module] = weakref.ref(self)
         self.hook = private.before_loading(module, _before_loading)
 
+    def state_dict(self) -> dict[str, Any]:
+        """Text and numbers. It raises between `backward()` and `optimizer.step()`."""
+        if self._is_mid_step():
+            raise Unsupported(
+                "a step has committed that the weights do not have yet, so save after "
+                "optimizer.step(), or after zero_grad() if the step is skipped. If backward() was "
+                "interrupted, first do `if model.replay(): optimizer.step()`"
+            )
+        state = self._ring.state_dict()
+        return {
+            "step": self._progress.steps_applied if self._progress else state["step"],
+            "weights": self._digest(),
+            # As text, since not every `torch.load` accepts bytes.
+            "codec": base64.b64encode(state["codec"]).decode(),
+            "exact": state["exact"],
+        }
+
+    def load_state_dict(self, state: Mapping[str, Any]) -> None:
+        """Before or after the weights. A worker that has joined a running job ignores it."""
+        if self._progress and self._progress.is_overridden:
+            return
+        self._ring.load_state_dict({**state, "codec": base64.b64decode(state["codec"])})
+        self._owner, self._awaits_state = state["weights"], False
+        self._awaits_weights = self._owner != self._digest()
+        if self._progress:
+            self._progress.tell(state["step"], by="ringsum_state")
+
     def save(self, folder: str | os.PathLike[str]) -> None:
-        """Writes this worker's file, whole or not at all. It is on disk when this returns."""
+        """Writes `state_dict()`, whole or not at all. Any worker may, and one is enough."""
         path = Path(folder, _FILES.format(quote(self._ring.name, safe="")))
         path.parent.mkdir(parents=True, exist_ok=True)
         state, draft = self.state_dict(), path.with_suffix(".draft")
@@ -71,93 +99,69 @@ class RingsumState:
             os.close(descriptor)
 
     def load(self, folder: str | os.PathLike[str]) -> None:
-        """Reads what `save` or `torch.distributed.checkpoint` wrote.
+        """Reads what `save` wrote. Load the weights and the optimizer first.
 
-        Load the weights first. If the folder holds files of several saves, they pick the right one.
+        If the folder holds files of several saves, the weights pick the right one.
         """
-        paths = sorted(Path(folder).glob(_FILES.format("*")))
-        if not paths and Path(folder, ".metadata").exists():
-            from ringsum.torch.dcp import read_state
-
-            return self.load_state_dict(read_state(folder))
+        if self._progress and self._progress.is_overridden:
+            return
+        paths = sorted(Path(folder).glob(_FILES.format("*")), key=os.path.getmtime, reverse=True)
         if not paths:
             raise FileNotFoundError(f"{folder} holds nothing that ringsum_state.save() wrote")
-        # A run that saves again before its first step differs from the last only in being newer.
-        paths.sort(key=lambda path: path.stat().st_mtime_ns, reverse=True)
-        states = [torch.load(path, "cpu", weights_only=True, mmap=True) for path in paths]
-        weights = self.digest()
-        best = max(states, key=lambda state: (state["weights"] == weights, state["step"]))
-        self.load_state_dict(best)
-
-    def state_dict(self) -> dict[str, Any]:
-        counter, state = self._counter and self._counter(), self._ring.state_dict()
-        return {
-            "step": counter.step if counter else state["step"],
-            "weights": self.digest() if self._owner is None else self._owner,
-            # As text, since its length varies, and not every `torch.load` accepts bytes.
-            "codec": base64.b64encode(state["codec"]).decode(),
-            "exact": state["exact"],
-        }
-
-    def load_state_dict(self, state: State) -> None:
-        counter = self._counter and self._counter()
-        self._ring.load_state_dict({**state, "codec": base64.b64decode(state["codec"])})
-        if not self.is_overridden():
-            self._owner = state.get("weights")
-            if counter and "step" in state:
-                counter.step = state["step"]
-
-    def digest(self, weights: Iterable[Tensor] | None = None) -> int:
-        """Of a few values of every parameter."""
-        flat = (w.detach().reshape(-1) for w in weights or self._parameters.values())
-        samples = [values[:: 1 + len(values) // _VALUES_SAMPLED].float() for values in flat]
-        return zlib.crc32(torch.cat(samples).cpu().numpy().data)
-
-    def digest_in(self, weights: State, prefix: str) -> int | None:
-        """That of the weights in a `state_dict`, if it has them all."""
-        found = [weights.get(prefix + name) for name in self._parameters]
-        tensors = [each for each in found if isinstance(each, Tensor)]
-        return self.digest(tensors) if len(tensors) == len(found) else None
+        weights = self._digest()
+        states = (torch.load(path, weights_only=True) for path in paths)
+        fitting = next((state for state in states if state["weights"] == weights), None)
+        self.load_state_dict(fitting or torch.load(paths[0], weights_only=True))
+        self.check_step()
 
     def note_loading(self) -> None:
         """The script is about to load weights. It may yet put these back, as after evaluating."""
         if self._owner is None:
-            self._owner = self.digest()
-        self._awaits_state = True
+            self._owner, self._awaits_state = self._digest(), True
 
     def note_copy(self) -> None:
-        """The weights are now a member's, and so the job's."""
-        self._owner = None
-
-    def is_overridden(self) -> bool:
-        """Whether a load is that of a restarted script's set-up. Later, the others make it too."""
-        return self._ring.joined_late and self._ring.last_outcome is None
+        """The weights are now the job's."""
+        self._owner, self._awaits_weights, self._awaits_state = None, False, False
 
     def has_other_weights(self) -> bool:
         """Whether the script has loaded weights, and has neither put these back nor trained on."""
-        return self._owner is not None and (self._needs_copy() or self._owner != self.digest())
+        return self._owner is not None and self._owner != self._digest()
+
+    def check_step(self) -> None:
+        """A step that was saved with other weights would skip or repeat those in between."""
+        progress = self._progress
+        is_ours = progress and progress.told_by == "ringsum_state"
+        if progress and is_ours and self._awaits_weights and self.has_other_weights():
+            what = f"the ringsum_state of step {progress.step} was saved with other weights"
+            if progress.saved_step in (None, progress.step):
+                raise Unsupported(
+                    f"{what} than these. Save both in one file, or load the weights first. If "
+                    "they were changed on purpose, set model.step"
+                )
+            step = progress.saved_step or 0
+            logger.warning("%s: %s, so the optimizer's step %d holds", self._ring.name, what, step)
+            progress.tell(step)
 
     def check_weights(self) -> None:
-        """Before a step: writes the residual off if it belongs to other weights."""
-        if self._owner is None:
-            return
-        if self._needs_copy():
-            logger.warning("%s: the job is running, so its model is fetched again", self._ring.name)
-            self._ring._reload()
-        elif self.has_other_weights() and not self.is_overridden():
+        """Before a step: writes the residuals off if they belong to other weights."""
+        self.check_step()
+        is_replaced = self.has_other_weights()
+        if is_replaced and self._ring.last_outcome is not None:
             self._ring.load_state_dict({**self._ring.state_dict(), "exact": True})
-            if self._awaits_state:
-                logger.warning(
-                    "%s: weights were loaded, and no ringsum_state that goes with them, so any "
-                    "residuals that they had when they were saved are written off. Call "
-                    "ringsum_state.save() and load() too, which also restore the step",
-                    self._ring.name,
-                )
-        self._owner, self._awaits_state = None, False
+        if self._awaits_state and (is_replaced or self._owner is None):
+            logger.warning(
+                "%s: weights were loaded, and no ringsum_state that goes with them, so any "
+                "residuals that they had when they were saved are written off%s",
+                self._ring.name,
+                f". Training goes on at step {self._progress.step}" if self._progress else "",
+            )
+        self.note_copy()
 
-    def _needs_copy(self) -> bool:
-        """Whether a load overwrites a joiner's copy: its schedule, if not its weights."""
-        return bool(self._counter) and self.is_overridden()
+    def _digest(self) -> int:
+        """Of a few values of every parameter."""
+        flat = (weight.detach().reshape(-1) for weight in self._parameters)
+        samples = [values[:: 1 + len(values) // _VALUES_SAMPLED].float() for values in flat]
+        return zlib.crc32(torch.cat(samples).cpu().numpy().data)
 
 
 def _before_loading(module: nn.Module, *_: object) -> None:

@@ -3,7 +3,7 @@
 import math
 import os
 import weakref
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from functools import cached_property
 from typing import Any
 
@@ -14,6 +14,7 @@ from torch.amp.grad_scaler import GradScaler
 from torch.futures import Future
 from torch.nn.parallel import DistributedDataParallel
 from torch.optim import Optimizer
+from torch.optim.optimizer import register_optimizer_step_post_hook
 
 from ringsum.step import Step
 from ringsum.torch.checkpoint import RingsumState
@@ -22,6 +23,7 @@ from ringsum.torch.exchange import Exchange
 from ringsum.torch.memory import allocate
 from ringsum.torch.overflows import note_overflow
 from ringsum.torch.private import GradBucket
+from ringsum.torch.progress import has_gradient
 from ringsum.torch.support import Unsupported
 from ringsum.torch.widths import choose_bits, watch_optimizers, widths_of
 
@@ -76,7 +78,9 @@ class HookState:
         self._buckets: list[tuple[Tensor, Tensor, Future[Tensor]]] = []
         """Each one's first parameter, its averages, and DDP's wait for it."""
         self.ring = self._exchange.ring
-        self.ringsum_state = RingsumState(self.ring, model.module)
+        self._update = _Update(parameters.values())
+        weakref.finalize(self, register_optimizer_step_post_hook(self._update.note).remove)
+        self.ringsum_state = RingsumState(self.ring, model.module, None, self._update.is_due)
         self.last_step: Step | None = None
 
     def state_dict(self) -> dict[str, Any]:
@@ -131,6 +135,7 @@ class HookState:
     def _finish(self) -> None:
         outcome = self._exchange.finish()
         self.last_step = outcome if isinstance(outcome, Step) else None
+        self._update.has_gradients = isinstance(outcome, Step)
         if isinstance(outcome, Step):
             averages = self._exchange.averages(outcome, self._loss_scale)
             for first, buffer, future in self._buckets:
@@ -143,6 +148,21 @@ class HookState:
                 future.set_result(
                     self._exchange.overflowed(first) if is_sparse else buffer.fill_(torch.inf)
                 )
+
+
+class _Update:
+    """Whether the script is between `backward()` and the step of any optimizer."""
+
+    def __init__(self, parameters: Iterable[Tensor]) -> None:
+        self.has_gradients = False
+        self._parameters = set(parameters)
+
+    def note(self, optimizer: Optimizer, *_: object) -> None:
+        if any(p in self._parameters for group in optimizer.param_groups for p in group["params"]):
+            self.has_gradients = False
+
+    def is_due(self) -> bool:
+        return self.has_gradients and any(map(has_gradient, self._parameters))
 
 
 def ddp_hook(state: HookState, bucket: GradBucket) -> Future[Tensor]:

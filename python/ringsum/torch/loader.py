@@ -67,28 +67,29 @@ class Loader:
 
     def epochs(self, total: int) -> Iterator[int]:
         """`range(total)`, except that a worker that joins or resumes starts where the job is."""
+        self._model._enter_loop()
         while self.epoch < total:
             yield self.epoch
 
     @property
     def epoch(self) -> int:
-        return self._current().epoch
+        return self._dealer.epoch
 
     @property
     def progress(self) -> float:
         """Epochs so far, by the samples that have counted. Faults do not hurry it."""
-        dealer = self._current()
+        dealer = self._dealer
         return dealer.epoch + 1 - min(1, dealer.samples_left / dealer.rules.samples)
 
     @property
     def postponed(self) -> list[int]:
         """Samples that the last epoch's last step lost, too few for a step. This epoch has them."""
-        return list(self._current().postponed)
+        return list(self._dealer.postponed)
 
     @property
     def dropped(self) -> list[int]:
         """Samples that are dealt out no more, since their readers kept dying."""
-        return self._current().dropped
+        return self._dealer.dropped
 
     @property
     def steps_per_epoch(self) -> int:
@@ -100,7 +101,6 @@ class Loader:
 
     def __iter__(self) -> Iterator[Any]:
         """What is left of the job's current epoch."""
-        self._current()
         self._epoch_has_ended = False
         while not self._epoch_has_ended:
             yield from self._next_step()
@@ -142,7 +142,8 @@ class Loader:
         self._epoch_has_ended = False
 
     def _next_step(self) -> Iterator[Any]:
-        dealer, model = self._current(), self._model
+        dealer, model = self._dealer, self._model
+        model._enter_loop()
         if self._has_strayed:
             raise self._out_of_step("made a step on none")
         steps, plan, accumulation = dealer.steps, dealer.plan, dealer.rules.accumulation
@@ -190,11 +191,6 @@ class Loader:
             "evaluate with an ordinary DataLoader"
         )
 
-    def _current(self) -> Dealer:
-        """Training has begun by the time that anyone asks, so the state is the job's."""
-        _ = self._model.step
-        return self._dealer
-
     def _note(self, outcome: Step | BadInput) -> None:
         """Steps before the first batch, such as a warm-up's, are none of the loader's."""
         was_dealt, self._has_dealt_this_step = self._has_dealt_this_step, False
@@ -233,7 +229,7 @@ class EndlessLoader(Loader):
     @property
     def steps(self) -> int:
         """The job's steps so far, those before a checkpoint too."""
-        return self._current().steps
+        return self._dealer.steps
 
     def __iter__(self) -> Iterator[Any]:
         while True:

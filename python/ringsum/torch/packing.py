@@ -6,7 +6,8 @@ memory, on whatever device, so neither saving nor loading copies them.
 
 import json
 from collections import Counter
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Container, Mapping
+from functools import reduce
 from typing import Any
 
 import numpy as np
@@ -102,17 +103,22 @@ class Unpacking:
 
         return _build(self._tree, (), tensor)
 
-    def checksums(self) -> list[int]:
-        """Tell whether the script has since changed a tensor. A device computes them itself."""
-        pieces = (piece for raw in self._raw for piece in raw.split(_CHECKSUM_PIECE_BYTES))
-        sums = [part for piece in pieces for part in _sums(piece)]
+    def checksums(self, ignored: Container[int] = ()) -> list[int]:
+        """Tell whether the script has since changed a tensor, but for those at these addresses."""
+        sums = [checksum(raw) for raw in self._raw if raw.data_ptr() not in ignored]
         return [int(each) for each in sums]
 
 
-def _sums(raw: Tensor) -> tuple[Tensor, Tensor]:
-    aligned = raw.clone() if raw.storage_offset() % 8 else raw
-    words = len(raw) // 8 * 8
-    return aligned[:words].view(torch.int64).sum(), aligned[words:].sum()
+def checksum(tensor: Tensor) -> Tensor:
+    """Of all its bytes. A device computes it itself, and is not waited for."""
+
+    def of_piece(raw: Tensor) -> Tensor:
+        aligned = raw.clone() if raw.storage_offset() % 8 else raw
+        words = len(raw) // 8 * 8
+        total = aligned[:words].view(torch.int64).sum()
+        return total if words == len(raw) else total + aligned[words:].sum()
+
+    return reduce(torch.add, map(of_piece, bytes_of(tensor).split(_CHECKSUM_PIECE_BYTES)))
 
 
 def _build(node: Any, path: Path, tensor: Callable[..., Any]) -> Any:

@@ -5,13 +5,14 @@ The rule that everything rests on: a synchronized `backward()` ends with the job
 which, so its own clipping, schedule and scaler do to this replica what they did to the others.
 """
 
+import logging
 import math
-import sys
+import operator
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import contextmanager
-from types import FrameType
 from typing import Any, NoReturn
 
+import numpy as np
 import torch
 from torch import Tensor, nn
 from torch.amp.grad_scaler import GradScaler
@@ -20,16 +21,19 @@ from torch.optim import Optimizer
 from ringsum import ending
 from ringsum.errors import BadInput
 from ringsum.step import Array, Step
-from ringsum.torch import backend, private
+from ringsum.torch import backend, fingerprint, private
 from ringsum.torch.buffers import Buffers
 from ringsum.torch.checkpoint import RingsumState
-from ringsum.torch.delivery import Delivery, Pass, call_of_backward
 from ringsum.torch.discovery import unwrap
 from ringsum.torch.exchange import Exchange, Metadata, Outcome
 from ringsum.torch.overflows import note_overflow
-from ringsum.torch.replica import FINGERPRINT_BITS, Replica, Stateful
+from ringsum.torch.progress import NO_STEP
+from ringsum.torch.replica import Diverged, Replica, Stateful
+from ringsum.torch.signals import SignalHold
 from ringsum.torch.support import Unsupported, check_layers, check_optimizers, check_parameters
 from ringsum.torch.widths import choose_bits
+
+logger = logging.getLogger("ringsum")
 
 _NOT_SUMMED = "the last backward pass raised, and so was not summed"
 
@@ -43,11 +47,11 @@ class DataParallel(nn.Module):
 
     Args:
         optimizer: One, or several.
-        scheduler: One, or several. By default, those that the optimizers have when training starts.
+        scheduler: One, or several. By default, those that are made on the optimizers.
         scaler: By default, the process's only GradScaler, if it has one when training starts.
         also: More for a joiner to copy, such as an average of the weights. Each has a `state_dict`.
-        shared_buffers: Buffers that the forward pass changes, besides running statistics.
-        check_replicas: Raise `Diverged` on a worker whose weights differ from the majority's.
+        shared_buffers: Large buffers that the forward pass changes. Small ones are always shared.
+        check_replicas: Raise `Diverged` on a worker whose replica differs from the majority's.
         quorum_timeout: Seconds for which a step waits while too few workers are within reach.
         settings: For `ringsum.join`. `exact` takes the names of parameters.
             Unless `bits` is given, a job that uses Muon gets 4 bits.
@@ -87,14 +91,19 @@ class DataParallel(nn.Module):
         self.module = module
         self.require_backward_grad_sync = True  # DDP's name, since scripts set it directly.
         self.last_step: Step | None = None
-        self._replica = Replica(module, optimizers, schedulers, scaler, also, self._on_load)
-        self._shared_buffers = Buffers(module, shared_buffers)
+        self._buffer_sync = Buffers(module, shared_buffers)
+        self._replica = Replica(
+            module, self._buffer_sync, optimizers, schedulers, scaler, also, self._on_load
+        )
+        self._progress = self._replica.progress
         self._checks_replicas = check_replicas
         self._graph_splitter = private.GraphSplitter(self._summed)
+        self._flush_period = 0
+        self._flush_steps: set[int] = set()
 
         self._weight = 1.0
         self._forward_syncs = True
-        self._pass: Pass | None = None
+        self._pass: private.Pass | None = None
         self._sits_out = False
         """The others are making the next step without us. We wait at the end of `backward()`."""
         self._last_counted: Sequence[str] = ()
@@ -102,8 +111,6 @@ class DataParallel(nn.Module):
         """The model was replaced since the last outcome, so `.grad` may hold anything."""
         self._objection: Exception | None = None
         """What to raise if an optimizer is about to use `.grad`."""
-        self._set_aside: tuple[int, int] | None = None
-        """The digest and step of weights that the script has replaced, and may yet put back."""
 
         self._listener: Callable[[Outcome], None] | None = None
         """A Loader's, which is told of each outcome."""
@@ -111,22 +118,25 @@ class DataParallel(nn.Module):
         """The batch is not the Loader's for this step, so its gradient must not count."""
 
         metadata = {
-            "(buffers)": self._shared_buffers.float_count,
-            "(fingerprint)": FINGERPRINT_BITS,
+            "(buffers)": self._buffer_sync.float_count,
+            "(fingerprint)": fingerprint.FLOAT_COUNT,
         }
         settings |= {"state": self._replica, "same_start": True}
         settings["bits"] = choose_bits(parameters, optimizers, settings)
         self._exchange = Exchange(module, parameters, metadata, quorum_timeout, settings)
         self.ring = self._exchange.ring
         try:
-            self._delivery = Delivery(self.ring, self._replica)
-            self.ringsum_state = RingsumState(self.ring, module, self._replica_at_rest)
+            self._given = self.ring.last_outcome
+            self._signals = SignalHold()
+            self.ringsum_state = RingsumState(self.ring, module, self._progress, self._is_mid_step)
             self.collectives = backend.collectives_for(self.ring, quorum_timeout)
             self._hooks = [
                 self.ringsum_state.hook,
                 *self._replica.hooks,
+                *self._progress.attach(),
                 *(p.register_post_accumulate_grad_hook(self._on_gradient) for p in self._summed),
                 *(each.register_step_pre_hook(self._before_update) for each in optimizers),
+                *(each.register_step_post_hook(self._signals.let_through) for each in optimizers),
             ]
         except BaseException:
             self.ring._detach()  # Or the traceback would keep its name from a second try.
@@ -134,9 +144,16 @@ class DataParallel(nn.Module):
 
     @property
     def step(self) -> int:
-        """The job's synchronized backward passes so far, those that overflowed too."""
-        self._start()
-        return self._replica.step
+        """The job's synchronized backward passes so far, those that overflowed too.
+
+        Every worker may set it, between the same two steps. On one that has just joined a running
+        job, that does nothing.
+        """
+        return self._progress.step
+
+    @step.setter
+    def step(self, step: int) -> None:
+        self._progress.tell(operator.index(step))
 
     @property
     def is_leader(self) -> bool:
@@ -148,11 +165,33 @@ class DataParallel(nn.Module):
         """The leader's rank, for `src=`. It is 0 whenever that rank counted in the last step."""
         return self.collectives.leader_rank
 
-    def steps(self, total: int) -> Iterator[int]:
-        """`range(total)`, except that a worker that joins or resumes starts where the job is."""
-        while self.step < total:
+    def steps(self, start_or_stop: int, stop: int | None = None, /) -> Iterator[int]:
+        """As `range`, except that a worker that joins starts where the job is.
+
+        With no start, it goes on from `step`. Backward passes before it that no optimizer has
+        applied were a dry run, and are not counted.
+        """
+        if stop is None:
+            stop = start_or_stop
+        else:
+            self.step = start_or_stop
+        self._enter_loop()
+        if not self._progress.is_known:
+            raise Unsupported(NO_STEP)
+        while self.step < stop:
             self.collectives.begin_step()
             yield self.step
+        self._signals.release()
+
+    def flush_every(self, steps: int) -> None:
+        """Has the residuals be zero whenever `step` is a multiple of that. 0 turns it off."""
+        if steps < 0:
+            raise ValueError(f"cannot flush every {steps} steps")
+        self._flush_period = steps
+
+    def flush_at(self, step: int) -> None:
+        """Has the residuals be zero once `step` is that. It must be at least 2 steps ahead."""
+        self._flush_steps.add(step)
 
     @torch.compiler.disable(recursive=False)
     def forward(self, *args: Any, **kwargs: Any) -> Any:
@@ -192,25 +231,22 @@ class DataParallel(nn.Module):
 
     def track(self, part: Stateful) -> None:
         """Adds to `also`, for what is made after the model is wrapped."""
-        if self._replica.started:
-            raise Unsupported(
-                f"make the {type(part).__name__} before training starts, which it does at the "
-                "first forward pass or use of model.step"
-            )
-        self._replica.others.append(part)
+        self._replica.track(part)
 
     def replay(self) -> bool:
         """If this worker is behind, fills `.grad` as `backward()` would have, and returns True.
 
         Optional: a loop that then skips its forward and backward pass catches up faster.
         """
-        self._start()
-        self.ringsum_state.check_weights()
+        self._signals.release()
+        if self._replica.is_dry_run:
+            return False
+        self._before_pass()
         if self._missed is None:
             self._exchange.next_missed()
         if (outcome := self._missed) is not None:
             self._exchange.abandon()
-            self._deliver(outcome, self._replica.fingerprint(), sys._getframe())
+            self._deliver(outcome, self._fingerprint())
             self._is_idle = self._listener is not None  # Until the Loader gives the next batch.
         return outcome is not None
 
@@ -221,68 +257,31 @@ class DataParallel(nn.Module):
         """
         for hook in self._hooks:
             hook.remove()
+        self._progress.leave_in_optimizers()
         ending.close(self.ring)
-
-    def _save_to_state_dict(self, destination: Any, prefix: str, keep_vars: bool) -> None:
-        """The step goes with the layers' versions, which `torch.save` keeps and no key shows."""
-        self._recover()
-        weights = self.ringsum_state.digest()
-        private.add_metadata(destination, prefix, {"step": self._replica.step, "weights": weights})
-
-    def _load_from_state_dict(self, state: Any, prefix: str, metadata: Any, *rest: Any) -> None:
-        self._recover()
-        # `torch.distributed.checkpoint` loads in place, beside metadata that is of other weights.
-        if (
-            "step" in metadata
-            and not self.ringsum_state.is_overridden()
-            and metadata["weights"] == self.ringsum_state.digest_in(state, prefix + "module.")
-        ):
-            ours = self.ringsum_state.digest()
-            if self._set_aside is None and ours != metadata["weights"]:
-                self._set_aside = ours, self._replica.step
-            self._replica.step = metadata["step"]
-        super()._load_from_state_dict(state, prefix, metadata, *rest)
+        self._signals.close()
 
     def __getstate__(self) -> NoReturn:
         raise Unsupported("a worker cannot be copied or pickled; use its .module or state_dict()")
 
-    def _start(self) -> None:
-        if self.ring._is_in_call:
-            return  # A signal handler or another thread is reading the step.
-        if self._replica.is_half_loaded:
-            self.ring._reload()
-        if not self._replica.started:
-            self._is_stale = self._replica.joined_late
-            self._replica.start(self.ring._reload)
-            if self._is_stale:
-                self.ringsum_state.note_copy()
-        self._recover()
+    def _enter_loop(self) -> None:
+        if not self._progress.in_loop:
+            self.ringsum_state.check_step()
+            self._replica.enter_loop(self.ring._reload)
 
-    def _replica_at_rest(self) -> Replica:
-        self._recover()
-        if self._missed is not None:
-            raise Unsupported(
-                "a step has committed that this model has not seen, as after Ctrl-C or in a "
-                "replay; call replay() and optimizer.step() first"
-            )
-        return self._replica
-
-    def _recover(self) -> None:
-        """If an exception kept the ring's last outcome from the script, it is the next again."""
-        if self._delivery.undo_if_raised():
-            self._objection = Unsupported(_NOT_SUMMED)
-        if (set_aside := self._set_aside) and set_aside[0] == self.ringsum_state.digest():
-            self._replica.step, self._set_aside = set_aside[1], None
+    def _is_mid_step(self) -> bool:
+        return self._missed is not None or self._progress.is_update_due
 
     def _on_load(self) -> None:
         self.ringsum_state.note_copy()
-        self._is_stale, self._set_aside = True, None
+        self._is_stale = True
         self._exchange.discard()
 
     @property
     def _missed(self) -> Outcome | None:
         """The next outcome, if the ring has given it to us, and we have yet to give it on."""
-        return self._delivery.owed
+        outcome = self.ring.last_outcome
+        return None if outcome is self._given else outcome
 
     @property
     def _takes_part(self) -> bool:
@@ -291,7 +290,7 @@ class DataParallel(nn.Module):
     def _is_behind(self) -> bool:
         """Whether the next gradient is known not to count. It does not wait to find out."""
         ring = self.ring
-        if self._is_stale or not self._takes_part:
+        if self._is_stale or self._progress.is_untried or not self._takes_part:
             return True
         return ring.behind > 0 or ring.is_sitting_out or ring.name not in ring.members
 
@@ -305,25 +304,32 @@ class DataParallel(nn.Module):
 
     @torch.compiler.disable
     def _before_forward(self) -> dict[str, tuple[int, int]]:
-        self._start()
+        if not private.is_running():
+            self._signals.release()
+            if self._replica.is_half_loaded:
+                self.ring._reload()
         if torch.is_grad_enabled() and not private.is_running():
-            self._pass = None  # If it raised, it would keep that pass's graph alive.
-            self.collectives.note_forward()
+            self._pass, self._progress.has_gradients = None, False
             self._forward_syncs = self.require_backward_grad_sync
+            if not self._replica.is_dry_run:
+                self.collectives.note_forward()
+            private.run_last(self._summed, self._on_gradient)
             # Until a backward pass, other weights may be there only to be evaluated.
-            if not self.ringsum_state.has_other_weights():
+            if self._replica.has_made_a_pass and not self.ringsum_state.has_other_weights():
                 self._look_for_missed()
-        return self._shared_buffers.marks()
+        return self._buffer_sync.marks()
 
     @torch.compiler.disable
     def _after_forward(self, outputs: Any, inputs: Any, marks: dict[str, tuple[int, int]]) -> Any:
-        self._shared_buffers.check_unchanged(marks)
+        self._buffer_sync.check_unchanged(marks)
         if self._takes_part:
             return outputs
         return private.cut_off(outputs, inputs, self._on_gradient)
 
     @torch.compiler.disable
     def _on_gradient(self, leaf: Tensor) -> None:
+        if self._replica.is_dry_run:
+            return  # The job made its own long ago, and its next step is for this worker's loop.
         if not (self._forward_syncs and self.require_backward_grad_sync):
             self._objection = Unsupported(
                 "the last backward pass before a step was inside no_sync()"
@@ -332,18 +338,28 @@ class DataParallel(nn.Module):
         # The last backward pass may have raised half way.
         if not (self._pass and self._pass.is_current()):
             self._begin()
-        if self._takes_part:
-            assert leaf.grad is not None
+        # If a hook of the script's has yet to run, the gradient waits for the end of the pass.
+        is_final = private.is_last_hook(leaf, self._on_gradient)
+        if self._takes_part and is_final and leaf.grad is not None:
             self._exchange.add(leaf, leaf.grad)
 
-    def _begin(self) -> None:
-        self._start()
+    def _before_pass(self) -> None:
+        self._progress.has_gradients = False
+        self._replica.before_pass(self.ring._reload)
         self.ringsum_state.check_weights()
-        self._pass = Pass()
+
+    def _begin(self) -> None:
         self._objection = Unsupported(_NOT_SUMMED)
-        private.call_at_end(self._finish)
+        self._signals.release()
+        self._before_pass()
+        self._pass = private.Pass(self._finish)
         self._look_for_missed()
+        self._is_stale |= self._progress.is_untried
         if self._takes_part:
+            # The ring agrees on a flush one step ahead.
+            then, period = self.step + 2, self._flush_period
+            if then in self._flush_steps or (period and then % period == 0):
+                self.ring.request_flush(self.ring.next_step + 1)
             is_void = self._is_stale or self._is_idle
             self._exchange.begin(None if is_void else self._weight, self._replica.loss_scale())
 
@@ -356,38 +372,45 @@ class DataParallel(nn.Module):
             self._exchange.begin(None, self._replica.loss_scale())
         if self._missed is not None:
             self._exchange.abandon()  # Since an interrupted delivery, it may have been zeroed.
-            self._deliver(self._missed, self._replica.fingerprint(), call_of_backward())
+            self._deliver(self._missed, self._fingerprint())
             return
         for parameter in self._summed:
             if parameter.grad is not None and not self._exchange.has(parameter):
                 # It was used only in an earlier pass, inside no_sync().
                 self._exchange.add(parameter, parameter.grad)
-        taken = self._replica.fingerprint()
+        taken = self._fingerprint()
 
-        def fingerprint() -> Array:
+        def ours() -> Array:
             """The model may be replaced while the step waits."""
-            return self._replica.fingerprint() if self._is_stale else taken
+            return self._fingerprint() if self._is_stale else taken
 
-        outcome = self._exchange.finish(lambda: self._metadata(fingerprint()))
-        self._deliver(outcome, fingerprint(), call_of_backward())
+        outcome = self._exchange.finish(lambda: self._metadata(ours()))
+        self._deliver(outcome, ours())
 
-    def _metadata(self, fingerprint: Array) -> Metadata:
-        metadata = {"(fingerprint)": fingerprint}
+    def _fingerprint(self) -> Array:
+        if self._checks_replicas:
+            return self._replica.fingerprint()
+        return np.zeros(fingerprint.FLOAT_COUNT, np.float32)
+
+    def _metadata(self, ours: Array) -> Metadata:
+        metadata = {"(fingerprint)": ours}
         # The first member, unless it has just been skipped and so may be again.
         members = self.ring.members
         if next((m for m in self._last_counted if m in members), members[0]) == self.ring.name:
-            metadata["(buffers)"] = self._shared_buffers.encode()
+            metadata["(buffers)"] = self._buffer_sync.encode()
         return metadata
 
-    def _deliver(self, outcome: Outcome, fingerprint: Array, call: FrameType | None) -> None:
+    def _deliver(self, outcome: Outcome, ours: Array) -> None:
         self._objection = Unsupported(_NOT_SUMMED)
         gradients: dict[Tensor, Tensor] = {}
         if isinstance(outcome, Step):
-            if self._checks_replicas and outcome.members:
-                self._replica.check(
-                    fingerprint, outcome.sums["(fingerprint)"], len(outcome.members)
-                )
-            self._shared_buffers.adopt(outcome.sums["(buffers)"])
+            try:
+                self._replica.check(ours, outcome.sums["(fingerprint)"], len(outcome.members))
+            except Diverged:
+                if not self._progress.is_untried:
+                    raise
+                return self._start_over()
+            self._buffer_sync.adopt(outcome.sums["(buffers)"])
             self._last_counted = outcome.members or self._last_counted
             scale = self._replica.loss_scale()
             gradients = self._exchange.averages(outcome, scale)
@@ -397,26 +420,39 @@ class DataParallel(nn.Module):
             groups = (group for each in self._replica.optimizers for group in each.param_groups)
             updated = {parameter for group in groups for parameter in group["params"]}
             gradients = {p: self._exchange.overflowed(p) for p in self._summed if p in updated}
-        for parameter in self._summed:
-            private.set_gradient(parameter, gradients.get(parameter))
-        if self._listener is not None:
-            self._listener(outcome)
-        self.collectives.pin()
+        own_users = self._exchange.bridge.own_users
+        private.set_gradients({p: gradients.get(p) for p in self._summed}, own_users)
 
-        self._weight, self._set_aside, self._is_stale = 1.0, None, False
-        self._sits_out = self._is_idle = False
+        self._signals.is_on = True
+        if self._listener is not None and self._progress.in_loop:
+            self._listener(outcome)
+        self._given = self.ring.last_outcome
         self.last_step = outcome if isinstance(outcome, Step) else None
+        self._progress.count(has_gradients=isinstance(outcome, Step))
+        self.collectives.pin()
+        self._weight = 1.0
+        self._is_stale = self._is_idle = self._sits_out = False
         if isinstance(outcome, BadInput) and self._replica.scaler is None:
             self._objection = None
-            self._delivery.note(None)
             raise BadInput(*outcome.args)  # The ring keeps its own, which must get no traceback.
-        self._delivery.note(call)
         self._objection = outcome if isinstance(outcome, BadInput) else None
+
+    def _start_over(self) -> None:
+        """A dry run has taken a step that the others applied, and nothing told it from training."""
+        logger.warning(
+            "%s: a backward pass was not applied, so the model is fetched again. A dry run costs "
+            "nothing if the loop after it is over model.steps() or a ringsum.torch.Loader",
+            self.ring.name,
+        )
+        self._exchange.abandon()
+        self._given, self._sits_out = self.ring.last_outcome, True
+        self.ring._reload()
+        self._finish()
 
     @torch.compiler.disable
     def _before_update(self, optimizer: Optimizer, args: Any, kwargs: Any) -> Any:
-        self._recover()
-        self.ringsum_state.check_weights()
+        if private.is_running():
+            raise Unsupported("an optimizer cannot step inside backward(), before the sum is made")
         check_optimizers([optimizer], set(self._summed))
         position = next((at for at, each in enumerate(args) if callable(each)), None)
         closure: Callable[[], Any] | None = args[position] if position else kwargs.get("closure")

@@ -9,9 +9,12 @@ import os
 import pickle
 import sys
 import traceback
-from collections.abc import Callable, Iterable, Iterator, Sequence
+import weakref
+from collections import Counter
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass
+from functools import partial
 from types import FrameType
 from typing import Any, cast
 from urllib.parse import parse_qsl, urlparse
@@ -35,13 +38,21 @@ _GRAPH_PARTS = 32
 _LEAST_PART_BYTES, _MOST_PART_BYTES = 1 << 20, 25 << 20
 
 
-def task() -> int:
-    """Tells backward passes apart."""
-    return torch._C._current_graph_task_id()
-
-
 def is_running() -> bool:
-    return task() != -1
+    return torch._C._current_graph_task_id() != -1
+
+
+class Pass:
+    """A backward pass that has begun, and calls back at its end."""
+
+    def __init__(self, callback: Callable[[], None]) -> None:
+        at_end = partial(callback)
+        self._at_end = weakref.ref(at_end)
+        call_at_end(at_end)
+
+    def is_current(self) -> bool:
+        """Autograd lets go of the callback if the pass raises."""
+        return self._at_end() is not None
 
 
 def call_at_end(callback: Callable[[], None]) -> None:
@@ -82,17 +93,42 @@ def cut_off(outputs: Any, inputs: Any, reached: Callable[[torch.Tensor], None]) 
     return tree_map_only(torch.Tensor, cut, outputs)
 
 
-def set_gradient(parameter: torch.Tensor, gradient: torch.Tensor | None) -> None:
-    """Keeps `.grad` the same tensor where it can, since a script may hold on to it."""
-    old = parameter.grad
-    if old is gradient:
-        return
-    if old is None or gradient is None or old.is_sparse or gradient.is_sparse or old.requires_grad:
-        parameter.grad = gradient
-    elif old._is_view():
-        old.copy_(gradient)  # Autograd's own are never views, so this is in the script's buffer.
-    else:
-        old.data = gradient
+def set_gradients(
+    gradients: Mapping[Tensor, Tensor | None], own_users: Callable[[Tensor], int]
+) -> None:
+    """Keeps each `.grad` the same tensor, and in the same memory if the script has a view of that.
+
+    `own_users` says how many of the tensors in a gradient's memory are ringsum's.
+    """
+    olds = {p: p.grad for p in gradients if p.grad is not None and not p.grad.is_sparse}
+    # Autograd may give several parameters one gradient's memory.
+    sharers = Counter(old.untyped_storage().data_ptr() for old in olds.values())
+    for parameter, gradient in gradients.items():
+        old = olds.get(parameter)
+        if old is None or gradient is None or gradient.is_sparse or old.requires_grad:
+            parameter.grad = gradient
+        elif old is gradient:
+            continue
+        elif old._is_view() or (
+            count_users(old) > 1 + own_users(old) and sharers[old.untyped_storage().data_ptr()] == 1
+        ):
+            old.copy_(gradient)
+        else:
+            old.data = gradient
+
+
+def is_last_hook(parameter: Tensor, hook: Callable[..., object]) -> bool:
+    """Among those that run once its gradient has been accumulated."""
+    hooks = parameter._post_accumulate_grad_hooks
+    return len(hooks) == 1 or next(reversed(hooks.values())) == hook
+
+
+def run_last(parameters: Iterable[Tensor], hook: Callable[..., object]) -> None:
+    """As DDP's does, so that it takes the gradient that the script's own hooks leave."""
+    for hooks in (parameter._post_accumulate_grad_hooks for parameter in parameters):
+        if len(hooks) > 1:
+            for key in [key for key, each in hooks.items() if each == hook]:
+                hooks[key] = hooks.pop(key)  # Autograd does not see `move_to_end`.
 
 
 class GraphSplitter:
@@ -123,6 +159,12 @@ def count_users(tensor: Tensor) -> int:
     return int(torch._C._storage_Use_Count(storage._cdata)) - 1
 
 
+def is_plain(tensor: Tensor) -> bool:
+    """Whether its values are simply its bytes."""
+    is_dense = type(tensor.data) is Tensor and tensor.layout == torch.strided
+    return is_dense and not (tensor.is_quantized or tensor.is_meta)
+
+
 def version(tensor: Tensor) -> int:
     """Grows whenever the tensor is written to."""
     return tensor._version
@@ -141,12 +183,6 @@ def parts_of(scheduler: object) -> Sequence[object]:
 def before_loading(module: torch.nn.Module, hook: Callable[..., None]) -> Any:
     """The hook is given the module first. The public form of this needs PyTorch 2.5."""
     return module._register_load_state_dict_pre_hook(hook, with_module=True)
-
-
-def add_metadata(state_dict: Any, prefix: str, values: dict[str, Any]) -> None:
-    """Puts them with a module's version, which `torch.save` keeps and no key shows."""
-    if hasattr(state_dict, "_metadata"):
-        state_dict._metadata[prefix[:-1]] |= values
 
 
 def finished_work(tensors: Sequence[Tensor]) -> Any:

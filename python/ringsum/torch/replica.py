@@ -1,13 +1,15 @@
-"""All that must be the same on every worker: how to copy it to one, and how to see it differ."""
+"""All that must be the same on every worker: how to copy it to one, and how to see it differ.
+
+Members give out a copy from inside `backward()`. So it is right only at that point of the loop, and
+that is where a joiner applies it for the last time, over whatever its script has done until then.
+"""
 
 import logging
 import weakref
-import zlib
 from collections import Counter
 from collections.abc import Callable, Sequence
 from typing import Any, Protocol
 
-import numpy as np
 import torch
 from torch import nn
 from torch.amp.grad_scaler import GradScaler
@@ -16,28 +18,51 @@ from torch.optim import Optimizer
 from ringsum.errors import Error
 from ringsum.state import Buffer
 from ringsum.step import Array
-from ringsum.torch import private
+from ringsum.torch import fingerprint, private
+from ringsum.torch.buffers import Buffers
 from ringsum.torch.discovery import find_scaler, find_schedulers
-from ringsum.torch.packing import Path, Unpacking, bytes_of, pack
+from ringsum.torch.packing import Path, Unpacking, pack
+from ringsum.torch.progress import STEP_KEY, Progress
 from ringsum.torch.support import Unsupported
 
 logger = logging.getLogger("ringsum")
 
-FINGERPRINT_BITS = 32
-_WEIGHTS_SAMPLED = 8
-_VALUES_SAMPLED = 1024
+_PARTS = (
+    "model.step",
+    "weights",
+    "buffers (name any that the forward pass changes in shared_buffers=)",
+    "requires_grad",
+    "parameter groups or their settings, such as the learning rate",
+    "optimizer state",
+    "schedulers",
+    "GradScaler",
+)
+_TRACKED_PARTS = fingerprint.PARTS - len(_PARTS)
 
 # The hooks are plain functions that look here, so that a module can still be copied.
 _replicas: "weakref.WeakKeyDictionary[object, weakref.ref[Replica]]" = weakref.WeakKeyDictionary()
 
 
 class Diverged(Error):
-    """This worker's weights are not those of the others. A restart gives it theirs."""
+    """This worker's replica is not that of the others. A restart gives it theirs."""
 
 
 class Stateful(Protocol):
     def state_dict(self) -> Any: ...
     def load_state_dict(self, state: Any, /) -> object: ...
+
+
+class _Copy:
+    """A running job's state, most of which lies in this worker's own tensors."""
+
+    def __init__(self, unpacking: Unpacking, state: dict[str, Any], buffers: Buffers) -> None:
+        self.state, self._unpacking = state, unpacking
+        # Any forward pass changes these, and the next step brings the job's.
+        self._ignored = {buffer.data_ptr() for buffer in buffers.shared()}
+        self._checksums = unpacking.checksums(self._ignored)
+
+    def is_intact(self) -> bool:
+        return self._unpacking.checksums(self._ignored) == self._checksums
 
 
 class Replica:
@@ -46,25 +71,29 @@ class Replica:
     def __init__(
         self,
         module: nn.Module,
+        buffers: Buffers,
         optimizers: Sequence[Optimizer],
         schedulers: Sequence[Stateful],
         scaler: GradScaler | None,
         others: Sequence[Stateful],
         on_load: Callable[[], None],
     ) -> None:
-        self.step = 0
-        """Synchronized backward passes so far. Unlike the ring's numbers, it counts refusals."""
+        self.progress = Progress(optimizers)
         self.optimizers = optimizers
-        self.scaler = scaler if scaler is None or scaler.is_enabled() else None
-        self._module = module
-        self._weights = [weight for weight in module.parameters() if weight.requires_grad]
-        self._schedulers, self.others = schedulers, list(others)
-        self._looks_for_scaler = scaler is None
-        self._stateful: list[Stateful] | None = None
+        self.scaler = scaler
+        """None, once a pass has begun, unless it is enabled."""
+        self._module, self._buffers, self._others = module, buffers, list(others)
+        self._parameters = dict(module.named_parameters())
+        self._names = {parameter: name for name, parameter in self._parameters.items()}
+        self._weights = [p for p in self._names if p.requires_grad]
+        self._frozen = [p for p in self._names if not p.requires_grad and private.is_plain(p)]
+        self._given = schedulers, scaler
+        self._schedulers = schedulers
+        self._searched_at: object = None
         self._on_load = on_load
         self._incoming: Unpacking | None = None
-        self._running_job: tuple[Unpacking, list[int]] | None = None
-        """Until `start`: the state that this worker was given, and its checksums."""
+        self._copy: _Copy | None = None
+        """Kept until the first backward pass."""
         _replicas.update(dict.fromkeys([module, *optimizers], weakref.ref(self)))
         self.hooks = [
             module.register_state_dict_pre_hook(_before_saving),
@@ -78,55 +107,68 @@ class Replica:
 
     @property
     def joined_late(self) -> bool:
-        """Until `start`: whether the job was already training when this worker came."""
-        return self._running_job is not None
+        """Until its first backward pass: whether the job was training when this worker came."""
+        return self._copy is not None
 
     @property
     def started(self) -> bool:
-        return self._stateful is not None
+        """Whether the script has finished setting up."""
+        progress = self.progress
+        return progress.in_loop or (progress.has_updated and not progress.is_untried)
 
-    def start(self, reload: Callable[[], None]) -> None:
-        """The script has finished setting up.
+    @property
+    def has_made_a_pass(self) -> bool:
+        return self._searched_at is not None and self._copy is None
 
-        Since it wrapped the model it may have made a scheduler, or loaded an old checkpoint. So a
-        running job's state is applied once more, and now in full. No copy of it is kept, so if the
-        script has written over its tensors, it is fetched again.
-        """
-        if self._running_job and self._running_job[0].checksums() != self._running_job[1]:
-            logger.warning("the script changed the model that it was given, so it is fetched again")
+    @property
+    def is_dry_run(self) -> bool:
+        """The job is inside its loop, and this worker's script has yet to come to that."""
+        copy = self._copy
+        return copy is not None and copy.state["progress"]["in_loop"] and not self.progress.in_loop
+
+    def track(self, part: Stateful) -> None:
+        if self.started:
+            raise Unsupported(f"make the {type(part).__name__} before the training loop")
+        self._others.append(part)
+        key = [*_keyed(self._others)][-1]
+        if self._copy is not None and key in self._copy.state["parts"]:
+            part.load_state_dict(self._copy.state["parts"][key])
+
+    def enter_loop(self, reload: Callable[[], None]) -> None:
+        """What the loop reads or saves before its first backward pass is the job's too."""
+        self.progress.enter_loop()
+        if self._copy is not None:
+            self._apply(self._intact_state(reload), self._find_parts(), is_final=False)
+
+    def before_pass(self, reload: Callable[[], None]) -> None:
+        if self.is_half_loaded:
             reload()
-        if self._looks_for_scaler:
-            self.scaler = find_scaler()
-        stateful = [*(self._schedulers or find_schedulers(self.optimizers)), *self.others]
-        if self.scaler is not None:
-            # It makes its scale on first use, and a replay may come before that.
-            self.scaler.scale(torch.zeros((), device=self._weights[0].device))
-            stateful.append(self.scaler)
-        pack([part.state_dict() for part in stateful])  # Fail now, and not when a worker joins.
-        self._stateful = stateful
-        if self._running_job is not None:
-            running_job, self._running_job = self._running_job, None
-            try:
-                self._apply(running_job[0].state())
-            except BaseException:
-                self._stateful, self._running_job = None, running_job  # The next call starts over.
-                raise
+        if self._copy is not None:
+            self._apply(self._intact_state(reload), self._find_parts(), is_final=True)
+            self._copy, self.progress.is_overridden = None, False
+            self._on_load()
+        # A scheduler marks its optimizer, so one that is made late is found too.
+        marks = ["initial_lr" in each.param_groups[0] for each in self.optimizers]
+        if (self.progress.in_loop, marks) != self._searched_at:
+            # Fail now, and not when a worker joins.
+            pack([part.state_dict() for part in self._find_parts()])
+            self._searched_at = self.progress.in_loop, marks
 
     def loss_scale(self) -> float:
         return 1.0 if self.scaler is None else self.scaler.get_scale()
 
     def describe(self) -> tuple[bytes, Sequence[Buffer]]:
-        if self._running_job is not None:
+        if self._copy is not None:
             raise Error("this worker has yet to start training")
-        return pack(self._state(self._stateful))
+        return pack(self._state(self._parts() if self.has_made_a_pass else None))
 
     def prepare(self, header: bytes) -> Sequence[Buffer]:
         def place(path: Path) -> torch.device | str:
             return self._weights[0].device if path[0] == "optimizers" else "cpu"
 
-        earlier, self._incoming, self._running_job = self._incoming, None, None
+        earlier, self._incoming = self._incoming, None
         try:
-            ours = self._state(self._stateful or self.others)
+            ours = self._state(self._parts() if self.has_made_a_pass else self._others)
         finally:
             self._incoming = earlier
         if earlier is not None:
@@ -137,66 +179,118 @@ class Replica:
     def loaded(self) -> None:
         unpacking, self._incoming = self._incoming, None
         assert unpacking is not None
+        is_final = self.has_made_a_pass
         try:
             state = unpacking.state()
-            self._apply(state)
+            self._apply(state, self._parts() if is_final else self._others, is_final)
+            if is_final:
+                self._on_load()
+            elif "parts" in state:
+                self._copy = _Copy(unpacking, state, self._buffers)
+                self.progress.is_overridden = True
         except BaseException:
             self._incoming = unpacking  # It is still half loaded.
             raise
-        if self.started:
-            self._on_load()
-        elif "stateful" in state:
-            self._running_job = unpacking, unpacking.checksums()
 
-    def _state(self, stateful: Sequence[Stateful] | None) -> dict[str, Any]:
-        state = {
-            "step": self.step,
+    def fingerprint(self) -> Array:
+        step, tracked = self.progress.step, self._others
+        weights = fingerprint.some(self._weights, step)
+        groups = [group for each in self.optimizers for group in each.param_groups]
+        parts: list[object] = [
+            None,  # Every part has the step.
+            [*weights, *fingerprint.some(self._frozen, step)],
+            self._buffers.checksums(),
+            bytes([parameter.requires_grad for parameter in self._names]),
+            tuple({**group, "params": len(group["params"])} for group in groups),
+            [each.state.get(weight) or None for each in self.optimizers for weight in weights],
+            {key: scheduler.state_dict() for key, scheduler in _keyed(self._schedulers).items()},
+            self.scaler and self.scaler.state_dict(),
+            *(tuple(map(_summary, tracked[at::_TRACKED_PARTS])) for at in range(_TRACKED_PARTS)),
+        ]
+        return fingerprint.take(parts, step)
+
+    def check(self, ours: Array, fingerprints: Array, members: int) -> None:
+        """Given the sum of the members' fingerprints, raises unless most agree with `ours`."""
+        if not (differing := fingerprint.differing(ours, fingerprints, members)):
+            return
+        kinds = [type(part).__name__ for part in self._others]
+        tracked = (" or ".join(kinds[at::_TRACKED_PARTS]) for at in range(_TRACKED_PARTS))
+        names = [*_PARTS, *(f"tracked {kind or 'objects'}" for kind in tracked)]
+        what = names[0] if 0 in differing else "; ".join(names[index] for index in differing)
+        raise Diverged(
+            f"at step {self.progress.step} this worker differs from the others in: {what}. What a "
+            "script does to these must be the same everywhere: it may depend on model.step, and "
+            "not on this worker's own loss, counters or kind of processor"
+        )
+
+    def _intact_state(self, reload: Callable[[], None]) -> dict[str, Any]:
+        assert self._copy is not None
+        if self.is_half_loaded or not self._copy.is_intact():
+            logger.warning("the script changed the model that it was given, so it is fetched again")
+            reload()
+        return self._copy.state
+
+    def _parts(self) -> list[Stateful]:
+        return [*self._schedulers, *self._others, *([self.scaler] if self.scaler else [])]
+
+    def _find_parts(self) -> list[Stateful]:
+        self._schedulers, scaler = self._given
+        self._schedulers = self._schedulers or find_schedulers(self.optimizers)
+        scaler = scaler or self.scaler or find_scaler()
+        self.scaler = scaler if scaler is not None and scaler.is_enabled() else None
+        if self.scaler is not None:
+            # It makes its scale on first use, and a replay may come before that.
+            self.scaler.scale(torch.zeros((), device=self._weights[0].device))
+        return self._parts()
+
+    def _groups(self, optimizer: Optimizer) -> list[list[str | None]]:
+        return [[*map(self._names.get, group["params"])] for group in optimizer.param_groups]
+
+    def _state(self, parts: Sequence[Stateful] | None) -> dict[str, Any]:
+        state: dict[str, Any] = {
+            "progress": self.progress.state_dict(),
             "module": self._module.state_dict(),
+            "groups": [*map(self._groups, self.optimizers)],
             "optimizers": [optimizer.state_dict() for optimizer in self.optimizers],
         }
-        if stateful is not None:
-            state["stateful"] = {key: part.state_dict() for key, part in _keyed(stateful).items()}
+        for saved in state["optimizers"]:
+            saved["param_groups"][0].pop(STEP_KEY, None)
+        if parts is not None:
+            state["parts"] = {key: part.state_dict() for key, part in _keyed(parts).items()}
+            state["requires_grad"] = [parameter.requires_grad for parameter in self._names]
         return state
 
-    def _apply(self, state: dict[str, Any]) -> None:
-        """Most of its tensors are the very ones that it is loaded into, and are not copied."""
-        self.step = state["step"]
+    def _apply(self, state: dict[str, Any], parts: Sequence[Stateful], is_final: bool) -> None:
+        """Most of its tensors are the very ones that it is loaded into, and are not copied.
+
+        Until `is_final`, the script may yet add groups and make schedulers, as the others did.
+        """
+        ours, theirs = _keyed(parts), state.get("parts", {})
+        if is_final and ours.keys() != theirs.keys():
+            kinds = [[kind for kind, _ in each] for each in (ours, theirs)]
+            raise Unsupported("this worker trains with {}, and the job with {}".format(*kinds))
         weights = self._module.state_dict()  # For the layers' versions, which it carries unseen.
         weights.update(state["module"])
         # The script may yet run backward through an earlier forward pass. It will not count.
         with private.unnoticed([*self._module.parameters(), *self._module.buffers()]):
             self._module.load_state_dict(weights)
-        for optimizer, saved in zip(self.optimizers, state["optimizers"], strict=True):
-            optimizer.load_state_dict(saved)
-        if self._stateful is None:
-            return
-        ours, theirs = _keyed(self._stateful), state["stateful"]
-        if ours.keys() != theirs.keys():
-            kinds = [[kind for kind, _ in parts] for parts in (ours, theirs)]
-            raise Unsupported("this worker trains with {}, and the job with {}".format(*kinds))
-        for key, part in ours.items():
-            part.load_state_dict(theirs[key])
+        for at, optimizer in enumerate(self.optimizers):
+            if (groups := state["groups"][at]) != self._groups(optimizer):
+                if "parts" in state and not is_final:
+                    continue
+                optimizer.param_groups = [{"params": self._named(names)} for names in groups]
+            optimizer.load_state_dict(state["optimizers"][at])
+        for key in ours.keys() & theirs.keys():
+            ours[key].load_state_dict(theirs[key])
+        if is_final:
+            for parameter, is_trained in zip(self._names, state["requires_grad"], strict=True):
+                parameter.requires_grad_(is_trained)
+        self.progress.load_state_dict(state["progress"])
 
-    def fingerprint(self) -> Array:
-        """The bits of a hash of a sample of a few parameters, other ones each step.
-
-        One is too few: it may get no gradient, as a bias before a normalization gets none.
-        """
-        stride = -(-len(self._weights) // _WEIGHTS_SAMPLED)
-        chosen = (w.detach().reshape(-1) for w in self._weights[self.step % stride :: stride])
-        samples = [bytes_of(values[:: 1 + len(values) // _VALUES_SAMPLED]) for values in chosen]
-        sample = torch.cat(samples).cpu().numpy()
-        return (zlib.crc32(sample.data) >> np.arange(FINGERPRINT_BITS) & 1).astype(np.float32)
-
-    def check(self, ours: Array, fingerprints: Array, members: int) -> None:
-        """Given the sum of the members' fingerprints, raises unless most agree with `ours`."""
-        agreeing = np.where(ours, fingerprints, members - fingerprints)
-        if 2 * agreeing.min() <= members:
-            raise Diverged(
-                f"at step {self.step} this worker's weights differ from the others'. What follows "
-                "backward() must be the same everywhere: it may depend on model.step, and not on "
-                "this worker's own loss, counters or kind of processor"
-            )
+    def _named(self, names: Sequence[str]) -> list[nn.Parameter]:
+        if not self._parameters.keys() >= set(names):
+            raise Unsupported("the job's optimizer holds parameters that are not in this model")
+        return [self._parameters[name] for name in names]
 
 
 def _replica_of(part: object) -> Replica | None:
@@ -214,9 +308,14 @@ def _before_saving(part: object, *_: object) -> None:
 
 def _before_loading(module: nn.Module, loading: dict[str, Any], prefix: str, *_: object) -> None:
     """A restarted script loads its old checkpoint, which would cost it a second transfer."""
-    if (replica := _replica_of(module)) and replica.joined_late:
+    if (replica := _replica_of(module)) and replica.joined_late and not replica.started:
         ours = module.state_dict(prefix=prefix)
         loading.update((key, ours[key]) for key in ours.keys() & loading.keys())
+
+
+def _summary(part: Any) -> object:
+    """A part whose `state_dict` is costly may have a `fingerprint` that stands for it."""
+    return part.fingerprint() if hasattr(part, "fingerprint") else part.state_dict()
 
 
 def _keyed(parts: Sequence[Stateful]) -> dict[tuple[str, int], Stateful]:

@@ -1,0 +1,82 @@
+"""A few bits for each part of a replica. They ride in the step, where their sum is a vote."""
+
+import zlib
+from collections.abc import Mapping, Sequence
+from typing import Any, TypeVar
+
+import numpy as np
+import torch
+from torch import Tensor
+
+from ringsum.step import Array
+from ringsum.torch.packing import bytes_of
+
+PARTS = 12
+_BITS = 16
+"""The step is hashed too, so a difference that one step misses is found by the next."""
+FLOAT_COUNT = PARTS * _BITS
+
+_TENSORS_SAMPLED = 8
+"""One is too few: it may get no gradient, as a bias before a normalization gets none."""
+_VALUES_SAMPLED = 1024
+
+T = TypeVar("T")
+
+
+def some(items: Sequence[T], step: int) -> Sequence[T]:
+    """A few, and other ones at the next step."""
+    stride = max(1, -(-len(items) // _TENSORS_SAMPLED))
+    return items[step % stride :: stride]
+
+
+def take(parts: Sequence[object], step: int) -> Array:
+    """Each part is like a `state_dict`. Of its tensors a sample counts, and all else in full."""
+    hashes, owners, samples = np.zeros(PARTS, np.int64), [], []
+    for index, part in enumerate(parts):
+        tensors: list[Tensor] = []
+        hashes[index] = zlib.crc32(f"{step} {_describe(part, tensors)}".encode())
+        # A list of tensors has been chosen by the caller.
+        for tensor in tensors if isinstance(part, list) else some(tensors, step):
+            values = tensor.detach().reshape(-1)
+            stride = 1 + len(values) // _VALUES_SAMPLED
+            owners.append(index)
+            samples.append(bytes_of(values[step % stride :: stride]))
+    for index, sample in zip(owners, _download(samples), strict=True):
+        hashes[index] = zlib.crc32(sample, hashes[index])
+    return (hashes[:, None] >> np.arange(_BITS) & 1).astype(np.float32).ravel()
+
+
+def differing(ours: Array, sums: Array, members: int) -> list[int]:
+    """Given the sum of the members' fingerprints, the parts in which most do not agree with us."""
+    agreeing = np.where(ours, sums, members - sums).reshape(PARTS, _BITS).min(axis=1)
+    return np.flatnonzero(2 * agreeing <= members).tolist() if members else []
+
+
+def _describe(value: object, tensors: list[Tensor]) -> str:
+    """The same after a copy, which may reorder a dict, or fill in an optimizer's defaults."""
+    if isinstance(value, Tensor):
+        if value.layout == torch.strided:
+            tensors.append(value)
+        return "tensor"
+    if isinstance(value, np.generic):
+        value = value.item()
+    if value is None or isinstance(value, int | float | str | bytes):
+        return repr(value)
+    if isinstance(value, Mapping):
+        keys = sorted((k for k, v in value.items() if v is not None and v is not False), key=str)
+        return "{" + ",".join([f"{key}:{_describe(value[key], tensors)}" for key in keys]) + "}"
+    if isinstance(value, list | tuple):
+        return "[" + ",".join([_describe(each, tensors) for each in value]) + "]"
+    return type(value).__name__
+
+
+def _download(samples: Sequence[Tensor]) -> list[Any]:
+    """Waits for each device once."""
+    arrays: list[Any] = [None] * len(samples)
+    for device in {sample.device for sample in samples}:
+        indices = [index for index, sample in enumerate(samples) if sample.device == device]
+        joined, end = torch.cat([samples[index] for index in indices]).cpu().numpy(), 0
+        for index in indices:
+            start, end = end, end + len(samples[index])
+            arrays[index] = joined[start:end]
+    return arrays

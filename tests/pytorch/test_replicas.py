@@ -1,0 +1,357 @@
+"""All that ringsum can see of a replica is compared in every step, and copied to a joiner."""
+
+import contextlib
+import copy
+import threading
+
+import pytest
+import torch
+from launching import DEVICES, assert_identical
+from ringsum.torch import DataParallel, Diverged, Unsupported
+from support import until
+from torch import nn
+from torch.optim.lr_scheduler import LambdaLR, ReduceLROnPlateau
+
+WIDTH, CHANGE_STEP, JOIN_STEP = 48, 3, 8
+START = nn.Sequential(nn.Linear(WIDTH, WIDTH), nn.BatchNorm1d(WIDTH), nn.Linear(WIDTH, WIDTH))
+
+
+class Tally:
+    count = 0
+
+    def state_dict(self):
+        return {"count": self.count}
+
+    def load_state_dict(self, state):
+        self.count = state["count"]
+
+
+class Script:
+    """A plain loop. Each case below changes one part of it."""
+
+    def __init__(self, wrap, rank, workers, **settings):
+        self.rank, self.module, self.tally = rank, self.make_module(), Tally()
+        self.optimizer = torch.optim.AdamW(self.trained().parameters(), lr=0.01)
+        self.model = wrap(self.module, self.optimizer, rank, workers, also=[self.tally], **settings)
+        self.made = []
+
+    def make_module(self):
+        return copy.deepcopy(START)
+
+    def trained(self):
+        return self.module
+
+    def set_up(self):
+        self.schedule = LambdaLR(self.optimizer, lambda step: 1 / (1 + step))
+
+    def loop(self, total):
+        return self.model.steps(total)
+
+    def before(self, step):
+        pass
+
+    def backward(self):
+        self.model(torch.randn(8, WIDTH)).square().mean().backward()
+
+    def after(self):
+        self.schedule.step()
+
+    def run(self, total=10**6, is_done=lambda _: False):
+        with contextlib.closing(self.model):
+            self.set_up()
+            for step in self.loop(total):
+                self.before(step)
+                self.backward()
+                self.optimizer.step()
+                self.optimizer.zero_grad()
+                self.tally.count += 1
+                self.after()
+                self.made.append(step)
+                if is_done(self):
+                    break
+
+    def state(self):
+        saved = self.optimizer.state_dict()
+        groups = [(group["lr"], group["params"]) for group in saved["param_groups"]]
+        flags = [parameter.requires_grad for parameter in self.module.parameters()]
+        return self.module.state_dict(), saved["state"], groups, flags, self.tally.count
+
+
+class Unfreezing(Script):
+    def set_up(self):
+        super().set_up()
+        self.module[0].requires_grad_(False)
+
+    def before(self, step):
+        if step == CHANGE_STEP:
+            self.module[0].requires_grad_(True)
+
+
+class AddingAGroupAtAStep(Script):
+    def trained(self):
+        return self.module[1:]
+
+    def set_up(self):
+        self.module[0].requires_grad_(False)
+
+    def before(self, step):
+        if self.is_time(step):
+            self.module[0].requires_grad_(True)
+            self.optimizer.add_param_group({"params": self.module[0].parameters(), "lr": 0.001})
+            self.has_added = True
+
+    def is_time(self, step):
+        return step == CHANGE_STEP
+
+    def after(self):
+        pass
+
+
+class AddingAGroupOnce(AddingAGroupAtAStep):
+    has_added = False
+
+    def is_time(self, step):
+        return step >= CHANGE_STEP and not self.has_added
+
+
+class DryRun(Script):
+    def set_up(self):
+        super().set_up()
+        for _ in range(3):
+            self.backward()
+            self.optimizer.zero_grad()
+
+
+class DryRunBeforeAWhileLoop(DryRun):
+    def loop(self, total):
+        while self.model.step < total:
+            yield self.model.step
+
+
+class WarmUpThatIsUndone(Script):
+    def set_up(self):
+        saved = copy.deepcopy((self.module.state_dict(), self.optimizer.state_dict()))
+        for _ in range(2):
+            self.backward()
+            self.optimizer.step()
+            self.optimizer.zero_grad()
+        self.module.load_state_dict(saved[0])
+        self.optimizer.load_state_dict(saved[1])
+        super().set_up()
+
+
+class LateScheduler(Script):
+    def set_up(self):
+        assert self.model.step >= 0
+        super().set_up()
+
+
+class SchedulerAfterADryRun(Script):
+    def set_up(self):
+        self.backward()
+        self.optimizer.zero_grad()
+        self.schedule = ReduceLROnPlateau(self.optimizer, factor=0.99, patience=1)
+
+    def after(self):
+        self.schedule.step(self.model.step)
+
+
+class SchedulerFirst(Script):
+    def before(self, step):
+        self.schedule.step()
+
+    def after(self):
+        pass
+
+
+class OldCheckpointAfterReadingTheStep(Script):
+    def set_up(self):
+        super().set_up()
+        assert self.model.step >= 0
+        self.tally.load_state_dict({"count": 0})
+
+
+@pytest.fixture
+def wrap(job):
+    models = []
+
+    def wrap(module, optimizer, rank=0, workers=1, **settings):
+        place = {"coordinator": job.coordinator.url, "state_dir": job.state_dir}
+        models.append(
+            DataParallel(module, optimizer, name=f"w{rank}", workers=workers, **place, **settings)
+        )
+        return models[-1]
+
+    yield wrap
+    job.each(models, DataParallel.close)
+
+
+@pytest.mark.filterwarnings("ignore:.*lr_scheduler.step")
+@pytest.mark.parametrize(
+    "kind",
+    [
+        Unfreezing,
+        AddingAGroupAtAStep,
+        AddingAGroupOnce,
+        DryRun,
+        DryRunBeforeAWhileLoop,
+        WarmUpThatIsUndone,
+        LateScheduler,
+        SchedulerAfterADryRun,
+        SchedulerFirst,
+        OldCheckpointAfterReadingTheStep,
+    ],
+)
+def test_a_worker_that_runs_the_script_from_its_top_ends_as_the_others(job, wrap, kind, caplog):
+    together, has_failed = {}, threading.Event()
+
+    def is_done(script):
+        together[script] = together.get(script, 0) + (len(script.model.last_step.members) == 3)
+        return together[script] == 3 or has_failed.is_set()
+
+    scripts = job.each(range(2), lambda rank: kind(wrap, rank, 2, quorum_timeout=0))
+    running = [job.start(script.run, is_done=is_done) for script in scripts]
+    until(lambda: len(scripts[0].made) > JOIN_STEP or running[0].done())
+    try:
+        scripts.append(kind(wrap, 2, 2))
+        scripts[2].run(is_done=is_done)
+    finally:
+        if together.get(scripts[-1]) != 3:
+            has_failed.set()
+    [each.result() for each in running]
+    assert_identical([script.state() for script in scripts])
+    assert scripts[2].made[0] >= JOIN_STEP
+    is_refetched = kind in (DryRunBeforeAWhileLoop, WarmUpThatIsUndone)
+    assert ("fetched again" in caplog.text) == is_refetched
+
+
+@pytest.mark.parametrize("kind", [DryRun, WarmUpThatIsUndone])
+def test_a_dry_run_takes_no_step_from_the_loop(wrap, kind):
+    (script := kind(wrap, 0, 1)).run(4)
+    assert script.made == [0, 1, 2, 3]
+
+
+class Tables(nn.Linear):
+    def __init__(self, size):
+        super().__init__(WIDTH, WIDTH)
+        self.register_buffer("table", torch.zeros(size))
+        self.teacher = nn.Parameter(torch.zeros(3), requires_grad=False)
+
+
+def first_moment(script):
+    return script.optimizer.state[script.module.weight]["exp_avg"]
+
+
+HARMS = {
+    "model.step": lambda script: setattr(script.model, "step", 1),
+    "weights": lambda script: script.module.teacher.add_(1),
+    "buffers": lambda script: script.module.table.data[12345].add_(1),
+    "requires_grad": lambda script: script.module.bias.requires_grad_(False),
+    "parameter groups": lambda script: script.optimizer.param_groups[0].update(eps=1e-7),
+    "optimizer state": lambda script: first_moment(script).zero_(),
+    "schedulers": lambda script: setattr(script.schedule, "last_epoch", 100),
+    "tracked Tally": lambda script: script.tally.load_state_dict({"count": 100}),
+}
+
+
+@pytest.mark.parametrize("part", HARMS)
+def test_a_worker_that_differs_is_stopped_alone_at_once_and_told_in_what(job, wrap, part):
+    class Harmed(Script):
+        def make_module(self):
+            return Tables(100_000)
+
+        def before(self, step):
+            if (self.rank, step) == (1, 2):
+                HARMS[part](self)
+
+    scripts = job.each(range(3), lambda rank: Harmed(wrap, rank, 3))
+    first, harmed, last = job.errors(scripts, lambda script: script.run(4))
+    assert (first, type(harmed), last) == (None, Diverged, None)
+    assert scripts[1].made == [0, 1]
+    assert [each for each in HARMS if each in str(harmed).partition(". What")[0]] == [part]
+
+
+def test_a_loss_scale_that_differs_is_named(job, wrap):
+    def train(rank):
+        module, scaler = copy.deepcopy(START), torch.amp.GradScaler("cpu", 2 if rank else 4)
+        model = wrap(module, torch.optim.SGD(module.parameters()), rank, 3, scaler=scaler)
+        scaler.scale(model(torch.randn(8, WIDTH)).sum()).backward()
+
+    harmed, *others = job.errors(range(3), train)
+    assert "in: GradScaler." in str(harmed) and others == [None, None]
+
+
+@pytest.mark.parametrize(("size", "shared"), [(64, ()), (100_000, ["table"]), (100_000, ())])
+def test_a_codebook_that_changes_through_data_is_the_first_members_or_refused(
+    job, wrap, size, shared
+):
+    def train(rank):
+        module = Tables(size)
+        module.register_forward_pre_hook(lambda _, x: (module.table.data[7].add_(1 + rank), x)[1])
+        optimizer = torch.optim.SGD(module.parameters())
+        wrap(module, optimizer, rank, 2, shared_buffers=shared)(torch.ones(WIDTH)).sum().backward()
+        assert module.table[7] == 1
+
+    errors = job.errors(range(2), train)
+    if size == 64 or shared:
+        assert errors == [None, None]
+    else:
+        assert all("shared_buffers=" in str(error) for error in errors)
+
+
+def gradient_of(module, x):
+    return torch.autograd.grad(module(x).square().sum(), module.weight)[0]
+
+
+@pytest.mark.parametrize("device", DEVICES)
+@pytest.mark.parametrize(
+    "view", [lambda g: g.view(-1), torch.Tensor.detach], ids=["view", "detach"]
+)
+def test_a_view_of_a_gradient_that_was_taken_once_shows_every_average(job, wrap, device, view):
+    inputs = torch.randint(-3, 3, (4, 2, WIDTH), device=device).float()
+
+    def train(rank):
+        module, kept = nn.Linear(WIDTH, WIDTH, device=device), None
+        model = wrap(module, torch.optim.SGD(module.parameters()), rank, 2, bits=32)
+        for both in inputs:
+            with torch.autograd.set_multithreading_enabled(False):
+                model(both[rank]).square().sum().backward()
+            kept = view(module.weight.grad) if kept is None else kept
+            torch.testing.assert_close(kept.view(WIDTH, WIDTH), gradient_of(module, both) / 2)
+            model.zero_grad(set_to_none=False)
+
+    job.each(range(2), train)
+
+
+@pytest.mark.parametrize("device", DEVICES)
+@pytest.mark.parametrize("sets_to_none", [True, False])
+def test_an_average_is_not_copied_when_the_script_has_no_view(wrap, device, sets_to_none):
+    module = nn.Linear(WIDTH, WIDTH, device=device)
+    model = wrap(module, torch.optim.SGD(module.parameters()))
+    for _ in range(4):
+        seen = []
+        hook = module.weight.register_post_accumulate_grad_hook(
+            lambda p, seen=seen: seen.append((p.grad, p.grad._version))
+        )
+        model(torch.ones(WIDTH, device=device)).sum().backward()
+        hook.remove()
+        assert seen[0][0]._version == seen[0][1]
+        model.zero_grad(sets_to_none)
+
+
+@pytest.mark.parametrize("device", DEVICES)
+@pytest.mark.parametrize("calls", ["the wrapper", "the module"])
+def test_a_hook_that_is_added_after_wrapping_changes_what_is_summed(wrap, device, calls):
+    module, x = nn.Linear(WIDTH, WIDTH, device=device), torch.randn(WIDTH, device=device)
+    model = wrap(module, torch.optim.SGD(module.parameters()), bits=32)
+    module.weight.register_post_accumulate_grad_hook(lambda p: setattr(p, "grad", p.grad.tril()))
+    (model if calls == "the wrapper" else module)(x).square().sum().backward()
+    assert torch.equal(module.weight.grad, gradient_of(module, x).tril())
+
+
+def test_an_optimizer_cannot_step_from_a_hook(wrap):
+    module = nn.Linear(WIDTH, WIDTH, bias=False)
+    optimizer = torch.optim.SGD(module.parameters())
+    module.weight.register_post_accumulate_grad_hook(lambda _: optimizer.step())
+    with pytest.raises(Unsupported, match="inside backward"):
+        wrap(module, optimizer)(torch.ones(WIDTH)).sum().backward()

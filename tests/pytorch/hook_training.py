@@ -33,9 +33,9 @@ def gradients(model, step, factor=1.0):
 def regrouping_buckets_loses_no_residual(module):
     model, state, bucket_counts = hooked(module, "regrouped")
     owed = sum(gradients(module, step) - gradients(model, step) for step in range(4))
-    residual = nn.utils.parameters_to_vector(
-        state.state_dict()["residuals"][state.ring.name].values()
-    )
+    residuals = state.ring.residuals()
+    ours = (torch.from_numpy(residuals[name]) for name in sorted(residuals) if name[0].isdigit())
+    residual = nn.utils.parameters_to_vector(ours)
     assert bucket_counts[0] != bucket_counts[-1]
     lost = owed - residual
     dist.all_reduce(lost)
@@ -44,8 +44,12 @@ def regrouping_buckets_loses_no_residual(module):
 
 def a_resumed_run_continues_bit_for_bit(module):
     model, state, _ = hooked(module, "first")
+    state.ring.request_flush(2)
     for step in range(3):
         gradients(model, step)
+    with pytest.raises(Unsupported, match=r"after optimizer\.step"):
+        state.state_dict()
+    torch.optim.SGD(model.parameters(), lr=0).step()
     resumed, resumed_state, _ = hooked(module, "second")
     resumed_state.load_state_dict(state.state_dict())
     for step in range(3, 6):

@@ -73,13 +73,12 @@ def test_a_resumed_run_continues_bit_for_bit(job, wrap, device):
             for key, state in saved[rank].items() if saved else ():
                 parts[key].load_state_dict(state)
             states = {}
+            model.flush_at(3)
             for step in model.steps(last_step):
                 loss(model, rank, step).backward()
                 optimizer.step()
                 parts["schedule"].step()
                 optimizer.zero_grad()
-                if step == 0:
-                    model.ring.request_flush(2)
                 torch.save(
                     {k: part.state_dict() for k, part in parts.items()}, file := io.BytesIO()
                 )
@@ -168,9 +167,9 @@ def test_an_overflow_never_reaches_an_optimizer_that_the_scaler_does_not_guard(w
 def test_a_worker_whose_own_loop_changes_its_weights_is_stopped_alone(job, wrap):
     def train(rank):
         model, optimizer = wrap(network(), rank=rank, workers=3)
-        optimizer.param_groups[0]["lr"] = 0.2 if rank == 1 else 0.1
         for step in model.steps(2):
             loss(model, rank, step).backward()
+            nn.utils.clip_grad_norm_(model.parameters(), 0.01 if rank == 1 else 1)
             optimizer.step()
 
     assert [type(error) for error in job.errors(range(3), train)] == [
@@ -352,21 +351,22 @@ def test_a_closed_worker_lets_its_model_be_freed(wrap):
 class Counting(nn.Linear):
     def __init__(self):
         super().__init__(WIDTH, WIDTH)
-        self.register_buffer("total", torch.tensor([-torch.inf, 0.0], dtype=torch.float64))
+        total = torch.tensor([-torch.inf, 0.0], dtype=torch.float64)
+        self.register_buffer("total", total.repeat(10_000, 1))
 
     def forward(self, x):
         self.total = self.total + x.sum()
         return super().forward(x)
 
 
-def test_a_buffer_that_changes_is_refused_unless_it_is_shared(job, wrap):
+def test_a_large_buffer_that_changes_is_refused_unless_it_is_shared(job, wrap):
     with pytest.raises(Unsupported, match="shared_buffers"):
         loss(wrap(Counting(), job="unshared")[0])
 
     def total(rank):
         model, _ = wrap(Counting(), rank=rank, workers=2, shared_buffers=["total"])
         loss(model, rank).backward()
-        return model.module.total.tolist()
+        return model.module.total[-1].tolist()
 
     assert job.each(range(2), total) == [[-torch.inf, float(batch(0).sum())]] * 2
 
@@ -440,4 +440,4 @@ def test_a_parameter_that_reentrant_checkpoints_visit_twice_is_refused(wrap):
 def test_a_scaler_that_could_be_another_models_is_not_guessed(wrap):
     scalers = [torch.amp.GradScaler("cpu") for _ in range(2)]
     with pytest.raises(Unsupported, match="scaler="):
-        scalers[0].scale(loss(wrap(network())[0]))
+        scalers[0].scale(loss(wrap(network())[0])).backward()

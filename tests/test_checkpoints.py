@@ -1,5 +1,6 @@
 """A checkpoint holds no residual. Loading one loses nothing, or says so, and never mixes models."""
 
+import contextlib
 from typing import Any
 
 import pytest
@@ -137,7 +138,6 @@ def test_a_worker_that_misses_a_rollback_never_delivers_its_residual(
     job.step(rings)
     state = victim.state_dict()
     job.step(rings)
-    norm = norm_of(victim)
     crash(victim)
     job.step(others)
     job.each(others, lambda ring: ring.load_state_dict(state))
@@ -147,7 +147,77 @@ def test_a_worker_that_misses_a_rollback_never_delivers_its_residual(
     restarted = joining.result()
     assert list(restarted.catch_up()) == [] and norm_of(restarted) == 0
     job.step([*others, restarted])
-    assert [lost[:2] for lost in restarted.write_offs] == [("w2", pytest.approx(norm, rel=1e-3))]
+    assert [lost_by(ring) for ring in others] == [[("*", 3)]] * 2
+
+
+def test_a_newcomer_that_has_replayed_a_step_rolls_back_with_the_rest(job: Job) -> None:
+    rings = job.found(2, straggler_wait=0.1, min_workers=2)
+    state = rings[0].state_dict()
+    job.step(rings)
+    newcomer = job.join("w2", workers=2, straggler_wait=0.1, min_workers=2)
+    job.each(rings, lambda ring: ring.allreduce(gradient(SHAPES, 0)))
+    assert next(newcomer.catch_up()).number == 1 and newcomer.joined_late
+    job.each([*rings, newcomer], lambda ring: ring.load_state_dict(state))
+    job.step([*rings, newcomer])
+
+
+@pytest.mark.parametrize(("members", "newcomers"), [(2, 1), (1, 2)])
+def test_newcomers_whose_copy_is_from_just_before_a_rollback_are_given_another(
+    job: Job, members: int, newcomers: int
+) -> None:
+    models = {f"w{rank}": b"later" if rank < members else b"" for rank in range(3)}
+
+    def join(name: str) -> ringsum.Ring:
+        save, load = lambda: models[name], lambda model: models.update({name: model})
+        return job.join(name, workers=members, min_workers=1, save_state=save, load_state=load)
+
+    def train(ring: ringsum.Ring) -> ringsum.Step:
+        with contextlib.suppress(ringsum.StaleGradient):
+            return ring.allreduce(gradient(SHAPES, 0))
+        return ring.allreduce(gradient(SHAPES, 0))
+
+    rings = job.each(list(models)[:members], join)
+    state = rings[0].state_dict()
+    job.step(rings)
+    joining = job.start(job.each, list(models)[members:], join)
+    until(lambda: [*rings[0].catch_up()] or joining.done())
+    job.each(joining.result(), lambda ring: list(ring.catch_up()))
+    for ring in rings:
+        models[ring.name] = b"earlier"
+        ring.load_state_dict(state)
+    assert {len(step.members) for step in job.each(rings + joining.result(), train)} == {3}
+    assert set(models.values()) == {b"earlier"}
+
+
+def test_a_skipped_worker_may_load_while_it_is_sitting_out_the_next_step(job: Job) -> None:
+    *others, late = rings = job.found(4, straggler_wait=0.05, min_workers=3)
+    state = late.state_dict()
+    job.step(rings)
+    for _ in range(10):
+        job.each(others, lambda ring: ring.allreduce(gradient(SHAPES, 0)))
+        # All its part of the next step has left once the others have added their tensors.
+        for pending in [ring.begin() for ring in others]:
+            for name, values in gradient(SHAPES, 0).items():
+                pending.add(name, values)
+        until(lambda: late.behind == 2)
+        next(late.catch_up())
+        late.load_state_dict(state)
+        job.each(others, lambda ring: ring.load_state_dict(state))
+        job.step(rings)
+
+
+def test_of_two_workers_that_keep_disagreeing_one_fails_although_the_ring_needs_it(
+    job: Job,
+) -> None:
+    rings = job.found(2, min_workers=2)
+    state = rings[0].state_dict()
+    job.step(rings)
+    rings[0].load_state_dict(state)
+    stepping = job.start(rings[0].allreduce, gradient(SHAPES, 0))
+    with pytest.raises(ringsum.Error, match="other bits"):
+        rings[1].allreduce(gradient(SHAPES, 0))
+    job.join("w1", workers=2, min_workers=2).allreduce(gradient(SHAPES, 0))
+    assert stepping.result().members == ("w0", "w1")
 
 
 def test_workers_that_found_no_checkpoint_fail_aloud_and_do_not_outvote_one_that_did(

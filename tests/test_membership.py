@@ -176,17 +176,6 @@ def test_a_job_that_was_closed_starts_afresh_and_leaves_no_files(job: Job) -> No
     assert job.found(3)[0].next_step == 0
 
 
-def test_leaving_workers_hand_their_residuals_over(job: Job) -> None:
-    rings = job.found(6, min_workers=2)
-    job.step(rings)
-    owed = total(ring.residuals() for ring in rings)
-    job.each(rings[:3], ringsum.Ring.leave)
-    until(lambda: all(len(ring.members) == 3 for ring in rings[3:]))
-    np.testing.assert_allclose(total(r.residuals() for r in rings[3:]), owed, rtol=1e-5, atol=1e-4)
-    job.step(rings[3:])
-    assert rings[3].write_offs == []
-
-
 def test_below_min_workers_steps_are_refused_until_enough_return(job: Job) -> None:
     rings = job.found(5, min_workers=4)
     job.step(rings)

@@ -97,19 +97,28 @@ impl Decision<'_> {
         // But one that keeps both ends of a partition may fail too soon for anyone to come to its
         // aid.
         let awaits_aid = !self.absent_had_time && view.absent.iter().any(|a| a.reason.may_return());
+        // One wrong result may be a flipped bit. After a second, no retry will help.
+        let split = evicted.values().any(|&reason| reason == Reason::Diverged);
+        let is_split_again = view.split && end.round == view.start.round;
+        // These must be told that they are out, even if that leaves the ring short.
+        let must_go =
+            |reason| reason == Reason::Left || (reason == Reason::Diverged && is_split_again);
+        let is_short = |evicted: &BTreeMap<usize, Reason>| {
+            size(evicted) + evicted.values().filter(|&&r| must_go(r)).count() < quorum.min_workers
+        };
         let last_resorts =
             [Reason::Slow, Reason::Partitioned, Reason::Idle, Reason::NonFinite, Reason::Diverged];
         for doubt in
             last_resorts.into_iter().filter(|&doubt| !(awaits_aid && doubt == Reason::Partitioned))
         {
-            if size(&evicted) < quorum.min_workers || !keeps_caught_up(&evicted) {
+            if (size(&evicted) < quorum.min_workers && !must_go(doubt))
+                || !keeps_caught_up(&evicted)
+            {
                 evicted.retain(|_, reason| *reason != doubt);
             }
         }
-        // A store that has forgotten is given even a short ring, so that absent workers find us. So
-        // is a worker that waits to be let go.
-        let let_go = evicted.values().filter(|&&reason| reason == Reason::Left).count();
-        if size(&evicted) + let_go < quorum.min_workers && self.memory != StoreState::Lost {
+        // A store that has forgotten is given even a short ring, so that absent workers find us.
+        if is_short(&evicted) && self.memory != StoreState::Lost {
             return Err(Blocked::too_few(view, size(&evicted), evicted.into_keys()));
         }
         check_acks(view, &self.standing(), &self.likely_acks())?;
@@ -118,7 +127,7 @@ impl Decision<'_> {
         }
 
         let mut next = self.successor(end, &evicted);
-        next.restored = self.memory != StoreState::Current;
+        (next.restored, next.split) = (self.memory != StoreState::Current, split);
         for candidate in candidates {
             next.admit(candidate);
         }
@@ -200,13 +209,7 @@ impl Decision<'_> {
             }
         }
 
-        let ready = self.reports.reports.iter().filter(|(report, _)| {
-            report.position.round == end.round && matches!(report.progress, Progress::Ready(_))
-        });
-        // Workers that found no checkpoint must not outvote one that did, and train from scratch.
-        let mut camps = Vec::from_iter(ready);
-        camps.sort_by_key(|(report, members)| (report.has_just_resumed(), members.len()));
-        for rank in camps.iter().rev().skip(1).flat_map(|(_, members)| members.iter()) {
+        for rank in self.diverged(end) {
             evicted.entry(rank).or_insert(Reason::Diverged);
         }
 
@@ -216,13 +219,31 @@ impl Decision<'_> {
         evicted
     }
 
+    /// The members that are ready with another result than the one that the ring stands by.
+    ///
+    /// Workers that found no checkpoint must not outvote one that did, and train from scratch. Nor
+    /// may new members undo a rollback: their copies are from just before it, and they fetch others.
+    fn diverged(&self, end: Position) -> Vec<usize> {
+        let is_new = |rank| self.view.is_new(rank, end);
+        let mut camps = Vec::from_iter(self.reports.ready_with(end.round));
+        camps.sort_by_key(|(result, members)| {
+            let has_resumed = end.round == 0 && result.epoch > 0;
+            let established = members.iter().filter(|&rank| !is_new(rank)).count();
+            (has_resumed, established, result.epoch, members.len())
+        });
+        let Some((winner, _)) = camps.pop() else { return Vec::new() };
+        let losers = camps.iter().flat_map(|(result, members)| {
+            members.iter().filter(move |&rank| !(is_new(rank) && result.epoch < winner.epoch))
+        });
+        losers.collect()
+    }
+
     /// Of two live members that cannot reach each other, one must go: first one that was lately out
     /// of touch or has just been admitted, then one that may be deaf, then whoever is at the end of
     /// most partitions. Ties all break the same way, so that one side of a partition stays whole.
     /// The writer stays, or the new ring might have no member that can ever hear of it.
     fn one_end_of_each(&self, partitions: &[[usize; 2]], end: Position) -> BTreeSet<usize> {
-        let is_new = |rank| self.view.version_at(rank, end).counted != end.last_sum;
-        let is_unproven = |rank| self.reports.lapsed.contains(rank) || is_new(rank);
+        let is_unproven = |rank| self.reports.lapsed.contains(rank) || self.view.is_new(rank, end);
         let may_be_deaf = |rank| !self.reports.hearing.contains(rank);
         let (mut chosen, mut open) = (BTreeSet::new(), partitions.to_vec());
         loop {
@@ -283,6 +304,7 @@ pub fn bootstrap(founders: &[Founder], quorum: Quorum, run: u64) -> View {
         absent: Vec::new(),
         write_offs: Vec::new(),
         restored: false,
+        split: false,
     };
     for Founder { worker, leftover } in founders {
         view.admit(&Candidate { worker: worker.clone(), holds: Vec::new() });

@@ -30,13 +30,6 @@ pub struct Report {
     pub progress: Progress,
 }
 
-impl Report {
-    /// Whether the member is ready with the job's first round, and loaded a checkpoint before it.
-    pub fn has_just_resumed(&self) -> bool {
-        self.position.round == 0 && matches!(self.progress, Progress::Ready(r) if r.epoch > 0)
-    }
-}
-
 /// What a link can tell about the member at its other end.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Fault {
@@ -122,6 +115,14 @@ impl Reports {
             found.merge(members);
         }
         found
+    }
+
+    /// The results of `round` that members are ready with.
+    pub fn ready_with(&self, round: u64) -> impl Iterator<Item = (ResultDigest, &MemberSet)> {
+        self.reports.iter().filter_map(move |(report, members)| match report.progress {
+            Progress::Ready(result) if report.position.round == round => Some((result, members)),
+            _ => None,
+        })
     }
 
     /// The members that have been found dead or silent.

@@ -234,6 +234,8 @@ pub struct View {
     pub write_offs: Vec<WriteOff>,
     /// It was written to a store that had lost the view before it, or could not vouch for that.
     pub restored: bool,
+    /// The last ring's members were ready with different results for the first round of this one.
+    pub split: bool,
 }
 
 impl View {
@@ -256,6 +258,11 @@ impl View {
     /// Whether a flush by this ring, in this epoch, leaves no residual anywhere.
     pub fn holds_all_residuals(&self, epoch: u64) -> bool {
         self.absent.iter().all(|absentee| absentee.version.is_zero(epoch))
+    }
+
+    /// Whether a member has been admitted since the last sum before `position`.
+    pub fn is_new(&self, rank: usize, position: Position) -> bool {
+        self.version_at(rank, position).counted != position.last_sum
     }
 
     pub fn name(&self, rank: usize) -> &str {

@@ -49,6 +49,12 @@ impl Error {
         ))
     }
 
+    pub(crate) fn missed_checkpoint() -> Self {
+        let why = "other workers have loaded a checkpoint, and this one has not; load it on every \
+                   worker, or restart this one to give it a copy of theirs";
+        Self::Failed(why.to_owned())
+    }
+
     pub fn unclaimed_outcome() -> Self {
         let why = "a step has ended that this worker's model has not seen; apply the steps of \
                    catch_up() first, or make the interrupted call again";

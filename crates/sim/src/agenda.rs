@@ -59,6 +59,7 @@ pub enum Order {
     Interrupt,
     Close,
     Leave,
+    Flush,
     WriteOff(Incarnation),
 }
 

@@ -29,18 +29,23 @@ pub enum Harm {
     Withdraw,
     Close,
     Leave,
+    /// A worker asks for a flush.
+    Flush,
+    /// Every script that comes to a certain round loads a checkpoint there.
+    Rollback,
     WriteOff,
     Newcomer,
+    /// Half the time, it resumes from a checkpoint.
     JobRestart,
 }
 
 impl Harm {
     #[rustfmt::skip]
-    pub const ALL: [Self; 24] = [
+    pub const ALL: [Self; 26] = [
         Self::Crash, Self::PowerLoss, Self::LostFile, Self::OldFile, Self::Double, Self::Pause,
         Self::Storm, Self::PairPartition, Self::Split, Self::Flap, Self::FalseSuspicion,
         Self::StoreOutage, Self::StoreUnheard, Self::StoreForgets, Self::OldStore,
         Self::BadGradient, Self::Diverge, Self::Hang, Self::Withdraw, Self::Close, Self::Leave,
-        Self::WriteOff, Self::Newcomer, Self::JobRestart,
+        Self::Flush, Self::Rollback, Self::WriteOff, Self::Newcomer, Self::JobRestart,
     ];
 }

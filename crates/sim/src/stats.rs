@@ -18,10 +18,16 @@ pub struct Stats {
     pub replays: u64,
     /// Rounds that a member abstained from, and those of them that it had first sent a part for.
     pub abstentions: u64,
-    pub leaves: u64,
     pub abstentions_part_way: u64,
     /// Requests for history that waited for another worker of the machine to fetch it.
     pub waits_for_siblings: u64,
+    /// Workers that left with no residual.
+    pub leaves: u64,
+    /// Counted once for each member of the flush, and each worker that loads the checkpoint.
+    pub flushes: u64,
+    pub loads: u64,
+    /// Members that had a copy from just before a rollback.
+    pub stale_copies: u64,
     pub write_offs: u64,
     /// Writes to a store that had lost the view, or could not vouch for it.
     pub restorations: u64,
@@ -48,6 +54,9 @@ impl Stats {
         self.commits_after_stopping += other.commits_after_stopping;
         self.waits_for_siblings += other.waits_for_siblings;
         self.replays += other.replays;
+        self.flushes += other.flushes;
+        self.loads += other.loads;
+        self.stale_copies += other.stale_copies;
         self.leaves += other.leaves;
         self.abstentions += other.abstentions;
         self.abstentions_part_way += other.abstentions_part_way;

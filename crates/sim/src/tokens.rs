@@ -55,6 +55,8 @@ impl Gradient {
 pub struct Contribution {
     /// `None` if it abstains.
     pub gradient: Option<Gradient>,
+    /// Of the model that it takes part with.
+    pub epoch: u64,
     pub residual_before: Vec<Token>,
     pub residual_after: Vec<Token>,
 }

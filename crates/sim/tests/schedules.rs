@@ -11,7 +11,11 @@ fn twenty_thousand_schedules_reach_every_fault_and_break_no_promise() {
         [stats.commits_after_stopping, stats.replays, stats.waits_for_siblings, stats.restorations];
     assert!(paths.iter().all(|&count| count > 500), "{stats:?}");
     assert!(stats.abstentions > 10_000 && stats.abstentions_part_way > 500, "{stats:?}");
-    assert!(stats.leaves > 500, "{stats:?}");
+    assert!(
+        [stats.leaves, stats.flushes, stats.loads].iter().all(|&count| count > 500)
+            && stats.stale_copies > 0,
+        "{stats:?}"
+    );
     assert!(stats.largest_ring >= 300);
 }
 

@@ -111,6 +111,8 @@ pub enum Failure {
     NameTaken(Peer),
     /// Nobody answers, and we have nothing to lose by looking for the job afresh.
     JobGone,
+    /// The members have loaded a checkpoint, and we cannot be given a copy of it.
+    MissedCheckpoint,
     /// This step cannot be replayed, and we have no model to load.
     TooFarBehind { step: u64, why: Unreplayable },
     /// Members hold different results for this round, which breaks the promise of agreement.

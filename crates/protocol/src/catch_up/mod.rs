@@ -241,6 +241,17 @@ impl<S: Shard> CatchUp<S> {
         }
     }
 
+    /// Call it for each [`Output::StaleCopy`](crate::Output::StaleCopy).
+    pub fn missed_rollback(&mut self, worker: &Worker) {
+        if self.shares_model {
+            let line = "fetching a copy of the model, since the job has just loaded a checkpoint";
+            self.outbox.warn(line.to_owned());
+            self.want_snapshot(worker.position().round);
+        } else {
+            self.fail(Failure::MissedCheckpoint);
+        }
+    }
+
     fn fail(&mut self, failure: Failure) {
         self.outbox.actions.push_back(Action::Fail(failure));
     }

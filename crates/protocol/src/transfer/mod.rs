@@ -290,7 +290,7 @@ impl Transfer {
         own.map(|download| (me, download.progress())).into_iter().chain(self.donor.joiners())
     }
 
-    /// For a worker that has ended.
+    /// For a worker that has ended, or whose caller has gone back to a checkpoint.
     pub fn drop_snapshots(&mut self) {
         self.donor = Donor::default();
     }

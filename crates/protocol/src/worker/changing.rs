@@ -122,10 +122,14 @@ impl Worker {
         if reports.excused.values().any(|&reason| reason == Reason::Idle) && self.is_idle_too(now) {
             self.excuse(Reason::Idle, now);
         }
-        if matches!(self.progress, Progress::Ready(ours) if ours.epoch == 0)
-            && reports.reports.keys().any(Report::has_just_resumed)
+        let round = self.position.round;
+        if let Progress::Ready(ours) = self.progress
+            && reports.ready_with(round).any(|(theirs, _)| theirs.epoch > ours.epoch)
         {
-            return self.outputs.push_back(Output::MissedCheckpoint);
+            if round == 0 {
+                return self.outputs.push_back(Output::MissedCheckpoint);
+            }
+            self.has_stale_copy = self.view.is_new(self.rank, self.position);
         }
         let stranger = !self.neighbours.contains(&sender);
         if reports.suspicions.stands(Suspicion { suspect: self.rank, observer: sender }) {
@@ -294,6 +298,9 @@ impl Worker {
         self.norms.enter_view(|worker| worker == me || view.rank_of(worker).is_some());
         self.drop_lagging_links(self.rank().map(|_| &*last));
         self.outputs.push_back(Output::Ring(view.clone()));
+        if std::mem::take(&mut self.has_stale_copy) {
+            self.outputs.push_back(Output::StaleCopy);
+        }
 
         let proposals = std::mem::take(&mut self.proposals);
         let Some(rank) = rank else {

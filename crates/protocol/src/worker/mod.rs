@@ -97,6 +97,9 @@ pub enum Output {
     Replaced,
     /// Other members began the job from a checkpoint, and we did not. This worker must end.
     MissedCheckpoint,
+    /// The members loaded a checkpoint just as we were admitted. Take back the caller's gradient,
+    /// and call [`CatchUp::missed_rollback`](crate::CatchUp::missed_rollback).
+    StaleCopy,
 }
 
 #[derive(Clone, Debug)]
@@ -144,6 +147,8 @@ pub struct Worker {
     /// The steps that our caller wants to be flushes.
     flushes: BTreeSet<u64>,
     leaving: Leaving,
+    /// [`Output::StaleCopy`] is due, once this ring has ended.
+    has_stale_copy: bool,
     norms: Norms,
     store_call: Option<StoreCall>,
     store_watched: Duration,
@@ -178,6 +183,7 @@ impl Worker {
             proposals: Vec::new(),
             flushes: BTreeSet::new(),
             leaving: Leaving::No,
+            has_stale_copy: false,
             norms: Norms::default(),
             store_call: None,
             store_watched: now,

@@ -153,7 +153,7 @@ impl Worker {
         self.norms.counting(self.me.incarnation).value
     }
 
-    /// Our residual has been read from its file, or has become void.
+    /// Our residual has been read from its file.
     pub fn set_residual_norm(&mut self, value: f64) {
         let known = self.norms.counting(self.me.incarnation);
         if value != known.value {

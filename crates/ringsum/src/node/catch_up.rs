@@ -140,6 +140,7 @@ impl Node {
 fn error_of(failure: Failure) -> Error {
     match failure {
         Failure::NameTaken(bearer) => Error::name_taken(&bearer),
+        Failure::MissedCheckpoint => Error::missed_checkpoint(),
         Failure::JobGone => Error::JobGone,
         Failure::TooFarBehind { step, why } => Error::TooFarBehind(format!(
             "this worker cannot catch up, since {why} step {step}; restart it from a recent \

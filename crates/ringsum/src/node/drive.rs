@@ -101,10 +101,11 @@ impl Node {
                 })
             }
             Output::StoreForgot => {}
-            Output::MissedCheckpoint => {
-                let error = "other workers have loaded a checkpoint, and this one has not; load it \
-                             on every worker, or restart this one to give it a copy of theirs";
-                self.fail(state, Error::Failed(error.to_owned()));
+            Output::MissedCheckpoint => self.fail(state, Error::missed_checkpoint()),
+            Output::StaleCopy => {
+                state.submission = None;
+                state.worker.withdraw(false, self.now());
+                state.catch_up.missed_rollback(&state.worker);
             }
             Output::Replaced => {
                 let error = format!(

@@ -56,7 +56,9 @@ impl Node {
             std::io::Result::Ok(erased)
         });
         state.residual_is_busy = false;
-        self.tell_norm(state);
+        if let Some(norm) = self.workspace.read().residual.norm() {
+            state.worker.set_residual_norm(norm);
+        }
         match erased {
             Err(error) => {
                 self.fail(state, Error::Failed(format!("cannot keep the residual: {error}")))
@@ -71,20 +73,13 @@ impl Node {
         self.news.notify_all();
     }
 
-    /// Tells the protocol the residual's norm, unless it has had that with a vote.
-    pub fn tell_norm(&self, state: &mut State) {
-        if let Some(norm) = self.workspace.read().residual.norm() {
-            state.worker.set_residual_norm(norm);
-        }
-    }
-
     /// Logs and lists a loss that no view announces.
     pub fn write_off(&self, state: &mut State, worker: String, norm: f64, why: &str) {
         let owner = if worker == WriteOff::EVERYONE { "all workers" } else { &worker };
         let size = if norm.is_nan() { String::new() } else { format!(", of norm {norm:.3e},") };
         self.say(Level::Warning, format!("the residual of {owner}{size} is written off: {why}"));
         let view = state.worker.view();
-        let (step, ring) = (state.seen.step, view.ring.number);
+        let (step, ring) = (state.worker.position().max(view.start).step, view.ring.number);
         state.write_offs.push_back(WriteOff { worker, norm, step, ring });
     }
 }

@@ -120,19 +120,19 @@ impl Residual {
         self.slots[self.current?].stamp()
     }
 
-    /// The slot that counts, unless its values count as zero.
-    fn live(&self) -> Option<&Slot> {
-        let is_live = |slot: &&Slot| slot.stamp().is_some_and(|s| !s.version.is_zero(self.epoch));
+    /// The slot that counts, unless its values count as zero in this epoch.
+    fn live(&self, epoch: u64) -> Option<&Slot> {
+        let is_live = |slot: &&Slot| slot.stamp().is_some_and(|s| !s.version.is_zero(epoch));
         Some(&self.slots[self.current?]).filter(is_live)
     }
 
-    /// `None` if a step staged the residual.
+    /// Whatever the epoch, since our load may be outvoted. `None` if a step staged the residual.
     pub fn norm(&self) -> Option<f64> {
-        self.live().map_or(Some(0.0), Slot::norm)
+        self.live(0).map_or(Some(0.0), Slot::norm)
     }
 
     pub fn values(&self, range: Range<usize>) -> Cow<'_, [f32]> {
-        match self.live() {
+        match self.live(self.epoch) {
             // SAFETY: the current slot's values are written only through `&mut self`.
             Some(slot) => unsafe { slot.floats().slice(range) }.into(),
             None => vec![0.0; range.len()].into(),

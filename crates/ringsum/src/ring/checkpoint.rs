@@ -2,9 +2,9 @@
 
 use ringsum_protocol::WriteOff;
 
+use super::wait_limit::WaitLimit;
 use super::{Caller, Model, Ring};
 use crate::error::Error;
-use crate::node::State;
 
 /// The residual is copied this many values at a time, so that a commit or a view change waits for
 /// the workspace for a millisecond or two at most.
@@ -41,16 +41,23 @@ impl Ring {
     pub fn restore(&self, checkpoint: &Checkpoint, caller: &mut dyn Caller) -> Result<(), Error> {
         self.withdraw(&mut self.node.state.lock());
         self.node.update(|state, now| state.worker.forbid_skipping(now));
+        let mut limit = WaitLimit::new(&self.node.config);
         self.wait(caller, Model::Unknown, |state| {
-            if let Some(error) = state.objection_to_restoring() {
-                return Some(Err(error));
+            // We may have been sitting the round out, and its ring is about to say that it is void.
+            let is_undecided = state.worker.is_stopped() && state.worker.in_doubt();
+            if state.failure.is_some() || state.residual_is_busy || is_undecided {
+                return limit.reached(state).map(Err);
             }
-            let mut workspace = (!state.residual_is_busy).then(|| self.node.workspace.write())?;
+            if state.worker.in_doubt() || state.seen != state.worker.position() {
+                return Some(Err(Error::unclaimed_outcome()));
+            }
+            let mut workspace = self.node.workspace.write();
             if let Err(error) = workspace.load_codec(state.seen.step, &checkpoint.codec) {
                 return Some(Err(Error::Failed(error)));
             }
             let epoch = std::mem::replace(&mut workspace.residual.epoch, state.seen.next_epoch());
             drop(workspace);
+            state.transfer.machine.drop_snapshots();
             let why = match (checkpoint.exact, state.seen.is_exact(epoch)) {
                 (true, true) => None,
                 (true, false) => Some("the job has gone back to a checkpoint"),
@@ -62,7 +69,6 @@ impl Ring {
             if let Some(why) = why {
                 self.node.write_off(state, WriteOff::EVERYONE.to_owned(), f64::NAN, why);
             }
-            self.node.tell_norm(state);
             self.node.follow_up(state);
             Some(Ok(()))
         })
@@ -91,13 +97,6 @@ impl Ring {
             }
             caller.check_interrupt().map_err(Error::Caller)?;
         }
-    }
-}
-
-impl State {
-    fn objection_to_restoring(&self) -> Option<Error> {
-        let is_behind = self.worker.in_doubt() || self.seen != self.worker.position();
-        self.failure.clone().or_else(|| is_behind.then(Error::unclaimed_outcome))
     }
 }
 

@@ -202,12 +202,6 @@ impl Ring {
         state.catch_up_to(position).inspect_err(|error| self.node.fail(state, error.clone()))?;
         (state.seen, state.outcome) = (position, None);
         state.backlog.clear();
-        let norm = state.worker.residual_norm();
-        self.node.tell_norm(state);
-        if norm != 0.0 && state.worker.residual_norm() == 0.0 {
-            let why = "the job has loaded a checkpoint without this worker";
-            self.node.write_off(state, self.node.config.name.clone(), norm, why);
-        }
         state.catch_up.snapshot_loaded(position);
         state.collectives.machine.note_copied(position.round);
         self.node.lagging.notify_one();

@@ -7,28 +7,32 @@ use ringsum_protocol::View;
 use super::promise;
 use crate::tokens::{Contribution, Name, Token};
 
-/// A token that was submitted in a committed step, and has not been delivered.
-#[derive(Clone)]
-struct Debt {
-    /// The worker that rounded it off, and any that have been offered that worker's residual.
-    holders: Vec<Holder>,
-    written_off: bool,
-}
-
-#[derive(Clone, Copy, Debug)]
-pub struct Holder {
-    pub name: Name,
-    /// A write-off that was announced by then was of an earlier residual.
-    pub since_ring: u32,
-}
-
-#[derive(Clone, Default)]
+#[derive(Default)]
 pub struct Ledger {
-    debts: BTreeMap<Token, Debt>,
+    /// The tokens that were submitted in committed steps and have not been delivered, each with the
+    /// worker that rounded it off.
+    debts: BTreeMap<Token, Name>,
     write_offs_seen: usize,
+    epoch: u64,
 }
 
 impl Ledger {
+    /// A round has committed with models of this epoch. Loading a checkpoint announces the loss of
+    /// all residuals, unless the position `is_exact`, which [`Ledger::check_exact`] holds it to.
+    pub fn enter_epoch(&mut self, epoch: u64) {
+        promise!("agreement", epoch >= self.epoch, "a rollback to epoch {epoch} was undone");
+        if std::mem::replace(&mut self.epoch, epoch) != epoch {
+            self.debts.clear();
+        }
+    }
+
+    /// A checkpoint taken now would say whether it is exact. It must say so after a flush of all.
+    pub fn check_exact(&self, says_exact: bool, must_be: bool) {
+        let debts = &self.debts;
+        promise!("checkpoint", !says_exact || debts.is_empty(), "an exact one lacks {debts:?}");
+        promise!("checkpoint", says_exact || !must_be, "one after a flush is not exact");
+    }
+
     /// Books a committed step.
     pub fn settle(
         &mut self,
@@ -36,11 +40,15 @@ impl Ledger {
         contributions: &BTreeMap<Name, Contribution>,
         sum: &[Token],
     ) {
-        self.write_off(view);
+        for lost in &view.write_offs[self.write_offs_seen..] {
+            self.debts.retain(|_, holder| *holder != Name::parse(&lost.worker));
+        }
+        self.write_offs_seen = view.write_offs.len();
+
         let mut put_in: Vec<Token> = Vec::new();
         for (worker, contribution) in contributions {
             for token in &contribution.residual_before {
-                let owed = self.debts.remove(token).is_some();
+                let owed = self.debts.remove(token) == Some(*worker);
                 promise!(
                     "conservation",
                     owed,
@@ -52,36 +60,18 @@ impl Ledger {
         }
 
         // Every member has shown its whole residual, so whatever is left must be with the absent.
-        self.debts.retain(|token, Debt { holders, written_off }| {
-            let mut absentees = view.absent.iter().map(|a| Name::parse(&a.worker.name));
-            let absent = absentees.any(|name| holders.iter().any(|holder| holder.name == name));
-            promise!("conservation", absent || *written_off, "{holders:?} lost {token:?} silently");
-            absent
-        });
-
-        let mut taken_out = Vec::new();
-        for (&name, contribution) in contributions {
-            let holder = Holder { name, since_ring: view.ring.number };
-            for &token in &contribution.residual_after {
-                self.debts.insert(token, Debt { holders: vec![holder], written_off: false });
-                taken_out.push(token);
-            }
+        for (token, holder) in &self.debts {
+            let is_absent = view.absent.iter().any(|a| Name::parse(&a.worker.name) == *holder);
+            promise!("conservation", is_absent, "{holder:?} lost {token:?} silently");
         }
-        taken_out.extend(sum);
+
+        let mut taken_out = sum.to_vec();
+        for (&name, contribution) in contributions {
+            self.debts.extend(contribution.residual_after.iter().map(|&token| (token, name)));
+            taken_out.extend(&contribution.residual_after);
+        }
         put_in.sort_unstable();
         taken_out.sort_unstable();
         promise!("conservation", put_in == taken_out, "{put_in:?} became {taken_out:?}");
-    }
-
-    fn write_off(&mut self, view: &View) {
-        for lost in &view.write_offs[self.write_offs_seen..] {
-            let worker = Name::parse(&lost.worker);
-            self.debts.retain(|_, debt| {
-                let meant = |held: &mut Holder| held.name == worker && held.since_ring < lost.ring;
-                debt.written_off |= debt.holders.extract_if(.., meant).count() > 0;
-                !debt.holders.is_empty()
-            });
-        }
-        self.write_offs_seen = view.write_offs.len();
     }
 }

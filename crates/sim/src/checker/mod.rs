@@ -33,8 +33,8 @@ pub struct Checker {
     passed_over: BTreeMap<u64, Rc<Outcome>>,
     /// The next round and step that each caller must see.
     expected: BTreeMap<Incarnation, (u64, u64)>,
-    /// The ledger after each sum, the latest last.
-    ledgers: Vec<(Attempt, Ledger)>,
+    last_sum: Option<Attempt>,
+    ledger: Ledger,
     disowned: BTreeMap<Attempt, Name>,
     withdrawn: BTreeSet<u64>,
     /// Workers that may be unable to produce their residual, and the attempts begun before that.
@@ -56,7 +56,7 @@ impl Checker {
 
     /// The last sum that any caller saw, and the view of its ring.
     pub fn last_sum(&self) -> Option<(Attempt, &View)> {
-        self.ledgers.last().map(|(attempt, _)| (*attempt, &*self.views[&attempt.ring]))
+        self.last_sum.map(|attempt| (attempt, &*self.views[&attempt.ring]))
     }
 
     pub fn round_count(&self) -> u64 {
@@ -130,9 +130,16 @@ impl Checker {
         self.rounds.insert(round, outcome.clone());
         self.check_not_disowned(outcome.attempt);
         self.check_contributions(outcome);
+        let mut epochs = self.contributions[&outcome.attempt].values().map(|given| given.epoch);
+        let epoch = epochs.next().expect("a ring has members");
+        promise!("agreement", epochs.all(|each| each == epoch), "round {round} mixes two models");
+        self.ledger.enter_epoch(epoch);
         if let Some(sum) = &outcome.sum {
             self.settle(outcome.attempt, sum);
         }
+        let is_whole = self.views[&outcome.attempt.ring].absent.is_empty();
+        let must_be_exact = outcome.sum.is_some() && outcome.result.flushed && is_whole;
+        self.ledger.check_exact(outcome.after.is_exact(epoch), must_be_exact);
     }
 
     fn check_not_disowned(&self, attempt: Attempt) {
@@ -163,15 +170,11 @@ impl Checker {
     }
 
     fn settle(&mut self, attempt: Attempt, sum: &[Token]) {
-        let (last, mut ledger) = match self.ledgers.last() {
-            Some((last, ledger)) => (Some(last.step), ledger.clone()),
-            None => (None, Ledger::default()),
-        };
+        let last = self.last_sum.replace(attempt).map(|last| last.step);
         let follows = attempt.step == last.map_or(0, |last| last + 1);
         promise!("no gaps", follows, "{attempt:?} follows step {last:?}");
         let contributions = &self.contributions[&attempt];
-        ledger.settle(&self.views[&attempt.ring], contributions, sum);
-        self.ledgers.push((attempt, ledger));
+        self.ledger.settle(&self.views[&attempt.ring], contributions, sum);
         self.forfeited.retain(|worker, begun_before| {
             begun_before.contains(&attempt) || !contributions.contains_key(worker)
         });

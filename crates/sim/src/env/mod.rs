@@ -64,6 +64,8 @@ pub struct Env {
     /// Who has yet to learn that its connection to whom has lost a message.
     pub breaking: BTreeSet<(Incarnation, Incarnation)>,
     pub store_calls_hang_until: Duration,
+    /// The rounds before which the script loads a checkpoint.
+    pub loads: BTreeSet<u64>,
     gradients: u64,
     routes: BTreeMap<RingId, Rc<Routes>>,
 }
@@ -85,6 +87,7 @@ impl Env {
             ambush: None,
             breaking: BTreeSet::new(),
             store_calls_hang_until: Duration::ZERO,
+            loads: BTreeSet::new(),
             gradients: 0,
             routes: BTreeMap::new(),
         }

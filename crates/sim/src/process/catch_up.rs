@@ -4,6 +4,7 @@ use std::rc::Rc;
 
 use ringsum_protocol::{
     Action, CallError, CallId, Commit, Failure, Local, Peer, Query, Reply, ResidualVersion,
+    Unreplayable,
 };
 
 use super::Process;
@@ -52,7 +53,12 @@ impl Process {
         while let Some([shard, ..]) = self.catch_up.next_missed() {
             let outcome = shard.outcome.clone();
             self.empty_backlog(env);
+            self.load_if_due(outcome.attempt.round, env);
+            if outcome.result.epoch != self.epoch {
+                return self.catch_up.cannot_replay(&self.worker, Unreplayable::OtherCodecState);
+            }
             env.stats.replays += 1;
+            self.flush_awaited_for = None;
             self.worker.caught_up(outcome.after);
             self.catch_up.replayed(&self.worker);
             self.deliver(&outcome, env);

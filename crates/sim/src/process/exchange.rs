@@ -72,7 +72,10 @@ impl Process {
         let children: Option<Vec<_>> = route.children.iter().map(|hop| from(hop.member)).collect();
         let Some(children) = children else { return };
 
-        let residual = self.file.current().expect("a member's residual is settled").clone();
+        let mut residual = self.file.current().expect("a member's residual is settled").clone();
+        if residual.stamp.version.is_zero(self.epoch) {
+            residual.tokens = [].into();
+        }
         let gradient = gradient.map(|gradient| *exchange.gradient.get_or_insert(gradient));
         self.trainer.has_sent |= gradient.is_some();
         let own =
@@ -98,7 +101,8 @@ impl Process {
         if last {
             let (residual_before, residual_after) =
                 (residual.tokens.to_vec(), exchange.staged.clone());
-            let contribution = Contribution { gradient, residual_before, residual_after };
+            let contribution =
+                Contribution { gradient, epoch: self.epoch, residual_before, residual_after };
             if self.survives() {
                 env.checker.contributed(self.name, attempt, contribution);
             }
@@ -145,9 +149,9 @@ impl Process {
             refused: sum.is_none(),
             asks_flush: roll.asks_flush && sum.is_some(),
             flushed: position.is_flush(),
-            exact: position.is_flush() && self.worker.view().holds_all_residuals(0),
+            exact: position.is_flush() && self.worker.view().holds_all_residuals(self.epoch),
+            epoch: self.epoch,
             restarts: attempt.restarts,
-            ..ResultDigest::default()
         };
         let after = position.after(attempt.ring, result);
         exchange.outcome = Some(Outcome { attempt, skipped: roll.abstained(), sum, result, after });

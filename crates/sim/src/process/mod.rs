@@ -1,6 +1,7 @@
 //! One life of a worker: the production [`Worker`], inside a model of the runtime that drives it.
 
 mod catch_up;
+mod checkpoints;
 mod exchange;
 mod settling;
 mod snapshot;
@@ -51,6 +52,11 @@ pub struct Process {
     /// The last ring in which we were asked for admission, which that ring will stop to give.
     asked_in: Option<RingId>,
     wants_to_leave: bool,
+    /// Of its model: as in [`Position::epoch`](ringsum_protocol::Position::epoch).
+    epoch: u64,
+    must_load: bool,
+    /// The sums that it has taken part in since it came to want a flush.
+    flush_awaited_for: Option<u32>,
     diverges: bool,
     next_tick: Duration,
 }
@@ -78,6 +84,9 @@ impl Process {
             listed: false,
             asked_in: None,
             wants_to_leave: false,
+            epoch: 0,
+            must_load: false,
+            flush_awaited_for: None,
             diverges: false,
             next_tick: Duration::MAX,
         };
@@ -228,6 +237,11 @@ impl Process {
                 Output::StoreForgot => {
                     self.call_store(Operation::Signpost(self.worker.view().clone()), env);
                 }
+                Output::StaleCopy => {
+                    env.stats.stale_copies += 1;
+                    self.withdraw(env);
+                    self.catch_up.missed_rollback(&self.worker);
+                }
                 Output::Replaced | Output::MissedCheckpoint => self.exit(),
             }
         }
@@ -242,6 +256,7 @@ impl Process {
         let outcome = Rc::new(outcome);
         env.checker.skipped(commit.attempt.ring, commit.skipped.len());
         if outcome.sum.is_some() {
+            self.check_flush_comes(outcome.result.flushed, env);
             self.file.commit();
             self.save_file(env);
         }

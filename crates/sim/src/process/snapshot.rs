@@ -1,5 +1,5 @@
 //! Drives the production [`Transfer`] with a state of a few chunks, each of which says only which
-//! round it is of. Large states and slow callbacks are for the world in `crate::transfer`.
+//! round and epoch it is of. Large states and slow callbacks are for the world in `crate::transfer`.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -24,8 +24,8 @@ pub struct Snapshots {
     pub transfer: Transfer,
     /// The round of the model in the call that the caller is in.
     call: Option<u64>,
-    /// The round of the state that is being written.
-    incoming: Option<u64>,
+    /// The state that is being written.
+    incoming: Option<Bytes>,
     open_calls: BTreeSet<u64>,
     serving: BTreeMap<u64, Call>,
 }
@@ -38,8 +38,9 @@ pub struct Call {
     ticket: u64,
 }
 
-fn content(round: u64) -> Bytes {
-    Bytes::copy_from_slice(&round.to_le_bytes())
+/// Stands for a model, and for its codec's state.
+fn content(round: u64, epoch: u64) -> Bytes {
+    [round, epoch].map(u64::to_le_bytes).concat().into()
 }
 
 impl Process {
@@ -116,13 +117,14 @@ impl Process {
     }
 
     fn perform(&mut self, task: Task, seen: Position, env: &mut Env) -> Outcome {
-        let round = self.snapshots.incoming.unwrap_or(seen.round);
-        let read = |id, index| Chunk::new(id, index, content(round));
+        let own = content(seen.round, self.epoch);
+        let state = self.snapshots.incoming.clone().unwrap_or(own.clone());
+        let read = |id, index| Chunk::new(id, index, state.clone());
         match task {
             Task::Describe => {
                 self.snapshots.incoming = None;
                 let bytes = if self.worker.view().run.is_multiple_of(4) { SLICED_BYTES } else { 1 };
-                Outcome::Described(Outline::new(seen, Bytes::new(), Bytes::new(), bytes, true))
+                Outcome::Described(Outline::new(seen, Bytes::new(), own, bytes, true))
             }
             Task::Hash(_) => Outcome::Hashed(0),
             Task::Copy { id, indices, .. } => {
@@ -130,21 +132,29 @@ impl Process {
             }
             Task::Read { id, index, .. } => Outcome::Read(read(id, index)),
             Task::Prepare(outline) => {
-                self.snapshots.incoming = Some(outline.position.round);
+                self.snapshots.incoming = Some(outline.codec.clone());
                 Outcome::Prepared
             }
             Task::Write { chunk, .. } => {
-                promise!("agreement", chunk.bytes == content(round), "a chunk is of another round");
+                promise!("agreement", chunk.bytes == state, "a chunk is of another model");
                 Outcome::Written
             }
             Task::Finish { outline, .. } => {
                 self.snapshots.incoming = None;
                 self.empty_backlog(env);
-                self.load_model(outline.position, env);
+                let epoch = u64::from_le_bytes(*outline.codec.last_chunk().expect("it is whole"));
+                self.load_model(outline.position, epoch, env);
                 self.catch_up.snapshot_loaded(outline.position);
                 Outcome::Finished
             }
         }
+    }
+
+    /// The caller has left its call, and replaced its model.
+    pub(super) fn forget_model(&mut self, now: Duration) {
+        self.snapshots.call = None;
+        self.snapshots.transfer.call_ended(now);
+        self.snapshots.transfer.drop_snapshots();
     }
 
     fn ask_for_state(&mut self, call: Call, env: &mut Env) {
@@ -164,7 +174,7 @@ impl Process {
         let from = call.from.clone();
         if let (Request::Offer { wish, .. }, false) = (call.request, env.scenario.shares_model) {
             let (position, ring) = (self.worker.position(), self.worker.view().ring);
-            let manifest = Manifest::of_codec(position, Bytes::new());
+            let manifest = Manifest::of_codec(position, content(position.round, self.epoch));
             let response = match self.catch_up.is_caught_up(&self.worker)
                 && position.round >= wish.not_before
             {
@@ -195,11 +205,16 @@ impl Process {
         }
     }
 
-    pub fn load_model(&mut self, position: Position, env: &mut Env) {
+    pub fn load_model(&mut self, position: Position, epoch: u64, env: &mut Env) {
         self.note(env, format_args!("loads a model at round {}", position.round));
         env.checker.loaded(self.id(), position);
         self.worker.caught_up(position);
-        (self.unsettled, self.trainer) = (None, Default::default());
+        (self.unsettled, self.trainer, self.epoch) = (None, Default::default(), epoch);
+        self.flush_awaited_for = None;
+        // A restarted script's own load is overridden, unless the job has yet to take a step.
+        if position.round == 0 {
+            self.come_to(0, env);
+        }
         self.compute(env);
     }
 }

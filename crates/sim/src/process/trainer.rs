@@ -93,6 +93,7 @@ impl Process {
                 let patience = env.rng.up_to(2 * env.scenario.timing.step_timeout);
                 self.trainer.state = State::Leaving { until: env.now() + patience };
                 self.worker.leave();
+                self.flush_awaited_for.get_or_insert(0);
             }
             return self.relay(env);
         }
@@ -125,9 +126,12 @@ impl Process {
         let (now, current) = (env.now(), self.worker.position().round);
         match self.trainer.state {
             State::Computing(computing) if computing == id => {
+                let round = current - self.trainer.backlog.len() as u64;
+                if !self.load_if_due(round, env) {
+                    return self.work_on(id, env);
+                }
                 let bad = self.trainer.bad_gradients > 0 || self.worker.is_faulty();
                 self.trainer.bad_gradients = self.trainer.bad_gradients.saturating_sub(1);
-                let round = current - self.trainer.backlog.len() as u64;
                 self.trainer.state = State::Streaming(Gradient { id, round, bad });
                 self.worker.supply(round, 1, LANES, now);
                 self.work_on(id, env);
@@ -153,7 +157,7 @@ impl Process {
         }
         let catches_up = is_sitting_out || env.rng.percent(80);
         self.take_skipped(if catches_up { usize::MAX } else { 1 }, env);
-        if catches_up && self.worker.is_sitting_out(env.now()) {
+        if catches_up && !self.must_load && self.worker.is_sitting_out(env.now()) {
             self.trainer.state = State::SittingOut;
             self.worker.await_commit(env.now());
         } else {
@@ -202,6 +206,7 @@ impl Process {
             env.checker.delivered(self.id(), outcome);
         }
         self.trainer.gives_up = false;
+        self.come_to(outcome.attempt.round + 1, env);
     }
 
     pub(super) fn obey(&mut self, order: Order, env: &mut Env) {
@@ -215,6 +220,7 @@ impl Process {
             Order::Withdraw => self.trainer.gives_up = self.trainer.gradient().is_some(),
             Order::Interrupt => self.withdraw(env),
             Order::Leave => self.wants_to_leave = true,
+            Order::Flush => self.request_flush(),
             Order::WriteOff(of) => {
                 env.checker.forfeits(env.hosts[host_of(of)].name);
                 self.worker.propose(Proposal::WriteOff { of });
@@ -238,7 +244,7 @@ impl Process {
         }
     }
 
-    fn withdraw(&mut self, env: &mut Env) {
+    pub(super) fn withdraw(&mut self, env: &mut Env) {
         if self.trainer.gradient().is_some() {
             self.note(env, format_args!("withdraws its gradient"));
             let sent = self.exchange.as_ref().is_some_and(|exchange| {

@@ -13,6 +13,7 @@ use ringsum_protocol::{Fault, Founder, Incarnation, Peer, View, bootstrap};
 
 use crate::agenda::{Event, Input};
 use crate::env::{Env, host_of};
+use crate::harm::Harm;
 use crate::process::Process;
 use crate::stats::Stats;
 use crate::tokens::Name;
@@ -149,12 +150,14 @@ impl World {
 
         let env = &mut self.env;
         let view = Arc::new(bootstrap(&founders, env.scenario.quorum, env.rng.bits()));
+        let resumes = env.stats.faults.contains_key(&Harm::JobRestart) && env.rng.percent(50);
+        env.loads = resumes.then_some(0).into_iter().collect();
         env.store.backups.clear();
         env.write_view(view.clone());
         env.checker.bootstrapped(&view, &founders);
         for Founder { worker, .. } in founders {
             let mut process = Process::start(worker, view.clone(), env);
-            process.load_model(view.start, env);
+            process.load_model(view.start, 0, env);
             self.processes.insert(host_of(process.id()), Box::new(process));
         }
     }

@@ -155,6 +155,13 @@ impl World {
             }
             Harm::Close => self.tell(victim, Input::Order(Order::Close)),
             Harm::Leave => self.tell(victim, Input::Order(Order::Leave)),
+            Harm::Flush => self.tell(victim, Input::Order(Order::Flush)),
+            Harm::Rollback => {
+                let rounds = self.processes.values().map(|p| p.worker.position().round);
+                // A round may have committed that no living worker knows of.
+                let latest = rounds.max().unwrap_or(0).max(env.checker.round_count());
+                env.loads.insert(latest + 2);
+            }
             Harm::WriteOff => {
                 let view = env.checker.newest_view().clone();
                 if let Some(absentee) = env.rng.pick(&view.absent) {

@@ -116,12 +116,13 @@ impl World {
 
     /// Whether the last sum was of all workers, so that the ledger has seen every residual.
     fn is_whole(&self, staff: &[usize]) -> bool {
-        let Some((_, view)) = self.env.checker.last_sum() else { return false };
+        let Some((sum, view)) = self.env.checker.last_sum() else { return false };
         let settled = |member: &Member| {
             self.running(member.worker.incarnation).is_some_and(|process| process.is_untroubled())
         };
         self.env.store.vouches_for(view.ring)
             && self.env.now() > self.env.store_calls_hang_until
+            && self.env.loads.last().is_none_or(|&round| round <= sum.round)
             && view.absent.is_empty()
             && view.members.len() == staff.len()
             && view.members.iter().all(settled)

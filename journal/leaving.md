@@ -1,5 +1,7 @@
 # Leaving without a stall or a third file
 
+This describes the code up to `1ce5fb1`. [What replaced it](one-way-out.md).
+
 `leave()` copied the residual to a member's third file while the leaver was still in the ring, so everyone waited for
 32 bits a value to cross one link, and then for one thread to add them. With room for 2.5 gradients it failed.
 

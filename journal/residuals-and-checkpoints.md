@@ -1,5 +1,7 @@
 # Which model a residual belongs to
 
+This describes the code up to `1ce5fb1`. [What replaced it](one-way-out.md).
+
 ## A crashed run poisoned the next
 
 A run diverged and crashed. The user lowered the learning rate and started again under the same name, and ended at

@@ -91,7 +91,7 @@ impl Job<'_> {
             let counted = |step: Step| step.members.contains(&config.name);
             while !self.is_over() && !self.step(&ring).is_ok_and(counted) {}
             self.observe();
-            _ = ring.leave(&mut self);
+            _ = ring.leave(Duration::from_secs(1), &mut self);
             proxy.stop();
         }
         self.done.store(true, Relaxed);

@@ -147,7 +147,7 @@ impl SpikeWatch {
         let above = f64::from(settings.flush_above);
         let weight = f64::from(load.residual_weight_after(settings));
         let limit = square(above * weight) * (1.0 - grid::noise(bits));
-        // A residual that came by handoff, or with a returning worker, is not in the estimate.
+        // A residual that came with a returning worker is not in the estimate.
         let is_drowned = drowned > fresh && limit.is_finite();
         if is_drowned || self.residual > limit * gradient {
             let flushed = (ERRORS_IN_A_STEP * grid::noise(bits)).min(1.0) * self.residual;

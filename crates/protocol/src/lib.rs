@@ -18,7 +18,7 @@
 //! - `skipping`: closing a round without the latest of them.
 //! - `roll`: who added no gradient to a round, and whether the next step is a flush.
 //! - `traffic`, `slow_link`: which flow, if any, held a round up, and whether our link is to blame.
-//! - [`Worker`] joins these. Events go in, and [`Output`]s come out.
+//! - [`Worker`] joins these, and leaves by a flush. Events go in, and [`Output`]s come out.
 //! - [`CatchUp`] brings a worker back into the ring, from the members' [`History`].
 //! - [`collective`], which stands apart: small exact collectives between rounds.
 //! - [`transfer`] is a machine of its own, which brings a worker the model.

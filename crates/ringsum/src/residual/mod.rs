@@ -120,10 +120,10 @@ impl Residual {
         self.slots[self.current?].stamp()
     }
 
-    /// The slot that counts, unless its values count as zero in this epoch.
+    /// The slot that counts, unless it stands for zeros that it may not hold. A flush writes them.
     fn live(&self, epoch: u64) -> Option<&Slot> {
-        let is_live = |slot: &&Slot| slot.stamp().is_some_and(|s| !s.version.is_zero(epoch));
-        Some(&self.slots[self.current?]).filter(is_live)
+        let is_live = |version: ResidualVersion| version.flushed || !version.is_zero(epoch);
+        self.stamp().filter(|stamp| is_live(stamp.version)).map(|_| &self.slots[1 - self.spare()])
     }
 
     /// Whatever the epoch, since our load may be outvoted. `None` if a step staged the residual.
@@ -131,6 +131,7 @@ impl Residual {
         self.live(0).map_or(Some(0.0), Slot::norm)
     }
 
+    /// It allocates only in a worker's first step, and in the first after a checkpoint is loaded.
     pub fn values(&self, range: Range<usize>) -> Cow<'_, [f32]> {
         match self.live(self.epoch) {
             // SAFETY: the current slot's values are written only through `&mut self`.

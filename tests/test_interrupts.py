@@ -6,6 +6,7 @@ import os
 import signal
 import threading
 from collections.abc import Callable, Iterator
+from functools import partial
 from typing import Any
 
 import numpy as np
@@ -113,6 +114,18 @@ def test_an_exception_at_any_point_of_catching_up_loses_no_step(job: Job) -> Non
         replayed.append(seen(step))
     assert not interruption.has_struck
     assert replayed == [(number, [[2 * number] * 4] * 2) for number in range(100)]
+
+
+def test_a_join_that_is_interrupted_raises_the_interrupt_and_can_be_made_again(job: Job) -> None:
+    place = {"coordinator": job.coordinator.url, "state_dir": job.state_dir}
+    for point in itertools.count():
+        join = partial(ringsum.join, SHAPES, name="w0", workers=1, job=f"job {point}", **place)
+        with (interruption := Interruption(point)):
+            ring = join()
+        (join() if interruption.came_out else ring).close()
+        if not interruption.has_struck:
+            break
+    assert point > 100
 
 
 def test_leaving_can_be_tried_again_after_an_exception(job: Job) -> None:

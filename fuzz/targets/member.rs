@@ -63,7 +63,7 @@ fuzz_target!(|bytes: &[u8]| {
                 held = member.attempt();
                 member.hand_in(now);
                 member.contributed();
-                member.ready(vote, vote.result.digest % 2 == 0, now);
+                member.ready(vote, &member.roll(vote.result.digest % 2 == 0), now);
             }
             Event::Ready(_) => {}
         }

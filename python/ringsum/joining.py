@@ -1,5 +1,6 @@
 """`join`, the way into a job."""
 
+import _thread
 import logging
 import operator
 import threading
@@ -73,7 +74,9 @@ def join(
         config = _core.Config(tensors, divisor_index, settings, log)
     except ValueError as error:
         raise SettingError(str(error)) from None
-    threading.Thread(target=_relay, args=(log, settings.name), daemon=True).start()
+    # `start` waits on a lock that an interrupt can break, and only the main thread is interrupted.
+    relay = threading.Thread(target=_relay, args=(log, settings.name), daemon=True)
+    _thread.start_new_thread(relay.start, ())
     core = _core.Ring(config, access)
     try:
         return Ring(core, checked, settings)

@@ -20,6 +20,7 @@ mod messages;
 mod replay;
 mod tracker;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -43,6 +44,8 @@ use crate::worker::Worker;
 const CALLER_PRESENT_FOR: Duration = Duration::from_secs(1);
 /// After this many, the ring waits for the next one.
 const MOST_OUTRUN_SNAPSHOTS: u32 = 2;
+/// A member is alive if its ring has moved on with it this often. Less may have been under way.
+const SIGNS_OF_LIFE: usize = 5;
 
 /// What only the driver knows of this worker.
 pub trait Local {
@@ -66,8 +69,12 @@ enum Base {
 enum Namesake {
     Unchecked,
     Pinged(CallId, Peer),
-    /// It is dead or silent, and so an earlier life of ours.
-    Cleared(Incarnation),
+    /// It is dead or silent, and so an earlier life of ours, unless the ring goes on with it.
+    Cleared {
+        of: Incarnation,
+        /// The views and rounds at which it has since been a member.
+        seen_at: BTreeSet<(u32, u64)>,
+    },
 }
 
 pub struct CatchUp<S> {
@@ -335,7 +342,8 @@ impl<S: Shard> CatchUp<S> {
 
     fn unchecked_namesake<'a>(&self, view: &'a View) -> Option<&'a Peer> {
         let (bearer, _) = view.find(&self.me.name).filter(|(bearer, _)| **bearer != self.me)?;
-        let is_cleared = matches!(self.namesake, Namesake::Cleared(of) if of == bearer.incarnation);
+        let is_cleared =
+            matches!(self.namesake, Namesake::Cleared { of, .. } if of == bearer.incarnation);
         (!is_cleared).then_some(bearer)
     }
 
@@ -346,6 +354,17 @@ impl<S: Shard> CatchUp<S> {
             self.namesake = Namesake::Pinged(call, bearer.clone());
         }
         true
+    }
+
+    /// A ping may go unanswered though its callee is alive, and then we would never be admitted.
+    fn watch_namesake(&mut self, view: &View, ring: &RingState) {
+        if let Namesake::Cleared { of, seen_at } = &mut self.namesake
+            && let Some(rank) = view.rank_of(*of).filter(|_| ring.ring == view.ring)
+            && seen_at.insert((view.ring.number, ring.position.round))
+            && seen_at.len() == SIGNS_OF_LIFE
+        {
+            self.fail(Failure::NameTaken(view.members[rank].worker.clone()));
+        }
     }
 
     fn fetch_rounds(&mut self, worker: &Worker) {
@@ -420,7 +439,10 @@ impl<S: Shard> CatchUp<S> {
         {
             return match reply {
                 Ok(_) => self.fail(Failure::NameTaken(bearer.clone())),
-                Err(_) => self.namesake = Namesake::Cleared(bearer.incarnation),
+                Err(_) => {
+                    self.namesake =
+                        Namesake::Cleared { of: bearer.incarnation, seen_at: BTreeSet::new() }
+                }
             };
         }
         self.admission.reply(id, &reply, &self.me, &mut self.outbox);
@@ -457,6 +479,7 @@ impl<S: Shard> CatchUp<S> {
     }
 
     fn hear_ring(&mut self, worker: &Worker, ring: RingState) {
+        self.watch_namesake(worker.view(), &ring);
         let round = worker.position().round;
         // Until the ring evicts our earlier life, `join` does not return and nothing is replayed.
         // If the ring cannot do that without us, only a fresher snapshot can bring us up to date.

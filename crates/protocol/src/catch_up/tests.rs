@@ -11,6 +11,11 @@ use crate::view::{Absentee, Reason};
 use crate::worker::Timing;
 
 const RESULT_BYTES: usize = 8 << 20;
+const TIMING: Timing = Timing {
+    heartbeat_timeout: Duration::ZERO,
+    step_timeout: Duration::MAX,
+    straggler_wait: StragglerWait::Auto,
+};
 
 struct Healthy;
 
@@ -32,6 +37,8 @@ struct Job {
     now: Duration,
     /// Members whose memory is bad.
     corrupt: Vec<usize>,
+    /// A member that calls do not reach.
+    unreachable: Option<usize>,
     /// How many shards each member has sent.
     served: BTreeMap<usize, usize>,
     failures: Vec<Failure>,
@@ -56,14 +63,9 @@ impl Job {
             reason: Reason::Silent,
             norm: 0.0,
         }));
-        let timing = Timing {
-            heartbeat_timeout: Duration::ZERO,
-            step_timeout: Duration::MAX,
-            straggler_wait: StragglerWait::Auto,
-        };
         let view = Arc::new(view);
         let node = |peer| {
-            let mut worker = Worker::new(peer, timing, view.clone(), Duration::ZERO);
+            let mut worker = Worker::new(peer, TIMING, view.clone(), Duration::ZERO);
             let history = History::new(Sharding::new(RESULT_BYTES), Retention::new(1 << 30, None));
             let mut catch_up = CatchUp::new(&worker, false, history);
             catch_up.enter_view(&worker, &view);
@@ -75,8 +77,8 @@ impl Job {
             (worker, catch_up)
         };
         let (nodes, now) = (peers.into_iter().map(node).collect(), Duration::ZERO);
-        let (corrupt, served, failures) = Default::default();
-        Self { nodes, members, rounds, now, corrupt, served, failures }
+        let (corrupt, unreachable, served, failures) = Default::default();
+        Self { nodes, members, rounds, now, corrupt, unreachable, served, failures }
     }
 
     /// Returns whether all the evicted caught up.
@@ -116,6 +118,9 @@ impl Job {
 
     fn answer(&mut self, from: &Peer, to: &Peer, query: Query) -> Result<Reply<Sized>, CallError> {
         let callee = self.nodes.iter().position(|(worker, _)| worker.me() == to).unwrap();
+        if self.unreachable == Some(callee) {
+            return Err(CallError::Silent);
+        }
         let (worker, catch_up) = &mut self.nodes[callee];
         let reply = catch_up.answer(worker, from, query, self.now);
         match &reply {
@@ -140,6 +145,33 @@ fn a_round_whose_every_copy_is_corrupt_is_never_replayed() {
     let mut job = Job { corrupt: vec![0, 1, 2], ..Job::new(3, 1, 20) };
     assert!(!job.run());
     assert_eq!(job.failures, [Failure::TooFarBehind { step: 0, why: Unreplayable::Corrupt }]);
+}
+
+#[test]
+fn a_newcomer_that_cannot_reach_its_namesake_fails_once_the_ring_goes_on_with_it() {
+    let mut job = Job { unreachable: Some(2), ..Job::new(3, 1, 0) };
+    let (bearer, view) = (job.nodes[2].0.me().clone(), job.nodes[2].0.view().clone());
+    let me = Peer { incarnation: Incarnation(99), ..bearer.clone() };
+    let newcomer = Worker::new(me, TIMING, view, job.now);
+    let history = History::new(Sharding::new(RESULT_BYTES), Retention::new(1 << 30, None));
+    let catch_up = CatchUp::new(&newcomer, true, history);
+    job.nodes[3] = (newcomer, catch_up);
+    let mut failures_by = |rounds: std::ops::Range<u64>| {
+        for round in rounds {
+            for (member, _) in &mut job.nodes[..3] {
+                let view = Arc::new(View { start: at(round), ..View::clone(member.view()) });
+                *member = Worker::new(member.me().clone(), TIMING, view, job.now);
+            }
+            for _ in 0..200 {
+                job.now += Duration::from_millis(10);
+                job.step(3);
+            }
+        }
+        job.failures.pop()
+    };
+    // A member that has just been cut off may still be in two rounds.
+    assert_eq!(failures_by(0..3), None);
+    assert_eq!(failures_by(3..8), Some(Failure::NameTaken(bearer)));
 }
 
 #[test]

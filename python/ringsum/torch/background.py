@@ -5,7 +5,12 @@ can leave one held, or released twice. Here the waiting thread only enters nativ
 """
 
 import _thread
+import os
+import time
+import weakref
 from collections.abc import Callable
+
+_EXIT_WAIT_SECONDS = 5
 
 
 class Completion:
@@ -32,7 +37,21 @@ class Completion:
 
 
 def start(work: Callable[[], object]) -> Completion:
-    """The process does not wait for it at exit."""
     completion = Completion()
     _thread.start_new_thread(completion.run, (work,))
+    _started.add(completion)
     return completion
+
+
+def _wait_at_exit() -> None:
+    """A thread that comes back from PyTorch to an interpreter that has ended aborts the process."""
+    deadline = time.monotonic() + _EXIT_WAIT_SECONDS
+    for completion in list(_started):
+        if completion._pending.acquire(timeout=max(0, deadline - time.monotonic())):
+            completion._pending.release()
+
+
+_started: "weakref.WeakSet[Completion]" = weakref.WeakSet()
+# Finalizers run in reverse, so this comes after those that tell the threads to end.
+weakref.finalize(_started, _wait_at_exit)
+os.register_at_fork(after_in_child=_started.clear)

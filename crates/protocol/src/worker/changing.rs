@@ -61,7 +61,9 @@ impl Worker {
         self.stop(now);
         self.report_norms([me]);
         let Some(change) = self.stop(now) else { return };
-        change.reports.excused.insert(me, reason);
+        if change.reports.excused.insert(me, reason) == Some(reason) {
+            return;
+        }
         // At once, since a member that is closing will not tick again.
         let reports = Body::Stopped(change.reports.clone().into());
         self.gossip(&reports);

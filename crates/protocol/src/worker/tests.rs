@@ -120,3 +120,13 @@ fn a_leaver_tells_all_its_neighbours_that_the_next_view_has_taken_effect() {
     let told = sent(&mut a).into_iter().filter(|(_, body)| matches!(body, Body::Announce));
     assert_eq!(BTreeSet::from_iter(told.map(|(to, _)| to.0)), BTreeSet::from([1, 2, 3]));
 }
+
+/// Hung trainers excuse themselves at each report that they hear, and so would echo one another.
+#[test]
+fn a_member_that_asks_again_to_be_evicted_says_nothing_more() {
+    let mut a = member_a(first_view());
+    a.excuse(crate::Reason::Idle, SECOND);
+    assert!(sent(&mut a).iter().any(|(_, body)| matches!(body, Body::Stopped(_))));
+    a.excuse(crate::Reason::Idle, SECOND);
+    assert!(sent(&mut a).is_empty());
+}

@@ -314,6 +314,7 @@ class Signalling(Interruption):
     """Sends a real signal at that point, whose handler raises."""
 
     def strike(self):
+        self._is_armed = False  # One that is held does not end the count, and a second is not held.
         signal.raise_signal(signal.SIGUSR1)
 
 

@@ -37,10 +37,15 @@ thread sleeps in the engine, so *every* Ctrl-C comes out there, with `.grad` alr
 | at the end of our callback | The case above loses it. |
 | at `optimizer.step()` | A scaler skips that call, and so may a script. |
 | when our own wrapper round `Tensor.backward` returns | It patches PyTorch for the whole process. |
-| **when the frame of `backward()` ended on a return instruction** | |
+| when the frame of `backward()` ended on a return instruction | It was exact, and was our first choice. But it read the caller's bytecode, and every use of `model.step` could undo a step. |
+| **at the end of our callback, with signals held from there** | |
 
-We keep that frame until the script's next call to us, and read `f_lasti`. If it raised, the step is the next
-"missed" one, and the path that replays steps delivers it again.
+Until the callback's end, an interrupted step is the next "missed" one, and the path that replays steps delivers it again. So a wait of
+minutes needs no holding, and the first Ctrl-C ends it. After that we hold only what a handler *raises*, since one that sets a flag should not be a step late.
+It is raised at the next forward pass, which is inside the `try` of a script that repeats its step, and after its scheduler's step.
+
+We gave up one thing. An exception that is not a signal's, from a callback that runs after ours, leaves the step counted. A script that
+then drops the gradients and repeats the pass gets `Diverged`, unless all workers did the same.
 
 ## How it is tested, and what that found
 

@@ -10,7 +10,7 @@ but the weight: see `averages-before-the-commit.md`.
 | weight | 1 | the divisor, whoever the members turn out to be |
 | used | 1 a parameter | a parameter that nobody used must keep `.grad` None, or weight decay and momentum move it |
 | rows | 1 a row of a sparse table | compression leaks noise into untouched rows, which `SparseAdam` would take for gradients |
-| fingerprint | 32 | see `pytorch-replay.md` |
+| fingerprint | 192 | see `restarts-and-resumes.md` |
 | buffers | 1 for 3 bytes | below |
 
 **Buffers.** Averaging running statistics is the better estimate, and needs no first member. We

@@ -1,0 +1,67 @@
+# What a restarted or resumed PyTorch script has
+
+## The problem
+
+Scripts tried from outside trained well until their first restart, and then went wrong. A worker that missed `if step == 20: unfreeze` left
+the encoder's gradient 56% wrong, in silence (measured from outside, not repeated). After a dry run, or with a scheduler that was made late or stepped at the top
+of the loop, no restart ever succeeded. nanoGPT's resume began again at step 0. `test_replicas.py` and `test_checkpointing.py` have each case.
+
+## One point in the loop
+
+Members take a copy inside `backward()`. A joiner applied it at its first use of `model.step`, which is at the top of the loop or in its set-up. All
+that a script does between those two points was done twice, or undid the copy. So the joiner now applies it for the last time inside its own first
+`backward()`. It also applies it when the loop begins, for what the loop reads or saves before that. Reading `model.step` no longer does anything.
+
+Parameter groups are rearranged only the last time. Earlier, `if step >= 20 and not done: add_param_group(...)` would find its group there already, and raise.
+
+## Dry runs
+
+| a backward pass is a dry run if | verdict |
+|---|---|
+| it comes before `model.steps()` | A loop over `range` never calls that. |
+| the first workers made that many | A guess: a resumed script often skips its scan. |
+| no optimizer step follows, and the joiner is given that step again | A script that skips a step for its large norm would be given it for ever. |
+| no optimizer step follows, and the joiner fetches the model again | Always right, but each pass costs a copy of 14 GB. Kept as the fallback. |
+| **the copy says that the job is inside `model.steps()` or a `Loader`, and this worker is not yet** | chosen |
+
+On the first workers a dry run is a real step, as it is under DDP, and is taken off the count when the loop begins. A joiner adds no gradient
+until its optimizer has applied one of the job's steps, so a dry run's batch is never summed into training.
+
+Two wrong guesses. At first the copy said that the job *had begun* such a loop. A joiner that skipped it, for a later `while`, would have trained alone for ever.
+And we took a forward pass for the end of a step, so a script with one between `backward()` and its update would never have counted again.
+
+## Where the step is saved
+
+| in | verdict |
+|---|---|
+| the wrapper's `state_dict`, as hidden metadata beside a digest | Lost by `model.module`, safetensors and any load before wrapping. Evaluating an old checkpoint moved the step, which needed a second mechanism to move it back. Removed. |
+| Adam's own count | SGD has none, and it leaves out overflows. A guess. |
+| nowhere: the script must say | Dullest, but nanoGPT's three lines would start over or be refused. |
+| **the optimizer's first group, and the script may say** | PyTorch keeps unknown keys there through a load, so it arrives even before wrapping. |
+
+The key is left out at step 0. `torch.distributed.checkpoint` loads only the keys that a fresh optimizer has, and demands all of those. So with the key it could not
+load DDP's files. Without it, it drops our step, and `model.steps()` refuses an optimizer that has a history and no step.
+
+One digest remains, in `ringsum_state`, since that may be saved in a file of its own, later than the weights.
+
+## The fingerprint
+
+Twelve parts of 16 bits, each with its own majority, so `Diverged` can name the part. Tensors are sampled, joined on their device, and downloaded
+once. CPU time for 1,000 tensors of 1.2e6 values with AdamW, median of 125 steps, on a busy machine. It has not been timed on a GPU.
+
+| | ms a step |
+|---|--:|
+| weights only, as before | 0.16 |
+| all parts | 0.76 |
+| and a tracked average of the weights | 1.5 |
+| with a group for each tensor | 12 |
+
+A sample would miss a few rows of a codebook, so buffers that are not shared are summed in full on their device. Sharing every buffer, as DDP does, would send a
+table of 5,000 positions by 1,024 as 27 MB in each step of 300. So the smallest are shared, up to about 1% of a step, and a larger one that changes is refused.
+
+## `.grad`
+
+We swap the memory of `.grad` to save a copy, which left a script's views behind. Now we copy if anything else uses that memory. DDP's hook runs after the
+script's, so ours moves itself to the end before each pass. A worker that is behind cuts its graph at the outputs, which broke `torch.autograd.grad`. A function that
+passes gradients on only for that call would not do: autograd still visits the rest of the graph, and runs compiled parts on zeros. So a worker stops cutting
+once it has seen such a call.

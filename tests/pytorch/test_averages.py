@@ -337,6 +337,13 @@ def test_a_step_in_which_nobody_has_weight_gives_zeros_that_a_scaler_can_step_on
         assert all(average is not None and not average.any() for average in found)
 
 
+def test_a_step_with_no_member_leaves_an_optimizer_nothing_to_apply(wrap):
+    (model,) = wrap(Given(), 1)
+    model._is_idle = True  # As the Loader says of a worker that has no batch.
+    assert backward(model, gradients(model, 0)) == [None] * 4
+    assert model.last_step.members == ()
+
+
 def test_the_simulated_device_keeps_the_order_of_one_uploads_copies():
     """A retry's averages may be queued together with those that they replace."""
     device, values = SimulatedDevice(1e12), 1 << 21

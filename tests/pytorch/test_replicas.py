@@ -140,6 +140,28 @@ class WarmUpThatIsUndone(Script):
         super().set_up()
 
 
+class LoopThatAJoinerSkips(Script):
+    def loop(self, total):
+        if self.model.step < CHANGE_STEP:
+            yield from self.model.steps(CHANGE_STEP)
+        while self.model.step < total:
+            yield self.model.step
+
+
+class ForwardPassBeforeTheUpdate(Script):
+    def backward(self):
+        super().backward()
+        self.model.eval()(torch.ones(1, WIDTH))
+        self.model.train()
+
+
+class AdaptiveLossWeight(Script):
+    def backward(self):
+        loss = self.model(torch.randn(8, WIDTH)).square().mean()
+        (last,) = torch.autograd.grad(loss, self.module[2].weight, retain_graph=True)
+        (loss / last.norm()).backward()
+
+
 class LateScheduler(Script):
     def set_up(self):
         assert self.model.step >= 0
@@ -196,6 +218,9 @@ def wrap(job):
         DryRun,
         DryRunBeforeAWhileLoop,
         WarmUpThatIsUndone,
+        LoopThatAJoinerSkips,
+        ForwardPassBeforeTheUpdate,
+        AdaptiveLossWeight,
         LateScheduler,
         SchedulerAfterADryRun,
         SchedulerFirst,

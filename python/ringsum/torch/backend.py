@@ -132,7 +132,7 @@ class Group(dist.ProcessGroup):
         raise Unsupported(
             "the ringsum backend has all_reduce, reduce, broadcast, all_gather, gather and "
             "barrier. Other calls need every rank alive, and so does torch.distributed.checkpoint: "
-            "save the weights on one worker, and model.ringsum_state on each"
+            "save the weights and model.ringsum_state on one worker"
         )
 
     send = recv = recv_anysource = scatter = alltoall = alltoall_base = _refuse

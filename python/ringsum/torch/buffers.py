@@ -5,13 +5,14 @@ member sends any. Three bytes go in each float32, where adding zeros cannot chan
 table could outweigh all the gradients, so those are only checked, unless the script names them.
 """
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 
 import numpy as np
 import torch
 from torch import nn
 
-from ringsum.step import Array
+from ringsum.ring import Ring
+from ringsum.step import Array, Step
 from ringsum.torch import private
 from ringsum.torch.packing import bytes_of, checksum
 from ringsum.torch.support import Unsupported
@@ -46,6 +47,7 @@ class Buffers:
         self._sizes = [buffer.nbytes for buffer in self.shared()]
         self.float_count = 1 + -(-sum(self._sizes) // 3)
         """The first counts the senders."""
+        self._last_counted: Sequence[str] = ()
 
     def marks(self) -> dict[str, tuple[int, int]]:
         """Differs once a buffer that is not shared has been written to or replaced."""
@@ -66,7 +68,13 @@ class Buffers:
         devices = dict.fromkeys(each.device for each in sums)
         return [torch.stack([each for each in sums if each.device == at]) for at in devices]
 
-    def encode(self) -> Array:
+    def metadata(self, ring: Ring) -> dict[str, Array]:
+        """The first member sends, unless it has just been skipped and so may be again."""
+        members = ring.members
+        sender = next((name for name in self._last_counted if name in members), members[0])
+        return {"(buffers)": self._encode()} if sender == ring.name else {}
+
+    def _encode(self) -> Array:
         tensors = self.shared()
         if [buffer.nbytes for buffer in tensors] != self._sizes:
             raise Unsupported(
@@ -80,8 +88,9 @@ class Buffers:
             raw[3 : 3 + sum(self._sizes)] = torch.cat(parts).cpu().numpy()
         return np.pad(raw.reshape(-1, 3), ((0, 0), (0, 1))).view("<u4").ravel().astype(np.float32)
 
-    def adopt(self, sums: Array) -> None:
+    def adopt(self, step: Step) -> None:
         """Waits for the next step if the first member changed during this one."""
+        sums, self._last_counted = step.sums["(buffers)"], step.members or self._last_counted
         if sums[0] != 1 or not self._shared:
             return
         tensors = self.shared()

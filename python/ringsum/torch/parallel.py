@@ -12,7 +12,6 @@ from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import contextmanager
 from typing import Any, NoReturn
 
-import numpy as np
 import torch
 from torch import Tensor, nn
 from torch.amp.grad_scaler import GradScaler
@@ -25,17 +24,16 @@ from ringsum.torch import backend, fingerprint, private
 from ringsum.torch.buffers import Buffers
 from ringsum.torch.checkpoint import RingsumState
 from ringsum.torch.discovery import unwrap
-from ringsum.torch.exchange import Exchange, Metadata, Outcome
+from ringsum.torch.exchange import Exchange, Outcome
+from ringsum.torch.flushes import Flushes
+from ringsum.torch.guard import NOT_SUMMED, NOT_SYNCHRONIZED, Guard
 from ringsum.torch.overflows import note_overflow
-from ringsum.torch.progress import NO_STEP
 from ringsum.torch.replica import Diverged, Replica, Stateful
 from ringsum.torch.signals import SignalHold
 from ringsum.torch.support import Unsupported, check_layers, check_optimizers, check_parameters
 from ringsum.torch.widths import choose_bits
 
 logger = logging.getLogger("ringsum")
-
-_NOT_SUMMED = "the last backward pass raised, and so was not summed"
 
 
 class DataParallel(nn.Module):
@@ -93,25 +91,20 @@ class DataParallel(nn.Module):
         self.last_step: Step | None = None
         self._buffer_sync = Buffers(module, shared_buffers)
         self._replica = Replica(
-            module, self._buffer_sync, optimizers, schedulers, scaler, also, self._on_load
+            module, self._buffer_sync, optimizers, schedulers, scaler, also, check_replicas
         )
-        self._progress = self._replica.progress
-        self._checks_replicas = check_replicas
+        self._replica.on_load, self._progress = self._on_load, self._replica.progress
         self._graph_splitter = private.GraphSplitter(self._summed)
-        self._flush_period = 0
-        self._flush_steps: set[int] = set()
+        self._graph_cutter = private.GraphCutter()
+        self._guard, self._flushes = Guard(self._summed), Flushes()
 
         self._weight = 1.0
         self._forward_syncs = True
         self._pass: private.Pass | None = None
         self._sits_out = False
         """The others are making the next step without us. We wait at the end of `backward()`."""
-        self._last_counted: Sequence[str] = ()
         self._is_stale = False
         """The model was replaced since the last outcome, so `.grad` may hold anything."""
-        self._objection: Exception | None = None
-        """What to raise if an optimizer is about to use `.grad`."""
-
         self._listener: Callable[[Outcome], None] | None = None
         """A Loader's, which is told of each outcome."""
         self._is_idle = False
@@ -126,7 +119,6 @@ class DataParallel(nn.Module):
         self._exchange = Exchange(module, parameters, metadata, quorum_timeout, settings)
         self.ring = self._exchange.ring
         try:
-            self._given = self.ring.last_outcome
             self._signals = SignalHold()
             self.ringsum_state = RingsumState(self.ring, module, self._progress, self._is_mid_step)
             self.collectives = backend.collectives_for(self.ring, quorum_timeout)
@@ -135,7 +127,7 @@ class DataParallel(nn.Module):
                 *self._replica.hooks,
                 *self._progress.attach(),
                 *(p.register_post_accumulate_grad_hook(self._on_gradient) for p in self._summed),
-                *(each.register_step_pre_hook(self._before_update) for each in optimizers),
+                *(each.register_step_pre_hook(self._guard.before_update) for each in optimizers),
                 *(each.register_step_post_hook(self._signals.let_through) for each in optimizers),
             ]
         except BaseException:
@@ -175,23 +167,26 @@ class DataParallel(nn.Module):
             stop = start_or_stop
         else:
             self.step = start_or_stop
+        if self._replica.joined_late and self.step >= stop:
+            return
+        was_in_loop = self._progress.in_loop
         self._enter_loop()
-        if not self._progress.is_known:
-            raise Unsupported(NO_STEP)
-        while self.step < stop:
-            self.collectives.begin_step()
-            yield self.step
+        try:
+            self._progress.check_start(stop)
+            while self.step < stop:
+                self.collectives.begin_step()
+                yield self.step
+        finally:
+            self._progress.leave_loop(was_in_loop)
         self._signals.release()
 
     def flush_every(self, steps: int) -> None:
         """Has the residuals be zero whenever `step` is a multiple of that. 0 turns it off."""
-        if steps < 0:
-            raise ValueError(f"cannot flush every {steps} steps")
-        self._flush_period = steps
+        self._flushes.period = operator.index(steps)
 
     def flush_at(self, step: int) -> None:
         """Has the residuals be zero once `step` is that. It must be at least 2 steps ahead."""
-        self._flush_steps.add(step)
+        self._flushes.steps.add(operator.index(step))
 
     @torch.compiler.disable(recursive=False)
     def forward(self, *args: Any, **kwargs: Any) -> Any:
@@ -246,7 +241,7 @@ class DataParallel(nn.Module):
             self._exchange.next_missed()
         if (outcome := self._missed) is not None:
             self._exchange.abandon()
-            self._deliver(outcome, self._fingerprint())
+            self._deliver(outcome, self._replica.fingerprint())
             self._is_idle = self._listener is not None  # Until the Loader gives the next batch.
         return outcome is not None
 
@@ -281,7 +276,7 @@ class DataParallel(nn.Module):
     def _missed(self) -> Outcome | None:
         """The next outcome, if the ring has given it to us, and we have yet to give it on."""
         outcome = self.ring.last_outcome
-        return None if outcome is self._given else outcome
+        return None if outcome is self._progress.last_outcome else outcome
 
     @property
     def _takes_part(self) -> bool:
@@ -309,7 +304,7 @@ class DataParallel(nn.Module):
             if self._replica.is_half_loaded:
                 self.ring._reload()
         if torch.is_grad_enabled() and not private.is_running():
-            self._pass, self._progress.has_gradients = None, False
+            self._pass = None
             self._forward_syncs = self.require_backward_grad_sync
             if not self._replica.is_dry_run:
                 self.collectives.note_forward()
@@ -323,17 +318,15 @@ class DataParallel(nn.Module):
     def _after_forward(self, outputs: Any, inputs: Any, marks: dict[str, tuple[int, int]]) -> Any:
         self._buffer_sync.check_unchanged(marks)
         if self._takes_part:
-            return outputs
-        return private.cut_off(outputs, inputs, self._on_gradient)
+            return self._graph_cutter.watch(outputs)
+        return self._graph_cutter.cut(outputs, inputs, self._on_gradient)
 
     @torch.compiler.disable
     def _on_gradient(self, leaf: Tensor) -> None:
         if self._replica.is_dry_run:
             return  # The job made its own long ago, and its next step is for this worker's loop.
         if not (self._forward_syncs and self.require_backward_grad_sync):
-            self._objection = Unsupported(
-                "the last backward pass before a step was inside no_sync()"
-            )
+            self._guard.objection = NOT_SYNCHRONIZED
             return
         # The last backward pass may have raised half way.
         if not (self._pass and self._pass.is_current()):
@@ -349,17 +342,14 @@ class DataParallel(nn.Module):
         self.ringsum_state.check_weights()
 
     def _begin(self) -> None:
-        self._objection = Unsupported(_NOT_SUMMED)
+        self._guard.objection = NOT_SUMMED
         self._signals.release()
         self._before_pass()
         self._pass = private.Pass(self._finish)
         self._look_for_missed()
         self._is_stale |= self._progress.is_untried
         if self._takes_part:
-            # The ring agrees on a flush one step ahead.
-            then, period = self.step + 2, self._flush_period
-            if then in self._flush_steps or (period and then % period == 0):
-                self.ring.request_flush(self.ring.next_step + 1)
+            self._flushes.request(self.ring, self.step)
             is_void = self._is_stale or self._is_idle
             self._exchange.begin(None if is_void else self._weight, self._replica.loss_scale())
 
@@ -372,37 +362,27 @@ class DataParallel(nn.Module):
             self._exchange.begin(None, self._replica.loss_scale())
         if self._missed is not None:
             self._exchange.abandon()  # Since an interrupted delivery, it may have been zeroed.
-            self._deliver(self._missed, self._fingerprint())
+            self._deliver(self._missed, self._replica.fingerprint())
             return
         for parameter in self._summed:
             if parameter.grad is not None and not self._exchange.has(parameter):
                 # It was used only in an earlier pass, inside no_sync().
                 self._exchange.add(parameter, parameter.grad)
-        taken = self._fingerprint()
+        taken = self._replica.fingerprint()
 
         def ours() -> Array:
             """The model may be replaced while the step waits."""
-            return self._fingerprint() if self._is_stale else taken
+            return self._replica.fingerprint() if self._is_stale else taken
 
-        outcome = self._exchange.finish(lambda: self._metadata(ours()))
+        outcome = self._exchange.finish(
+            lambda: {"(fingerprint)": ours(), **self._buffer_sync.metadata(self.ring)}
+        )
         self._deliver(outcome, ours())
 
-    def _fingerprint(self) -> Array:
-        if self._checks_replicas:
-            return self._replica.fingerprint()
-        return np.zeros(fingerprint.FLOAT_COUNT, np.float32)
-
-    def _metadata(self, ours: Array) -> Metadata:
-        metadata = {"(fingerprint)": ours}
-        # The first member, unless it has just been skipped and so may be again.
-        members = self.ring.members
-        if next((m for m in self._last_counted if m in members), members[0]) == self.ring.name:
-            metadata["(buffers)"] = self._buffer_sync.encode()
-        return metadata
-
     def _deliver(self, outcome: Outcome, ours: Array) -> None:
-        self._objection = Unsupported(_NOT_SUMMED)
+        self._guard.objection = NOT_SUMMED
         gradients: dict[Tensor, Tensor] = {}
+        scaler = self._replica.scaler
         if isinstance(outcome, Step):
             try:
                 self._replica.check(ours, outcome.sums["(fingerprint)"], len(outcome.members))
@@ -410,15 +390,14 @@ class DataParallel(nn.Module):
                 if not self._progress.is_untried:
                     raise
                 return self._start_over()
-            self._buffer_sync.adopt(outcome.sums["(buffers)"])
-            self._last_counted = outcome.members or self._last_counted
-            scale = self._replica.loss_scale()
-            gradients = self._exchange.averages(outcome, scale)
-        elif self._replica.scaler is not None:
-            note_overflow(self.ring.name, outcome, self._replica.scaler)
+            self._buffer_sync.adopt(outcome)
+            gradients = self._exchange.averages(outcome, self._replica.loss_scale())
+            if not (outcome.members or scaler):
+                gradients = {}  # Zeros would move the weights. A GradScaler cannot do without.
+        elif scaler is not None:
+            note_overflow(self.ring.name, outcome, scaler)
             # Only where an optimizer will zero it, or the next step would overflow too.
-            groups = (group for each in self._replica.optimizers for group in each.param_groups)
-            updated = {parameter for group in groups for parameter in group["params"]}
+            updated = set(self._progress.parameters())
             gradients = {p: self._exchange.overflowed(p) for p in self._summed if p in updated}
         own_users = self._exchange.bridge.own_users
         private.set_gradients({p: gradients.get(p) for p in self._summed}, own_users)
@@ -426,16 +405,15 @@ class DataParallel(nn.Module):
         self._signals.is_on = True
         if self._listener is not None and self._progress.in_loop:
             self._listener(outcome)
-        self._given = self.ring.last_outcome
         self.last_step = outcome if isinstance(outcome, Step) else None
-        self._progress.count(has_gradients=isinstance(outcome, Step))
+        self._progress.count(self.ring.last_outcome)
         self.collectives.pin()
         self._weight = 1.0
         self._is_stale = self._is_idle = self._sits_out = False
-        if isinstance(outcome, BadInput) and self._replica.scaler is None:
-            self._objection = None
+        if isinstance(outcome, BadInput) and scaler is None:
+            self._guard.objection = None
             raise BadInput(*outcome.args)  # The ring keeps its own, which must get no traceback.
-        self._objection = outcome if isinstance(outcome, BadInput) else None
+        self._guard.objection = outcome if isinstance(outcome, BadInput) else None
 
     def _start_over(self) -> None:
         """A dry run has taken a step that the others applied, and nothing told it from training."""
@@ -445,36 +423,9 @@ class DataParallel(nn.Module):
             self.ring.name,
         )
         self._exchange.abandon()
-        self._given, self._sits_out = self.ring.last_outcome, True
+        self._progress.last_outcome, self._sits_out = self.ring.last_outcome, True
         self.ring._reload()
         self._finish()
-
-    @torch.compiler.disable
-    def _before_update(self, optimizer: Optimizer, args: Any, kwargs: Any) -> Any:
-        if private.is_running():
-            raise Unsupported("an optimizer cannot step inside backward(), before the sum is made")
-        check_optimizers([optimizer], set(self._summed))
-        position = next((at for at, each in enumerate(args) if callable(each)), None)
-        closure: Callable[[], Any] | None = args[position] if position else kwargs.get("closure")
-        if closure is None:
-            self._check_gradients(optimizer)
-            return None
-
-        def checked() -> Any:
-            """The gradients that the optimizer will use are those that its closure leaves."""
-            loss = closure()
-            self._check_gradients(optimizer)
-            return loss
-
-        if position:
-            return (*args[:position], checked, *args[position + 1 :]), kwargs
-        return args, {**kwargs, "closure": checked}
-
-    def _check_gradients(self, optimizer: Optimizer) -> None:
-        # A scaler calls a fused optimizer even after an overflow, and tells it so.
-        is_skipping = isinstance(self._objection, BadInput) and hasattr(optimizer, "found_inf")
-        if self._objection and not is_skipping and any(p.grad is not None for p in self._summed):
-            raise self._objection
 
 
 def _call(function: Callable[..., Any], args: Any, kwargs: Any) -> Any:

@@ -78,19 +78,37 @@ def unnoticed(tensors: Iterable[torch.Tensor]) -> Iterator[None]:
         yield
 
 
-def cut_off(outputs: Any, inputs: Any, reached: Callable[[torch.Tensor], None]) -> Any:
-    """The same outputs, but a backward pass ends at them and calls `reached`."""
-    if any(isinstance(leaf, torch.Tensor) and leaf.requires_grad for leaf in tree_leaves(inputs)):
-        return outputs  # The script may ask for their gradients.
+class GraphCutter:
+    """Saves a worker that is behind its backward pass, unless the script has other uses for it."""
 
-    def cut(output: torch.Tensor) -> torch.Tensor:
-        if not output.requires_grad:
-            return output
-        leaf = output.detach().requires_grad_()
-        leaf.register_post_accumulate_grad_hook(reached)
-        return leaf.clone()  # A leaf may not be changed in place, and an output may.
+    def __init__(self) -> None:
+        self._is_graph_needed = False
 
-    return tree_map_only(torch.Tensor, cut, outputs)
+    def watch(self, outputs: Any) -> Any:
+        """Notes whether `torch.autograd.grad` goes through them, as for an adaptive loss weight."""
+        for output in () if self._is_graph_needed else tree_leaves(outputs):
+            if isinstance(output, Tensor) and output.grad_fn is not None:
+                output.register_hook(self._note)
+        return outputs
+
+    def cut(self, outputs: Any, inputs: Any, reached: Callable[[Tensor], None]) -> Any:
+        """The same outputs, but a backward pass ends at them and calls `reached`."""
+        # The script may ask for the gradients of such inputs.
+        leaves = tree_leaves(inputs)
+        if self._is_graph_needed or any(isinstance(x, Tensor) and x.requires_grad for x in leaves):
+            return outputs
+
+        def cut(output: Tensor) -> Tensor:
+            if not output.requires_grad:
+                return output
+            leaf = output.detach().requires_grad_()
+            leaf.register_post_accumulate_grad_hook(reached)
+            return leaf.clone()  # A leaf may not be changed in place, and an output may.
+
+        return tree_map_only(Tensor, cut, outputs)
+
+    def _note(self, _: Tensor) -> None:
+        self._is_graph_needed |= not torch.autograd._is_checkpoint_valid()
 
 
 def set_gradients(

@@ -1,15 +1,19 @@
 """`model.step`: how it is counted, and how a run that resumes is told it."""
 
 import logging
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from typing import Any
 
 from torch import Tensor
 from torch.optim import Optimizer
 
+from ringsum.errors import BadInput
+from ringsum.step import Step
+from ringsum.torch.support import Unsupported
+
 logger = logging.getLogger("ringsum")
 
-NO_STEP = (
+_NO_STEP = (
     "the optimizer has been trained before, and its state does not say for how many steps; set "
     "model.step, give model.steps() a start, or save and load model.ringsum_state with it"
 )
@@ -24,6 +28,8 @@ class Progress:
     def __init__(self, optimizers: Sequence[Optimizer]) -> None:
         self.step = 0
         """Synchronized backward passes so far. Unlike the ring's numbers, it counts refusals."""
+        self.last_outcome: Step | BadInput | None = None
+        """The ring's last one that the script has been given."""
         self.first_step = 0
         """What that was before any dry run."""
         self.saved_step: int | None = None
@@ -35,7 +41,7 @@ class Progress:
         self.is_overridden = False
         """The step is that of a running job, whatever the script's set-up says."""
         self.in_loop = False
-        """`model.steps()` or a `Loader` has begun."""
+        """The script is inside `model.steps()`, or a `Loader` has begun."""
         self.has_updated = False
         """An optimizer has applied a step of this job."""
         self.is_untried = False
@@ -50,8 +56,7 @@ class Progress:
     @property
     def is_update_due(self) -> bool:
         """Not if the script has cleared the gradients instead, to skip the step."""
-        groups = (group for each in self._optimizers for group in each.param_groups)
-        return self.has_gradients and any(has_gradient(p) for g in groups for p in g["params"])
+        return self.has_gradients and any(map(has_gradient, self.parameters()))
 
     @property
     def steps_applied(self) -> int:
@@ -59,6 +64,11 @@ class Progress:
         if not (self.has_updated or self.in_loop):
             return self.first_step
         return self.step - self.is_update_due
+
+    def parameters(self) -> Iterator[Tensor]:
+        """Those that an optimizer updates."""
+        groups = (group for each in self._optimizers for group in each.param_groups)
+        return (parameter for group in groups for parameter in group["params"])
 
     def attach(self) -> list[Any]:
         """Returns its hooks. Until now it has changed nothing, so wrapping can be tried again."""
@@ -83,13 +93,32 @@ class Progress:
             self.has_gradients = False
             self.is_known, self.told_by = True, by
 
-    def count(self, has_gradients: bool) -> None:
-        self.step, self.has_gradients = self.step + 1, has_gradients
+    def count(self, outcome: Step | BadInput | None) -> None:
+        is_step = isinstance(outcome, Step)
+        # One assignment, which not even a second Ctrl-C can cut in two.
+        self.step, self.last_outcome, self.has_gradients = self.step + 1, outcome, is_step
 
     def enter_loop(self) -> None:
+        for optimizer in self._optimizers:
+            if STEP_KEY in optimizer.param_groups[0]:
+                self._after_loading(optimizer)  # Its own `load_state_dict` calls no hook.
         if not (self.has_updated or self.is_overridden):
             self.step = self.first_step
         self.in_loop, self.has_gradients = True, False
+
+    def check_start(self, stop: int) -> None:
+        if not self.is_known:
+            raise Unsupported(_NO_STEP)
+        if self.step >= stop and self.step == self.saved_step:
+            logger.warning(
+                "the optimizer was saved at step %d, so model.steps(%d) has none to make. To count "
+                "afresh, give it a start",
+                *(self.step, stop),
+            )
+
+    def leave_loop(self, was_in_loop: bool) -> None:
+        """A script that joins later may skip this loop, and must not wait to come to it."""
+        self.in_loop, self.first_step = was_in_loop, self.step
 
     def state_dict(self) -> dict[str, Any]:
         return {name: getattr(self, name) for name in _COPIED}
@@ -118,7 +147,7 @@ class Progress:
     def _after_update(self, *_: object) -> None:
         if self.has_gradients:
             if not self.is_known:
-                logger.warning("model.step counts from 0, since %s", NO_STEP)
+                logger.warning("model.step counts from 0, since %s", _NO_STEP)
             self.has_updated, self.is_known, self.is_untried = True, True, False
             self.told_by = self.saved_step = None
         self.has_gradients = False

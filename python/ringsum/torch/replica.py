@@ -10,6 +10,7 @@ from collections import Counter
 from collections.abc import Callable, Sequence
 from typing import Any, Protocol
 
+import numpy as np
 import torch
 from torch import nn
 from torch.amp.grad_scaler import GradScaler
@@ -76,9 +77,11 @@ class Replica:
         schedulers: Sequence[Stateful],
         scaler: GradScaler | None,
         others: Sequence[Stateful],
-        on_load: Callable[[], None],
+        is_checked: bool,
     ) -> None:
         self.progress = Progress(optimizers)
+        self.on_load: Callable[[], None] = lambda: None
+        """Is called when a copy has replaced the model that a pass may be using."""
         self.optimizers = optimizers
         self.scaler = scaler
         """None, once a pass has begun, unless it is enabled."""
@@ -90,7 +93,7 @@ class Replica:
         self._given = schedulers, scaler
         self._schedulers = schedulers
         self._searched_at: object = None
-        self._on_load = on_load
+        self._is_checked = is_checked
         self._incoming: Unpacking | None = None
         self._copy: _Copy | None = None
         """Kept until the first backward pass."""
@@ -146,7 +149,7 @@ class Replica:
         if self._copy is not None:
             self._apply(self._intact_state(reload), self._find_parts(), is_final=True)
             self._copy, self.progress.is_overridden = None, False
-            self._on_load()
+            self.on_load()
         # A scheduler marks its optimizer, so one that is made late is found too.
         marks = ["initial_lr" in each.param_groups[0] for each in self.optimizers]
         if (self.progress.in_loop, marks) != self._searched_at:
@@ -184,7 +187,7 @@ class Replica:
             state = unpacking.state()
             self._apply(state, self._parts() if is_final else self._others, is_final)
             if is_final:
-                self._on_load()
+                self.on_load()
             elif "parts" in state:
                 self._copy = _Copy(unpacking, state, self._buffers)
                 self.progress.is_overridden = True
@@ -193,6 +196,8 @@ class Replica:
             raise
 
     def fingerprint(self) -> Array:
+        if not self._is_checked:
+            return np.zeros(fingerprint.FLOAT_COUNT, np.float32)
         step, tracked = self.progress.step, self._others
         weights = fingerprint.some(self._weights, step)
         groups = [group for each in self.optimizers for group in each.param_groups]

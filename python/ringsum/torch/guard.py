@@ -1,0 +1,50 @@
+"""Keeps an optimizer from using gradients that are not a step's averages."""
+
+from collections.abc import Callable, Sequence
+from typing import Any
+
+import torch
+from torch import nn
+from torch.optim import Optimizer
+
+from ringsum.errors import BadInput
+from ringsum.torch import private
+from ringsum.torch.support import Unsupported, check_optimizers
+
+NOT_SUMMED = "the last backward pass raised, and so was not summed"
+NOT_SYNCHRONIZED = "the last backward pass before a step was inside no_sync()"
+
+
+class Guard:
+    def __init__(self, summed: Sequence[nn.Parameter]) -> None:
+        self.objection: str | BadInput | None = None
+        """Why `.grad` must not be used."""
+        self._summed = set(summed)
+
+    @torch.compiler.disable
+    def before_update(self, optimizer: Optimizer, args: Any, kwargs: Any) -> Any:
+        if private.is_running():
+            raise Unsupported("an optimizer cannot step inside backward(), before the sum is made")
+        check_optimizers([optimizer], self._summed)
+        position = next((at for at, each in enumerate(args) if callable(each)), None)
+        closure: Callable[[], Any] | None = args[position] if position else kwargs.get("closure")
+        if closure is None:
+            self._check(optimizer)
+            return None
+
+        def checked() -> Any:
+            """The gradients that the optimizer will use are those that its closure leaves."""
+            loss = closure()
+            self._check(optimizer)
+            return loss
+
+        if position:
+            return (*args[:position], checked, *args[position + 1 :]), kwargs
+        return args, {**kwargs, "closure": checked}
+
+    def _check(self, optimizer: Optimizer) -> None:
+        objection = self.objection
+        # A scaler calls a fused optimizer even after an overflow, and tells it so.
+        is_skipping = isinstance(objection, BadInput) and hasattr(optimizer, "found_inf")
+        if objection and not is_skipping and any(p.grad is not None for p in self._summed):
+            raise Unsupported(objection) if isinstance(objection, str) else objection

@@ -13,8 +13,8 @@ Whole gradients would make the check trivial, and cost 4 bytes a value for each 
 | no gaps, no missed refusal, nothing stale | comparing lists of outcomes, which a model copy breaks | the model *is* a running digest, and travels through the callbacks |
 | conservation | totals over a run, in which errors can cancel and a write-off hides anything | every step by itself, on 16 values, and a digest of the whole residual between steps |
 
-Callers are not told who inherits a leaver's residual, or when. The checker keeps it as a pending gift,
-which must explain exactly one jump in somebody's residual.
+While there were handoffs, the checker kept a leaver's residual as a pending gift, which had to explain exactly one jump
+in somebody's residual. [That went with them](#the-checker-without-handoffs).
 
 ## Bugs found
 
@@ -349,3 +349,38 @@ Judged by a reviewer who had written none of them. Each forgery named here passe
 | slow links at both timeouts; no bystander in a split; a NaN under `ddp_hook` | Stricter, stricter, and a documented change. |
 | `test_frameworks.py`, `loader_training.py` | Stricter: every old assertion stays, and all must end at one step. |
 | the collectives' simulation shows a view before its steps, and readmits only a worker that knows it is out | Faithful to the protocol, by reading alone. It is a new test. After any fault it accepts a forgotten answer. |
+
+## Seven changes that no note had named
+
+Judged by a reviewer who had written none of them. Each restoration is a commit of its own.
+
+| commit | change | verdict |
+|---|---|---|
+| `afa7343` | `slow-compute` became `stall` among spikes | **Weaker, and the old test was wrong.** Restored to the letter it fails: a stall of 300 s fills the backlog, and the trainer was evicted after 2,806 skips, with all 9,150 steps balanced. Only a ring that waits promises otherwise. But three steps are no stand-in for a long stall, so `slow-compute` is back beside `stall`, for 10 s. |
+| `8981d18` | a wait of 0.2 s became 1 s, and `min_workers` rose | **The wait is restored**, and passed 10 of 10 even with the old `min_workers`. The new one stays: it keeps a busy machine from skipping a second worker, and no assertion depends on that. |
+| `824b80f` | a kill in a handoff needs 5 workers | **As strict.** Its test always had 5, and no lab of `make faults` has fewer. With 3 or 4 the leaver and the victim take the majority with them, so the fault demanded a step that must be refused. Both sizes stuck just so when tried. |
+| `ea899b6` | 20,000 seeds of the rendezvous became 8,000 | **Weaker; restored.** They pass, in 11 s. |
+| `37d5fa5` | 28 rounds of history became 24 | **Weaker by one; tightened.** The budget fell from 7/8 of a gradient to 3/4. The old limit was exact, and the exact one is now 25. The same commit turned "exactly 128 rounds" into a range, which a planted limit of 145 passed. **That case is restored**, and catches it. |
+| `e42ace1` | an admission is due at 9 s, not 7 | **As strict**: both are the exact moment, and the design moved from two periods to four. Five planted periods fail it. Neither form noticed one, so it now looks just before the moment too, and three fail. |
+| `37b076b` | a framework's last step `==` became `>` | **Weaker; replaced.** The equality had become false, since lost batches add steps. But any number of extra steps passed. They must now match the lost batches, to within the rounding of each absence. |
+
+## The checker without handoffs
+
+One unseen handoff excused an imbalance of any size, one lost share excused a whole launch, and a residual that was lost unseen
+excused its step. With a flush as the only way out, a residual has three fates: the next step, zero by a flush, or a write-off.
+
+| to show | considered | chosen |
+|---|---|---|
+| what an unseen, lost residual may excuse | nothing, by having the lab read the files; but the checker would need their format | its announced norm, with the slack of a norm that is a step old. That norm is of all values and the drift is of 16, so the bound is loose. It is also rare: see the counts in [faults.md](../docs/faults.md#a-thousand-faults). |
+| that any worker can save, at any time | ordering some to save | all take a `state_dict()` after every step, and it is compared like the sums |
+| that a checkpoint is honest | resuming from each, at a launch a time | its `exact` is held against the ledger at every step, and each load's write-off against `exact` |
+| rollbacks under faults | an order from the lab, which workers see at different steps | a flag in an exact tensor, so that a worker which replays the step loads at the same place |
+| starvation | a count alone, which had to allow five | two, and a third only if the record shows that it took over twice as long, and a second more |
+| the early bypass | its bound for every pause in a ring that skips; but it starts 3 s after a worker's first step | faults of their own, which wait for that. The simulator waits 61 s, until earlier faults have left the jitter. With the bypass disabled, 5 of 3,000 schedules fail. |
+
+The new rules were wrong four times before they were right, and the library was not at fault in any:
+
+- The codec flushes by itself after a spike, and that delivers an absent tensor's residual too.
+- A worker that missed a load lists its own write-off beside the one that the members listed. Members need be told of only one.
+- A leaver that had been evicted replays steps that its caller never sees, so its flush is not among the next few.
+- The lab took a kill during a resume for over before its victim had reached the failpoint.

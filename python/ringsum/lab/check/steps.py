@@ -3,6 +3,7 @@
 from collections.abc import Iterator
 
 import numpy as np
+from numpy.typing import NDArray
 
 from ringsum.lab.check.history import History
 
@@ -41,6 +42,10 @@ def no_gaps(history: History) -> Iterator[str]:
 
 def exactly_once(history: History) -> Iterator[str]:
     """A call that raised is never among `counted`, so the tickets would show if it had counted."""
+    submissions = {
+        tuple(entry["tickets"]): f"what {worker} submitted for step {entry['step']}"
+        for worker, entry in history.entries("submit")
+    }
     for number, step in history.steps.items():
         if len(set(step.ring)) < len(step.ring):
             yield f"step {number} names a member twice"
@@ -49,16 +54,14 @@ def exactly_once(history: History) -> Iterator[str]:
         else:
             submitted = np.sum([entry["tickets"] for entry in step.counted.values()], axis=0)
             if (excess := np.array(step.entry["tickets"]) - submitted).any():
-                yield f"step {number} {_explain(history, excess.tolist())}"
+                yield f"step {number} {_explain(excess, submissions)}"
 
 
-def _explain(history: History, excess: list[float]) -> str:
-    for worker, entry in history.entries("submit"):
-        whose = f"what {worker} submitted for step {entry['step']}"
-        if entry["tickets"] == excess:
-            return f"has one count too many of {whose}"
-        if entry["tickets"] == [-ticket for ticket in excess]:
-            return f"lacks {whose}"
+def _explain(excess: NDArray[np.float64], submissions: dict[tuple[float, ...], str]) -> str:
+    if whose := submissions.get(tuple(excess)):
+        return f"has one count too many of {whose}"
+    if whose := submissions.get(tuple(-excess)):
+        return f"lacks {whose}"
     return "is not the sum of what its members submitted"
 
 

@@ -380,7 +380,8 @@ excused its step. With a flush as the only way out, a residual has three fates: 
 
 The new rules were wrong four times before they were right, and the library was not at fault in any:
 
-- The codec flushes by itself after a spike, and that delivers an absent tensor's residual too.
+- The codec flushes by itself after a spike, and that delivers an absent tensor's residual too. It also does so for the sparse
+  table, whose size swings with no spike added: once in some 10,000 steps that met a step in which all abstained.
 - A worker that missed a load lists its own write-off beside the one that the members listed. Members need be told of only one.
 - A leaver that had been evicted replays steps that its caller never sees, so its flush is not among the next few.
 - The lab took a kill during a resume for over before its victim had reached the failpoint.

@@ -195,11 +195,11 @@ def _is_owed(version: _Version, after_step: int) -> bool:
 
 def absent_gradients_wait(history: History) -> Iterator[str]:
     """Only a flush delivers the residual of a tensor for which nobody has a gradient."""
-    last_spike = -math.inf
+    last_spike, spiky = -math.inf, history.entries("start")[0][1].get("spiky", [])
     for number, step in history.steps.items():
         may_flush = step.is_flush or number <= last_spike + _STEPS_AFTER_A_SPIKE
-        is_absent = np.isnan(step.gradients()).all(axis=0)
-        if not may_flush and np.where(is_absent, unpack(step.entry["sums"]), 0).any():
+        unasked = np.where(np.isnan(step.gradients()).all(axis=0), unpack(step.entry["sums"]), 0)
+        if not may_flush and np.delete(unasked, spiky).any():
             yield f"step {number} has a sum for a tensor that no member added"
         if any(entry.get("spike") for entry in step.counted.values()):
             last_spike = number

@@ -82,6 +82,8 @@ class Report:
         peak = max(entry["peak_bytes"] for entry in self.ends)
         yield f"\n{self.workers} workers, {len(self.times)} steps; {len(self.ends)} saw the end"
         yield f"exposed: median {median:.3f} s, slowest 1% {slowest:.3f} s"
+        exact = [entry["exact"] for _, entry in self.verdict.history.entries("state")]
+        yield f"{len(exact)} checkpoints, of which {sum(exact)} are exact"
         yield f"peak memory of a worker: {peak / 1e6:.0f} MB"
         yield f"healthy workers evicted: {sorted(self.bystanders())[:8] or 'none'}"
         yield f"promises broken (conservation is not checked): {self.broken or 'none'}"

@@ -5,6 +5,7 @@ more than the step does, so that record cannot show conservation.
 """
 
 import logging
+import math
 import os
 import random
 import resource
@@ -88,7 +89,10 @@ class Script:
             except ringsum.BadInput as refusal:
                 began = time.monotonic()
                 self.note("refusal", step=self.model.ring.next_step, worker=refusal.worker)
-            if self.model.step == orders.step_of(self.folder, "checkpoint"):
+            checkpoint = orders.step_of(self.folder, "checkpoint")
+            if self.model.step + 2 <= checkpoint < math.inf:
+                self.model.flush_at(int(checkpoint))
+            if self.model.step == checkpoint:
                 self.save()
         self.save()
         self.note("done", peak_bytes=1024 * resource.getrusage(resource.RUSAGE_SELF).ru_maxrss)
@@ -117,16 +121,22 @@ class Script:
         self.optimizer.step()
         self.module.zero_grad()
         fields = {"digest": averages, "model": digest(self.module.weights), "tickets": tickets}
+        fields |= {"skipped": step.skipped, "flushed": step.flushed}
         self.note("step", time=arrived, number=step.number, members=step.members, sums="", **fields)
         print(self.model.step, flush=True)
 
     def save(self) -> None:
-        """Each saves its residual, and one the model."""
-        checkpoint = Path(os.environ["RINGSUM_STATE_DIR"]).with_name("checkpoint")
-        self.model.ringsum_state.save(checkpoint)
-        if self.name == "w0":
-            state = {"model": self.model.state_dict(), "optimizer": self.optimizer.state_dict()}
-            torch.save(state, checkpoint / "model.pt")
+        """The leader writes one file. The record shows whether it is exact."""
+        if not self.model.is_leader:
+            return
+        parts = {
+            "model": self.model,
+            "optimizer": self.optimizer,
+            "ringsum": self.model.ringsum_state,
+        }
+        state = {name: part.state_dict() for name, part in parts.items()}
+        torch.save(state, Path(os.environ["RINGSUM_STATE_DIR"]).with_name("checkpoint.pt"))
+        self.note("state", number=self.next_number - 1, digest="", exact=state["ringsum"]["exact"])
 
 
 def digest(tensors) -> int:

@@ -183,8 +183,8 @@ class Ledger:
             self.violations.append(f"step {number} is off by up to {drift.max():.3g}")
         elif not span.written_off:
             self.balanced_steps += span.steps
-            share = np.divide(drift, bound, out=np.zeros_like(drift), where=bound > 0).max()
-            self.worst_share_of_bound = max(self.worst_share_of_bound, float(share))
+            share = np.divide(drift, bound, out=np.zeros_like(drift), where=bound > 0)
+            self.worst_share_of_bound = float(share.max(initial=self.worst_share_of_bound))
 
 
 def _is_owed(version: _Version, after_step: int) -> bool:

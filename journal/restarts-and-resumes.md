@@ -59,6 +59,10 @@ once. CPU time for 1,000 tensors of 1.2e6 values with AdamW, median of 125 steps
 A sample would miss a few rows of a codebook, so buffers that are not shared are summed in full on their device. Sharing every buffer, as DDP does, would send a
 table of 5,000 positions by 1,024 as 27 MB in each step of 300. So the smallest are shared, up to about 1% of a step, and a larger one that changes is refused.
 
+A step that overflows carries no buffers, and nor does one that lost its first member. We had let each replica keep its own until the next. Generated scripts showed
+that evaluation then differed by worker, and that a codebook's next gradient was not DDP's. Such a step is now followed by a broadcast. Going back to the last step's
+buffers would need no message, but would undo what the script itself had written to them.
+
 ## `.grad`
 
 We swap the memory of `.grad` to save a copy, which left a script's views behind. Now we copy if anything else uses that memory. DDP's hook runs after the

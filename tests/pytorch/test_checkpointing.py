@@ -212,7 +212,7 @@ def test_one_workers_checkpoint_resumes_on_any_number_and_is_exact_after_a_flush
     for model in first:
         model.step = 10
         model.flush_every(7 if flush == "every" else 0)
-        model.flush_at(14 if flush == "at" else 13)
+        assert model.flush_at(14 if flush == "at" else 13) and not model.flush_at(11)
     states = [model.ringsum_state.state_dict() for model in train(job, first, 4)]
     assert states == [states[0]] * before and owed(first).any() == (flush is None)
     saved = through_a_file({**bare(first[-1]), "ringsum": states[-1]})

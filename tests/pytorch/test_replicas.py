@@ -324,6 +324,38 @@ def test_a_codebook_that_changes_through_data_is_the_first_members_or_refused(
         assert all("shared_buffers=" in str(error) for error in errors)
 
 
+@pytest.mark.parametrize("fault", ["overflow", "first member leaves"])
+def test_buffers_are_alike_after_a_step_that_could_not_carry_them(job, wrap, fault):
+    def train(rank):
+        module, scaler = copy.deepcopy(START), torch.amp.GradScaler("cpu")
+        model = wrap(module, torch.optim.SGD(module.parameters()), rank, 3, scaler=scaler)
+        everyone.wait()
+        factor = torch.inf if (fault, rank) == ("overflow", 2) else 1
+        loss = model(torch.randn(8, WIDTH)).sum() * factor
+        own = module[1].running_mean.clone()
+        if (fault, rank) == ("first member leaves", 0):
+            until(lambda: all(each.ring._is_in_call for each in waiting) and len(waiting) == 2)
+            model.close()
+        else:
+            waiting.append(model)
+            scaler.scale(loss).backward()
+        return own, module[1].running_mean
+
+    everyone, waiting = threading.Barrier(3), []
+    own, taken = zip(*job.each(range(3), train)[fault != "overflow" :], strict=True)
+    assert_identical([own[0], *taken])
+
+
+def test_tracked_objects_start_as_one_workers(job, wrap):
+    def train(rank):
+        module, average = copy.deepcopy(START), nn.Linear(2, 2)
+        model = wrap(module, torch.optim.SGD(module.parameters()), rank, 2, also=[average])
+        model(torch.randn(8, WIDTH)).sum().backward()
+        return average.state_dict()
+
+    assert_identical(job.each(range(2), train))
+
+
 def gradient_of(module, x):
     return torch.autograd.grad(module(x).square().sum(), module.weight)[0]
 

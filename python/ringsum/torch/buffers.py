@@ -11,6 +11,8 @@ import numpy as np
 import torch
 from torch import nn
 
+from ringsum.collectives import Collectives
+from ringsum.errors import BadInput
 from ringsum.ring import Ring
 from ringsum.step import Array, Step
 from ringsum.torch import private
@@ -88,11 +90,23 @@ class Buffers:
             raw[3 : 3 + sum(self._sizes)] = torch.cat(parts).cpu().numpy()
         return np.pad(raw.reshape(-1, 3), ((0, 0), (0, 1))).view("<u4").ravel().astype(np.float32)
 
-    def adopt(self, step: Step) -> None:
-        """Waits for the next step if the first member changed during this one."""
-        sums, self._last_counted = step.sums["(buffers)"], step.members or self._last_counted
-        if sums[0] != 1 or not self._shared:
+    def adopt(self, outcome: Step | BadInput, collectives: Collectives) -> None:
+        """Once the step has been delivered. If it carried none, a broadcast does."""
+        if isinstance(outcome, Step):
+            if not outcome.members:
+                return
+            self._last_counted = outcome.members
+        if not self._shared:
             return
+        if isinstance(outcome, Step) and outcome.sums["(buffers)"][0] == 1:
+            sums = outcome.sums["(buffers)"]
+        else:
+            is_sender = collectives.name in self._last_counted[:1]
+            with collectives.over_present():
+                sent = collectives.broadcast_bytes(
+                    lambda: self._encode().tobytes(), is_sender, None, "buffers"
+                )
+            sums = np.frombuffer(sent, np.float32)
         tensors = self.shared()
         raw = sums[1:].astype("<u4").view(np.uint8).reshape(-1, 4)[:, :3].ravel()
         parts = torch.from_numpy(raw[: sum(self._sizes)]).to(tensors[0].device).split(self._sizes)

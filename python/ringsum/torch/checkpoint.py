@@ -80,7 +80,7 @@ class RingsumState:
         self._owner, self._awaits_state = state["weights"], False
         self._awaits_weights = self._owner != self._digest()
         if self._progress:
-            self._progress.tell(state["step"], by="ringsum_state")
+            self._progress.tell(state["step"], "ringsum_state")
 
     def save(self, folder: str | os.PathLike[str]) -> None:
         """Writes `state_dict()`, whole or not at all. Any worker may, and one is enough."""
@@ -130,7 +130,7 @@ class RingsumState:
     def check_step(self) -> None:
         """A step that was saved with other weights would skip or repeat those in between."""
         progress = self._progress
-        is_ours = progress and progress.told_by == "ringsum_state"
+        is_ours = progress and progress.source == "ringsum_state"
         if progress and is_ours and self._awaits_weights and self.has_other_weights():
             what = f"the ringsum_state of step {progress.step} was saved with other weights"
             if progress.saved_step in (None, progress.step):

@@ -184,9 +184,9 @@ class DataParallel(nn.Module):
         """Has the residuals be zero whenever `step` is a multiple of that. 0 turns it off."""
         self._flushes.period = operator.index(steps)
 
-    def flush_at(self, step: int) -> None:
-        """Has the residuals be zero once `step` is that. It must be at least 2 steps ahead."""
-        self._flushes.steps.add(operator.index(step))
+    def flush_at(self, step: int) -> bool:
+        """Has the residuals be zero once `step` is that. False if it is not 2 steps ahead."""
+        return self._flushes.add(operator.index(step), self.step)
 
     @torch.compiler.disable(recursive=False)
     def forward(self, *args: Any, **kwargs: Any) -> Any:
@@ -390,7 +390,6 @@ class DataParallel(nn.Module):
                 if not self._progress.is_untried:
                     raise
                 return self._start_over()
-            self._buffer_sync.adopt(outcome)
             gradients = self._exchange.averages(outcome, self._replica.loss_scale())
             if not (outcome.members or scaler):
                 gradients = {}  # Zeros would move the weights. A GradScaler cannot do without.
@@ -410,6 +409,7 @@ class DataParallel(nn.Module):
         self.collectives.pin()
         self._weight = 1.0
         self._is_stale = self._is_idle = self._sits_out = False
+        self._buffer_sync.adopt(outcome, self.collectives)
         if isinstance(outcome, BadInput) and scaler is None:
             self._guard.objection = None
             raise BadInput(*outcome.args)  # The ring keeps its own, which must get no traceback.

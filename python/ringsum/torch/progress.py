@@ -2,7 +2,7 @@
 
 import logging
 from collections.abc import Iterator, Sequence
-from typing import Any
+from typing import Any, Literal
 
 from torch import Tensor
 from torch.optim import Optimizer
@@ -21,37 +21,43 @@ STEP_KEY = "ringsum_step"
 """In the first group of a saved optimizer. PyTorch keeps a group's unknown keys when it loads one,
 so this reaches us even if the script loads its checkpoint before it wraps the model."""
 
-_COPIED = ("step", "first_step", "saved_step", "is_known", "has_updated", "in_loop")
+_COPIED = ("step", "first_step", "saved_step", "source", "in_loop")
+
+Source = Literal["counting", "script", "ringsum_state", "nowhere"]
 
 
 class Progress:
     def __init__(self, optimizers: Sequence[Optimizer]) -> None:
         self.step = 0
         """Synchronized backward passes so far. Unlike the ring's numbers, it counts refusals."""
-        self.last_outcome: Step | BadInput | None = None
-        """The ring's last one that the script has been given."""
-        self.first_step = 0
-        """What that was before any dry run."""
+        self.first_step: int | None = 0
+        """What that was before any dry run. None once the job has applied a step."""
         self.saved_step: int | None = None
         """That of an optimizer's state which has been loaded since the last update."""
-        self.is_known = True
-        """False if the optimizer has a history, and nobody has said of how many steps."""
-        self.told_by: str | None = None
-        """Who has set the step since the last update. That overrides `saved_step`."""
-        self.is_overridden = False
-        """The step is that of a running job, whatever the script's set-up says."""
+        self.source: Source = "counting"
+        """Who has set the step since then. "nowhere" is an optimizer with a history and no step."""
+        self.last_outcome: Step | BadInput | None = None
+        """The ring's last one that the script has been given."""
         self.in_loop = False
         """The script is inside `model.steps()`, or a `Loader` has begun."""
-        self.has_updated = False
-        """An optimizer has applied a step of this job."""
-        self.is_untried = False
-        """That was on other workers. This one's passes so far may all have been dry runs."""
+        self.is_new = False
+        """This worker has joined a running job, and its optimizer has yet to apply a step."""
         self.has_gradients = False
         """A step has filled `.grad`, and no optimizer has been called since."""
         self._optimizers = optimizers
         for optimizer in sorted(optimizers, key=lambda each: STEP_KEY in each.param_groups[0]):
             if STEP_KEY in optimizer.param_groups[0] or _has_history(optimizer):
                 self._read(optimizer)
+
+    @property
+    def is_overridden(self) -> bool:
+        """Whether the step is that of a running job, whatever the script's set-up says."""
+        return self.is_new and self.last_outcome is None
+
+    @property
+    def is_untried(self) -> bool:
+        """Whether the job is training, and this worker's passes may all have been dry runs."""
+        return self.is_new and self.first_step is None
 
     @property
     def is_update_due(self) -> bool:
@@ -61,7 +67,7 @@ class Progress:
     @property
     def steps_applied(self) -> int:
         """Where a checkpoint that is saved now must resume."""
-        if not (self.has_updated or self.in_loop):
+        if self.first_step is not None and not self.in_loop:
             return self.first_step
         return self.step - self.is_update_due
 
@@ -87,11 +93,10 @@ class Progress:
         for optimizer in self._optimizers:
             self._after_saving(optimizer, {"param_groups": optimizer.param_groups})
 
-    def tell(self, step: int, by: str = "the script") -> None:
+    def tell(self, step: int, source: Source = "script") -> None:
         if not self.is_overridden:
-            self.step = self.first_step = step
-            self.has_gradients = False
-            self.is_known, self.told_by = True, by
+            self.step, self.source, self.has_gradients = step, source, False
+            self.first_step = None if self.first_step is None else step
 
     def count(self, outcome: Step | BadInput | None) -> None:
         is_step = isinstance(outcome, Step)
@@ -102,12 +107,12 @@ class Progress:
         for optimizer in self._optimizers:
             if STEP_KEY in optimizer.param_groups[0]:
                 self._after_loading(optimizer)  # Its own `load_state_dict` calls no hook.
-        if not (self.has_updated or self.is_overridden):
+        if self.first_step is not None and not self.is_overridden:
             self.step = self.first_step
         self.in_loop, self.has_gradients = True, False
 
     def check_start(self, stop: int) -> None:
-        if not self.is_known:
+        if self.source == "nowhere":
             raise Unsupported(_NO_STEP)
         if self.step >= stop and self.step == self.saved_step:
             logger.warning(
@@ -118,22 +123,21 @@ class Progress:
 
     def leave_loop(self, was_in_loop: bool) -> None:
         """A script that joins later may skip this loop, and must not wait to come to it."""
-        self.in_loop, self.first_step = was_in_loop, self.step
+        self.in_loop = was_in_loop
+        self.first_step = None if self.first_step is None else self.step
 
     def state_dict(self) -> dict[str, Any]:
         return {name: getattr(self, name) for name in _COPIED}
 
     def load_state_dict(self, state: dict[str, Any]) -> None:
-        self.is_untried |= state["has_updated"] and not self.has_updated
         vars(self).update(state, in_loop=self.in_loop)
 
     def _read(self, optimizer: Optimizer) -> None:
         self.saved_step = saved = optimizer.param_groups[0].get(STEP_KEY)
         # Inside the loop, loading a checkpoint no more moves the step than it would move `range`.
-        if not (self.in_loop or self.told_by or self.is_overridden):
-            self.step = self.first_step = int(saved or 0)
-            self.has_gradients = False
-            self.is_known = saved is not None or not _has_history(optimizer)
+        if not self.in_loop and self.source not in ("script", "ringsum_state"):
+            is_known = saved is not None or not _has_history(optimizer)
+            self.tell(int(saved or 0), "counting" if is_known else "nowhere")
 
     def _after_loading(self, optimizer: Optimizer) -> None:
         self._read(optimizer)
@@ -141,15 +145,15 @@ class Progress:
 
     def _after_saving(self, _: Optimizer, state: dict[str, Any]) -> None:
         """Not at step 0: `torch.distributed.checkpoint` would then demand it of DDP's files."""
-        if self.is_known and (step := self.steps_applied):
+        if self.source != "nowhere" and (step := self.steps_applied):
             state["param_groups"][0][STEP_KEY] = step
 
     def _after_update(self, *_: object) -> None:
         if self.has_gradients:
-            if not self.is_known:
+            if self.source == "nowhere":
                 logger.warning("model.step counts from 0, since %s", _NO_STEP)
-            self.has_updated, self.is_known, self.is_untried = True, True, False
-            self.told_by = self.saved_step = None
+            self.first_step = self.saved_step = None
+            self.source, self.is_new = "counting", False
         self.has_gradients = False
 
 

@@ -117,7 +117,7 @@ class Replica:
     def started(self) -> bool:
         """Whether the script has finished setting up."""
         progress = self.progress
-        return progress.in_loop or (progress.has_updated and not progress.is_untried)
+        return progress.in_loop or (progress.first_step is None and not progress.is_new)
 
     @property
     def has_made_a_pass(self) -> bool:
@@ -148,7 +148,7 @@ class Replica:
             reload()
         if self._copy is not None:
             self._apply(self._intact_state(reload), self._find_parts(), is_final=True)
-            self._copy, self.progress.is_overridden = None, False
+            self._copy = None
             self.on_load()
         # A scheduler marks its optimizer, so one that is made late is found too.
         marks = ["initial_lr" in each.param_groups[0] for each in self.optimizers]
@@ -163,7 +163,7 @@ class Replica:
     def describe(self) -> tuple[bytes, Sequence[Buffer]]:
         if self._copy is not None:
             raise Error("this worker has yet to start training")
-        return pack(self._state(self._parts() if self.has_made_a_pass else None))
+        return pack(self._state())
 
     def prepare(self, header: bytes) -> Sequence[Buffer]:
         def place(path: Path) -> torch.device | str:
@@ -171,7 +171,7 @@ class Replica:
 
         earlier, self._incoming = self._incoming, None
         try:
-            ours = self._state(self._parts() if self.has_made_a_pass else self._others)
+            ours = self._state()
         finally:
             self._incoming = earlier
         if earlier is not None:
@@ -188,9 +188,9 @@ class Replica:
             self._apply(state, self._parts() if is_final else self._others, is_final)
             if is_final:
                 self.on_load()
-            elif "parts" in state:
+            elif state["is_running"]:
                 self._copy = _Copy(unpacking, state, self._buffers)
-                self.progress.is_overridden = True
+                self.progress.is_new = True
         except BaseException:
             self._incoming = unpacking  # It is still half loaded.
             raise
@@ -251,18 +251,19 @@ class Replica:
     def _groups(self, optimizer: Optimizer) -> list[list[str | None]]:
         return [[*map(self._names.get, group["params"])] for group in optimizer.param_groups]
 
-    def _state(self, parts: Sequence[Stateful] | None) -> dict[str, Any]:
+    def _state(self) -> dict[str, Any]:
+        parts = self._parts() if self.has_made_a_pass else self._others
         state: dict[str, Any] = {
+            "is_running": self.has_made_a_pass,
             "progress": self.progress.state_dict(),
             "module": self._module.state_dict(),
             "groups": [*map(self._groups, self.optimizers)],
             "optimizers": [optimizer.state_dict() for optimizer in self.optimizers],
+            "parts": {key: part.state_dict() for key, part in _keyed(parts).items()},
+            "requires_grad": [parameter.requires_grad for parameter in self._names],
         }
         for saved in state["optimizers"]:
             saved["param_groups"][0].pop(STEP_KEY, None)
-        if parts is not None:
-            state["parts"] = {key: part.state_dict() for key, part in _keyed(parts).items()}
-            state["requires_grad"] = [parameter.requires_grad for parameter in self._names]
         return state
 
     def _apply(self, state: dict[str, Any], parts: Sequence[Stateful], is_final: bool) -> None:
@@ -270,7 +271,7 @@ class Replica:
 
         Until `is_final`, the script may yet add groups and make schedulers, as the others did.
         """
-        ours, theirs = _keyed(parts), state.get("parts", {})
+        ours, theirs = _keyed(parts), state["parts"]
         if is_final and ours.keys() != theirs.keys():
             kinds = [[kind for kind, _ in each] for each in (ours, theirs)]
             raise Unsupported("this worker trains with {}, and the job with {}".format(*kinds))
@@ -281,7 +282,7 @@ class Replica:
             self._module.load_state_dict(weights)
         for at, optimizer in enumerate(self.optimizers):
             if (groups := state["groups"][at]) != self._groups(optimizer):
-                if "parts" in state and not is_final:
+                if state["is_running"] and not is_final:
                     continue
                 optimizer.param_groups = [{"params": self._named(names)} for names in groups]
             optimizer.load_state_dict(state["optimizers"][at])

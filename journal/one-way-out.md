@@ -39,6 +39,8 @@ whose copies are from just before the load, undo it.
 
 - **A leaver first closed as soon as its residual was zero.** The simulator failed within 1,500 schedules: a store that has forgotten
   needs the leaver's acknowledgement of the next view. It now steps out as `Left`, and stays for that view, even one that is short.
+- **Two leavers were the only ones to know of their view**, and were gone before the last member could ask for it (seed 19,763).
+  A leaver now sends the view itself.
 - **A load first told the neighbours that the norm was zero.** A worker that loaded alone was then written off with a norm of 0.
 - **A leaver that runs out of time now counts as a close in the simulator.** It used to go back to training.
 

@@ -309,8 +309,10 @@ impl Worker {
             self.phase = Phase::Outside;
             self.detector.enter_view(None, now);
             // We may be the only one to know, if we wrote this view ourselves.
+            // A worker that has left will not be there to be asked for it.
+            let news = if self.is_flushed() { Body::View(view.clone()) } else { Body::Announce };
             for rank in 0..view.members.len().min(2) {
-                self.send(rank, Body::Announce);
+                self.send(rank, news.clone());
             }
             return;
         };

@@ -4,7 +4,6 @@ use parking_lot::MutexGuard;
 use ringsum_protocol::{Settlement, WriteOff};
 
 use super::{Node, State};
-use crate::engine::Workspace;
 use crate::error::Error;
 use crate::log::Level;
 
@@ -39,11 +38,11 @@ impl Node {
         }
         let version = view.find(name).map(|(_, version)| version);
 
-        // This is work of the model's size, so the state is let go. Meanwhile no attempt starts and
+        // This waits for the last attempt's jobs, so the state is let go. Meanwhile no attempt starts and
         // no other view is settled, since either would wait for the workspace with the state held.
         (state.settling, state.residual_is_busy) = (Settling::Underway, true);
         let erased = MutexGuard::unlocked(state, || {
-            let Workspace { residual, codec, .. } = &mut *self.workspace.write();
+            let residual = &mut self.workspace.write().residual;
             let settlement = residual.holdings().settle(view.run, version, admitted);
             // The first view announces what an earlier run has left with the job's first workers.
             let is_told = view.write_offs.iter().any(|lost| lost.ring == 1 && lost.worker == *name);
@@ -52,7 +51,7 @@ impl Node {
             if admitted {
                 residual.publish()?;
             }
-            residual.settle(settlement, codec);
+            residual.settle(settlement);
             std::io::Result::Ok(erased)
         });
         state.residual_is_busy = false;

@@ -10,15 +10,19 @@ use std::io;
 use std::ops::Range;
 use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::PathBuf;
+use std::sync::LazyLock;
 
 use ringsum_codec::Codec;
 use ringsum_protocol::{Attempt, Holdings, ResidualVersion, Settlement, Stamp};
 
-use self::slot::{Home, Slot};
+use self::slot::{Home, Slot, UNWRITTEN};
 use crate::config::Config;
 use crate::encoding::digest;
 use crate::floats::Floats;
 use crate::log::Level;
+
+/// Enough for any usual chunk. They are never written, and so take no memory.
+static ZEROS: LazyLock<Vec<f32>> = LazyLock::new(|| vec![0.0; 1 << 22]);
 
 pub struct Residual {
     slots: [Slot; 2],
@@ -91,7 +95,7 @@ impl Residual {
         self.slots.iter_mut().try_for_each(Slot::publish)
     }
 
-    pub fn settle(&mut self, settlement: Settlement, codec: &Codec) {
+    pub fn settle(&mut self, settlement: Settlement) {
         match settlement {
             Settlement::Use(slot) => {
                 self.current = Some(slot);
@@ -105,11 +109,8 @@ impl Residual {
                     self.slots.iter_mut().for_each(Slot::unseal);
                 }
                 self.current = kept;
-                // Its values count as zero, so they need not be written.
                 self.begin_staging();
-                let spare = &mut self.slots[self.spare()];
-                let checksum = codec.checksum(spare.values_mut());
-                spare.seal(stamp, checksum);
+                self.slots[self.spare()].seal(stamp, UNWRITTEN);
                 self.commit();
             }
             Settlement::Wait => self.current = None,
@@ -131,12 +132,13 @@ impl Residual {
         self.live(0).map_or(Some(0.0), Slot::norm)
     }
 
-    /// It allocates only in a worker's first step, and in the first after a checkpoint is loaded.
     pub fn values(&self, range: Range<usize>) -> Cow<'_, [f32]> {
         match self.live(self.epoch) {
             // SAFETY: the current slot's values are written only through `&mut self`.
             Some(slot) => unsafe { slot.floats().slice(range) }.into(),
-            None => vec![0.0; range.len()].into(),
+            None => {
+                ZEROS.get(..range.len()).map_or_else(|| vec![0.0; range.len()].into(), Cow::from)
+            }
         }
     }
 

@@ -20,6 +20,8 @@ const SEAL_FLOATS: usize = 1024;
 /// Where in that page one word marks the version as committed. It is apart from the seal, so that
 /// setting it is a single write.
 const COMMITTED_AT: usize = SEAL_FLOATS - 1;
+/// The checksum of a version that has never counted. It stands for zeros, whatever the slot holds.
+pub const UNWRITTEN: u64 = 0;
 
 /// Whose files these are, and where.
 #[derive(Clone)]
@@ -62,7 +64,8 @@ impl Slot {
             Self { floats, home: home.clone(), backing, stamp: Mutex::new(None), norm: None };
         let page = bytemuck::cast_slice(&slot.floats.all_mut()[home.values..]);
         if let Ok((Some(stamp), seal)) = postcard::from_bytes::<(Option<Stamp>, u64)>(page)
-            && seal == digest(&(stamp, home.owner, checksum(slot.values_mut())))
+            && let sum = stamp.version.counted.map_or(UNWRITTEN, |_| checksum(slot.values_mut()))
+            && seal == digest(&(stamp, home.owner, sum))
         {
             *slot.stamp.get_mut() = Some(stamp);
             slot.norm = Some(energy(slot.values_mut()).sqrt());

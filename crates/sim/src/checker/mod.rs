@@ -76,13 +76,9 @@ impl Checker {
         }
     }
 
-    pub fn name_at(&self, ring: RingId, rank: usize) -> Name {
-        Name::parse(self.views[&ring].name(rank))
-    }
-
     /// A round has gone on without this many late members.
     pub fn skipped(&self, ring: RingId, late: usize) {
-        let View { members, quorum, .. } = &*self.views[&ring];
+        let Some(View { members, quorum, .. }) = self.view(ring) else { return };
         promise!("one side", members.len() - late >= quorum.min_workers, "{ring:?} skipped {late}");
     }
 

@@ -17,6 +17,7 @@ pub type Inbox = BTreeMap<(Attempt, Label), Piece>;
 
 pub struct Exchange {
     pub attempt: Attempt,
+    pub rank: usize,
     gradient: Option<Gradient>,
     reduced: [bool; LANES],
     results: [Option<Piece>; LANES],
@@ -25,9 +26,9 @@ pub struct Exchange {
 }
 
 impl Exchange {
-    fn new(attempt: Attempt) -> Self {
+    fn new(attempt: Attempt, rank: usize) -> Self {
         let (reduced, results) = Default::default();
-        Self { attempt, gradient: None, reduced, results, staged: Vec::new(), outcome: None }
+        Self { attempt, rank, gradient: None, reduced, results, staged: Vec::new(), outcome: None }
     }
 
     pub fn has_sent(&self) -> bool {
@@ -46,7 +47,7 @@ impl Process {
             return;
         }
         let current = self.exchange.take().filter(|exchange| exchange.attempt == attempt);
-        let mut exchange = current.unwrap_or_else(|| Exchange::new(attempt));
+        let mut exchange = current.unwrap_or_else(|| Exchange::new(attempt, rank));
         let routes = env.routes(self.worker.view());
         for lane in 0..LANES {
             let route = routes.lane(rank, attempt.round, lane);

@@ -249,8 +249,7 @@ impl Process {
 
     fn commit(&mut self, commit: &Commit, env: &mut Env) {
         let exchange = self.exchange.take().filter(|exchange| exchange.attempt == commit.attempt);
-        let is_us = |&rank: &usize| env.checker.name_at(commit.attempt.ring, rank) == self.name;
-        let was_late = commit.skipped.iter().any(is_us);
+        let was_late = exchange.as_ref().is_some_and(|ours| commit.skipped.contains(&ours.rank));
         let outcome = exchange.and_then(|exchange| exchange.outcome);
         let outcome = outcome.expect("told to commit an attempt whose result we do not hold");
         let outcome = Rc::new(outcome);

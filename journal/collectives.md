@@ -50,7 +50,9 @@ replays escaped at first, since it only cost time. Callers that missed a step no
 - With two callers left, "most others" is a tie, and the restarted worker's mistake could have ended the healthy one. Ties go
   to the older process.
 
-## What a missing worker's place holds
+## What a missing worker's place first held
+
+All but the sum were [withdrawn](#the-rule-above-the-sum).
 
 | | chosen | not chosen |
 |---|---|---|
@@ -76,3 +78,64 @@ machine. So these show CPU time and not latency, and only roughly.
 The two changes were not measured apart. Every member is sent every contribution, so the bytes grow as the square of the
 workers: about 5 MB in all for a scalar at 256, by arithmetic. Reducing in the tree would mend that, but the protocol would
 have to know types. It was not measured on separate machines.
+
+## The rule above the sum
+
+The first version went on without anyone who had not counted in the last step, and filled the gap: a copy of another rank in a
+gather, the first worker's placeholder in a broadcast. Tried from outside, one batch that was 0.5 s late on rank 0 opened a barrier before
+its file existed, and ended a run at step 60 of 100 on a broadcast loss of 0.0 (measured from outside, not repeated). We had taken "the job
+goes on" for the aim, and it is "the script gets what DDP would give it, or an error".
+
+### Waiting for a worker that is behind
+
+| option | against |
+|---|---|
+| Repeat the collective until nobody is behind | The protocol is unchanged, but a long wait fills the kept answers, and the late worker must read them all. |
+| Wait until the worker is admitted again | It asks for that only from a step's call, and it is in the barrier. |
+| Each caller times out by itself | Some raise while others get the answer, and none can say who was missing. |
+| **Every worker's offer is its bytes, or the reason why there are none** | The root must speak for the evicted. |
+
+A timeout is then an answer like any other. All callers raise the same error, the late one too, and the next call works.
+
+The root calls each evicted worker five times a second, even with no collective under way. Calling only during one would either cost every
+barrier `heartbeat_timeout` for a dead host, or open on a worker that had just woken. Silence is counted from the eviction, so a silent host
+holds one barrier for up to twice that timeout. A worker that needs a copy is gone and not behind, since copies are made only in a step's call: the
+simulator deadlocks if it is waited for.
+
+A backward pass that has merely begun no longer counts as having passed a call, since hooks make calls and passes are abandoned.
+
+**`AVG` still waits for a worker that counted in the last step.** So an `AVG` between the forward and the backward pass loses a whole stall. Cutting
+it off after `straggler_wait` was not built: with that set to a number, a validation loss would silently cover only the fastest half of the workers.
+
+### The leader
+
+It is the first of the step's members, which all already agree on, so it costs no message. The integrations' election was a barrier.
+Our first guess spared only rank 0 from skipping. Generated scripts then showed its successor late after a step, skipped, and so replaying when it
+asked whether it led: nobody wrote that checkpoint. Now the leader is spared too.
+
+### The end
+
+Finishing is one more collective, under an index that no other has, so it matches whatever calls came before. It also waits for workers that are level,
+since rank 0 may die while it saves. `destroy_process_group()` does not finish, because scripts call it before they save, and in `finally:`.
+The exit code is set by `Py_AtExit`. `os._exit` in an `atexit` handler would lose whatever the script had not flushed.
+
+### Restarts
+
+Matching the set-up's answers by kind and count gave a restarted worker the validation files to train on, once a large answer had been dropped.
+They are now given in their exact order, and the log is cut off and never thinned. A script that leaves out one of two calls of the same kind and shape
+is still given the first's answer. We cannot see that.
+
+A restarted worker enters the loop at its top, and the others made calls after the last step that it never will.
+
+| its calls before its first backward pass | against |
+|---|---|
+| hold only its own values, as before | a made-up value |
+| get the answers of step 0 | a stale one |
+| raise | A script that sums its tokens before `backward()` could never be restarted. |
+| are keyed by the part of the loop | One worker's forward pass outside `no_grad` would put all its calls in another part. |
+| **find the call that most others marked as their first since the top** | It needs a mark: `model.steps()`, the loader, or else the forward pass. |
+
+Gathers of objects no longer look at the caller's frame: a death between their two halves now raises, as any would. Broadcasts still do, because
+PyTorch never loads objects on their source, and a restarted rank 0 must be given the first run's.
+
+A broadcast path that is later deleted cannot be mended, and most such paths are never deleted. So that is a warning at the first step, and no refusal.

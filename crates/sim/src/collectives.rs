@@ -40,6 +40,8 @@ struct Process {
     unanswered: HashMap<usize, Duration>,
     /// When it had last left a root's calls unanswered for `HEARTBEAT_TIMEOUT`.
     silent_at: Option<Duration>,
+    /// The calls that it was told were forgotten. A real caller would have raised, and be gone.
+    refused: HashSet<Key>,
     frozen_until: Duration,
 }
 
@@ -115,6 +117,7 @@ impl World {
             copied_at: None,
             unanswered: HashMap::new(),
             silent_at: None,
+            refused: HashSet::new(),
             frozen_until: Duration::ZERO,
         };
         Self {
@@ -149,10 +152,11 @@ impl World {
         let members = Vec::from_iter(self.members().into_iter().filter(alive));
         let (survivor, victim) =
             (self.rng.pick(&members), self.rng.within(0..=self.processes.len() - 1));
-        match self.rng.within(0..=4) {
+        match self.rng.within(0..=5) {
             0 if Some(victim) != survivor => self.processes[victim].is_dead = true,
             1 => self.processes[victim].frozen_until = self.now + self.rng.up_to(100 * TICK),
             2 if !members.contains(&victim) => self.processes[victim].needs_copy = true,
+            3 => self.replace_ring_around(victim),
             _ => {
                 // An evicted worker asks to be let in, and so knows that it is out.
                 let may_stay = |index: usize| {
@@ -166,6 +170,17 @@ impl World {
                 let (members, absent) =
                     peers.partition(|peer| next.contains(&(peer.incarnation.0 as usize)));
                 self.views.push(view(self.views.len(), self.steps.len(), members, absent));
+            }
+        }
+    }
+
+    /// If `stale` has yet to learn of a ring with a new member, all that it knows of die.
+    fn replace_ring_around(&mut self, stale: usize) {
+        let known = self.views[self.processes[stale].views_seen - 1].clone();
+        let is_known = |index: usize| known.rank_of(Incarnation(index as u64)).is_some();
+        if self.members().into_iter().any(|i| !is_known(i) && !self.processes[i].is_dead) {
+            for index in (0..self.processes.len()).filter(|&i| i != stale && is_known(i)) {
+                self.processes[index].is_dead = true;
             }
         }
     }
@@ -261,6 +276,7 @@ impl World {
                 None => {}
                 Some(answer) => {
                     (process.next.index, process.has_called) = (key.index + 1, false);
+                    process.refused.extend((answer == Answer::Forgotten).then_some(key));
                     self.check(key, answer);
                 }
             }
@@ -293,6 +309,7 @@ impl World {
         for (index, process) in self.processes.iter().enumerate().filter(|&(i, _)| !gave(i)) {
             let is_gone = process.is_dead
                 || process.needs_copy
+                || process.refused.contains(&key)
                 || process.copied_at >= Some(key.round)
                 || process.silent_at >= Some(first_made);
             let may_lack = is_gone || (self.has_had_fault && !wait.for_behind);

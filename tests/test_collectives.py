@@ -87,6 +87,15 @@ def test_a_call_that_most_workers_do_not_make_raises(job):
     assert all(future.result() for future in stepping)
 
 
+def test_workers_that_are_leaving_are_gone_even_if_they_are_the_most(job):
+    rings, groups = start(job, 3, min_workers=1)
+    job.step(rings)
+    leaving = [job.start(ring.leave) for ring in rings[1:]]
+    assert groups[0].sum(1) == 1
+    while wait(leaving, timeout=0).not_done:
+        rings[0].allreduce(gradient(SHAPES, 0))
+
+
 def step(ring):
     """The next one, whether it is replayed or not."""
     return next(ring.catch_up(), None) or ring.allreduce(gradient(SHAPES, 0))

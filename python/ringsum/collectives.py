@@ -165,12 +165,14 @@ class Collectives:
         if not self._set_up.has_top:
             self._mark_top()
 
-    def pin(self) -> None:
+    def pin(self, *, is_training: bool = False) -> None:
         """For wrappers that take a missed step from the ring before their caller's pass is over.
 
         They call this when the caller is given a step. Calls then belong to that point of the job,
-        however far the ring has gone.
+        however far the ring has gone. Until it `is_training`, its steps may be a dry run, and so
+        part of its set-up.
         """
+        self._set_up.is_closed |= is_training
         self._is_pinned = False
         self._locate()
         self._is_pinned = True
@@ -274,7 +276,7 @@ class Collectives:
         else:
             answer = self._ask(ring, kind, data, wait)
             self._check_kind(kind, answer, wait)
-            if self._place.round == 0 and not self._place.is_copy:
+            if self._place.round == 0 or self._is_pinned:
                 self._set_up.record(answer)
             self._log_missing(answer, wait)
         if wait.for_behind and (late := answer.that_are("late", "behind")):
@@ -299,8 +301,8 @@ class Collectives:
         place = self._place
         round, copied_at, leader = ring._core.collective_place()
         if self._is_pinned:
-            # A pass that has made calls is matched with its old round to its end.
-            if copied_at is None or copied_at <= place.round or place.since_top:
+            # Anywhere but at the top of the loop, it is still making its old round's calls.
+            if copied_at is None or copied_at <= place.round or place.since_top != 0:
                 return place
             round, leader = copied_at, None
         if (round, round == copied_at) == (place.round, place.is_copy):

@@ -39,6 +39,8 @@ class SetUp:
         self.is_complete = False
         """This worker is a latecomer to a job that has made a step, and has its whole log."""
         self.has_top = self.has_ended = False
+        self.is_closed = False
+        """Nothing more is recorded."""
         self.cursor = 0
         """The entry that answers this worker's next call, or that its answer becomes."""
         self.checkpoint: str | None = None
@@ -49,7 +51,6 @@ class SetUp:
         self._observers: list[_core.Observer] = []
         self._log = b""
         self._entries: list[Answer] = []
-        self._is_closed = False
         if ring is None:
             settings = resolve(**given)
             self.name = settings.name
@@ -75,12 +76,12 @@ class SetUp:
 
     def record(self, answer: Answer) -> None:
         """A call that is made again, after an exception, finds its entry already there."""
-        if self._is_closed:
+        if self.is_closed or not self._is_founder():
             return
         if self.cursor == len(self._entries):
             entry = pickle.dumps(answer)
             if len(self._log) + len(entry) > _LOG_BYTES:
-                self._is_closed = True
+                self.is_closed = True
                 return logger.warning(
                     "%s: no worker will be able to restart, since the collectives before the first "
                     "step exceed %d MB with this %s. Pass such data in a file",
@@ -91,9 +92,12 @@ class SetUp:
         self.cursor += 1
 
     def note_top(self) -> None:
-        if not self.has_top and self._is_founder():
-            self.record(Answer(_TOP, {}, {}))
-        self.has_top = self._is_closed = True
+        if self.has_top:
+            return
+        if self.is_complete:
+            self._fetch()  # It may have come during a dry run, and must pass on the whole log.
+        self.record(Answer(_TOP, {}, {}))
+        self.has_top = self.is_closed = True
 
     def end(self) -> None:
         """This worker has made a step, so none of its later calls is part of setting up."""
@@ -123,26 +127,28 @@ class SetUp:
     def _next_entry(self, kind: str, timeout: float) -> Answer | None:
         """The first workers may still be setting up, and then we must not overtake them."""
         deadline = time.monotonic() + timeout
-        while self.cursor >= len(self._entries) and not self.is_complete:
+        while self.cursor >= len(self._entries):
             if self._fetch():
                 continue
+            if self.is_complete:
+                return None
             if time.monotonic() > deadline:
                 raise CollectiveTimeout(
                     f"{self.name} joined a job that had begun, and called a {kind} that the others "
                     f"have not made within {timeout:g} s. Every worker must make the same calls"
                 )
             time.sleep(_POLL_SECONDS)
-        return self._entries[self.cursor] if self.cursor < len(self._entries) else None
+        return self._entries[self.cursor]
 
     def _is_founder(self) -> bool:
-        """Whether this worker began the job, and is still before its first step."""
-        return self.ring is not None and self.ring._core.collective_place()[:2] == (0, None)
+        """Whether this worker began the job, and has been through all of it."""
+        return self.ring is not None and self.ring._core.collective_place()[1] is None
 
     def _find_job(self, settings: Settings) -> Ring | None:
         """The small ring, or None if it turns out that the job has begun without this process."""
         jobs = (settings.job, settings.job + SUFFIX)
         self._observers = [_core.Observer(settings.coordinator, j, settings.secret) for j in jobs]
-        if self._fetch():
+        if self._has_begun():
             return None
         joined: Future[Ring] = Future()
 
@@ -155,12 +161,15 @@ class SetUp:
         # The store may have forgotten a running job for a moment, so we go on looking for one.
         threading.Thread(target=join_small_ring, daemon=True).start()
         while not wait([joined], timeout=8 * _POLL_SECONDS).done:
-            if self._fetch():
+            if self._has_begun():
                 joined.add_done_callback(
                     lambda late: None if late.exception() else late.result().close()
                 )
                 return None
         return joined.result()
+
+    def _has_begun(self) -> bool:
+        return self._fetch() or self.is_complete
 
     def _fetch(self) -> bool:
         """Takes in what the log has gained. Returns whether there was anything new."""
@@ -175,7 +184,7 @@ class SetUp:
         log, is_complete = found
         self.is_complete |= is_complete
         if not log.startswith(self._log) or log == self._log:
-            return is_complete
+            return False
         news = io.BytesIO(log)
         news.seek(len(self._log))
         while news.tell() < len(log):

@@ -188,6 +188,19 @@ def a_worker_restarts_among_averages_in_a_loop_of_its_own():
     a_worker_restarts_among_averages(marks_top=False)
 
 
+def a_worker_restarts_through_a_dry_run():
+    model = wrap()
+    model(torch.ones(4)).sum().backward()
+    model.zero_grad()
+    dist.all_reduce(batch := torch.tensor(os.getpid()), dist.ReduceOp.MIN)
+    for number in model.steps(10**6):
+        if RANK == 2 and number == 3:
+            die_once()
+        if model.collectives.mean(len(step(model)) == 3 and number > 3):
+            break
+    (FOLDER / f"run-{RANK}").write_text(str(batch))
+
+
 def the_checkpoint_is_broadcast():
     dist.init_process_group("ringsum")
     dist.broadcast_object_list([Path(__file__) if RANK == 0 else None])

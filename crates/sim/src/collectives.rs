@@ -48,7 +48,7 @@ struct Process {
 impl Process {
     fn progress(&self) -> Progress {
         match self.next.index {
-            _ if self.needs_copy => Progress::NeedsCopy,
+            _ if self.needs_copy => Progress::Away,
             CALLS_A_ROUND => Progress::Awaiting(self.next.round),
             _ => Progress::Before(self.next.round),
         }

@@ -10,8 +10,8 @@ pub enum Progress {
     HandingIn(u64),
     /// It has handed in its gradient for this round, and waits for the outcome.
     Awaiting(u64),
-    /// It cannot replay, and will jump ahead with a copy of the model.
-    NeedsCopy,
+    /// It is leaving, or cannot replay and will jump ahead with a copy of the model.
+    Away,
 }
 
 /// Where the caller is, as seen from a collective that it has not made.
@@ -87,9 +87,9 @@ impl Caller {
     /// A backward pass may itself make calls, or be abandoned. So only its end shows that the caller
     /// has passed one, unless that is the last of the job.
     pub fn standing(&self, key: Key, progress: Progress) -> Standing {
-        use Progress::{Awaiting, Before, HandingIn, NeedsCopy};
+        use Progress::{Awaiting, Away, Before, HandingIn};
         match progress {
-            NeedsCopy => Standing::Gone,
+            Away => Standing::Gone,
             _ if key.round < self.first_round => Standing::Gone,
             _ if self.last_call > Some(key) => Standing::Passed,
             Before(round) | HandingIn(round) if round > key.round => Standing::Passed,

@@ -68,8 +68,9 @@ impl CollectiveDriver {
 impl State {
     fn progress(&self) -> Progress {
         match &self.submission {
+            _ if self.worker.is_leaving() => Progress::Away,
             _ if self.catch_up.needs_snapshot() && !self.transfer.machine.is_founding() => {
-                Progress::NeedsCopy
+                Progress::Away
             }
             Some(submission) if submission.finished.is_some() => {
                 Progress::Awaiting(submission.round)

@@ -5,7 +5,7 @@ checkpoint. The rest needed private parts, so the versions are pinned.
 
 | framework | private part | why |
 |---|---|---|
-| Trainer | `_wrap_model`; the saving and loading of a checkpoint; two counters behind the logged loss | it has no hook between making the optimizer and wrapping the model |
+| Trainer | `_wrap_model`; the saving and loading of a checkpoint; two counters behind the logged loss; its gathers of loss, tokens and operations | it has no hook between making the optimizer and wrapping the model |
 | Lightning | its progress counters; the broadcast of SIGTERM; the reading of a checkpoint | it has no way to be told the step |
 | SpeechBrain | `_fit_train` | the loader is made after `fit` has taken the plain one |
 
@@ -33,6 +33,24 @@ worker was away.
 
 ## Who writes a checkpoint
 
-A barrier names the first worker that is there. But Accelerate's scripts often call `save_state` on rank 0 alone, where a
-barrier would be matched with the others' next call. There the writer is the first member of the last step, which needs no call, and
-misses a checkpoint if that worker has died since.
+The leader. The integrations once elected a writer by a barrier, and Accelerate's took the first member of the last step, with no call, so that
+`save_state` could be called on rank 0 alone. But Hugging Face's own loop counts steps in a variable. A restarted rank 0 counted from 0, wrote over old
+checkpoints, and was not there to write the new ones: all 16 were spoiled (measured from outside, not repeated).
+
+| option | against |
+|---|---|
+| the leader writes, with no call | It is the restarted rank 0 again. |
+| the same, but it may not write over a folder | The others' checkpoints still get no weights. |
+| refuse a script that counts for itself | Until a fault its count equals the job's, so nothing shows it. |
+| **all callers say what they are saving, and the leader writes if it is among them** | `save_state` on rank 0 alone must be refused, and only the first checkpoint shows that. |
+
+The same call finds a writer when the leader has died in the evaluation before a checkpoint, which is a long window.
+
+## Evaluation
+
+The backend used to fill a missing rank's place with a copy of another's, so Trainer's metric silently covered 48 of 64 samples. Leaving the place out is enough
+where the script owns the loop. Trainer gathers logits and labels in separate calls, so a death between them would pair the wrong ones, and `predict` needs every
+sample in order. It starts the evaluation again, sharded over those that are left. Lightning fixes its number of validation batches in advance, so it only says who is missing.
+
+Trainer's history is now copied to a joiner. Its timings differ between workers, and a joiner takes its state from all of them only if that is the same, so each
+new entry is broadcast.

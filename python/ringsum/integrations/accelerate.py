@@ -1,19 +1,18 @@
 """Accelerate: import `Accelerator` from here, and loop over `train_loader.epochs(n)`."""
 
 import logging
-import os
 from collections.abc import Mapping, Sequence
 from typing import Any
 
 import accelerate
 import torch
-import torch.distributed as dist
+from accelerate.data_loader import DataLoaderDispatcher
 from accelerate.state import PartialState
-from accelerate.utils import DistributedType, recursively_apply, send_to_device
+from accelerate.utils import DistributedType, concatenate, recursively_apply, send_to_device
 from torch.optim import Optimizer
 from torch.utils.data import DataLoader
 
-from ringsum.integrations.job import Job, check_version, overriding
+from ringsum.integrations.job import Job, check_version, overriding, portable
 from ringsum.torch import DataParallel, Loader, Unsupported
 
 check_version("accelerate")
@@ -21,10 +20,65 @@ check_version("accelerate")
 logger = logging.getLogger("ringsum")
 
 _PLAIN = (DistributedType.NO, DistributedType.MULTI_CPU, DistributedType.MULTI_GPU)
-_LOADER_FILE = "loader.pt"
 
 
-class Accelerator(accelerate.Accelerator):
+class Gathering(accelerate.Accelerator):
+    """Gathers that hold the parts of the workers that are there, and nothing in others' places."""
+
+    _job: Job
+
+    def gather(self, tensor: Any) -> Any:
+        return self._joined([*self._gather(tensor).values()])
+
+    def gather_for_metrics(self, input_data: Any, use_gather_object: bool = False) -> Any:
+        """Without the repeats that fill up a loader's last batches."""
+        leaves: list[Any] = []
+        recursively_apply(leaves.append, input_data, test_type=_is_leaf)
+        are_objects = use_gather_object or not all(map(torch.is_tensor, leaves))
+        parts = self._parts(input_data) if are_objects else self._gather(input_data)
+        state = self.gradient_state
+        if state.end_of_dataloader and (left := state.remainder) > 0:
+
+            def real(values: Any, place: int) -> Any:
+                return values[: max(0, left - place * len(values))]
+
+            parts = {
+                place: real(part, place) if are_objects else recursively_apply(real, part, place)
+                for place, part in parts.items()
+            }
+        if are_objects:
+            return [each for part in parts.values() for each in part]
+        return self._joined([*parts.values()])
+
+    def pad_across_processes(
+        self, tensor: Any, dim: int = 0, pad_index: int = 0, pad_first: bool = False
+    ) -> Any:
+        def pad(values: torch.Tensor) -> torch.Tensor:
+            if not -values.ndim <= dim < values.ndim:
+                return values
+            # A worker that was gone at the time is not in the answer, and may have the longest.
+            shape = list(values.shape)
+            shape[dim] = max(shape[dim], *self._parts(shape[dim]).values()) - shape[dim]
+            parts = [values, values.new_full(shape, pad_index)]
+            return torch.cat(parts[::-1] if pad_first else parts, dim) if shape[dim] else values
+
+        return recursively_apply(pad, tensor, error_on_other_type=True)
+
+    def _parts(self, own: Any) -> dict[int, Any]:
+        """By each worker's place in the sharding of the data."""
+        return self._job.gather(own)
+
+    def _gather(self, tensors: Any) -> dict[int, Any]:
+        def prepared(tensor: torch.Tensor) -> torch.Tensor:
+            return portable(torch.atleast_1d(tensor))
+
+        return self._parts(recursively_apply(prepared, tensors, error_on_other_type=True))
+
+    def _joined(self, parts: list[Any]) -> Any:
+        return send_to_device(concatenate(parts), self.device)
+
+
+class Accelerator(Gathering):
     """`prepare` takes the model, its optimizers and the training loader in one call.
 
     The first DataLoader in that call is the training loader, and becomes a `ringsum.torch.Loader`.
@@ -45,8 +99,6 @@ class Accelerator(accelerate.Accelerator):
         super().__init__(*args, **kwargs)
         check_accelerator(self)
         self._lengths = lengths
-        self._loader: Loader | None = None
-        self.register_save_state_pre_hook(self._save)
         self.register_load_state_pre_hook(self._load)
 
     def prepare(self, *args: Any, device_placement: Any = None) -> Any:
@@ -71,7 +123,7 @@ class Accelerator(accelerate.Accelerator):
 
         model = self._job.wrap(module, optimizers, scaler=self.scaler)
         moves = self.device_placement if placement[id(loader)] is None else placement[id(loader)]
-        self._loader = Loader(
+        self._job.loader = Loader(
             model,
             loader,
             accumulation=self.gradient_accumulation_steps,
@@ -79,7 +131,7 @@ class Accelerator(accelerate.Accelerator):
             seed=self.dataloader_config.data_seed,
             transform=self._to_device if moves else None,
         )
-        prepared |= {id(trained[0]): model, id(loader): self._loader}
+        prepared |= {id(trained[0]): model, id(loader): self._job.loader}
         return tuple(prepared[id(each)] for each in args)
 
     def prepare_model(
@@ -88,6 +140,16 @@ class Accelerator(accelerate.Accelerator):
         if not evaluation_mode and _is_trained(model):
             raise Unsupported("give prepare() the model, its optimizer and its loader in one call")
         return super().prepare_model(model, device_placement, evaluation_mode=True)
+
+    def prepare_data_loader(self, *args: Any, **kwargs: Any) -> Any:
+        prepared = super().prepare_data_loader(*args, **kwargs)
+        if isinstance(prepared, DataLoaderDispatcher) or getattr(prepared, "rng_types", None):
+            raise Unsupported(
+                "this loader would need rank 0 alive, for its order or its batches. For evaluation "
+                "leave out shuffle=, and give a stream DataLoaderConfiguration(dispatch_batches="
+                "False). Prepare the training loader in one call with the model"
+            )
+        return prepared
 
     def unwrap_model(self, model: torch.nn.Module, *args: Any, **kwargs: Any) -> Any:
         bare = model.module if isinstance(model, DataParallel) else model
@@ -102,48 +164,45 @@ class Accelerator(accelerate.Accelerator):
         if reduction != "mean":
             return super().reduce(tensor, reduction, scale)
 
-        def mean(values: torch.Tensor) -> torch.Tensor:
-            dist.all_reduce(values := values.clone(), dist.ReduceOp.AVG)
-            return values
-
-        return recursively_apply(mean, tensor, error_on_other_type=True)
+        is_training = self._job.is_training()
+        return recursively_apply(
+            self._job.reduce, tensor, "mean", is_training, error_on_other_type=True
+        )
 
     def skip_first_batches(self, dataloader: Any, num_batches: int = 0) -> Any:
         """`load_state` has already put the training loader where it was."""
-        if dataloader is self._loader:
+        if dataloader is self._job.loader:
             return dataloader
         return super().skip_first_batches(dataloader, num_batches)
 
-    def save_state(self, *args: Any, **kwargs: Any) -> Any:
-        with overriding(PartialState, is_main_process=self._job.is_writer()):
-            return super().save_state(*args, **kwargs)
+    def save_state(self, output_dir: Any = None, *args: Any, **kwargs: Any) -> Any:
+        """Every worker calls it, and one writes."""
+        if self._job.writes(output_dir):
+            self._job.save(output_dir)
+            with overriding(PartialState, is_main_process=True):
+                return super().save_state(output_dir, *args, **kwargs)
+        if self._job.is_saving:
+            with overriding(PartialState, is_main_process=False):
+                return super().save_state(output_dir, *args, **kwargs)  # For its random state.
+        return output_dir
 
     def load_state(self, *args: Any, **kwargs: Any) -> None:
-        if not self._job.joined_late:
-            super().load_state(*args, **kwargs)
-            self.step = 0  # The loader resumes at the first batch of a step.
-            self._job.load_residual(self._loaded_from)
+        if self._job.joined_late:
+            return
+        super().load_state(*args, **kwargs)
+        self.step = 0  # The loader resumes at the first batch of a step.
+        if not self._job.load(self._loaded_from) and self._job.loader is not None:
+            logger.warning(
+                "%s does not say where in the data it was saved, so the loader starts at epoch 0; "
+                "to go on from a later step, call its resume_at(steps)",
+                self._loaded_from,
+            )
 
     def _to_device(self, batch: Any) -> Any:
         return send_to_device(batch, self.device, non_blocking=self.non_blocking)
 
-    def _save(self, _models: object, _weights: object, folder: str) -> None:
-        self._job.save_residual(folder)
-        if self._loader is not None:
-            self.save(self._loader.state_dict(), os.path.join(folder, _LOADER_FILE))
-
     def _load(self, _models: object, folder: str) -> None:
         self._loaded_from = folder
-        if self._loader is None:
-            return
-        if os.path.exists(path := os.path.join(folder, _LOADER_FILE)):
-            self._loader.load_state_dict(torch.load(path, weights_only=True))
-        else:
-            logger.warning(
-                "%s does not say where in the data it was saved, so the loader starts at epoch 0; "
-                "to go on from a later step, call its resume_at(steps)",
-                folder,
-            )
 
 
 def check_accelerator(accelerator: accelerate.Accelerator) -> None:
@@ -160,11 +219,17 @@ def check_accelerator(accelerator: accelerate.Accelerator) -> None:
         )
     if accelerator.gradient_state.plugin_kwargs.get("sync_each_batch"):
         raise Unsupported("sync_each_batch saves memory only with sharding; leave it off")
+    if accelerator.project_configuration.save_on_each_node:
+        raise Unsupported("any worker may be the one that writes, so save to a shared folder")
     if accelerator.project_configuration.automatic_checkpoint_naming:
         raise Unsupported(
             "automatic_checkpoint_naming counts checkpoints in each process, so a restarted worker "
             "would count from 0 again; name them by model.step, in the call of save_state()"
         )
+
+
+def _is_leaf(thing: object) -> bool:
+    return not isinstance(thing, tuple | list | Mapping)
 
 
 def _is_trained(thing: object) -> bool:

@@ -1,10 +1,8 @@
 """Lightning Fabric: `Fabric(strategy=RingsumStrategy())`, and a `ringsum.torch.Loader`."""
 
 import os
-import shutil
 from contextlib import AbstractContextManager, nullcontext
 from functools import cached_property
-from pathlib import Path
 from typing import Any
 
 import torch
@@ -15,11 +13,13 @@ from lightning.fabric.strategies.strategy import _BackwardSyncControl
 from torch import nn
 from torch.optim import Optimizer
 
-from ringsum.integrations.job import Job, check_version, overriding
+from ringsum.integrations.job import OPERATIONS, Job, check_version, overriding
 from ringsum.torch import DataParallel, Unsupported, backend
 from ringsum.torch.private import rank_and_size
 
 check_version("lightning")
+
+STATE_KEY = "ringsum"
 
 
 class Environment(TorchElasticEnvironment):
@@ -70,17 +70,29 @@ class Following:
         dist.all_reduce(vote, dist.ReduceOp.MIN if all else dist.ReduceOp.MAX)
         return bool(vote)
 
+    def all_gather(self, tensor: torch.Tensor, group: Any = None, sync_grads: bool = False) -> Any:
+        """It has a row for each worker that is there."""
+        if sync_grads:
+            raise Unsupported("gradients through all_gather need every rank alive; gather without")
+        return torch.stack(self._job.gather_tensors(tensor))
+
     def remove_checkpoint(self, filepath: Any) -> None:
-        if self._job.elect_writer():
+        if self._job.writes():
             self.checkpoint_io.remove_checkpoint(filepath)  # type: ignore[attr-defined]
-            shutil.rmtree(residual_folder(filepath), ignore_errors=True)
 
     @cached_property
     def _job(self) -> Job:
         return Job(self._settings)
 
-    def _one_writes(self) -> AbstractContextManager[None]:
-        return overriding(type(self), is_global_zero=self._job.elect_writer())
+    def _reduce(self, tensor: Any, operation: Any, is_training: bool) -> Any:
+        """Lightning's own has a barrier before it, and works in place."""
+        if not isinstance(tensor, torch.Tensor):
+            return tensor
+        name = str(getattr(operation, "name", operation or "sum")).lower().replace("avg", "mean")
+        if name not in OPERATIONS:
+            raise Unsupported(f"ringsum's strategies reduce by mean, sum, min or max, not {name}")
+        tensor.detach().copy_(self._job.reduce(tensor, name, is_training))
+        return tensor
 
 
 class RingsumStrategy(Following, DDPStrategy):
@@ -107,29 +119,27 @@ class RingsumStrategy(Following, DDPStrategy):
     def load_module_state_dict(self, module: nn.Module, *args: Any, **kwargs: Any) -> None:
         super().load_module_state_dict(_bare(module), *args, **kwargs)
 
-    def save_checkpoint(self, path: Any, *args: Any, **kwargs: Any) -> None:
-        self._job.save_residual(residual_folder(path))
-        with self._one_writes():
-            super().save_checkpoint(path, *args, **kwargs)
+    def all_reduce(self, tensor: Any, group: Any = None, reduce_op: Any = "mean") -> Any:
+        return self._reduce(tensor, reduce_op, self._job.is_training())
+
+    def save_checkpoint(self, path: Any, state: dict[str, Any], *args: Any, **kwargs: Any) -> None:
+        if self._job.writes(path):
+            with overriding(type(self), is_global_zero=True):
+                state = state | {STATE_KEY: self._job.state_dict()}
+                super().save_checkpoint(path, state, *args, **kwargs)
 
     def load_checkpoint(self, path: Any, state: Any = None, *args: Any, **kwargs: Any) -> Any:
         remainder = super().load_checkpoint(path, state, *args, **kwargs)
-        if state and self._job.model is not None and self._job.model.last_step is None:
-            self._job.load_residual(residual_folder(path))
+        ours = remainder.pop(STATE_KEY, {})
+        # Weights alone, such as the best ones for a test, are no place to go on from.
+        if isinstance(state, dict) and any(isinstance(each, Optimizer) for each in state.values()):
+            self._job.load_state_dict(ours)
         return remainder
 
 
 class _NoSync(_BackwardSyncControl):
     def no_backward_sync(self, module: nn.Module, enabled: bool) -> AbstractContextManager[Any]:
         return module.no_sync() if enabled and isinstance(module, DataParallel) else nullcontext()
-
-
-def residual_folder(checkpoint: Any) -> Path:
-    """Beside the checkpoint, which stays an ordinary one. Its name must not look like another's."""
-    if "://" in str(checkpoint):
-        raise Unsupported(f"ringsum keeps residuals beside {checkpoint}, so give a mounted folder")
-    path = Path(checkpoint)
-    return path.parent / "ringsum" / path.stem
 
 
 def _bare(module: nn.Module) -> nn.Module:

@@ -3,17 +3,18 @@
 import logging
 import os
 from collections.abc import Iterator, Mapping, Sequence
-from contextlib import contextmanager
+from contextlib import AbstractContextManager, contextmanager, nullcontext
 from importlib import metadata
 from pathlib import Path
-from typing import Any
+from typing import Any, TypeVar
 
+import torch
 import torch.distributed as dist
 from torch import nn
 from torch.optim import Optimizer
 
-from ringsum.collectives import by_number
-from ringsum.torch import DataParallel, Unsupported, backend
+from ringsum.errors import CallMismatch
+from ringsum.torch import DataParallel, Loader, Unsupported, backend
 
 logger = logging.getLogger("ringsum")
 
@@ -21,14 +22,31 @@ TESTED = {"accelerate": "1.16", "lightning": "2.6", "speechbrain": "1.1", "trans
 """The same as in the package's extras."""
 
 
+T = TypeVar("T")
+
+STATE_FILE = "ringsum.pt"
+OPERATIONS = {
+    "mean": dist.ReduceOp.AVG,
+    "sum": dist.ReduceOp.SUM,
+    "min": dist.ReduceOp.MIN,
+    "max": dist.ReduceOp.MAX,
+}
+
+
 class Job:
-    """`settings` are for `DataParallel`, but for `save_residuals`, which is True by default."""
+    """`settings` are for `DataParallel`."""
 
     def __init__(self, settings: Mapping[str, Any] | None) -> None:
         self._settings = dict(settings or {})
-        self._saves_residuals = self._settings.pop("save_residuals", True)
         self.collectives = backend.init(self._settings)
         self.model: DataParallel | None = None
+        self.loader: Loader | None = None
+        self.is_saving = False
+        """Whether this worker was among those that agreed on the last checkpoint. One that
+        replays would bring back a folder that has been deleted since, with nothing else in it."""
+        self._has_restarted = False
+        self._missing: tuple[int, set[int]] = (-1, set())
+        """A step, and the ranks that have been missing from a gather since it."""
 
     @property
     def joined_late(self) -> bool:
@@ -44,41 +62,113 @@ class Job:
                 "further start a new job that resumes from this one's checkpoint"
             )
         self.model = DataParallel(module, optimizers, **found | self._settings)
+        self._has_restarted = self.joined_late
         return self.model
 
-    def elect_writer(self) -> bool:
-        """All workers call it, and it is True on one: the first that is there, as a rule rank 0.
+    def writes(self, path: object = None) -> bool:
+        """All workers call it, and it is True on the one that is to write a checkpoint.
 
-        A worker that replays gets the answer of the time, and so never writes over a later file.
+        That is the leader, unless it has died since the last step. Give the `path` if the script
+        chose it: it may count steps for itself, and then a restarted worker calls at other steps.
         """
-        self.collectives.barrier()
-        return self.collectives.is_leader
+        self.is_saving = False
+        is_repeat = self._has_restarted and path is not None and os.path.exists(str(path))
+        try:
+            with self.over_present(path is None):
+                calls = self.collectives.gather_objects((self._has_restarted, str(path)))
+        except CallMismatch as error:
+            if not is_repeat:
+                raise Unsupported(
+                    f"{self.collectives.name} saves {path or 'a checkpoint'}, and the others do "
+                    "not. Save on every worker, and not on rank 0 alone, at steps that depend on "
+                    "model.step or the loader's epoch: a count of the script's own starts again "
+                    "when its worker restarts"
+                ) from error
+            calls = {}
+        if is_repeat and len(calls) < min(2, len(self.model.ring.members if self.model else ())):
+            logger.warning(
+                "%s: it has restarted, and saves %s when the others do not, so nothing is "
+                "written. Count steps with model.step",
+                *(self.collectives.name, path),
+            )
+            return False
+        _, usual = min(calls.values(), key=lambda call: call[0], default=(False, ""))
+        able = [name for name, (_, each) in calls.items() if each == usual]
+        writer = leader if (leader := self.collectives.leader) in able else next(iter(able), None)
+        # One that has yet to count may be hearing the answer that its last process got.
+        self.is_saving = self.collectives.name in able and not self.joined_late
+        return self.is_saving and writer == self.collectives.name
 
-    def is_writer(self) -> bool:
-        """For calls that a script may make on rank 0 alone: the first member of the last step."""
-        if self.model is None or self.model.last_step is None:
-            return dist.get_rank() == 0 and not self.joined_late
-        step = self.model.last_step
-        return min(step.members or step.skipped, key=by_number) == self.collectives.name
+    def gather(self, own: T) -> dict[int, T]:
+        """By rank, from those that are there. One that has been missing stays out until the next
+        step, so that the parts of one evaluation are of the same workers. Newcomers have none."""
+        size, step = dist.get_world_size(), -1 if self.model is None else self.model.step
+        parts = dict(self.collectives.gather_objects((dist.get_rank(), own)).values())
+        before = self._missing[1] if self._missing[0] == step else set()
+        missing = before | (set(range(size)) - parts.keys())
+        if missing != before:
+            logger.warning(
+                "ranks %s are gone, so what is gathered or evaluated at step %d leaves out their "
+                "samples, %d parts of %d",
+                *(sorted(missing), step, len(missing), size),
+            )
+        self._missing = (step, missing)
+        return {rank: parts[rank] for rank in range(size) if rank not in missing}
 
-    def save_residual(self, folder: str | os.PathLike[str]) -> None:
-        """A worker that replays saves none: the folder may be gone by now, or hold later files."""
-        if self.model is None or not self._saves_residuals:
-            return
-        if (
-            self.model.last_step is not None
-            and self.collectives.name in self.model.last_step.members
-        ):
-            self.model.ringsum_state.save(folder)
+    def gather_tensors(self, own: torch.Tensor) -> list[torch.Tensor]:
+        return [part.to(own.device) for part in self.gather(portable(own)).values()]
 
-    def load_residual(self, folder: str | os.PathLike[str]) -> None:
-        """A checkpoint of DDP's has none, and resumes all the same."""
-        if (
-            self.model is not None
-            and not self.joined_late
-            and any(Path(folder).glob("ringsum-*.pt"))
-        ):
-            self.model.ringsum_state.load(folder)
+    def reduce(self, own: torch.Tensor, operation: str, is_training: bool) -> torch.Tensor:
+        """In training a mean waits for nobody who is behind. An evaluation waits for all."""
+        if is_training:
+            dist.all_reduce(reduced := own.detach().clone(), OPERATIONS[operation])
+            return reduced
+        parts = torch.stack(self.gather_tensors(own))
+        if operation == "mean":
+            return (parts.sum(0) / len(parts)).to(own.dtype)
+        reductions = {"sum": torch.sum, "min": torch.amin, "max": torch.amax}
+        return reductions[operation](parts, 0).to(own.dtype)  # type: ignore[operator,no-any-return]
+
+    def is_training(self) -> bool:
+        """For a script that owns its loop, and so does not say."""
+        return torch.is_grad_enabled() and self.model is not None and self.model.module.training
+
+    def over_present(self, applies: bool = True) -> AbstractContextManager[Any]:
+        return self.collectives.over_present() if applies else nullcontext()
+
+    def state_dict(self) -> dict[str, Any]:
+        """All that ringsum adds to a checkpoint. It is small, and the same on every worker."""
+        return {name: part.state_dict() for name, part in self._saved_parts().items()}
+
+    def load_state_dict(self, state: Mapping[str, Any]) -> None:
+        for name, part in self._saved_parts().items():
+            if name in state:
+                part.load_state_dict(state[name])
+
+    def save(self, folder: str | os.PathLike[str]) -> None:
+        Path(folder).mkdir(parents=True, exist_ok=True)
+        torch.save(self.state_dict(), Path(folder, STATE_FILE))
+
+    def load(self, folder: str | os.PathLike[str]) -> bool:
+        """A checkpoint of DDP's has nothing of ours, and resumes all the same."""
+        if has_state := (path := Path(folder, STATE_FILE)).exists():
+            self.load_state_dict(torch.load(path, weights_only=True))
+        return has_state
+
+    def resume_at(self, steps: int) -> None:
+        """For frameworks that keep their own count of steps in a checkpoint."""
+        if self.model is not None and self.loader is not None:
+            self.model.step = steps
+            self.loader.resume_at(steps)
+
+    def _saved_parts(self) -> dict[str, Any]:
+        parts = {"model": self.model and self.model.ringsum_state, "loader": self.loader}
+        return {name: part for name, part in parts.items() if part is not None}
+
+
+def portable(tensor: torch.Tensor) -> torch.Tensor:
+    """A pickle holds all of a tensor's storage, and names its device."""
+    return tensor.detach().to("cpu", copy=True, memory_format=torch.contiguous_format)
 
 
 def start_backend_early() -> None:
@@ -96,7 +186,7 @@ def check_version(package: str) -> None:
 
 
 @contextmanager
-def overriding(kind: type, **values: Any) -> Iterator[None]:
+def overriding(kind: object, **values: Any) -> Iterator[None]:
     """Frameworks decide who writes a checkpoint in read-only properties that look at the rank."""
     usual = {name: vars(kind).get(name) for name in values}
     try:

@@ -1,5 +1,6 @@
 """Lightning: `Trainer(strategy=RingsumStrategy())`."""
 
+import sys
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import contextmanager, nullcontext
 from dataclasses import fields
@@ -13,12 +14,13 @@ from lightning.pytorch.strategies import DDPStrategy
 from lightning.pytorch.trainer.states import TrainerFn
 from lightning_utilities.core.apply_func import apply_to_collection
 from torch.optim import Optimizer
+from torchmetrics import Metric
 
-from ringsum.integrations.fabric import Following, residual_folder
+from ringsum.integrations.fabric import STATE_KEY, Following
+from ringsum.integrations.job import Job, overriding
 from ringsum.torch import DataParallel, Unsupported
 from ringsum.torch.loader import EndlessLoader
 
-_LOADER_KEY = "ringsum_loader"
 _SCORE = "score"
 
 
@@ -34,7 +36,6 @@ class RingsumStrategy(Following, DDPStrategy):
         super().__init__(**settings)
         self._lengths = lengths
         self._loader: EndlessLoader | None = None
-        self._resumed_from: Any = None
 
     def setup_environment(self) -> None:
         super().setup_environment()
@@ -50,6 +51,9 @@ class RingsumStrategy(Following, DDPStrategy):
         self.accelerator.setup(trainer)
         self.precision_plugin.convert_module(module)
         self.model_to_device()
+        for metric in module.modules():
+            if isinstance(metric, Metric) and metric.dist_sync_fn is None:
+                metric.dist_sync_fn = _gather_metric
         if trainer.state.fn == TrainerFn.FITTING:
             _check(trainer, module)
             self.setup_optimizers(trainer)
@@ -78,7 +82,7 @@ class RingsumStrategy(Following, DDPStrategy):
             raise Unsupported(
                 "ringsum deals out one training dataset; join them in a ConcatDataset"
             )
-        self._loader = EndlessLoader(
+        self._job.loader = self._loader = EndlessLoader(
             self._job.collectives,
             dataloader,
             accumulation=trainer.accumulate_grad_batches,
@@ -99,6 +103,19 @@ class RingsumStrategy(Following, DDPStrategy):
         assert self._loader is not None
         if batch_idx == 0:
             self._follow(self._loader.steps)  # Lightning has just begun to count an epoch from 0.
+        if isinstance(self.model, DataParallel) and self._saves_after(self._loader.steps + 2):
+            self.model.flush_at(self.model.step + 2)
+
+    def reduce(self, tensor: Any, group: Any = None, reduce_op: Any = "mean") -> Any:
+        with self._job.over_present(is_training := self._trainer().training):
+            return self._reduce(tensor, reduce_op, is_training)
+
+    def broadcast(self, obj: Any, src: int = 0) -> Any:
+        """Lightning's own, as of whether time is up, may be any worker's, unlike a script's."""
+        if not sys._getframe(1).f_globals["__name__"].startswith("lightning."):
+            return super().broadcast(obj, src)
+        with self._job.over_present():
+            return self._job.collectives.broadcast_object(obj)
 
     def optimizer_step(
         self, optimizer: Optimizer, closure: Callable[[], Any], *args: Any, **kwargs: Any
@@ -116,23 +133,16 @@ class RingsumStrategy(Following, DDPStrategy):
     def save_checkpoint(
         self, checkpoint: dict[str, Any], filepath: Any, storage_options: Any = None
     ) -> None:
-        if "optimizer_states" in checkpoint and self._loader is not None:
-            checkpoint[_LOADER_KEY] = self._loader.state_dict()
-            self._job.save_residual(residual_folder(filepath))
-        with self._one_writes():
-            super().save_checkpoint(checkpoint, filepath, storage_options)
-
-    def load_checkpoint(self, checkpoint_path: Any, *args: Any, **kwargs: Any) -> Any:
-        self._resumed_from = checkpoint_path
-        return super().load_checkpoint(checkpoint_path, *args, **kwargs)
+        if self._job.writes():
+            if "optimizer_states" in checkpoint:
+                checkpoint[STATE_KEY] = self._job.state_dict()
+            with overriding(type(self), is_global_zero=True):
+                super().save_checkpoint(checkpoint, filepath, storage_options)
 
     def load_optimizer_state_dict(self, checkpoint: Mapping[str, Any]) -> None:
         super().load_optimizer_state_dict(checkpoint)
-        self._job.load_residual(residual_folder(self._resumed_from))
-        if self._loader is not None:
-            if _LOADER_KEY in checkpoint:
-                self._loader.load_state_dict(checkpoint[_LOADER_KEY])
-            self._loader.resume_at(checkpoint["global_step"])
+        self._job.load_state_dict(checkpoint.get(STATE_KEY, {}))
+        self._job.resume_at(checkpoint["global_step"])
 
     def teardown(self) -> None:
         self.model = self.lightning_module
@@ -141,6 +151,21 @@ class RingsumStrategy(Following, DDPStrategy):
     def _trainer(self) -> pl.Trainer:
         assert self.lightning_module is not None
         return self.lightning_module.trainer
+
+    def _saves_after(self, steps: int) -> bool:
+        """Whether a checkpoint is due then, or may be if a metric has improved."""
+        trainer = self._trainer()
+        accumulation = trainer.accumulate_grad_batches
+        epoch, position = divmod(steps - 1, int(trainer.num_training_batches) // accumulation)
+        batches = (position + 1) * accumulation
+        validates = trainer.enable_validation and batches % trainer.val_check_batch == 0
+        is_occasion = validates or batches == trainer.num_training_batches
+        return any(
+            (each._every_n_train_steps and steps % each._every_n_train_steps == 0)
+            or (each.every_n_epochs and (epoch + 1) % each.every_n_epochs == 0 and is_occasion)
+            for each in trainer.checkpoint_callbacks
+            if isinstance(each, ModelCheckpoint) and not each.save_weights_only
+        )
 
     def _follow(self, steps: int) -> None:
         """Moves Lightning's counters on, to where the job has made that many steps."""
@@ -179,6 +204,10 @@ class _Callbacks:
         kinds = (EarlyStopping, ModelCheckpoint)
         self._callbacks = [each for each in trainer.callbacks if isinstance(each, kinds)]
 
+    def fingerprint(self) -> bytes:
+        """Scores that are logged without `sync_dist` differ between workers, as under DDP."""
+        return b""
+
     def state_dict(self) -> Any:
         """Scores go as numbers. A joiner's tensors are written in place, and these share some."""
         states = [callback.state_dict() for callback in self._callbacks]
@@ -193,6 +222,11 @@ class _Callbacks:
 
         for callback, state in zip(self._callbacks, states, strict=True):
             callback.load_state_dict(restored(state))
+
+
+def _gather_metric(state: torch.Tensor, group: Any = None) -> list[torch.Tensor]:
+    """For TorchMetrics, whose own needs every rank. A plain function, since metrics are pickled."""
+    return Job(None).gather_tensors(state)
 
 
 def _check(trainer: pl.Trainer, module: pl.LightningModule) -> None:

@@ -1,8 +1,8 @@
 """SpeechBrain: derive the recipe's class from this `Brain`, and drop its `ddp_init_group`."""
 
 import functools
-import json
 import os
+import time
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import contextmanager, nullcontext
 from pathlib import Path
@@ -17,6 +17,7 @@ from speechbrain.processing.features import InputNormalization
 from speechbrain.utils import checkpoints
 from speechbrain.utils.distributed import MainProcessContext, ddp_prevent_block
 from speechbrain.utils.epoch_loop import EpochCounter
+from speechbrain.utils.train_logger import TrainLogger
 from torch.utils.data import DataLoader
 
 from ringsum.integrations.job import Job, check_version, start_backend_early
@@ -44,10 +45,15 @@ class Brain(sb.Brain):
         self._job = Job(ringsum)
         super().__init__(*args, **kwargs)
         self._lengths = lengths
-        if self.checkpointer is not None:
-            for name in ("save_checkpoint", "delete_checkpoints"):
-                method = getattr(self.checkpointer, name)
-                setattr(self.checkpointer, name, functools.partial(self._on_one_worker, method))
+        methods = [
+            (self.checkpointer, "save_checkpoint"),
+            (self.checkpointer, "delete_checkpoints"),
+        ]
+        hparams = vars(self.hparams).values() if getattr(self, "hparams", None) else ()
+        methods += [(each, "log_stats") for each in hparams if isinstance(each, TrainLogger)]
+        for owner, name in methods:
+            if owner is not None:
+                setattr(owner, name, functools.partial(self._on_one_worker, getattr(owner, name)))
 
     def fit(self, epoch_counter: Any, train_set: Any, *args: Any, **kwargs: Any) -> None:
         if type(epoch_counter) is not EpochCounter:
@@ -81,20 +87,30 @@ class Brain(sb.Brain):
         self.init_optimizers()
         optimizers = [*(self.optimizers_dict or {}).values()] or [self.optimizer]
         model = self._job.wrap(self.modules, optimizers, scaler=self.scaler)
-        # So that a worker that replays can leave out the backward pass.
-        self.compute_forward: Any = functools.partial(model.call, self.compute_forward)
-        self._loader = Loader(
+        forward = self.compute_forward
+
+        def compute_forward(batch: Any, stage: Any) -> Any:
+            """A worker that replays leaves out the backward pass, and the statistics of features,
+            which are summed for every batch, do not wait for it."""
+            with self._job.over_present(stage == sb.Stage.TRAIN):
+                return model.call(forward, batch, stage)
+
+        self.compute_forward: Any = compute_forward
+        self._job.loader = self._loader = Loader(
             model,
             self._plain_loader,
             accumulation=self.grad_accumulation_factor,
             lengths=self._lengths,
+            flush_epochs=self.checkpointer is not None,
         )
         if self.checkpointer is not None:
-            saved = _SavedLoader(self._loader)
-            self.checkpointer.add_recoverable("ringsum-loader", saved, optional_load=True)
-            if not self._job.joined_late and (found := self.checkpointer.recover_if_possible()):
-                self._job.load_residual(found.path)
-                saved.resume_at(self._epochs.current)
+            model.flush_every(self._checkpoint_period())
+            saved = _SavedJob(self._job)
+            self.checkpointer.add_recoverable("ringsum", saved, optional_load=True)
+            is_resumed = not self._job.joined_late and self.checkpointer.recover_if_possible()
+            if is_resumed and not saved.was_loaded:
+                # A checkpoint of DDP's tells only the epoch.
+                self._job.resume_at(self._epochs.current * self._loader.steps_per_epoch)
         model.track(_Recipe(self))
 
     @contextmanager
@@ -113,42 +129,50 @@ class Brain(sb.Brain):
         )
         super()._fit_train(self._loader, epoch, enable)
 
+    def _checkpoint_period(self) -> int:
+        """In steps, where SpeechBrain's is in batches."""
+        return int(-(-max(0, self.ckpt_interval_steps) // self.grad_accumulation_factor))
+
+    def _should_save_intra_epoch_ckpt(self, last_ckpt_time: float, steps_since_ckpt: int) -> bool:
+        """SpeechBrain's has rank 0 decide after every batch. This decides between steps."""
+        model, period = self._job.model, self._checkpoint_period()
+        if self.checkpointer is None or model is None or self.step % self.grad_accumulation_factor:
+            return False
+        if period and model.step % period == 0:
+            return True
+        if self.ckpt_interval_minutes <= 0:
+            return False
+        is_time = time.time() - last_ckpt_time > 60 * self.ckpt_interval_minutes
+        with self._job.over_present():
+            return bool(self._job.collectives.broadcast_object(is_time))
+
     def _on_one_worker(self, method: Callable[..., Any], *args: Any, **kwargs: Any) -> Any:
         """SpeechBrain has rank 0 write, and sends the others what it did, so needs it alive."""
         if ddp_prevent_block():
             return method(*args, **kwargs)  # The script has chosen the worker.
-        result, rank = None, os.environ["RANK"]
-        if self._job.elect_writer():
-            os.environ["RANK"] = "0"
-            try:
-                with MainProcessContext():
-                    result = method(*args, **kwargs)
-            finally:
-                os.environ["RANK"] = rank
-        path = str(result.path).encode() if result is not None else b""
-        for folder in filter(None, self._job.collectives.gather_bytes(path, "checkpoint").values()):
-            self._job.save_residual(folder.decode())
-        return result
+        if not self._job.writes():
+            return None
+        rank, os.environ["RANK"] = os.environ["RANK"], "0"
+        try:
+            with MainProcessContext():
+                return method(*args, **kwargs)
+        finally:
+            os.environ["RANK"] = rank
 
 
 @checkpoints.register_checkpoint_hooks
-class _SavedLoader:
-    def __init__(self, loader: Loader) -> None:
-        self._loader, self._was_loaded = loader, False
+class _SavedJob:
+    def __init__(self, job: Job) -> None:
+        self._job, self.was_loaded = job, False
 
     @checkpoints.mark_as_saver
     def save(self, path: Path) -> None:
-        Path(path).write_text(json.dumps(self._loader.state_dict()))
+        torch.save(self._job.state_dict(), path)
 
     @checkpoints.mark_as_loader
     def load(self, path: Path, end_of_epoch: bool) -> None:
-        self._loader.load_state_dict(json.loads(Path(path).read_text()))
-        self._was_loaded = True
-
-    def resume_at(self, epoch: int) -> None:
-        """A checkpoint of DDP's tells only the epoch."""
-        if not self._was_loaded:
-            self._loader.resume_at(epoch * self._loader.steps_per_epoch)
+        self._job.load_state_dict(torch.load(path, weights_only=True))
+        self.was_loaded = True
 
 
 class _Recipe:
@@ -165,6 +189,10 @@ class _Recipe:
             for name, each in sorted(hparams.items())
             if any(kind.__module__ == NoamScheduler.__module__ for kind in type(each).__mro__)
         }
+
+    def fingerprint(self) -> bytes:
+        """Workers' statistics may differ a little, and schedulers show in the rates."""
+        return repr((self._brain.optimizer_step, self._brain._epochs.limit)).encode()
 
     def state_dict(self) -> dict[str, Any]:
         def plain(each: object) -> dict[str, Any]:

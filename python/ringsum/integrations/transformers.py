@@ -1,6 +1,7 @@
 """Hugging Face's Trainer: import `Trainer` or `Seq2SeqTrainer` from here."""
 
 import json
+import logging
 import os
 import sys
 from collections.abc import Iterator, Mapping, Sequence
@@ -8,13 +9,16 @@ from contextlib import AbstractContextManager, ExitStack
 from pathlib import Path
 from typing import Any
 
+import torch
 import transformers
+import transformers.trainer as hugging_face
+from accelerate.data_loader import BatchSamplerShard, IterableDatasetShard
 from accelerate.state import PartialState
 from torch.utils.data import DataLoader, RandomSampler, SequentialSampler
 from transformers import TrainerControl, TrainerState
 from transformers.trainer_callback import ExportableState
 
-from ringsum.integrations.accelerate import check_accelerator
+from ringsum.integrations.accelerate import Gathering, check_accelerator
 from ringsum.integrations.job import Job, check_version, overriding, start_backend_early
 from ringsum.torch import Unsupported
 from ringsum.torch.loader import EndlessLoader
@@ -23,8 +27,9 @@ from ringsum.torch.prefetch import loading_settings
 check_version("transformers")
 start_backend_early()  # Scripts make their TrainingArguments first.
 
-_LOADER_FILE = "loader.json"
-_COPIED = ("best_metric", "best_global_step", "total_flos")
+logger = logging.getLogger("ringsum")
+
+_COPIED = ("best_metric", "best_global_step", "total_flos", "num_input_tokens_seen")
 
 
 class Trainer(transformers.Trainer):
@@ -36,6 +41,8 @@ class Trainer(transformers.Trainer):
             `train_sampling_strategy="group_by_length"` they are found as usual.
     """
 
+    current_flos: float
+
     def __init__(
         self,
         *args: Any,
@@ -44,15 +51,19 @@ class Trainer(transformers.Trainer):
         **kwargs: Any,
     ) -> None:
         self._job = Job(ringsum)
-        super().__init__(*args, **kwargs)
+        with overriding(hugging_face, Accelerator=_Accelerator):
+            super().__init__(*args, **kwargs)
+        self.accelerator._job = self._job
         check_accelerator(self.accelerator)
         _check_arguments(self.args)
+        self.accelerator.dataloader_config.dispatch_batches = False  # It would need rank 0 alive.
         self._lengths = lengths
         self._loader: EndlessLoader | None = None
+        self._unsummed_tokens = 0
 
     def train(self, resume_from_checkpoint: Any = None, *args: Any, **kwargs: Any) -> Any:
         if self._job.joined_late:
-            resume_from_checkpoint = None
+            resume_from_checkpoint, self.args.eval_on_start = None, False
         return super().train(resume_from_checkpoint, *args, **kwargs)
 
     def get_train_dataloader(self) -> Any:
@@ -75,7 +86,7 @@ class Trainer(transformers.Trainer):
             **order,
             **loading_settings(prepared),
         )
-        self._loader = EndlessLoader(
+        self._job.loader = self._loader = EndlessLoader(
             self._job.collectives,
             plain,
             accumulation=args.gradient_accumulation_steps,
@@ -106,8 +117,36 @@ class Trainer(transformers.Trainer):
         self._job.model.weigh(float(tokens))
         return batches, tokens * self.accelerator.num_processes  # The loss is multiplied by it.
 
+    def evaluation_loop(self, dataloader: Any, *args: Any, **kwargs: Any) -> Any:
+        """The workers that are there share all the samples. If one goes, they start again."""
+        parts = (getattr(dataloader, name, None) for name in ("batch_sampler", "dataset"))
+        kinds = (BatchSamplerShard, IterableDatasetShard)
+        shard = next((part for part in parts if isinstance(part, kinds)), None)
+        dataloader.rng_types = None  # Its sampler has a seed, and needs none from rank 0.
+        collectives = self._job.collectives
+        while True:
+            names = [*collectives.gather_objects("evaluation")]
+            self.accelerator.sharers = names = names if shard is not None else names[:1]
+            if shard is not None:
+                shard.num_processes = len(names)
+                shard.process_index = names.index(n) if (n := collectives.name) in names else 0
+            try:
+                return super().evaluation_loop(dataloader, *args, **kwargs)
+            except _SharerGone as gone:
+                logger.warning("%s went during an evaluation, so it starts again", gone)
+                if self.args.batch_eval_metrics:
+                    logger.warning("compute_metrics is given some of its batches twice")
+                dataloader.end()
+            finally:
+                self.accelerator.sharers = None
+
+    def store_flos(self) -> None:
+        with self._job.over_present():
+            self.state.total_flos += float(self._job.collectives.sum(float(self.current_flos)))
+        self.current_flos = 0
+
     def save_model(self, output_dir: str | None = None, _internal_call: bool = False) -> None:
-        with ExitStack() if _internal_call else self._writing(self._job.is_writer()):
+        with ExitStack() if _internal_call else self._writing(self._job.collectives.is_leader):
             super().save_model(output_dir, _internal_call)
 
     def _wrap_model(self, model: Any, training: bool = True, *args: Any, **kwargs: Any) -> Any:
@@ -120,36 +159,64 @@ class Trainer(transformers.Trainer):
         self.callback_handler.callbacks.insert(0, follower)
         return wrapper
 
+    def _track_num_input_tokens(self, inputs: Any) -> None:
+        """Hugging Face's gathers after each batch, where all would wait for the latest worker."""
+        seen = self.state.num_input_tokens_seen
+        self.accelerator.is_alone = True
+        try:
+            super()._track_num_input_tokens(inputs)
+        finally:
+            self.accelerator.is_alone = False
+        self._unsummed_tokens += self.state.num_input_tokens_seen - seen
+        self.state.num_input_tokens_seen = seen
+
+    def _sum_tokens(self) -> None:
+        if self.args.include_num_input_tokens_seen != "no":
+            with self._job.over_present():
+                tokens = self._job.collectives.sum(self._unsummed_tokens)
+            self.state.num_input_tokens_seen += int(tokens)
+            self._unsummed_tokens = 0
+
+    def _maybe_log_save_evaluate(self, *args: Any, **kwargs: Any) -> None:
+        history, collectives = self.state.log_history, self._job.collectives
+        before, logs = len(history), self.control.should_log or self.control.should_evaluate
+        steps = self.state.global_step - self._globalstep_last_logged
+
+        def mean_loss(total: torch.Tensor, _mode: object) -> torch.Tensor:
+            """A worker that has restarted has made fewer steps. This product is exact."""
+            mean = self._job.reduce(total / steps, "mean", is_training=True)
+            return mean.double().mul(steps)
+
+        with overriding(hugging_face, nested_gather=mean_loss):
+            super()._maybe_log_save_evaluate(*args, **kwargs)
+        if logs:
+            # Timings differ, and a joiner takes a part of the job's state from every worker.
+            with collectives.over_present():
+                history[before:] = collectives.broadcast_object(history[before:])
+
     def _save_checkpoint(self, model: Any, trial: Any) -> None:
-        assert self._loader is not None
-        folder = Path(self._get_output_dir(trial), f"checkpoint-{self.state.global_step}")
-        self._job.save_residual(folder)
-        with self._writing(self._job.elect_writer()):
-            if self.args.should_save:
-                folder.mkdir(parents=True, exist_ok=True)
-                (folder / _LOADER_FILE).write_text(json.dumps(self._loader.state_dict()))
+        with self._writing(writes := self._job.writes()), self._job.over_present():
+            if writes:
+                run = self._get_output_dir(trial)
+                self._job.save(Path(run, f"checkpoint-{self.state.global_step}"))
             super()._save_checkpoint(model, trial)
 
     def _save_rng_state(self, output_dir: str) -> None:
-        """A worker that replays would bring back a checkpoint's folder, with nothing else in it."""
-        if os.path.isdir(output_dir):
+        if self._job.is_saving:
             super()._save_rng_state(output_dir)
 
     def _load_optimizer_and_scheduler(self, checkpoint: str | None) -> None:
         super()._load_optimizer_and_scheduler(checkpoint)
-        if checkpoint is not None and self._loader is not None:
-            self._job.load_residual(checkpoint)
-            if (path := Path(checkpoint, _LOADER_FILE)).exists():
-                self._loader.load_state_dict(json.loads(path.read_text()))
-            self._loader.resume_at(self.state.global_step)
+        if checkpoint is not None:
+            self._job.load(checkpoint)
+            self._job.resume_at(self.state.global_step)
 
     def _writing(self, writes: bool) -> AbstractContextManager[Any]:
         stack = ExitStack()
-        if not self.args.save_on_each_node:
-            stack.enter_context(overriding(type(self.args), should_save=writes))
-            stack.enter_context(overriding(PartialState, is_main_process=writes))
-            anywhere = {"should_save_on_this_rank": lambda _, is_main_process: is_main_process}
-            stack.enter_context(overriding(transformers.PreTrainedModel, **anywhere))
+        stack.enter_context(overriding(type(self.args), should_save=writes))
+        stack.enter_context(overriding(PartialState, is_main_process=writes))
+        anywhere = {"should_save_on_this_rank": lambda _, is_main_process: is_main_process}
+        stack.enter_context(overriding(transformers.PreTrainedModel, **anywhere))
         return stack
 
 
@@ -157,28 +224,66 @@ class Seq2SeqTrainer(Trainer, transformers.Seq2SeqTrainer):
     pass
 
 
+class _SharerGone(Exception):
+    pass
+
+
+class _Accelerator(Gathering):
+    sharers: list[str] | None = None
+    """The workers among which the data of the evaluation under way is sharded."""
+    is_alone = False
+
+    def _parts(self, own: Any) -> dict[int, Any]:
+        if self.is_alone:
+            return {0: own}
+        if self.sharers is None:
+            return super()._parts(own)
+        parts = self._job.collectives.gather_objects(own)
+        if gone := [name for name in self.sharers if name not in parts]:
+            raise _SharerGone(", ".join(gone))
+        return {place: parts[name] for place, name in enumerate(self.sharers)}
+
+
 class _Follower(transformers.TrainerCallback):
-    """Keeps the Trainer's counters at the job's, and gives a joiner what decides when it stops."""
+    """Keeps the Trainer's counters at the job's, and gives a joiner its history and callbacks."""
 
     def __init__(self, trainer: Trainer, loader: EndlessLoader) -> None:
         self._trainer, self._loader = trainer, loader
 
     def on_train_begin(self, args: Any, state: TrainerState, control: Any, **_: Any) -> None:
         self._follow(state, self._loader.steps - state.global_step)
+        model = self._trainer._job.model
+        assert model is not None
+        epoch = self._loader.steps_per_epoch
+        evaluations = {"steps": state.eval_steps, "epoch": epoch}.get(args.eval_strategy.value, 0)
+        periods = {"steps": state.save_steps, "epoch": epoch, "best": evaluations}
+        if period := periods.get(args.save_strategy.value):
+            model.flush_every(period)
+            model.flush_at(state.max_steps)
 
     def on_step_end(
         self, args: Any, state: TrainerState, control: TrainerControl, **_: Any
     ) -> None:
         self._follow(state, self._loader.steps - state.global_step)
         control.should_epoch_stop |= state.global_step % self._loader.steps_per_epoch == 0
+        self._trainer._sum_tokens()
+
+    def fingerprint(self) -> bytes:
+        """Of what decides when training stops. A script may log on one worker alone."""
+        return repr(self._steering()).encode()
 
     def state_dict(self) -> dict[str, Any]:
+        history = json.dumps(self._trainer.state.log_history, default=str)
+        return self._steering() | {"history": history}
+
+    def _steering(self) -> dict[str, Any]:
         state = {key: getattr(self._trainer.state, key) for key in _COPIED}
         callbacks = [each.state().get("attributes", {}) for each in self._stateful_callbacks()]
         return {"state": state, "callbacks": callbacks}
 
     def load_state_dict(self, saved: Mapping[str, Any]) -> None:
         state = self._trainer.state
+        state.log_history[:] = json.loads(saved["history"])
         for name, value in saved["state"].items():
             setattr(state, name, value)
         if state.best_global_step:
@@ -209,5 +314,7 @@ def _check_arguments(args: transformers.TrainingArguments) -> None:
             "auto_find_batch_size would let workers deal out the data differently; find a size "
             "first, and give it as per_device_train_batch_size"
         )
+    if args.save_on_each_node:
+        raise Unsupported("any worker may be the one that writes, so save to a shared folder")
     if args.n_gpu > 1:
         raise Unsupported("ringsum takes one process for each GPU; set LOCAL_RANK for each")

@@ -143,6 +143,11 @@ class Dealer:
     def dropped(self) -> list[int]:
         return sorted(sample for sample, tries in self._tries.items() if tries >= TRIES)
 
+    @property
+    def has_two_steps_left(self) -> bool:
+        """In this epoch, if nothing more is lost."""
+        return self.position == len(self.plan.rows) - 2 and not self._lost
+
     def share_of(self, worker: str, position: int) -> Indices:
         if worker not in self.workers:
             return np.empty(0, np.int64)

@@ -33,6 +33,7 @@ class Loader:
             about the same number of frames, so `batch_size` is only an average.
         seed: For shuffling, and the same on every worker. By default a DistributedSampler's, or 0.
         transform: Is applied to each batch in this process, such as `fabric.to_device`.
+        flush_epochs: Flush at each epoch's last step, so that a checkpoint made there is exact.
 
     Attributes:
         samples: The indices in the batch that was yielded last. Empty if it is to be ignored.
@@ -40,6 +41,7 @@ class Loader:
     """
 
     _transform: Callable[[Any], Any] | None = None
+    flush_epochs = False
 
     def __init__(
         self,
@@ -50,12 +52,13 @@ class Loader:
         lengths: Sequence[float] | None = None,
         seed: int | None = None,
         transform: Callable[[Any], Any] | None = None,
+        flush_epochs: bool = False,
     ) -> None:
         wrapper = next((m for m in model.modules() if isinstance(m, DataParallel)), None)
         if wrapper is None:
             raise Unsupported("a Loader follows a ringsum.torch.DataParallel; wrap the model first")
         self._plan(wrapper.collectives, loader, accumulation, lengths, seed)
-        self._transform = transform
+        self._transform, self.flush_epochs = transform, flush_epochs
         self.follow(wrapper)
 
     def follow(self, model: DataParallel) -> None:
@@ -146,11 +149,14 @@ class Loader:
         model._enter_loop()
         if self._has_strayed:
             raise self._out_of_step("made a step on none")
+        model.collectives.begin_step()
         steps, plan, accumulation = dealer.steps, dealer.plan, dealer.rules.accumulation
         share = dealer.share_of(self._name, dealer.position)
         own = plan.batches(share) if len(share) else []
         self._has_dealt = self._has_dealt_this_step = True
         model.weigh(sum(map(len, own)) / dealer.rules.share)
+        if self.flush_epochs and dealer.has_two_steps_left:
+            model.flush_at(model.step + 2)
         for index in range(accumulation):
             if dealer.plan is plan and dealer.steps != steps:
                 raise self._out_of_step(f"made a step after {index}")

@@ -1,0 +1,74 @@
+"""Rank 0 is killed and restarted, in scripts that keep something of their own on each worker.
+
+The others slow down while it is away, and stop some checkpoints after it is back.
+"""
+
+import os
+import signal
+import sys
+import time
+from pathlib import Path
+
+import torch
+from torch.utils.data import DataLoader
+
+NAME, PERIOD, KILL_STEP = os.environ.get("RINGSUM_NAME"), 5, 12
+
+
+def goes_on(model):
+    """Called after each step. The job's members decide, so all workers stop together."""
+    if (NAME, model.step) == ("w0", KILL_STEP):
+        os.kill(os.getpid(), signal.SIGKILL)
+    members = model.last_step.members
+    if model.step > KILL_STEP and "w0" not in members:
+        time.sleep(0.5 * (NAME in members))
+    goes_on.steps_back += model.step > KILL_STEP and "w0" in members
+    return goes_on.steps_back < 3 * PERIOD or model.step % PERIOD
+
+
+goes_on.steps_back = 0
+
+
+def with_accelerate(saves_alone=False):
+    """The loop of transformers' run_*_no_trainer.py, which counts its own steps."""
+    from ringsum.integrations.accelerate import Accelerator
+
+    accelerator, model = Accelerator(cpu=True), torch.nn.Linear(64, 64)
+    model, optimizer, loader = accelerator.prepare(
+        model, torch.optim.AdamW(model.parameters()), DataLoader(torch.ones(30000, 64), 4)
+    )
+    for completed_steps, batch in enumerate(loader, 1):
+        accelerator.backward(model(batch).square().mean())
+        optimizer.step()
+        optimizer.zero_grad()
+        if completed_steps % PERIOD == 0 and (accelerator.is_main_process or not saves_alone):
+            accelerator.save_state(f"step_{completed_steps}")
+        if not goes_on(model):
+            break
+    Path("steps").write_text(str(model.step))
+
+
+def with_transformers():
+    from ringsum.integrations.transformers import Trainer
+    from transformers import TrainerCallback, TrainingArguments
+
+    class Model(torch.nn.Linear):
+        def forward(self, x):
+            return {"loss": super().forward(x).square().mean()}
+
+    class Faults(TrainerCallback):
+        def on_step_end(self, args, state, control, **_):
+            control.should_training_stop = not goes_on(trainer.model_wrapped)
+
+    arguments = TrainingArguments(
+        ".", max_steps=10**4, logging_steps=2, save_steps=PERIOD, use_cpu=True, disable_tqdm=True
+    )
+    samples = [{"x": torch.ones(64)}] * 2400
+    trainer = Trainer(Model(64, 64), arguments, train_dataset=samples, callbacks=[Faults()])
+    trainer.train()
+    Path("steps").write_text(str(trainer.state.global_step))
+
+
+if __name__ == "__main__":
+    os.chdir(sys.argv[2])
+    globals()[f"with_{sys.argv[1]}"](*sys.argv[3:])

@@ -1,0 +1,94 @@
+"""What a framework's script sees and writes when a worker stalls, dies or restarts."""
+
+import json
+import time
+from collections import defaultdict
+from contextlib import contextmanager
+
+import pytest
+import torch
+from framework_faults import BATCH, HELD_OUT
+from framework_restarts import PERIOD
+from launching import command
+from ringsum.lab import Fleet
+
+ENV = {"OMP_NUM_THREADS": "1", "CUDA_VISIBLE_DEVICES": "", "PYTHONWARNINGS": "ignore"}
+
+# Where ringsum's part of each checkpoint is, and which samples rank 0 evaluates that no other does.
+FRAMEWORKS = {
+    "accelerate": ("*/ringsum.pt", [s for s in range(HELD_OUT) if s // BATCH % 3 == 0]),
+    "fabric": ("*.ckpt", range(0, HELD_OUT, 3)),
+    "lightning": ("*.ckpt", range(0, HELD_OUT, 3)),
+    "speechbrain": ("*/ringsum.ckpt", []),
+    "transformers": ("*/ringsum.pt", []),
+}
+
+
+@contextmanager
+def job_of(script, *arguments, **env):
+    """Yields its workers, and what each prints."""
+    lines = defaultdict(list)
+
+    def watch(worker, line, _):
+        print(worker, line)
+        lines[worker].append(line)
+
+    with Fleet(command(script, *arguments), 3, env=ENV | env, output=watch) as fleet:
+        fleet.start()
+        yield fleet.workers, lines
+
+
+def wait_until_ended(*workers):
+    while any(worker.running for worker in workers):
+        time.sleep(0.05)
+
+
+@pytest.mark.parametrize("framework", FRAMEWORKS)
+def test_no_step_waits_for_a_late_worker_and_no_evaluation_invents_a_dead_ones(tmp_path, framework):
+    pattern, of_rank_0 = FRAMEWORKS[framework]
+    env = {"RINGSUM_STRAGGLER_WAIT": "0.2"}
+    with job_of("framework_faults.py", framework, tmp_path, **env) as (workers, lines):
+        wait_until_ended(workers["w1"], workers["w2"])
+        assert workers["w1"].wait() == workers["w2"].wait() == 0
+
+    assert "read while replaying: 0" in lines["w2"]
+    for name in ("w1", "w2"):
+        reports = [line.split()[1:] for line in lines[name] if line.startswith("evaluated:")]
+        first, second = ([*map(int, report)] for report in reports)
+        assert second == [sample for sample in range(HELD_OUT) if sample not in of_rank_0]
+        assert set(second) <= set(first) and len(set(first)) == len(first)
+        assert ("ranks [0] are gone" in str(lines[name])) == bool(of_rank_0)
+
+    saved = [torch.load(path, weights_only=False) for path in (tmp_path / "saved").glob(pattern)]
+    assert len(saved) == 2
+    if framework == "speechbrain":
+        assert len((tmp_path / "train_log.txt").read_text().splitlines()) == 2
+
+
+def train_through_a_restart(framework, folder):
+    with job_of("framework_restarts.py", framework, folder) as (workers, _):
+        wait_until_ended(workers["w0"])
+        workers["w0"].start()
+        wait_until_ended(*workers.values())
+        assert [worker.wait() for worker in workers.values()] == [0, 0, 0]
+    return int((folder / "steps").read_text())
+
+
+def test_a_restarted_rank_0_that_counts_from_0_spoils_no_checkpoint_of_accelerates(tmp_path):
+    steps = train_through_a_restart("accelerate", tmp_path)
+    assert len([*tmp_path.glob("step_*")]) == steps // PERIOD
+    for step in range(PERIOD, steps + 1, PERIOD):
+        assert torch.load(tmp_path / f"step_{step}/optimizer.bin")["state"][0]["step"] == step
+
+
+def test_saving_accelerates_state_on_rank_0_alone_is_refused(tmp_path):
+    with job_of("framework_restarts.py", "accelerate", tmp_path, "alone") as (workers, lines):
+        wait_until_ended(workers["w0"])
+    assert "not on rank 0 alone" in str(lines["w0"])
+
+
+def test_trainers_history_outlives_rank_0_and_its_checkpoints_are_exact(tmp_path):
+    steps = train_through_a_restart("transformers", tmp_path)
+    state = json.loads((tmp_path / f"checkpoint-{steps}/trainer_state.json").read_text())
+    assert [entry["step"] for entry in state["log_history"]] == [*range(2, steps + 1, 2)]
+    assert torch.load(tmp_path / f"checkpoint-{PERIOD}/ringsum.pt")["model"]["exact"]

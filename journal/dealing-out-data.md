@@ -65,6 +65,9 @@ Counting every loss as a try would, with 2% of workers late and three tries, dro
 that a worker missed before it left the ring. The dealer's random test, in which about 5% of the workers go in each step, still dropped good samples in 3 of 60
 runs. We accept that: they are named, and the chance falls with the cube of that rate.
 
+We had overlooked the ring that needs the dead worker for its quorum. No step is made without it, so it only seems late, and a generated script had over 100
+deaths. A step does not say who has restarted, so there is a second, wider limit, on any loss in a later pass.
+
 ## Uneven lengths
 
 The first idea was to give every batch of the epoch the same number of frames, which makes any step even. But the longest

@@ -15,7 +15,7 @@ from launching import command
 from loader_training import EPOCHS, SAMPLES
 from ringsum.lab import Fleet
 from ringsum.torch import DataParallel, Loader, Unsupported
-from ringsum.torch.dealing import TRIES, Dealer, Rules
+from ringsum.torch.dealing import MISSES, TRIES, Dealer, Rules
 from torch.utils.data import DataLoader, DistributedSampler, WeightedRandomSampler
 
 
@@ -141,6 +141,18 @@ def test_a_sample_that_kills_its_readers_is_named_and_dropped(bad, steps_skipped
     assert deaths <= TRIES + steps_skipped
     assert len(dealer.dropped) <= (8 if steps_skipped else 2)
     assert {counts[sample] for sample in range(2560) if sample not in dealer.dropped} == {3}
+
+
+def test_a_sample_is_dropped_too_if_the_ring_waits_for_each_reader_to_restart():
+    """The reader is then never seen to have gone. It only has no gradient for that step."""
+    dealer, deaths = Dealer(Rules(120, 4, shuffle=False), names(3)), 0
+    while dealer.epoch < 2:
+        readers = {n for n in names(3) if 77 in dealer.share_of(n, dealer.position)}
+        deaths += len(readers)
+        assert deaths <= MISSES + 1
+        dealer.advance(set(names(3)) - readers, readers)
+        dealer.load_state_dict(dealer.state_dict())
+    assert 77 in dealer.dropped and len(dealer.dropped) <= 2
 
 
 def test_a_worker_that_is_often_late_gets_no_sample_dropped():

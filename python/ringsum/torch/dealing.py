@@ -37,6 +37,9 @@ _SMALLEST_STEP = 1 / 8
 """Of a full one. The noise in a gradient grows as its samples get fewer."""
 TRIES = 3
 """A sample is dropped when so many workers in a row have gone while they had it."""
+MISSES = 12
+"""Or when it has been dealt out again so often in vain. A ring that waits for a worker to restart
+never shows that it has gone."""
 
 
 @dataclass(frozen=True)
@@ -131,6 +134,8 @@ class Dealer:
         """For some workers, the first share that they have missed since they last counted."""
         self._tries: dict[int, int] = {}
         """For some samples, how many workers have gone with them since they last counted."""
+        self._misses: dict[int, int] = {}
+        """For some samples, how often they have been dealt out again and lost."""
         self._start_pass(_Deal(0, self._founders))
         self.steps_per_epoch = len(self.plan.rows)
         """If the first workers all count in every step."""
@@ -184,7 +189,7 @@ class Dealer:
         """As if that many steps had gone by without a fault."""
         self.steps, (self.epoch, position) = steps, divmod(steps, self.steps_per_epoch)
         self._last_seen = dict.fromkeys(self._founders, steps)
-        self.postponed, self._first_miss, self._tries = [], {}, {}
+        self.postponed, self._first_miss, self._tries, self._misses = [], {}, {}, {}
         self._start_pass(_Deal(0, self._founders))
         self.position = position
         self.samples_left = sum(map(len, self.plan.rows[position:]))
@@ -222,6 +227,7 @@ class Dealer:
             "last_seen": dict(self._last_seen),
             "first_miss": dict(self._first_miss),
             "tries": [list(each) for each in self._tries.items()],
+            "misses": [list(each) for each in self._misses.items()],
         }
 
     def load_state_dict(self, state: Mapping[str, Any]) -> None:
@@ -244,6 +250,7 @@ class Dealer:
         self._last_seen, self.samples_left = dict(state["last_seen"]), state["samples_left"]
         self.postponed, self.readable = list(state["postponed"]), list(state["readable"])
         self._first_miss, self._tries = dict(state["first_miss"]), dict(state["tries"])
+        self._misses = dict(state["misses"])
 
     def _settle(self, members: set[str], present: set[str]) -> None:
         shares = self.plan.shares(self.position)
@@ -257,24 +264,32 @@ class Dealer:
                 self.samples_left += len(share)
                 if self._last_seen.get(name) == latest:
                     self._first_miss.setdefault(name, share.tolist())
+                    self._miss(name, share.tolist() if self._deal.number else [])
         if counted:
             self.readable = self.plan.batches(counted[0])[0]
-        if counted and self._tries:
-            for sample in self._tries.keys() & np.concatenate(counted).tolist():
-                del self._tries[sample]
+        if counted and (self._tries or self._misses):
+            for sample in np.concatenate(counted).tolist():
+                self._tries.pop(sample, None)
+                self._misses.pop(sample, None)
         # A worker that is dying may be skipped for some steps first. One that is only late returns.
         for name in sorted(self._first_miss.keys() - present):
-            self._blame(name, sorted(set(self._first_miss.pop(name))))
+            self._blame(name, self._first_miss.pop(name))
         self._last_seen |= dict.fromkeys(present, self.steps)
 
     def _blame(self, worker: str, samples: Sequence[int]) -> None:
-        for sample in samples:
-            self._tries[sample] = self._tries.get(sample, 0) + 1
-        if bad := [sample for sample in samples if self._tries[sample] == TRIES]:
+        self._drop(_count(self._tries, samples, TRIES), f"{TRIES} workers, lastly {worker}, went")
+
+    def _miss(self, worker: str, samples: Sequence[int]) -> None:
+        what = f"{MISSES} workers, lastly {worker}, gave no gradient"
+        self._drop(_count(self._misses, samples, MISSES), what)
+
+    def _drop(self, samples: Sequence[int], what: str) -> None:
+        if samples:
+            self._tries |= dict.fromkeys(samples, TRIES)
             logger.error(
-                "samples %s of the dataset are dropped for good: %d workers in a row, lastly %s, "
-                "died or hung at the step that had them. See that worker's log for why",
-                *(bad, TRIES, worker),
+                "samples %s of the dataset are dropped for good: %s at the step that had them. "
+                "See that worker's log for why",
+                *(samples, what),
             )
 
     def _deal_the_rest(self, workers: Sequence[str]) -> None:
@@ -284,7 +299,7 @@ class Dealer:
             parts += [shares[place] for place in places]
         left, dropped = np.concatenate(parts), self.dropped
         left = left[~np.isin(left, dropped)]
-        spreads = TRIES - 1 in self._tries.values()
+        spreads = TRIES - 1 in self._tries.values() or MISSES - 1 in self._misses.values()
         if self.rules.are_too_few(len(left), len(workers)):
             self.epoch, self.postponed = self.epoch + 1, left.tolist()
             self._start_pass(_Deal(0, list(workers), None, self.postponed, dropped, spreads))
@@ -321,6 +336,12 @@ class Dealer:
         self.samples_left = len(order)
         """In this epoch."""
         self._lost = {}
+
+
+def _count(counts: dict[int, int], samples: Sequence[int], limit: int) -> list[int]:
+    """Adds one for each, and returns those that have just reached the limit."""
+    counts |= {sample: counts.get(sample, 0) + 1 for sample in samples}
+    return sorted({sample for sample in samples if counts[sample] == limit})
 
 
 def _cut(rules: Rules, samples: Indices, ends: Sequence[int], workers: int) -> list[Indices]:

@@ -406,7 +406,7 @@ class DataParallel(nn.Module):
             self._listener(outcome)
         self.last_step = outcome if isinstance(outcome, Step) else None
         self._progress.count(self.ring.last_outcome)
-        self.collectives.pin(is_training=self._progress.has_updated)
+        self.collectives.pin(is_training=self._progress.first_step is None)
         self._weight = 1.0
         self._is_stale = self._is_idle = self._sits_out = False
         self._buffer_sync.adopt(outcome, self.collectives)

@@ -23,8 +23,9 @@ late workers had told it who abstained. `Position.flush` carries the agreed step
 `min_workers` counts a worker that abstains on purpose. It guards against a split ring, and such a worker is there. Counting
 only gradients would stall the end of an epoch.
 
-`abstain()` after `add()` first stopped the ring, as any withdrawal did, and the fault workload then stalled for as long as
-the store was down. A gradient that has not wholly left now restarts the attempt, at most twice a round. One that has left still needs a view change.
+`abstain()` after `add()` first took the gradient back, which stops the ring, and the fault workload then stalled for as long as the store
+was down. Restarting the attempt instead passed a test with one such worker. But a round has only two restarts to spare, and the workload stalled
+again, probably when all five abstained. So that was dropped, and the call is refused. An interrupted call still needs a view change.
 
 ## Light steps
 

@@ -90,6 +90,9 @@ def test_a_worker_that_abstains_is_not_a_member_of_the_step(job: Job, had_added:
     pending = rings[1].begin()
     if had_added:
         pending.add("weight", np.ones(SHAPES["weight"], np.float32))
+        with pytest.raises(ringsum.Error, match="cannot abstain"):
+            pending.abstain()
+        pending = rings[1].begin()
     pending.abstain()
     steps = job.each(rings, lambda ring: pending.finish() if ring is rings[1] else train(ring))
     assert {(step.members, step.skipped) for step in steps} == {(("w0", "w2"), ("w1",))}

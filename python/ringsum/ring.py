@@ -420,11 +420,15 @@ class Pending:
     def abstain(self) -> None:
         """Says that this worker has no gradient, so that it is not among the step's `members`.
 
-        Call `finish` as ever. Adding nothing does the same, but this also takes tensors back.
+        Call it before any `add`, and then `finish` as ever. Adding nothing does the same.
         """
-        self._open()
-        self._abstains, self._is_withdrawn = True, self._is_withdrawn or bool(self._added)
-        self._added = {}
+        ring = self._open()
+        if self._added:
+            raise Error(
+                f"worker {ring.name} cannot abstain, since part of its gradient may have left; "
+                "abstain before the first add(), or take the step back with ring.begin()"
+            )
+        self._abstains = True
 
     def refuse(self, tensor: str, reason: str) -> None:
         """Makes this step a `BadInput` on every member: "tensor T of worker W <reason>"."""

@@ -166,7 +166,7 @@ class Exchange:
 
         def attempt() -> Outcome:
             pending, self._pending = self._pending, None
-            if pending is None:
+            if pending is None or self._weight is None:
                 pending = self._begin_attempt()
                 for name, (values, factor) in self._handed_in.items():
                     pending.add(name, values, factor)

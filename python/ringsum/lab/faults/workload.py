@@ -230,9 +230,7 @@ class Trainer:
         is_whole = len(tensors) == len(self.shapes) and not abstains
         if is_whole and self.random.random() < 0.5 and not self.is_ordered(Order.STALL_PART_WAY):
             return self.abuse.call(self.ring.allreduce, tensors)
-        keys = self.random.permutation(list(tensors)).tolist()
-        if abstains:  # Often after part of a gradient, which must then be taken back.
-            keys = keys[: self.random.choice([0, 1, len(keys)])]
+        keys = [] if abstains else self.random.permutation(list(tensors)).tolist()
         return self.stream(tensors, keys, abstains)
 
     def stream(

@@ -41,6 +41,8 @@ whose copies are from just before the load, undo it.
   needs the leaver's acknowledgement of the next view. It now steps out as `Left`, and stays for that view, even one that is short.
 - **Two leavers were the only ones to know of their view**, and were gone before the last member could ask for it (seed 19,763).
   A leaver now sends the view itself.
+- **A digest in every vote was not enough.** A member that had missed a load sent its part, and died before it voted. The survivors
+  were all ready with one result, and committed it (seed 109,204). The roll now carries the states that members encoded with.
 - **A load first told the neighbours that the norm was zero.** A worker that loaded alone was then written off with a norm of 0.
 - **A leaver that runs out of time now counts as a close in the simulator.** It used to go back to training.
 

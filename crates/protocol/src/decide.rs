@@ -146,7 +146,7 @@ impl Decision<'_> {
         let latest = self.reports.latest().unwrap_or_default().max(self.view.start);
         match Vec::from_iter(self.reports.reports.keys())[..] {
             [only] if only.position == latest => match only.progress {
-                Progress::Ready(result) => latest.after(self.view.ring, result),
+                Progress::Ready(result) if !result.mixed => latest.after(self.view.ring, result),
                 _ => latest,
             },
             _ => latest,

@@ -3,6 +3,8 @@
 //! Each member adds its own entry to one chunk, on that chunk's way to its owner. So the roll is
 //! part of the bytes that members vote on, and that a worker which was away replays.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 
 use crate::set::MemberSet;
@@ -15,6 +17,8 @@ pub struct Roll {
     pub(crate) abstained: MemberSet,
     /// Some member wants the next step to be a flush.
     pub asks_flush: bool,
+    /// The digests of the shared state that members encoded with, which covers the epoch.
+    pub(crate) states: BTreeSet<u64>,
 }
 
 impl Roll {
@@ -22,6 +26,17 @@ impl Roll {
         self.late.merge(&other.late);
         self.abstained.merge(&other.abstained);
         self.asks_flush |= other.asks_flush;
+        self.states.extend(&other.states);
+    }
+
+    /// Adds the digest of our shared state to our own entry.
+    pub fn with_state(mut self, digest: u64) -> Self {
+        self.states.insert(digest);
+        self
+    }
+
+    pub fn is_mixed(&self) -> bool {
+        self.states.len() > 1
     }
 
     /// Their ranks, in order.

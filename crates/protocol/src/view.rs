@@ -46,6 +46,9 @@ pub struct Attempt {
 pub struct ResultDigest {
     pub digest: u64,
     pub refused: bool,
+    /// Its members had different shared states. It must not commit, even if those that differed
+    /// have died before they could vote against it.
+    pub mixed: bool,
     /// The next step is to be a flush. A refusal's word counts for nothing.
     pub asks_flush: bool,
     /// The sum leaves the residual of every member of the ring zero.

@@ -21,6 +21,7 @@ regressions! {
     an_evicted_worker_stays_in_doubt_until_it_has_replayed_its_round: 722,
     all_members_of_a_small_ring_can_restore_it: 641,
     a_leaver_tells_its_neighbours_that_the_view_has_taken_effect: 4_745,
+    a_member_that_missed_a_rollback_and_died_is_in_no_sum: 109_204,
     leavers_that_alone_know_of_a_view_pass_it_on: 19_763,
     hung_trainers_that_hear_a_late_notice_do_not_gossip_without_end: 21_910,
     hung_trainers_are_evicted_together: 212,

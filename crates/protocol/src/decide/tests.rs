@@ -6,6 +6,7 @@ use crate::view::ResultDigest;
 const SUM: ResultDigest = ResultDigest {
     digest: 7,
     refused: false,
+    mixed: false,
     asks_flush: false,
     flushed: false,
     exact: false,
@@ -337,4 +338,11 @@ fn a_worker_that_closes_is_written_off_unless_its_residual_was_flushed_or_is_voi
     assert_eq!(write_offs(ResultDigest { flushed: true, ..SUM }), 0);
     assert_eq!(write_offs(ResultDigest { epoch: 2, ..SUM }), 1);
     assert_eq!(write_offs(ResultDigest { epoch: 2, refused: true, ..SUM }), 0);
+}
+
+#[test]
+fn a_sum_with_a_worker_that_missed_a_rollback_does_not_commit_though_that_worker_has_died() {
+    let mixed = Progress::Ready(ResultDigest { mixed: true, ..SUM });
+    let ring = Stopped::new(3, 2).reporting(&[mixed; 2]);
+    assert_eq!(ring.next().start, ring.position);
 }

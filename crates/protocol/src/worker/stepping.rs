@@ -57,6 +57,7 @@ impl Worker {
             abstained: us_if(is_late || !has_gradient),
             asks_flush: self.needs_flush_to_leave()
                 || due.any(|&step| Some(step) > self.position.flush),
+            ..Roll::default()
         }
     }
 

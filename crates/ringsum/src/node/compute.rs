@@ -112,9 +112,11 @@ impl Node {
                 return false;
             };
             let input = if run.abstains() { Some(&backlog.nothing) } else { submission.as_ref() };
-            let Some(job) =
-                input.and_then(|input| run.next_job(input, || worker.roll(input.supplied > 0)))
-            else {
+            let Some(job) = input.and_then(|input| {
+                run.next_job(input, || {
+                    worker.roll(input.supplied > 0).with_state(self.workspace.read().state_digest())
+                })
+            }) else {
                 return false;
             };
             if state.computing > 0 {

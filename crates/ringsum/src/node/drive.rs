@@ -279,6 +279,7 @@ impl Node {
         let result = ResultDigest {
             digest: result_digest(finished.digest, state_digest),
             refused: refusal.is_some(),
+            mixed: finished.roll.is_mixed(),
             asks_flush: finished.roll.asks_flush,
             flushed,
             exact: flushed && finished.routing.view.holds_all_residuals(epoch),

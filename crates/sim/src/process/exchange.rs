@@ -92,7 +92,7 @@ impl Process {
         exchange.staged.extend(sum.extract_if(.., rounds_off));
         let good = gradient.is_none_or(|gradient| !gradient.bad)
             && children.iter().all(|piece| piece.tokens.is_some());
-        let mut roll = self.worker.roll(gradient.is_some());
+        let mut roll = self.worker.roll(gradient.is_some()).with_state(self.epoch);
         children.iter().for_each(|piece| roll.merge(&piece.roll));
 
         exchange.reduced[lane] = true;
@@ -148,6 +148,7 @@ impl Process {
         let result = ResultDigest {
             digest,
             refused: sum.is_none(),
+            mixed: roll.is_mixed(),
             asks_flush: roll.asks_flush && sum.is_some(),
             flushed: position.is_flush(),
             exact: position.is_flush() && self.worker.view().holds_all_residuals(self.epoch),

@@ -60,8 +60,14 @@ def test_a_worker_with_large_gradients_leaves_no_lasting_error(job, size):
     training = Training(job)
     for _ in range(10):
         training.step(size, only=training.rings[5])
-    training.rings.pop(5).close()
-    training.assert_recovers()
+    leaving, zeros = (
+        job.start(training.rings.pop(5).leave),
+        {k: 0 * v for k, v in training.sums.items()},
+    )
+    while not leaving.done():
+        job.each(training.rings, lambda ring: ring.allreduce(zeros))
+    assert leaving.result()
+    training.assert_recovers(steps_taken=2)
 
 
 @pytest.mark.parametrize("size", [30, 1e6])

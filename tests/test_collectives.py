@@ -224,6 +224,17 @@ def test_the_leader_is_the_first_that_counted_and_never_one_that_replays(job):
     assert leaders([0]) == [(1, False)]
 
 
+def test_a_step_in_which_all_abstain_has_a_live_leader(job):
+    rings, groups = start(job, 3)
+    job.step(rings)
+    crash(rings[0])
+    assert job.each(rings[1:], lambda ring: ring.begin().finish().members) == [(), ()]
+    assert [(group.leader, group.is_leader) for group in groups[1:]] == [
+        ("w1", True),
+        ("w1", False),
+    ]
+
+
 @BEHIND
 def test_workers_that_have_finished_stay_for_one_that_is_behind(job, how):
     rings, groups = leave_w2_behind(job, how)

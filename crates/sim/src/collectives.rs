@@ -258,7 +258,11 @@ impl World {
             if let Some((counted, views)) = self.steps.get(key.round as usize)
                 && process.views_seen >= *views
             {
-                process.machine.note_delivered(key.round, &[], Some(counted.contains(&index)));
+                process.machine.note_delivered(
+                    key.round,
+                    [&[], &[]],
+                    Some(counted.contains(&index)),
+                );
                 process.next = Key { round: key.round + 1, index: 0 };
                 process.is_stalled = !counted.contains(&index) && self.rng.percent(30);
             }

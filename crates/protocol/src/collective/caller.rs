@@ -32,7 +32,7 @@ pub struct Place {
     /// The round of its latest copy of the model. It cannot know how many collectives the others
     /// had made in that round.
     pub copied_at: Option<u64>,
-    /// The first worker that counted in the last step that it was given, with w2 before w10.
+    /// The first worker that counted in its last round, or else abstained. w2 comes before w10.
     pub leader: Option<String>,
 }
 
@@ -54,14 +54,13 @@ impl Caller {
         }
     }
 
-    pub fn note_delivered(&mut self, round: u64, members: &[String], took_part: Option<bool>) {
+    /// The leader owes nothing to earlier rounds, which a restarted worker has not seen.
+    pub fn note_delivered(&mut self, round: u64, roll: [&[String]; 2], took_part: Option<bool>) {
         self.place.round = round + 1;
         self.first_round = self.first_round.min(round + 1);
-        let Some(took_part) = took_part else { return };
-        self.is_level = took_part;
-        if let Some(first) = members.iter().min_by_key(|name| (name.len(), *name)) {
-            self.place.leader = Some(first.clone());
-        }
+        self.is_level = took_part.unwrap_or(self.is_level);
+        let first = |names: &[String]| names.iter().min_by_key(|name| (name.len(), *name)).cloned();
+        self.place.leader = roll.into_iter().find_map(first);
     }
 
     /// A copy as of the round that the caller is at moves it nowhere.

@@ -210,10 +210,10 @@ impl Collectives {
         }
     }
 
-    /// The caller has been given `round`, in which `members` counted. It may have taken part with no
-    /// gradient. That is `None` for a refusal, which says nothing of who was there.
-    pub fn note_delivered(&mut self, round: u64, members: &[String], took_part: Option<bool>) {
-        self.caller.note_delivered(round, members, took_part);
+    /// The caller has been given `round`, whose `roll` is those that counted and those that abstained.
+    /// It may have taken part with no gradient. A refusal says nothing of that.
+    pub fn note_delivered(&mut self, round: u64, roll: [&[String]; 2], took_part: Option<bool>) {
+        self.caller.note_delivered(round, roll, took_part);
     }
 
     /// The caller has been given a copy of the model, as it was before `round`.

@@ -172,7 +172,8 @@ impl Ring {
 
         let counted = took_part || round.members.contains(&self.node.config.name);
         let counted = round.refusal.is_none().then_some(counted);
-        state.collectives.machine.note_delivered(round.number, &round.members, counted);
+        let roll = [&round.members[..], &round.skipped];
+        state.collectives.machine.note_delivered(round.number, roll, counted);
         let leader = state.collectives.machine.place().leader.as_deref();
         let is_spared = self.node.config.is_spared(leader);
         state.worker.set_spared(is_spared);

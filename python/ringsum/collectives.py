@@ -186,6 +186,15 @@ class Collectives:
         finally:
             self._is_over_present = before
 
+    @contextmanager
+    def unrecorded(self) -> Iterator[None]:
+        """For a wrapper's calls within a step, which a restarted worker's dry run does not make."""
+        before, self._set_up.is_closed = self._set_up.is_closed, True
+        try:
+            yield
+        finally:
+            self._set_up.is_closed = before
+
     def finish(self) -> None:
         """Waits until every live worker has finished too. No step or call may follow.
 

@@ -189,8 +189,12 @@ def a_worker_restarts_among_averages_in_a_loop_of_its_own():
 
 
 def a_worker_restarts_through_a_dry_run():
-    model = wrap()
-    model(torch.ones(4)).sum().backward()
+    """It overflows, so the wrapper makes a call of its own for the buffers."""
+    dist.init_process_group("ringsum")
+    layers = torch.nn.Sequential(torch.nn.Unflatten(0, (4, 1)), torch.nn.BatchNorm1d(1))
+    optimizer, scaler = torch.optim.SGD(layers.parameters(), 0.01), torch.amp.GradScaler("cpu")
+    model = ringsum.torch.DataParallel(layers, optimizer, scaler=scaler)
+    scaler.scale(model(torch.ones(4)).sum() * torch.inf).backward()
     model.zero_grad()
     dist.all_reduce(batch := torch.tensor(os.getpid()), dist.ReduceOp.MIN)
     for number in model.steps(10**6):

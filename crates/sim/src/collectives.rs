@@ -73,6 +73,15 @@ struct World {
     keeps_little: bool,
 }
 
+fn peer(index: usize) -> Peer {
+    Peer {
+        name: format!("w{index}"),
+        rack: String::new(),
+        address: ([127, 0, 0, 1], 0).into(),
+        incarnation: Incarnation(index as u64),
+    }
+}
+
 fn view(number: usize, round: usize, members: Vec<Peer>, absent: Vec<Peer>) -> Arc<View> {
     let (version, ended) = Default::default();
     let member = |worker| Member { worker, version, slow: false };
@@ -94,12 +103,6 @@ impl World {
     fn new(seed: u64) -> Self {
         let mut rng = Rng::new(seed);
         let workers = if rng.percent(3) { 20 } else { rng.within(1..=5) };
-        let peer = |index: usize| Peer {
-            name: format!("w{index}"),
-            rack: String::new(),
-            address: ([127, 0, 0, 1], 0).into(),
-            incarnation: Incarnation(index as u64),
-        };
         let first = view(0, 0, (0..workers).map(peer).collect(), Vec::new());
         let keeps_little = rng.percent(30);
         let kept_bytes = if keeps_little { 1000 } else { 1 << 20 };
@@ -388,4 +391,22 @@ fn every_caller_of_a_collective_gets_the_same_answer_in_the_end() {
     println!("{waited} waited for a worker that was evicted");
     assert!(waited > schedules as usize / 10);
     assert!(forgotten > 0 && answered > 5 * schedules as usize);
+}
+
+/// Schedules reach this too rarely: it must wake, call and decide before it hears of a view.
+#[test]
+fn an_evicted_worker_that_finds_its_old_ring_dead_does_not_answer_alone() {
+    let (stale, dead, successor) = (peer(0), peer(1), peer(2));
+    let old = view(0, 0, vec![stale.clone(), dead.clone()], Vec::new());
+    let new = view(1, 0, vec![dead.clone(), successor], vec![stale.clone()]);
+    let limits = Limits { step_timeout: NEVER, heartbeat_timeout: NEVER, kept_bytes: 1 << 20 };
+    let is_answered_if_the_store_has = |stored: &View| {
+        let mut machine = Collectives::new(stale.clone(), old.clone(), limits);
+        let key = Key { round: 0, index: 0 };
+        machine.contribute(key, Vec::new(), Wait::default(), Duration::ZERO);
+        machine.note_dead(dead.incarnation, stored);
+        machine.poll(Progress::Before(0), Duration::ZERO);
+        machine.answer(key).is_some()
+    };
+    assert!(is_answered_if_the_store_has(&old) && !is_answered_if_the_store_has(&new));
 }

@@ -85,9 +85,9 @@ fn a_mild_spike_is_flushed_once_and_at_8_bits() {
 }
 
 #[test]
-fn so_is_a_spike_of_300_times() {
+fn so_is_a_spike_of_350_times() {
     let (mut ring, _) = settled(Tree::both_ways(&[2, 3, 4]), 2);
-    let bytes = [300.0, 1.0, 1.0].map(|size| {
+    let bytes = [350.0, 1.0, 1.0].map(|size| {
         ring.gaussian_step(size);
         ring.codec.layout().result_len(0..1)
     });

@@ -108,7 +108,14 @@ def with_transformers():
         assert outputs.label_ids.tolist() == [*range(len(outputs.predictions))]
         return report(outputs.label_ids)
 
-    Trainer(Model(), arguments, collate, TRAINING, VALIDATION, compute_metrics=metrics).train()
+    class Stream(torch.utils.data.IterableDataset):
+        def __iter__(self):
+            return (VALIDATION[index] for index in range(HELD_OUT))
+
+    trainer = Trainer(Model(), arguments, collate, TRAINING, VALIDATION, compute_metrics=metrics)
+    trainer.train()
+    trainer.compute_metrics = lambda outputs: {"samples": len(outputs.label_ids)}
+    assert trainer.evaluate(Stream())["eval_samples"] == HELD_OUT
 
 
 def with_accelerate():

@@ -69,6 +69,34 @@ def with_transformers():
     Path("steps").write_text(str(trainer.state.global_step))
 
 
+def with_lightning():
+    """With no sanity check, Lightning sets validation up only when it first comes to it."""
+    import lightning
+    from ringsum.integrations.lightning import RingsumStrategy
+
+    class Module(lightning.LightningModule):
+        def __init__(self):
+            super().__init__()
+            self.layer = torch.nn.Linear(64, 64)
+
+        def training_step(self, batch):
+            return self.layer(batch).square().mean()
+
+        def validation_step(self, batch):
+            self.log("loss", self.layer(batch).square().mean(), sync_dist=True)
+
+        def on_train_batch_end(self, *_):
+            self.trainer.should_stop = not goes_on(self.trainer.strategy.model)
+
+        def configure_optimizers(self):
+            return torch.optim.AdamW(self.parameters())
+
+    options = {"check_val_every_n_epoch": 2, "num_sanity_val_steps": 0, "max_epochs": -1}
+    trainer = lightning.Trainer(strategy=RingsumStrategy(), enable_progress_bar=False, **options)
+    trainer.fit(Module(), *[DataLoader(torch.ones(3 * PERIOD, 64))] * 2)
+    Path("steps").write_text(str(trainer.global_step))
+
+
 if __name__ == "__main__":
     os.chdir(sys.argv[2])
     globals()[f"with_{sys.argv[1]}"](*sys.argv[3:])

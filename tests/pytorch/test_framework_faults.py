@@ -49,7 +49,9 @@ def test_no_step_waits_for_a_late_worker_and_no_evaluation_invents_a_dead_ones(t
     env = {"RINGSUM_STRAGGLER_WAIT": "0.2"}
     with job_of("framework_faults.py", framework, tmp_path, **env) as (workers, lines):
         wait_until_ended(workers["w1"], workers["w2"])
-        assert workers["w1"].wait() == workers["w2"].wait() == 0
+        # A script that owns its loop may have left its last save to rank 0.
+        code = 70 if framework in ("accelerate", "fabric") else 0
+        assert workers["w1"].wait() == workers["w2"].wait() == code
 
     assert "read while replaying: 0" in lines["w2"]
     for name in ("w1", "w2"):
@@ -61,6 +63,8 @@ def test_no_step_waits_for_a_late_worker_and_no_evaluation_invents_a_dead_ones(t
 
     saved = [torch.load(path, weights_only=False) for path in (tmp_path / "saved").glob(pattern)]
     assert len(saved) == 2
+    states = [each.get("ringsum", each)["model"] for each in saved]
+    assert max(states, key=lambda state: state["step"])["exact"]
     if framework == "speechbrain":
         assert len((tmp_path / "train_log.txt").read_text().splitlines()) == 2
 
@@ -69,8 +73,9 @@ def train_through_a_restart(framework, folder):
     with job_of("framework_restarts.py", framework, folder) as (workers, _):
         wait_until_ended(workers["w0"])
         workers["w0"].start()
-        wait_until_ended(*workers.values())
-        assert [worker.wait() for worker in workers.values()] == [0, 0, 0]
+        for worker in workers.values():
+            wait_until_ended(worker)
+            assert worker.wait() == 0
     return int((folder / "steps").read_text())
 
 
@@ -79,6 +84,10 @@ def test_a_restarted_rank_0_that_counts_from_0_spoils_no_checkpoint_of_accelerat
     assert len([*tmp_path.glob("step_*")]) == steps // PERIOD
     for step in range(PERIOD, steps + 1, PERIOD):
         assert torch.load(tmp_path / f"step_{step}/optimizer.bin")["state"][0]["step"] == step
+
+
+def test_a_restarted_worker_joins_lightnings_next_validation(tmp_path):
+    train_through_a_restart("lightning", tmp_path)
 
 
 def test_saving_accelerates_state_on_rank_0_alone_is_refused(tmp_path):

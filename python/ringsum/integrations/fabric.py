@@ -125,14 +125,13 @@ class RingsumStrategy(Following, DDPStrategy):
     def save_checkpoint(self, path: Any, state: dict[str, Any], *args: Any, **kwargs: Any) -> None:
         if self._job.writes(path):
             with overriding(type(self), is_global_zero=True):
-                state = state | {STATE_KEY: self._job.state_dict()}
-                super().save_checkpoint(path, state, *args, **kwargs)
+                ours = {STATE_KEY: self._job.state_dict()} if _is_resumable(state) else {}
+                super().save_checkpoint(path, state | ours, *args, **kwargs)
 
     def load_checkpoint(self, path: Any, state: Any = None, *args: Any, **kwargs: Any) -> Any:
         remainder = super().load_checkpoint(path, state, *args, **kwargs)
         ours = remainder.pop(STATE_KEY, {})
-        # Weights alone, such as the best ones for a test, are no place to go on from.
-        if isinstance(state, dict) and any(isinstance(each, Optimizer) for each in state.values()):
+        if _is_resumable(state):
             self._job.load_state_dict(ours)
         return remainder
 
@@ -140,6 +139,11 @@ class RingsumStrategy(Following, DDPStrategy):
 class _NoSync(_BackwardSyncControl):
     def no_backward_sync(self, module: nn.Module, enabled: bool) -> AbstractContextManager[Any]:
         return module.no_sync() if enabled and isinstance(module, DataParallel) else nullcontext()
+
+
+def _is_resumable(state: Any) -> bool:
+    """Weights alone, such as the best ones for a test, are no place to go on from."""
+    return isinstance(state, dict) and any(isinstance(each, Optimizer) for each in state.values())
 
 
 def _bare(module: nn.Module) -> nn.Module:

@@ -70,6 +70,7 @@ class Job:
 
         That is the leader, unless it has died since the last step. Give the `path` if the script
         chose it: it may count steps for itself, and then a restarted worker calls at other steps.
+        The first worker that calls with the right path then writes.
         """
         self.is_saving = False
         is_repeat = self._has_restarted and path is not None and os.path.exists(str(path))
@@ -94,7 +95,10 @@ class Job:
             return False
         _, usual = min(calls.values(), key=lambda call: call[0], default=(False, ""))
         able = [name for name, (_, each) in calls.items() if each == usual]
-        writer = leader if (leader := self.collectives.leader) in able else next(iter(able), None)
+        # Asking for the leader tells the job that it may end without rank 0. A script that chooses
+        # its own paths may well leave its last save to that rank, so it must say so itself.
+        leader = self.collectives.leader if path is None else None
+        writer = leader if leader in able else next(iter(able), None)
         # One that has yet to count may be hearing the answer that its last process got.
         self.is_saving = self.collectives.name in able and not self.joined_late
         return self.is_saving and writer == self.collectives.name

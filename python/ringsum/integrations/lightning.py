@@ -96,6 +96,11 @@ class RingsumStrategy(Following, DDPStrategy):
             raise Unsupported("make limit_train_batches a multiple of accumulate_grad_batches")
         # A joiner starts at the first batch of a step, and would repeat a validation inside it.
         trainer.val_check_batch += -trainer.val_check_batch % trainer.accumulate_grad_batches
+        if trainer.enable_validation:
+            # It makes collectives, which a restarted worker would otherwise make alone, and later.
+            trainer.validating = True
+            trainer.fit_loop.epoch_loop.val_loop.setup_data()
+            trainer.training = True
         assert self._loader is not None
         self._follow(self._loader.steps)
 

@@ -12,7 +12,7 @@ from typing import Any
 import torch
 import transformers
 import transformers.trainer as hugging_face
-from accelerate.data_loader import BatchSamplerShard, IterableDatasetShard
+from accelerate.data_loader import BatchSamplerShard, IterableDatasetShard, prepare_data_loader
 from accelerate.state import PartialState
 from torch.utils.data import DataLoader, RandomSampler, SequentialSampler
 from transformers import TrainerControl, TrainerState
@@ -119,9 +119,12 @@ class Trainer(transformers.Trainer):
 
     def evaluation_loop(self, dataloader: Any, *args: Any, **kwargs: Any) -> Any:
         """The workers that are there share all the samples. If one goes, they start again."""
-        parts = (getattr(dataloader, name, None) for name in ("batch_sampler", "dataset"))
-        kinds = (BatchSamplerShard, IterableDatasetShard)
-        shard = next((part for part in parts if isinstance(part, kinds)), None)
+        if isinstance(stream := dataloader.dataset, IterableDatasetShard):
+            # Its shards are filled up with repeats, and nothing says which those are.
+            whole = DataLoader(stream.dataset, stream.batch_size, **loading_settings(dataloader))
+            dataloader = prepare_data_loader(whole, num_processes=1, process_index=0)
+        sampler = dataloader.batch_sampler
+        shard = sampler if isinstance(sampler, BatchSamplerShard) else None
         dataloader.rng_types = None  # Its sampler has a seed, and needs none from rank 0.
         collectives = self._job.collectives
         while True:

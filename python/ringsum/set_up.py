@@ -26,6 +26,8 @@ logger = logging.getLogger("ringsum")
 SUFFIX = "-set-up"
 """After the job's name, it names the small ring."""
 BARRIER = "barrier"
+BUFFERS = "a step's buffers"
+"""Their broadcast belongs to a step, which a restarted worker's dry run does not make."""
 _TOP = "step"
 """The last entry of a log, if the script marks the top of its loop."""
 _LOG_BYTES = 1 << 26
@@ -76,7 +78,7 @@ class SetUp:
 
     def record(self, answer: Answer) -> None:
         """A call that is made again, after an exception, finds its entry already there."""
-        if self.is_closed or not self._is_founder():
+        if self.is_closed or not self._is_founder() or BUFFERS in answer.kind:
             return
         if self.cursor == len(self._entries):
             entry = pickle.dumps(answer)

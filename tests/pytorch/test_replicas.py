@@ -5,6 +5,7 @@ import copy
 import threading
 
 import pytest
+import ringsum
 import torch
 from launching import DEVICES, assert_identical
 from ringsum.torch import DataParallel, Diverged, Unsupported
@@ -122,6 +123,15 @@ class DryRun(Script):
             self.optimizer.zero_grad()
 
 
+class DryRunThatOverflowsBeforeACollective(Script):
+    def set_up(self):
+        super().set_up()
+        with contextlib.suppress(ringsum.BadInput):
+            (self.model(torch.randn(8, WIDTH)).sum() * torch.inf).backward()
+        self.optimizer.zero_grad()
+        assert self.model.collectives.sum(1) == 2
+
+
 class DryRunBeforeAWhileLoop(DryRun):
     def loop(self, total):
         while self.model.step < total:
@@ -216,6 +226,7 @@ def wrap(job):
         AddingAGroupAtAStep,
         AddingAGroupOnce,
         DryRun,
+        DryRunThatOverflowsBeforeACollective,
         DryRunBeforeAWhileLoop,
         WarmUpThatIsUndone,
         LoopThatAJoinerSkips,

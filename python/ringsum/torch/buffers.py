@@ -14,6 +14,7 @@ from torch import nn
 from ringsum.collectives import Collectives
 from ringsum.errors import BadInput
 from ringsum.ring import Ring
+from ringsum.set_up import BUFFERS
 from ringsum.step import Array, Step
 from ringsum.torch import private
 from ringsum.torch.packing import bytes_of, checksum
@@ -104,7 +105,7 @@ class Buffers:
             is_sender = collectives.name in self._last_counted[:1]
             with collectives.over_present(), collectives.unrecorded():
                 sent = collectives.broadcast_bytes(
-                    lambda: self._encode().tobytes(), is_sender, None, "buffers"
+                    lambda: self._encode().tobytes(), is_sender, None, BUFFERS
                 )
             sums = np.frombuffer(sent, np.float32)
         tensors = self.shared()

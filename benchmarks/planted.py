@@ -126,9 +126,9 @@ BUGS = {
         LOOPBACK,
     ),
     "a frozen worker is never bypassed": Bug(
-        "protocol/src/worker/detecting.rs",
-        "} else if self.confirmed_overdue().len() > 0 {",
-        "} else if false {",
+        "protocol/src/detector/jitter.rs",
+        "LEAST_TIMEOUT.max(MARGIN * second_longest)",
+        "(200 * LEAST_TIMEOUT).max(MARGIN * second_longest)",
         "recovery",
         "bypass",
         SKIPPING,

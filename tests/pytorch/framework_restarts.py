@@ -29,7 +29,7 @@ def goes_on(model):
 goes_on.steps_back = 0
 
 
-def with_accelerate(saves_alone=False):
+def with_accelerate(style=None):
     """The loop of transformers' run_*_no_trainer.py, which counts its own steps."""
     from ringsum.integrations.accelerate import Accelerator
 
@@ -41,7 +41,11 @@ def with_accelerate(saves_alone=False):
         accelerator.backward(model(batch).square().mean())
         optimizer.step()
         optimizer.zero_grad()
-        if completed_steps % PERIOD == 0 and (accelerator.is_main_process or not saves_alone):
+        if style == "every step":
+            if "w0" not in (members := model.last_step.members) and NAME in members:
+                time.sleep(0.5)  # It is admitted meanwhile.
+            accelerator.save_state(f"step_{model.step}")
+        elif completed_steps % PERIOD == 0 and (accelerator.is_main_process or style != "alone"):
             accelerator.save_state(f"step_{completed_steps}")
         if not goes_on(model):
             break

@@ -69,8 +69,8 @@ def test_no_step_waits_for_a_late_worker_and_no_evaluation_invents_a_dead_ones(t
         assert len((tmp_path / "train_log.txt").read_text().splitlines()) == 2
 
 
-def train_through_a_restart(framework, folder):
-    with job_of("framework_restarts.py", framework, folder) as (workers, _):
+def train_through_a_restart(framework, folder, *style):
+    with job_of("framework_restarts.py", framework, folder, *style) as (workers, _):
         wait_until_ended(workers["w0"])
         workers["w0"].start()
         for worker in workers.values():
@@ -83,6 +83,11 @@ def test_a_restarted_rank_0_that_counts_from_0_spoils_no_checkpoint_of_accelerat
     steps = train_through_a_restart("accelerate", tmp_path)
     assert len([*tmp_path.glob("step_*")]) == steps // PERIOD
     for step in range(PERIOD, steps + 1, PERIOD):
+        assert torch.load(tmp_path / f"step_{step}/optimizer.bin")["state"][0]["step"] == step
+
+
+def test_a_checkpoint_is_written_between_rank_0s_return_and_its_first_gradient(tmp_path):
+    for step in range(1, 1 + train_through_a_restart("accelerate", tmp_path, "every step")):
         assert torch.load(tmp_path / f"step_{step}/optimizer.bin")["state"][0]["step"] == step
 
 

@@ -74,9 +74,10 @@ class Job:
         """
         self.is_saving = False
         is_repeat = self._has_restarted and path is not None and os.path.exists(str(path))
+        call = (self._has_restarted, str(path), self.joined_late)
         try:
             with self.over_present(path is None):
-                calls = self.collectives.gather_objects((self._has_restarted, str(path)))
+                calls = self.collectives.gather_objects(call)
         except CallMismatch as error:
             if not is_repeat:
                 raise Unsupported(
@@ -93,8 +94,8 @@ class Job:
                 *(self.collectives.name, path),
             )
             return False
-        _, usual = min(calls.values(), key=lambda call: call[0], default=(False, ""))
-        able = [name for name, (_, each) in calls.items() if each == usual]
+        usual = min(calls.values(), key=lambda each: each[0], default=call)[1]
+        able = [name for name, (_, each, is_new) in calls.items() if each == usual and not is_new]
         # Asking for the leader tells the job that it may end without rank 0. A script that chooses
         # its own paths may well leave its last save to that rank, so it must say so itself.
         leader = self.collectives.leader if path is None else None

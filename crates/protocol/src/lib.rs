@@ -18,7 +18,7 @@
 //! - `skipping`: closing a round without the latest of them.
 //! - `roll`: who added no gradient to a round, and whether the next step is a flush.
 //! - `traffic`, `slow_link`: which flow, if any, held a round up, and whether our link is to blame.
-//! - [`Worker`] joins these, and leaves by a flush. Events go in, and [`Output`]s come out.
+//! - [`Consensus`] joins these, and leaves by a flush. Events go in, and [`Output`]s come out.
 //! - [`CatchUp`] brings a worker back into the ring, from the members' [`History`].
 //! - [`collective`], which stands apart: small exact collectives between rounds.
 //! - [`transfer`] is a machine of its own, which brings a worker the model.
@@ -28,6 +28,7 @@ mod blocked;
 mod catch_up;
 pub mod collective;
 mod commit_tree;
+mod consensus;
 mod decide;
 mod detector;
 mod gossip;
@@ -51,13 +52,13 @@ mod traffic;
 pub mod transfer;
 mod view;
 mod view_change;
-mod worker;
 
 pub use blocked::Blocked;
 pub use catch_up::{
     Action, CallError, CallId, CatchUp, Failure, Local, Query, Reply, RingState, Unreplayable,
 };
 pub use commit_tree::{Summary, Vote};
+pub use consensus::{Commit, Consensus, Output, Stored, Timing};
 pub use decide::{Candidate, Founder, Proposal, bootstrap};
 pub use detector::LinkSample;
 pub use history::{History, Retention, Shard, Sharding};
@@ -75,4 +76,3 @@ pub use view::{
     Absentee, Attempt, Incarnation, Member, Peer, Position, Quorum, Reason, ResidualVersion,
     ResultDigest, RingId, View, WriteOff,
 };
-pub use worker::{Commit, Output, Stored, Timing, Worker};

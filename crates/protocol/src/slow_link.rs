@@ -9,10 +9,10 @@
 
 use std::time::Duration;
 
+use crate::consensus::Consensus;
 use crate::decide::Proposal;
 use crate::traffic::Flow;
 use crate::view::{Member, Reason, RingId};
-use crate::worker::Worker;
 
 /// Shares of the usual rate. The gap between them keeps a middling link from flapping.
 const SLOW_BELOW: f64 = 0.25;
@@ -61,7 +61,12 @@ impl SlowLink {
 
     /// Takes the bottleneck, if any, of a round that has just committed. Returns whether to probe
     /// both links.
-    pub fn note_round(&mut self, worker: &Worker, bottleneck: Option<Flow>, now: Duration) -> bool {
+    pub fn note_round(
+        &mut self,
+        worker: &Consensus,
+        bottleneck: Option<Flow>,
+        now: Duration,
+    ) -> bool {
         let (view, Some(rank)) = (worker.view(), worker.rank()) else { return false };
         self.implicated = bottleneck.is_some_and(|flow| [flow.from, flow.to].contains(&rank));
         // A ring's first round also waits for its connections to open.
@@ -107,7 +112,7 @@ impl SlowLink {
     /// Keeps our membership in line with our finding, and says when to test the link again. Call it
     /// a few times a second while the link is slow, and once after. `is_awaited`: we are outside a
     /// ring that cannot go on, which a probe would only slow.
-    pub fn tick(&self, worker: &mut Worker, is_awaited: bool, now: Duration) -> Option<Probe> {
+    pub fn tick(&self, worker: &mut Consensus, is_awaited: bool, now: Duration) -> Option<Probe> {
         let member = worker.rank().map(|rank| worker.view().members[rank].clone());
         match &member {
             Some(member) if self.is_slow() && !member.slow => worker.excuse(Reason::Slow, now),

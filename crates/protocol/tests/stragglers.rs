@@ -5,14 +5,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ringsum_protocol::{
-    Incarnation, Message, Output, Peer, Quorum, ResultDigest, Role, Roll, StragglerWait, Summary,
-    Timing, Vote, Worker, bootstrap,
+    Consensus, Incarnation, Message, Output, Peer, Quorum, ResultDigest, Role, Roll, StragglerWait,
+    Summary, Timing, Vote, bootstrap,
 };
 
 const TICK: Duration = Duration::from_millis(50);
 
 struct Ring {
-    workers: Vec<Worker>,
+    workers: Vec<Consensus>,
     in_flight: VecDeque<(usize, usize, Message)>,
     /// Messages, by sender.
     sent: Vec<usize>,
@@ -36,7 +36,7 @@ impl Ring {
             straggler_wait,
         };
         let workers = founders.into_iter().enumerate().map(|(rank, founder)| {
-            let mut worker = Worker::new(founder.worker, timing, view.clone(), Duration::ZERO);
+            let mut worker = Consensus::new(founder.worker, timing, view.clone(), Duration::ZERO);
             worker.set_can_abstain(true);
             worker.meet([1, 4, 16, 64].map(|stride| (rank + stride) % members));
             worker

@@ -6,7 +6,7 @@
 //! Each module knows only those below it:
 //!
 //! - `world`: one run. Its `nemesis` inflicts the faults, and `recovery` waits for the job to heal.
-//! - `process`: a worker, as a [`ringsum_protocol::Worker`] inside a model of the runtime.
+//! - `process`: a worker, as a [`ringsum_protocol::Consensus`] inside a model of the runtime.
 //! - `env`, `agenda`, `network`, `store`: what lies between workers.
 //! - `checker`: what must hold all the same.
 //! - `scenario`, `harm`, `packet`, `residual`, `routes`, `tokens`: plain data.

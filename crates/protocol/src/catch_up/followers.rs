@@ -7,9 +7,9 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use crate::consensus::Consensus;
 use crate::decide::{Candidate, Proposal};
 use crate::view::{Incarnation, Peer, RingId, View};
-use crate::worker::Worker;
 
 /// A follower polls ten times a second. Its siblings stop waiting for one that is this late.
 const SIBLING_KEPT_FOR: Duration = Duration::from_secs(2);
@@ -79,7 +79,7 @@ impl Followers {
     }
 
     /// Proposes the applicants, if it is time to.
-    pub fn advance(&mut self, worker: &mut Worker, now: Duration) {
+    pub fn advance(&mut self, worker: &mut Consensus, now: Duration) {
         let round = worker.position().round;
         if std::mem::replace(&mut self.next_round, round) != round {
             self.commits.truncate(COMMITS_KEPT - 1);

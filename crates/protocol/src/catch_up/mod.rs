@@ -34,11 +34,11 @@ pub use self::messages::{
 use self::replay::{Obstacle, Replay, Sources};
 use self::tracker::Tracker;
 use crate::blocked::Blocked;
+use crate::consensus::Consensus;
 use crate::decide::Candidate;
 use crate::history::{History, Shard};
 use crate::reports::Fault;
 use crate::view::{Incarnation, Peer, Position, ResidualVersion, View};
-use crate::worker::Worker;
 
 /// A caller that waits in a call shows itself ten times as often.
 const CALLER_PRESENT_FOR: Duration = Duration::from_secs(1);
@@ -108,7 +108,7 @@ pub struct CatchUp<S> {
 
 impl<S: Shard> CatchUp<S> {
     /// For a worker that has just started. If it is not a member, it needs a snapshot.
-    pub fn new(worker: &Worker, shares_model: bool, history: History<S>) -> Self {
+    pub fn new(worker: &Consensus, shares_model: bool, history: History<S>) -> Self {
         Self {
             me: worker.me().clone(),
             shares_model,
@@ -141,7 +141,7 @@ impl<S: Shard> CatchUp<S> {
     }
 
     /// Whether we are a member, and have all that the ring has committed.
-    pub fn is_caught_up(&self, worker: &Worker) -> bool {
+    pub fn is_caught_up(&self, worker: &Consensus) -> bool {
         let has_all = worker.position().round >= worker.view().start.round;
         worker.rank().is_some() && has_all && !self.needs_snapshot()
     }
@@ -191,7 +191,7 @@ impl<S: Shard> CatchUp<S> {
     }
 
     /// The earliest round as of which a snapshot would do, if one is to be fetched now.
-    pub fn snapshot_wanted(&self, worker: &Worker) -> Option<u64> {
+    pub fn snapshot_wanted(&self, worker: &Consensus) -> Option<u64> {
         let is_of_use = !self.is_admitted_first() || worker.rank().is_some();
         let is_named = self.unchecked_namesake(worker.view()).is_none();
         (self.needs_snapshot() && is_of_use && is_named).then_some(self.useless_before)
@@ -223,7 +223,7 @@ impl<S: Shard> CatchUp<S> {
     }
 
     /// The driver has applied [`CatchUp::next_missed`], and moved the worker past it.
-    pub fn replayed(&mut self, worker: &Worker) {
+    pub fn replayed(&mut self, worker: &Consensus) {
         self.replay.pop();
         if worker.position().round >= self.target.round {
             self.tracker.poll_at_once();
@@ -231,7 +231,7 @@ impl<S: Shard> CatchUp<S> {
     }
 
     /// The round at the worker's position cannot be replayed.
-    pub fn cannot_replay(&mut self, worker: &Worker, why: Unreplayable) {
+    pub fn cannot_replay(&mut self, worker: &Consensus, why: Unreplayable) {
         let Position { round, step, .. } = worker.position();
         if self.shares_model {
             self.outbox.warn(format!("fetching a copy of the model, since {why} step {step}"));
@@ -249,7 +249,7 @@ impl<S: Shard> CatchUp<S> {
     }
 
     /// Call it for each [`Output::StaleCopy`](crate::Output::StaleCopy).
-    pub fn missed_rollback(&mut self, worker: &Worker) {
+    pub fn missed_rollback(&mut self, worker: &Consensus) {
         if self.shares_model {
             let line = "fetching a copy of the model, since the job has just loaded a checkpoint";
             self.outbox.warn(line.to_owned());
@@ -265,7 +265,7 @@ impl<S: Shard> CatchUp<S> {
 
     /// Call it for each [`Output::Ring`](crate::Output::Ring). Returns whether the view before
     /// this one listed us.
-    pub fn enter_view(&mut self, worker: &Worker, view: &View) -> bool {
+    pub fn enter_view(&mut self, worker: &Consensus, view: &View) -> bool {
         self.target = self.target.max(view.start);
         (self.ring, self.is_alone) = (None, false);
         if view.rank_of(self.me.incarnation).is_some() {
@@ -289,12 +289,12 @@ impl<S: Shard> CatchUp<S> {
     }
 
     /// Call it for each [`Output::Seek`](crate::Output::Seek).
-    pub fn seek(&mut self, worker: &Worker, stored: &View) {
+    pub fn seek(&mut self, worker: &Consensus, stored: &View) {
         self.tracker.seek(stored, &self.me, self.poll_query(worker.view()));
     }
 
     /// What the store held, if it could be read.
-    pub fn looked_up(&mut self, worker: &Worker, stored: Option<&View>) {
+    pub fn looked_up(&mut self, worker: &Consensus, stored: Option<&View>) {
         let ours = worker.view();
         if let Some(later) = stored.filter(|s| s.run == ours.run && s.ring > ours.ring) {
             self.seek(worker, later);
@@ -311,7 +311,7 @@ impl<S: Shard> CatchUp<S> {
         Query::Poll { known: view.ring, is_joiner }
     }
 
-    pub fn tick(&mut self, worker: &mut Worker, local: &impl Local, now: Duration) {
+    pub fn tick(&mut self, worker: &mut Consensus, local: &impl Local, now: Duration) {
         (self.outbox.now, self.outbox.deadline) = (now, None);
         self.followers.advance(worker, now);
         self.tracker.advance_search(&mut self.outbox);
@@ -367,7 +367,7 @@ impl<S: Shard> CatchUp<S> {
         }
     }
 
-    fn fetch_rounds(&mut self, worker: &Worker) {
+    fn fetch_rounds(&mut self, worker: &Consensus) {
         let (view, round) = (worker.view(), worker.position().round);
         // A ring cannot have gone on without a member.
         let end = if worker.rank().is_some() { view.start.round } else { self.target.round };
@@ -400,7 +400,7 @@ impl<S: Shard> CatchUp<S> {
         self.caller_seen.is_some_and(|seen| now < seen + CALLER_PRESENT_FOR)
     }
 
-    fn ask_for_admission(&mut self, worker: &Worker, local: &impl Local) {
+    fn ask_for_admission(&mut self, worker: &Consensus, local: &impl Local) {
         let Some(ring) = &self.ring else { return };
         let (view, round, now) = (worker.view(), worker.position().round, self.outbox.now);
         let unfetched = self.target.round.saturating_sub(round + self.replay.rounds_ready());
@@ -428,7 +428,7 @@ impl<S: Shard> CatchUp<S> {
     /// The outcome of an [`Action::Call`].
     pub fn reply(
         &mut self,
-        worker: &mut Worker,
+        worker: &mut Consensus,
         id: CallId,
         reply: Result<Reply<S>, CallError>,
         now: Duration,
@@ -478,7 +478,7 @@ impl<S: Shard> CatchUp<S> {
             && !view.members.iter().all(|member| is_beside(&member.worker))
     }
 
-    fn hear_ring(&mut self, worker: &Worker, ring: RingState) {
+    fn hear_ring(&mut self, worker: &Consensus, ring: RingState) {
         self.watch_namesake(worker.view(), &ring);
         let round = worker.position().round;
         // Until the ring evicts our earlier life, `join` does not return and nothing is replayed.
@@ -497,7 +497,7 @@ impl<S: Shard> CatchUp<S> {
     /// Answers another worker's query.
     pub fn answer(
         &mut self,
-        worker: &Worker,
+        worker: &Consensus,
         from: &Peer,
         query: Query,
         now: Duration,
@@ -532,7 +532,7 @@ impl<S: Shard> CatchUp<S> {
     }
 
     /// Whether a sibling should wait for us to fetch `round`. Only the later of two ever waits.
-    fn will_fetch_for(&self, from: &Peer, round: u64, worker: &Worker, now: Duration) -> bool {
+    fn will_fetch_for(&self, from: &Peer, round: u64, worker: &Consensus, now: Duration) -> bool {
         let (next, window) = (worker.position().round, self.replay.window());
         // Our window moves on only while our caller replays.
         let reach = if self.is_caller_present(now) { 4 * window } else { window / 2 };

@@ -5,10 +5,10 @@ use std::net::Ipv4Addr;
 
 use super::*;
 use crate::StragglerWait;
+use crate::consensus::Timing;
 use crate::history::tests::{Sized, commit, ring};
 use crate::history::{Retention, Sharding};
 use crate::view::{Absentee, Reason};
-use crate::worker::Timing;
 
 const RESULT_BYTES: usize = 8 << 20;
 const TIMING: Timing = Timing {
@@ -31,7 +31,7 @@ impl Local for Healthy {
 
 struct Job {
     /// The members, and then the evicted, who share a machine.
-    nodes: Vec<(Worker, CatchUp<Sized>)>,
+    nodes: Vec<(Consensus, CatchUp<Sized>)>,
     members: usize,
     rounds: u64,
     now: Duration,
@@ -65,7 +65,7 @@ impl Job {
         }));
         let view = Arc::new(view);
         let node = |peer| {
-            let mut worker = Worker::new(peer, TIMING, view.clone(), Duration::ZERO);
+            let mut worker = Consensus::new(peer, TIMING, view.clone(), Duration::ZERO);
             let history = History::new(Sharding::new(RESULT_BYTES), Retention::new(1 << 30, None));
             let mut catch_up = CatchUp::new(&worker, false, history);
             catch_up.enter_view(&worker, &view);
@@ -152,7 +152,7 @@ fn a_newcomer_that_cannot_reach_its_namesake_fails_once_the_ring_goes_on_with_it
     let mut job = Job { unreachable: Some(2), ..Job::new(3, 1, 0) };
     let (bearer, view) = (job.nodes[2].0.me().clone(), job.nodes[2].0.view().clone());
     let me = Peer { incarnation: Incarnation(99), ..bearer.clone() };
-    let newcomer = Worker::new(me, TIMING, view, job.now);
+    let newcomer = Consensus::new(me, TIMING, view, job.now);
     let history = History::new(Sharding::new(RESULT_BYTES), Retention::new(1 << 30, None));
     let catch_up = CatchUp::new(&newcomer, true, history);
     job.nodes[3] = (newcomer, catch_up);
@@ -160,7 +160,7 @@ fn a_newcomer_that_cannot_reach_its_namesake_fails_once_the_ring_goes_on_with_it
         for round in rounds {
             for (member, _) in &mut job.nodes[..3] {
                 let view = Arc::new(View { start: at(round), ..View::clone(member.view()) });
-                *member = Worker::new(member.me().clone(), TIMING, view, job.now);
+                *member = Consensus::new(member.me().clone(), TIMING, view, job.now);
             }
             for _ in 0..200 {
                 job.now += Duration::from_millis(10);

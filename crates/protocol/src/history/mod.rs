@@ -11,8 +11,8 @@ use std::time::Duration;
 
 use self::sharding::LARGEST_SHARD_BYTES;
 pub use self::sharding::Sharding;
+use crate::consensus::Commit;
 use crate::view::{ResultDigest, View};
-use crate::worker::Commit;
 
 /// A tiny model's steps are quick, and a few seconds away may be thousands of them.
 const SMALLEST_BUDGET_BYTES: usize = 11 << 20;

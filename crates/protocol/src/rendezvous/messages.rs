@@ -6,8 +6,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::consensus::Stored;
 use crate::view::{Incarnation, Peer, View};
-use crate::worker::Stored;
 
 /// All that a job's workers must agree on, as the driver encodes it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -27,8 +27,8 @@ use parking_lot::{Condvar, Mutex, MutexGuard, RwLock};
 use ringsum_codec::{Layout, Measure};
 use ringsum_protocol::transfer::Transfer;
 use ringsum_protocol::{
-    CatchUp, History, Incarnation, Peer, Position, Retention, Sharding, SlowLink, Summary, View,
-    Worker, WriteOff,
+    CatchUp, Consensus, History, Incarnation, Peer, Position, Retention, Sharding, SlowLink,
+    Summary, View, WriteOff,
 };
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, Semaphore};
@@ -93,7 +93,7 @@ pub struct Node {
 }
 
 pub struct State {
-    pub worker: Worker,
+    pub worker: Consensus,
     pub links: Links<Node>,
     /// Why we cannot go on. It is never cleared.
     pub failure: Option<Error>,
@@ -178,7 +178,7 @@ impl Node {
         let Parts { config, workspace, rpc, registry, acceptor } = parts;
         let layout = workspace.codec.layout().clone();
         let mut worker =
-            Worker::new(rpc.identity.me.clone(), config.timing, view.clone(), Duration::ZERO);
+            Consensus::new(rpc.identity.me.clone(), config.timing, view.clone(), Duration::ZERO);
         if worker.rank().is_some() {
             worker.caught_up(view.start);
         }

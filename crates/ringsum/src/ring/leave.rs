@@ -1,4 +1,4 @@
-//! Going while the job goes on. The protocol's `worker/leaving.rs` says when that costs nothing.
+//! Going while the job goes on. The protocol's `consensus/leaving.rs` says when that costs nothing.
 
 use std::time::{Duration, Instant};
 

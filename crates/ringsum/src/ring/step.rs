@@ -72,7 +72,7 @@ impl Ring {
         self.node.timeline.mark(Activity::Add { tensor });
     }
 
-    /// See [`Worker::request_flush`](ringsum_protocol::Worker::request_flush).
+    /// See [`Consensus::request_flush`](ringsum_protocol::Consensus::request_flush).
     pub fn request_flush(&self, step: Option<u64>) {
         self.node.state.lock().worker.request_flush(step);
     }

@@ -1,4 +1,4 @@
-//! One life of a worker: the production [`Worker`], inside a model of the runtime that drives it.
+//! One life of a worker: the production [`Consensus`], inside a model of the runtime that drives it.
 
 mod catch_up;
 mod checkpoints;
@@ -14,8 +14,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ringsum_protocol::{
-    Attempt, CallId, CatchUp, Commit, Fault, History, Incarnation, Output, Peer, Reason, RingId,
-    Sharding, View, Worker,
+    Attempt, CallId, CatchUp, Commit, Consensus, Fault, History, Incarnation, Output, Peer, Reason,
+    RingId, Sharding, View,
 };
 
 use crate::agenda::{Event, Input};
@@ -35,7 +35,7 @@ const CHORES_EVERY: Duration = Duration::from_millis(300);
 pub struct Process {
     me: Peer,
     name: Name,
-    pub worker: Worker,
+    pub worker: Consensus,
     /// The number of effects on the world that it has left, so that it can die between any two.
     pub fuse: u64,
     trainer: Trainer,
@@ -66,7 +66,7 @@ impl Process {
         let host = &mut env.hosts[host_of(me.incarnation)];
         host.running = Some(me.incarnation);
         let (scenario, file) = (&env.scenario, host.file.clone());
-        let worker = Worker::new(me.clone(), scenario.timing, view, env.agenda.now());
+        let worker = Consensus::new(me.clone(), scenario.timing, view, env.agenda.now());
         let history = History::new(Sharding::new(scenario.result_bytes), scenario.retention);
         let mut process = Self {
             name: host.name,

@@ -4,7 +4,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use ringsum_protocol::{Member, RingId, StragglerWait, View, Worker};
+use ringsum_protocol::{Consensus, Member, RingId, StragglerWait, View};
 
 use super::World;
 use super::bound::{Lasting, recovery_bound};
@@ -132,7 +132,7 @@ impl World {
     /// nobody.
     fn known_view(&self) -> &View {
         let members = self.processes.values().map(|process| &process.worker);
-        let known = members.filter(|member| member.rank().is_some()).map(Worker::view);
+        let known = members.filter(|member| member.rank().is_some()).map(Consensus::view);
         let latest = known.max_by_key(|view| view.ring.number);
         latest.unwrap_or(self.env.checker.newest_view())
     }
@@ -155,7 +155,7 @@ impl World {
     fn awaits_dead_end(&self) -> bool {
         let newest = self.env.checker.newest_view();
         self.env.store.view.as_ref().is_some_and(|next| {
-            let mut backed = self.living(newest).filter_map(Worker::successor);
+            let mut backed = self.living(newest).filter_map(Consensus::successor);
             next.ring.number > newest.ring.number
                 && backed.all(|backed| backed.ring == next.ring)
                 && self.is_dead_end(next)
@@ -185,7 +185,7 @@ impl World {
         is_hopeless && living.iter().all(|member| member.blocked().is_some())
     }
 
-    fn living<'a>(&'a self, view: &'a View) -> impl Iterator<Item = &'a Worker> {
+    fn living<'a>(&'a self, view: &'a View) -> impl Iterator<Item = &'a Consensus> {
         let running =
             view.members.iter().filter_map(|member| self.running(member.worker.incarnation));
         running.map(|process| &process.worker)

@@ -20,13 +20,13 @@ fn second_view(nonce: u32) -> View {
     View { ring: RingId { number: 2, nonce }, ..first_view() }
 }
 
-fn member_a(view: View) -> Worker {
+fn member_a(view: View) -> Consensus {
     let timing = Timing {
         heartbeat_timeout: SECOND,
         step_timeout: 600 * SECOND,
         straggler_wait: StragglerWait::Forever,
     };
-    Worker::new(view.members[0].worker.clone(), timing, Arc::new(view), Duration::ZERO)
+    Consensus::new(view.members[0].worker.clone(), timing, Arc::new(view), Duration::ZERO)
 }
 
 fn stored(view: View, may_be_rolled_back: bool) -> Result<Stored, String> {
@@ -34,7 +34,7 @@ fn stored(view: View, may_be_rolled_back: bool) -> Result<Stored, String> {
 }
 
 /// Takes the outputs, and returns the messages among them.
-fn sent(worker: &mut Worker) -> Vec<(Incarnation, Body)> {
+fn sent(worker: &mut Consensus) -> Vec<(Incarnation, Body)> {
     let messages = worker.outputs.drain(..).filter_map(|output| match output {
         Output::Send { to, message } => Some((to, message.body)),
         _ => None,

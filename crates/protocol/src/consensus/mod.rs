@@ -1,8 +1,8 @@
-//! One worker's side of the protocol.
+//! One worker's side of the commit and of the view change.
 //!
-//! Whoever drives a [`Worker`] feeds it events, calls [`Worker::tick`] after each batch of them and
-//! at least every [`Worker::tick_interval`] and at any [`Worker::deadline`], and carries out its
-//! [`Output`]s in order. It also calls [`Worker::look`] at each [`Worker::next_look`].
+//! Whoever drives a [`Consensus`] feeds it events, calls [`Consensus::tick`] after each batch of them and
+//! at least every [`Consensus::tick_interval`] and at any [`Consensus::deadline`], and carries out its
+//! [`Output`]s in order. It also calls [`Consensus::look`] at each [`Consensus::next_look`].
 //!
 //! Messages may be delayed, reordered or duplicated. If one is lost, or a piece of a gradient is, its sender
 //! must come to `suspect` the recipient, who may still be in an earlier ring and so not care.
@@ -81,9 +81,9 @@ pub enum Output {
     Silent(Incarnation),
     /// Close the connections to this peer, and report nothing.
     Disconnect(Incarnation),
-    /// Answer with [`Worker::store_read`]. One call to the store is outstanding at a time.
+    /// Answer with [`Consensus::store_read`]. One call to the store is outstanding at a time.
     ReadStore,
-    /// Answer with [`Worker::store_swapped`].
+    /// Answer with [`Consensus::store_swapped`].
     SwapStore {
         version: u64,
         view: Arc<View>,
@@ -123,7 +123,7 @@ enum StoreCall {
 }
 
 #[derive(Clone, Debug)]
-pub struct Worker {
+pub struct Consensus {
     me: Peer,
     timing: Timing,
     view: Arc<View>,
@@ -160,7 +160,7 @@ pub struct Worker {
     outputs: VecDeque<Output>,
 }
 
-impl Worker {
+impl Consensus {
     /// A worker that has just started. If `view` does not admit it, it is outside until one does,
     /// and must have had `view` from another worker: that in the store may never take effect.
     pub fn new(me: Peer, timing: Timing, view: Arc<View>, now: Duration) -> Self {

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use super::{Phase, Worker};
+use super::{Consensus, Phase};
 use crate::reports::Reports;
 use crate::view::Reason;
 
@@ -18,7 +18,7 @@ pub(super) enum Leaving {
     Flushed,
 }
 
-impl Worker {
+impl Consensus {
     /// Our caller has no more gradients. This cannot be taken back.
     pub fn leave(&mut self) {
         if self.leaving == Leaving::No {

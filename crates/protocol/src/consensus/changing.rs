@@ -4,7 +4,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use super::{Output, Phase, Worker};
+use super::{Consensus, Output, Phase};
 use crate::blocked::Blocked;
 use crate::commit_tree::{self, Votes};
 use crate::decide::Proposal;
@@ -19,7 +19,7 @@ use crate::view_change::ViewChange;
 /// How long we wait for a view that we asked for, before we ask someone else.
 const ASK_AGAIN: Duration = Duration::from_millis(500);
 
-impl Worker {
+impl Consensus {
     /// Our link to `peer` has failed.
     pub fn suspect(&mut self, peer: Incarnation, fault: Fault, now: Duration) {
         let (Some(suspect), observer) = (self.view.rank_of(peer), self.rank) else { return };

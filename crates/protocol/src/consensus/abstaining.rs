@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use super::{Phase, Worker};
+use super::{Consensus, Phase};
 use crate::commit_tree;
 use crate::message::Body;
 use crate::reports::Progress;
@@ -25,7 +25,7 @@ pub(super) struct Skipping {
     some_may_rest: bool,
 }
 
-impl Worker {
+impl Consensus {
     /// Whether this view's rounds may close without some of its members.
     pub fn may_skip(&self) -> bool {
         self.most_skipped() > 0

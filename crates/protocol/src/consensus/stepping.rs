@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::{Commit, Output, Phase, Worker};
+use super::{Commit, Consensus, Output, Phase};
 use crate::commit_tree::{self, Count, Summary, Vote, Votes};
 use crate::lateness::{Lateness, Notice};
 use crate::message::Body;
@@ -18,7 +18,7 @@ const WATCH_STORE_EVERY: Duration = Duration::from_secs(2);
 /// How often a member that wants a view change checks that the store is there for it.
 const TRY_STORE_EVERY: Duration = Duration::from_millis(100);
 
-impl Worker {
+impl Consensus {
     /// Our caller has handed in its whole gradient, and waits.
     pub fn hand_in(&mut self, now: Duration) {
         self.handed_in.get_or_insert(now);

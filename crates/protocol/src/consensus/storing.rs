@@ -3,14 +3,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use super::{Output, Phase, StoreCall, Stored, Worker};
+use super::{Consensus, Output, Phase, StoreCall, Stored};
 use crate::blocked::Blocked;
 use crate::decide::{Decision, StoreState};
 use crate::set::MemberSet;
 use crate::succession::{Standing, Successor};
 use crate::view::{View, fingerprint};
 
-impl Worker {
+impl Consensus {
     pub(super) fn read_store(&mut self, now: Duration) {
         if self.store_call.is_none() {
             let (asked_in, held_proposals) = (self.view.ring, !self.proposals.is_empty());
@@ -142,11 +142,11 @@ impl Worker {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::consensus::Timing;
     use crate::decide::bootstrap;
     use crate::decide::tests::candidate;
     use crate::reports::Fault;
     use crate::view::Quorum;
-    use crate::worker::Timing;
 
     /// Its look at the store was under way when both froze, and is answered as soon as both wake.
     #[test]
@@ -161,7 +161,7 @@ mod tests {
             straggler_wait: crate::StragglerWait::Forever,
         };
         let [mut frozen, mut observer] = [0, 1].map(|rank| {
-            Worker::new(founders[rank].worker.clone(), timing, view.clone(), Duration::ZERO)
+            Consensus::new(founders[rank].worker.clone(), timing, view.clone(), Duration::ZERO)
         });
         frozen.read_store(Duration::ZERO);
         observer.suspect(frozen.me.incarnation, Fault::Silent, 3 * second);
@@ -198,7 +198,7 @@ mod tests {
 
         let [first, second] = [0, 1].map(|rank| {
             let me = first_members[rank].worker.clone();
-            let mut member = Worker::new(me, timing, view.clone(), Duration::ZERO);
+            let mut member = Consensus::new(me, timing, view.clone(), Duration::ZERO);
             member.suspect(
                 first_members[1 - rank].worker.incarnation,
                 Fault::Silent,

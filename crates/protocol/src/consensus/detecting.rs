@@ -3,13 +3,13 @@
 
 use std::time::Duration;
 
-use super::{Output, Phase, Worker};
+use super::{Consensus, Output, Phase};
 use crate::detector::{Group, LinkSample};
 use crate::message::Body;
 use crate::set::MemberSet;
 use crate::view::View;
 
-impl Worker {
+impl Consensus {
     /// When the driver must next call [`look`](Self::look).
     pub fn next_look(&self) -> Duration {
         self.detector.next_look()

@@ -1,11 +1,21 @@
 """`ringsum check`: holds the record of a job against each promise."""
 
+from importlib.util import find_spec
 from pathlib import Path
 from typing import Annotated
 
 import typer
 
 from ringsum.cli import options
+from ringsum.errors import Error
+
+
+def require_checkout() -> None:
+    if find_spec("ringsum.lab.check") is None:
+        raise Error(
+            "the fault workload and its checker test ringsum itself, and are not installed with "
+            "it; run `make build` in a checkout, and use that one's .venv/bin/ringsum"
+        )
 
 
 def check(
@@ -14,6 +24,7 @@ def check(
     timed: Annotated[bool, typer.Option("--timed", hidden=True, help="Always so.")] = True,
 ) -> None:
     """Checks what a job's callers submitted and got back against each promise."""
+    require_checkout()
     from ringsum.lab import check
     from ringsum.lab.check import report
 

@@ -7,7 +7,7 @@ from typing import Annotated
 import typer
 
 from ringsum.cli import options
-from ringsum.cli.check import check
+from ringsum.cli.check import check, require_checkout
 from ringsum.lab import Fleet, StoreKind, Topology
 
 _FAULTS = "Faults, under a load of the lab's own that takes the place of COMMAND"
@@ -58,6 +58,7 @@ def lab(
     """Like `run`, with each worker on a host of its own, in racks, on shaped links. Needs root."""
     topology = Topology(rate, rack_size, oversubscription, queue, mtu, loss=loss)
     if record and not command:
+        require_checkout()
         from ringsum.lab.faults import nemesis
         from ringsum.lab.faults.scene import RecordedJob
 

@@ -152,7 +152,7 @@ def test_a_sample_is_dropped_too_if_the_ring_waits_for_each_reader_to_restart():
         assert deaths <= MISSES + 1
         dealer.advance(set(names(3)) - readers, readers)
         dealer.load_state_dict(dealer.state_dict())
-    assert 77 in dealer.dropped and len(dealer.dropped) <= 2
+    assert dealer.dropped == [77]
 
 
 def test_a_worker_that_is_often_late_gets_no_sample_dropped():

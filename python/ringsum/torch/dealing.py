@@ -73,11 +73,9 @@ class Pass:
     """Some samples, cut into steps, and each step into a share for every worker."""
 
     def __init__(
-        self, rules: Rules, samples: Indices, workers: int, seed: Sequence[int], spreads: bool
+        self, rules: Rules, samples: Indices, workers: int, seed: Sequence[int], usual_share: int
     ) -> None:
-        self._rules, self._workers = rules, workers
-        # Few samples make a few full batches, unless a bad one is to be told from its neighbours.
-        self._usual_share = min(2, rules.share) if spreads else rules.share
+        self._rules, self._workers, self._usual_share = rules, workers, usual_share
         if rules.lengths is None:
             size = workers * rules.share
             self.rows = _cut(rules, samples, range(size, len(samples), size), workers)
@@ -113,7 +111,8 @@ class _Deal:
     extra: list[int] = dataclasses.field(default_factory=list)
     """Samples that an earlier epoch still owes. They come first."""
     dropped: list[int] = dataclasses.field(default_factory=list)
-    spreads: bool = False
+    small_share: int | None = None
+    """Few samples make a few full batches, unless a bad one is to be told from its neighbours."""
 
 
 class Dealer:
@@ -299,16 +298,19 @@ class Dealer:
             parts += [shares[place] for place in places]
         left, dropped = np.concatenate(parts), self.dropped
         left = left[~np.isin(left, dropped)]
-        spreads = TRIES - 1 in self._tries.values() or MISSES - 1 in self._misses.values()
+        # Some layers refuse a batch of one sample, so that is the last resort.
+        small = min(2, self.rules.share) if TRIES - 1 in self._tries.values() else None
+        if any(MISSES // 2 <= misses < MISSES for misses in self._misses.values()):
+            small = 1
         if self.rules.are_too_few(len(left), len(workers)):
             self.epoch, self.postponed = self.epoch + 1, left.tolist()
-            self._start_pass(_Deal(0, list(workers), None, self.postponed, dropped, spreads))
+            self._start_pass(_Deal(0, list(workers), None, self.postponed, dropped, small))
         else:
             counts = np.bincount(left, minlength=self.rules.samples)
             bits = base64.b64encode(zlib.compress(np.packbits(counts > 0).tobytes())).decode()
             twice = np.flatnonzero(counts > 1)
             extra = np.repeat(twice, counts[twice] - 1).tolist()
-            self._start_pass(_Deal(self._deal.number + 1, list(workers), bits, extra, [], spreads))
+            self._start_pass(_Deal(self._deal.number + 1, list(workers), bits, extra, [], small))
 
     def _start_pass(self, deal: _Deal) -> None:
         rules, workers = self.rules, len(deal.workers)
@@ -330,7 +332,8 @@ class Dealer:
         if deal.left is None and rules.drop_last and len(order) >= full:
             order = order[: len(order) // full * full]
         self._deal = deal
-        self.plan = Pass(rules, order, workers, (rules.seed, self.epoch, deal.number), deal.spreads)
+        seed = (rules.seed, self.epoch, deal.number)
+        self.plan = Pass(rules, order, workers, seed, deal.small_share or rules.share)
         self.position = 0
         """The next step, within the pass."""
         self.samples_left = len(order)

@@ -57,7 +57,7 @@ def main(folder):
             optimizer.zero_grad()
 
             dist.all_reduce(total := torch.tensor(len(loader.counted)))
-            dist.all_gather_object(ranks := [None] * 3, "x" * dist.get_rank())
+            ranks = model.collectives.gather_objects("x" * dist.get_rank())
             assert total <= len(counted)
             answers = [run, total.item(), ranks]
             steps[model.step - 1] = {"epoch": epoch, "samples": counted, "answers": answers}

@@ -143,10 +143,11 @@ def test_a_sample_that_kills_its_readers_is_named_and_dropped(bad, steps_skipped
     assert {counts[sample] for sample in range(2560) if sample not in dealer.dropped} == {3}
 
 
-def test_a_sample_is_dropped_too_if_the_ring_waits_for_each_reader_to_restart():
+@pytest.mark.parametrize("batch", [4, 8, 20])
+def test_a_sample_is_dropped_too_if_the_ring_waits_for_each_reader_to_restart(batch):
     """The reader is then never seen to have gone. It only has no gradient for that step."""
-    dealer, deaths = Dealer(Rules(120, 4, shuffle=False), names(3)), 0
-    while dealer.epoch < 2:
+    dealer, deaths = Dealer(Rules(120, batch, shuffle=False), names(3)), 0
+    while dealer.epoch < 20:
         readers = {n for n in names(3) if 77 in dealer.share_of(n, dealer.position)}
         deaths += len(readers)
         assert deaths <= MISSES + 1

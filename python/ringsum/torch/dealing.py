@@ -4,7 +4,7 @@ Every worker runs the same `Dealer` on the same committed steps, so they need no
 
 An epoch is made of passes. A pass deals its samples to a fixed list of workers, all in advance, so
 that loaders can prefetch. What did not count is the next pass's, and the epoch ends when nothing is
-left. A worker that is not on the list ends the pass early.
+left. A worker that is not on the list ends the pass early, as does a sample that is dropped.
 
 There are two exceptions. Samples too few for a step are postponed to the next epoch, and a sample
 that keeps killing its readers is dropped.
@@ -163,14 +163,14 @@ class Dealer:
         A refused step has neither. Its samples are skipped, or one bad one would come for ever.
         """
         self.steps += 1
-        present = {*(members or ()), *skipped}
+        present, dropped = {*(members or ()), *skipped}, self.dropped
         if members is not None:
             self._settle(set(members), present)
         self.samples_left -= len(self.plan.rows[self.position])
         self.position += 1
         # What was lost joins the last step's samples, or it might be too little for a step.
         is_over = self.position >= len(self.plan.rows) - bool(self._lost)
-        if is_over or not present <= set(self.workers):
+        if is_over or self.dropped != dropped or not present <= set(self.workers):
             latest = max(self._last_seen.values())
             self._last_seen = {
                 name: step
@@ -263,7 +263,8 @@ class Dealer:
                 self.samples_left += len(share)
                 if self._last_seen.get(name) == latest:
                     self._first_miss.setdefault(name, share.tolist())
-                    self._miss(name, share.tolist() if self._deal.number else [])
+                    again = share if self._deal.number else np.intersect1d(share, self._deal.extra)
+                    self._miss(name, again.astype(np.int64).tolist())
         if counted:
             self.readable = self.plan.batches(counted[0])[0]
         if counted and (self._tries or self._misses):
@@ -302,7 +303,9 @@ class Dealer:
         small = min(2, self.rules.share) if TRIES - 1 in self._tries.values() else None
         if any(MISSES // 2 <= misses < MISSES for misses in self._misses.values()):
             small = 1
-        if self.rules.are_too_few(len(left), len(workers)):
+        # Postponed, such a sample would be in the next epoch twice, and cost two workers at once.
+        is_on_trial = small == 1 and np.isin(left, [*self._misses]).any()
+        if self.rules.are_too_few(len(left), len(workers)) and not is_on_trial:
             self.epoch, self.postponed = self.epoch + 1, left.tolist()
             self._start_pass(_Deal(0, list(workers), None, self.postponed, dropped, small))
         else:

@@ -5,7 +5,8 @@
 //!
 //! Each module knows only those below it:
 //!
-//! - `world`: one run. Its `nemesis` inflicts the faults, and `recovery` waits for the job to heal.
+//! - `world`: one run. Its `nemesis` inflicts the faults, or its `director` those of a [`Script`],
+//!   and `recovery` waits for the job to heal.
 //! - `process`: a worker, as a [`ringsum_protocol::Consensus`] inside a model of the runtime.
 //! - `env`, `agenda`, `network`, `store`: what lies between workers.
 //! - `checker`: what must hold all the same.
@@ -28,6 +29,7 @@ mod residual;
 mod rng;
 mod routes;
 mod scenario;
+pub mod script;
 mod stats;
 mod store;
 mod tokens;
@@ -40,6 +42,7 @@ use std::sync::Mutex;
 use std::{panic, thread};
 
 pub use harm::Harm;
+pub use script::Script;
 pub use stats::Stats;
 pub use trace::Trace;
 
@@ -50,8 +53,8 @@ pub struct Failure {
     pub message: String,
 }
 
-pub fn simulate(seed: u64, trace: Trace) -> Result<Stats, Failure> {
-    catch(seed, || world::World::run(seed, trace))
+pub fn simulate(seed: u64, script: Option<&Script>, trace: Trace) -> Result<Stats, Failure> {
+    catch(seed, || world::World::run(seed, script, trace))
 }
 
 /// Turns the panic of a run into its failure.
@@ -64,7 +67,12 @@ pub fn catch<T>(seed: u64, run: impl FnOnce() -> T + panic::UnwindSafe) -> Resul
 }
 
 /// Runs all `seeds`, or as many as it takes to collect `enough` failures, lowest seed first.
-pub fn sweep(seeds: Range<u64>, threads: usize, enough: usize) -> (Stats, Vec<Failure>) {
+pub fn sweep(
+    seeds: Range<u64>,
+    script: Option<&Script>,
+    threads: usize,
+    enough: usize,
+) -> (Stats, Vec<Failure>) {
     let shared = Mutex::new((seeds, Stats::default(), Vec::new()));
     let lock = || shared.lock().expect("no run holds the lock");
     let next_seed = || {
@@ -75,7 +83,7 @@ pub fn sweep(seeds: Range<u64>, threads: usize, enough: usize) -> (Stats, Vec<Fa
         for _ in 0..threads {
             scope.spawn(|| {
                 while let Some(seed) = next_seed() {
-                    match simulate(seed, Trace::Off) {
+                    match simulate(seed, script, Trace::Off) {
                         Ok(stats) => lock().1.add(stats),
                         Err(failure) => lock().2.push(failure),
                     }

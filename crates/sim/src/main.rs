@@ -4,7 +4,7 @@ use std::panic::RefUnwindSafe;
 use std::process::ExitCode;
 
 use clap::Parser;
-use ringsum_sim::{Failure, Trace, catch, rendezvous, simulate, sweep, transfer};
+use ringsum_sim::{Failure, Script, Trace, catch, rendezvous, simulate, sweep, transfer};
 
 #[derive(Parser)]
 #[command(about)]
@@ -19,12 +19,17 @@ enum Command {
         /// Stop after this many failures.
         #[arg(long, default_value_t = 10)]
         failures: usize,
+        /// A file that says which faults strike, and when.
+        #[arg(long, value_parser = read_script)]
+        script: Option<Script>,
     },
     /// Runs one schedule, and prints what happens in it.
     Replay {
         seed: u64,
         #[arg(long, value_enum, default_value_t = Trace::Story)]
         trace: Trace,
+        #[arg(long, value_parser = read_script)]
+        script: Option<Script>,
     },
     /// Runs schedules of start-up and state transfer, and stops at the first that fails.
     Transfer {
@@ -44,9 +49,10 @@ enum Command {
 
 fn main() -> ExitCode {
     match Command::parse() {
-        Command::Sweep { schedules, first_seed, threads, failures } => {
+        Command::Sweep { schedules, first_seed, threads, failures, script } => {
             std::panic::set_hook(Box::new(|_| {}));
-            let (stats, failures) = sweep(first_seed..first_seed + schedules, threads, failures);
+            let seeds = first_seed..first_seed + schedules;
+            let (stats, failures) = sweep(seeds, script.as_ref(), threads, failures);
             println!("{stats:#?}");
             for Failure { seed, message } in &failures {
                 println!("seed {seed}: {}", message.lines().next().unwrap_or_default());
@@ -60,8 +66,14 @@ fn main() -> ExitCode {
         Command::Rendezvous { schedules, first_seed } => {
             until_one_fails(first_seed, schedules, rendezvous::simulate)
         }
-        Command::Replay { seed, trace } => ExitCode::from(u8::from(simulate(seed, trace).is_err())),
+        Command::Replay { seed, trace, script } => {
+            ExitCode::from(u8::from(simulate(seed, script.as_ref(), trace).is_err()))
+        }
     }
+}
+
+fn read_script(path: &str) -> Result<Script, String> {
+    std::fs::read_to_string(path).map_err(|error| error.to_string())?.parse()
 }
 
 fn until_one_fails<T>(

@@ -88,6 +88,10 @@ impl Network {
         }
     }
 
+    pub fn heal(&mut self) {
+        self.partitions.clear();
+    }
+
     pub fn forget_healed_partitions(&mut self, now: Duration) {
         self.partitions.retain(|cut| cut.during.end > now);
     }

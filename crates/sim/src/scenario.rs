@@ -7,6 +7,7 @@ use ringsum_protocol::{Quorum, Retention, StragglerWait, Timing};
 
 use crate::harm::Harm;
 use crate::rng::Rng;
+use crate::script::Script;
 
 #[derive(Debug)]
 pub struct Scenario {
@@ -25,6 +26,8 @@ pub struct Scenario {
     pub latency: Duration,
     pub compute: Duration,
     pub store_timeout: Duration,
+    /// This host is always the last with its gradient, and by far.
+    pub straggler: Option<usize>,
     /// Each run draws from a few kinds of harm, so that rare pairs of them meet often.
     pub harms: Vec<Harm>,
     pub fault_count: usize,
@@ -69,8 +72,33 @@ impl Scenario {
             latency: milliseconds(rng, 20..=200) / workers.max(4) as u32,
             compute: milliseconds(rng, 50..=400),
             store_timeout: milliseconds(rng, 50..=1_000),
+            straggler: (rng.percent(10) && straggler_wait != StragglerWait::Forever)
+                .then(|| rng.within(0..=workers - 1)),
             harms,
             fault_count: rng.within(1..=10),
+        }
+    }
+
+    /// A script speaks of ranks and of seconds, so it fixes the order of the ring and the timeouts.
+    pub fn draw_for(script: &Script, rng: &mut Rng) -> Self {
+        let (workers, milliseconds) = (script.quorum.workers, Duration::from_millis);
+        Self {
+            quorum: script.quorum,
+            racks: 1,
+            shares_model: script.shares_model,
+            timing: Timing {
+                heartbeat_timeout: milliseconds(500),
+                step_timeout: milliseconds(3_000),
+                straggler_wait: match script.skips {
+                    true => StragglerWait::After(milliseconds(10)),
+                    false => StragglerWait::Forever,
+                },
+            },
+            latency: milliseconds(rng.within(20..=200) as u64) / workers.max(4) as u32,
+            store_timeout: milliseconds(rng.within(50..=300) as u64),
+            straggler: script.skips.then_some(workers - 1),
+            fault_count: 0,
+            ..Self::draw(rng)
         }
     }
 }

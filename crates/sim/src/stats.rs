@@ -11,6 +11,8 @@ pub struct Stats {
     pub largest_ring: usize,
     pub events: u64,
     pub faults: BTreeMap<Harm, u64>,
+    /// The runs of a script that ended at each of its marks, having failed to reach it.
+    pub missed_marks: BTreeMap<String, u64>,
     pub rounds: u64,
     pub views: u64,
     /// Counted once for each worker that sees the round in this way.
@@ -48,6 +50,9 @@ impl Stats {
         self.events += other.events;
         for (harm, count) in other.faults {
             *self.faults.entry(harm).or_default() += count;
+        }
+        for (mark, count) in other.missed_marks {
+            *self.missed_marks.entry(mark).or_default() += count;
         }
         self.rounds += other.rounds;
         self.views += other.views;

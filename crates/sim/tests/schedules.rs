@@ -4,7 +4,7 @@ use ringsum_sim::{Harm, Trace, simulate, sweep};
 
 #[test]
 fn twenty_thousand_schedules_reach_every_fault_and_break_no_promise() {
-    let (stats, failures) = sweep(0..20_000, 4, 1);
+    let (stats, failures) = sweep(0..20_000, None, 4, 1);
     assert_eq!(failures, []);
     assert!(stats.faults.keys().eq(&Harm::ALL));
     let paths =
@@ -22,6 +22,6 @@ fn twenty_thousand_schedules_reach_every_fault_and_break_no_promise() {
 #[test]
 fn a_seed_gives_the_same_run_whether_or_not_it_is_traced() {
     for seed in 0..20 {
-        assert_eq!(simulate(seed, Trace::Off), simulate(seed, Trace::Story));
+        assert_eq!(simulate(seed, None, Trace::Off), simulate(seed, None, Trace::Story));
     }
 }

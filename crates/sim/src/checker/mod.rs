@@ -34,6 +34,8 @@ pub struct Checker {
     /// The next round and step that each caller must see.
     expected: BTreeMap<Incarnation, (u64, u64)>,
     last_sum: Option<Attempt>,
+    /// The last step that had each worker's gradient in it.
+    last_counted: BTreeMap<Name, u64>,
     ledger: Ledger,
     disowned: BTreeMap<Attempt, Name>,
     withdrawn: BTreeSet<u64>,
@@ -61,6 +63,10 @@ impl Checker {
 
     pub fn round_count(&self) -> u64 {
         self.rounds.len() as u64
+    }
+
+    pub fn has_counted_since(&self, worker: Name, step: u64) -> bool {
+        self.last_counted.get(&worker).is_some_and(|&last| last >= step)
     }
 
     pub fn contributed(&mut self, worker: Name, attempt: Attempt, contribution: Contribution) {
@@ -171,6 +177,8 @@ impl Checker {
         promise!("no gaps", follows, "{attempt:?} follows step {last:?}");
         let contributions = &self.contributions[&attempt];
         self.ledger.settle(&self.views[&attempt.ring], contributions, sum);
+        let counted = contributions.iter().filter(|(_, given)| given.gradient.is_some());
+        self.last_counted.extend(counted.map(|(&worker, _)| (worker, attempt.step)));
         self.forfeited.retain(|worker, begun_before| {
             begun_before.contains(&attempt) || !contributions.contains_key(worker)
         });

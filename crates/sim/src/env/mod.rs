@@ -17,6 +17,7 @@ use crate::residual::ResidualFile;
 use crate::rng::Rng;
 use crate::routes::Routes;
 use crate::scenario::Scenario;
+use crate::script::Script;
 use crate::stats::Stats;
 use crate::store::Store;
 use crate::tokens::Name;
@@ -71,9 +72,12 @@ pub struct Env {
 }
 
 impl Env {
-    pub fn new(seed: u64, trace: Trace) -> Self {
+    pub fn new(seed: u64, script: Option<&Script>, trace: Trace) -> Self {
         let mut rng = Rng::new(seed);
-        let scenario = Scenario::draw(&mut rng);
+        let scenario = match script {
+            Some(script) => Scenario::draw_for(script, &mut rng),
+            None => Scenario::draw(&mut rng),
+        };
         Self {
             network: Network::new(scenario.latency, scenario.timing.heartbeat_timeout),
             store: Store::default(),
@@ -118,6 +122,16 @@ impl Env {
     pub fn new_gradient_id(&mut self) -> u64 {
         self.gradients += 1;
         self.gradients
+    }
+
+    /// How long this host's trainer takes over half of a gradient.
+    pub fn time_to_compute(&mut self, host: usize) -> Duration {
+        let longest = self.scenario.compute / 2;
+        match self.scenario.straggler {
+            None => self.rng.up_to(longest),
+            Some(straggler) if straggler == host => longest,
+            Some(_) => self.rng.up_to(longest / 8),
+        }
     }
 
     /// Whether a small mishap of this likelihood happens. None does unless the network is in a storm.

@@ -118,7 +118,7 @@ impl Process {
     }
 
     fn work_on(&mut self, id: u64, env: &mut Env) {
-        let done = env.now().max(self.trainer.hung_until) + env.rng.up_to(env.scenario.compute / 2);
+        let done = env.now().max(self.trainer.hung_until) + env.time_to_compute(self.host());
         env.agenda.at(done, Event::Process(self.id(), Input::Computed(id)));
     }
 

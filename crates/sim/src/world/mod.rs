@@ -1,6 +1,7 @@
 //! One run: processes start and die, events are handled in order, and the job is bootstrapped.
 
 mod bound;
+mod director;
 mod nemesis;
 mod recovery;
 
@@ -15,9 +16,11 @@ use crate::agenda::{Event, Input};
 use crate::env::{Env, host_of};
 use crate::harm::Harm;
 use crate::process::Process;
+use crate::script::Script;
 use crate::stats::Stats;
 use crate::tokens::Name;
 use crate::trace::{Trace, note};
+use director::Director;
 use nemesis::Nemesis;
 use recovery::Act;
 
@@ -28,13 +31,19 @@ pub struct World {
     /// By host.
     processes: BTreeMap<usize, Box<Process>>,
     nemesis: Nemesis,
+    director: Director,
     act: Act,
 }
 
 impl World {
-    pub fn run(seed: u64, trace: Trace) -> Stats {
-        let (env, nemesis) = (Env::new(seed, trace), Nemesis::default());
-        let mut world = Self { env, processes: BTreeMap::new(), nemesis, act: Act::Faults };
+    pub fn run(seed: u64, script: Option<&Script>, trace: Trace) -> Stats {
+        let mut world = Self {
+            env: Env::new(seed, script, trace),
+            processes: BTreeMap::new(),
+            nemesis: Nemesis::default(),
+            director: script.map(Director::new).unwrap_or_default(),
+            act: Act::Faults,
+        };
         note!(world.env, "{:?}", world.env.scenario);
         for name in 0..world.env.scenario.quorum.workers {
             world.env.add_host(Name(name));
@@ -44,7 +53,12 @@ impl World {
         world.inspect();
         while !matches!(world.act, Act::Over) {
             world.env.stats.events += 1;
-            match world.env.agenda.advance() {
+            let event = world.env.agenda.advance();
+            let served = match event {
+                Event::Store(caller, _) => Some(host_of(caller)),
+                _ => None,
+            };
+            match event {
                 Event::Process(to, input) => world.hand_to(to, input),
                 Event::Store(caller, call) => world.env.serve(caller, call),
                 Event::Start(host) => world.start(host),
@@ -52,6 +66,7 @@ impl World {
                 Event::Strike(number) => world.strike(number),
                 Event::Inspect => world.inspect(),
             }
+            world.follow_script(served);
         }
         Stats {
             largest_ring: world.env.scenario.quorum.workers,

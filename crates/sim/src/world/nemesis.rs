@@ -30,6 +30,7 @@ pub struct Nemesis {
 impl World {
     pub(super) fn faults_are_over(&self) -> bool {
         self.nemesis.struck == self.env.scenario.fault_count
+            && !self.director.is_at_work()
             && self.env.now() >= self.nemesis.calm_from
     }
 
@@ -58,14 +59,18 @@ impl World {
             env.now()..env.now() + env.rng.up_to(env.scenario.timing.heartbeat_timeout * 4 / scale);
         let victim = env.rng.within(0..=env.hosts.len() - 1);
         note!(env, "FAULT {harm:?} at host {victim}, until {:?}", during.end);
-        *env.stats.faults.entry(harm).or_default() += 1;
-        self.disturb_until(during.end);
         self.inflict(harm, victim, during);
         self.nemesis.struck += 1;
         self.plan_fault();
     }
 
-    fn inflict(&mut self, harm: Harm, victim: usize, during: Range<Duration>) {
+    pub(super) fn count(&mut self, harm: Harm) {
+        *self.env.stats.faults.entry(harm).or_default() += 1;
+    }
+
+    pub(super) fn inflict(&mut self, harm: Harm, victim: usize, during: Range<Duration>) {
+        self.count(harm);
+        self.disturb_until(during.end);
         let env = &mut self.env;
         let (name, other) = (env.hosts[victim].name, env.rng.within(0..=env.hosts.len() - 1));
         let one_way = env.rng.percent(40);
@@ -192,6 +197,9 @@ impl World {
 
     /// A supervisor restarts a dead worker sooner or later, or gives up on it.
     pub(super) fn after_death(&mut self, host: usize) {
+        if self.director.is_at_work() {
+            return;
+        }
         let env = &mut self.env;
         if self.nemesis.struck < env.scenario.fault_count && env.rng.percent(10) {
             env.hosts[host].retired = true;
@@ -200,7 +208,7 @@ impl World {
         env.agenda.after(delay, Event::Start(host));
     }
 
-    fn disturb_until(&mut self, time: Duration) {
+    pub(super) fn disturb_until(&mut self, time: Duration) {
         self.nemesis.calm_from = self.nemesis.calm_from.max(time);
     }
 

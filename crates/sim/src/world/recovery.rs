@@ -57,10 +57,14 @@ impl World {
         }
     }
 
+    /// The first step that no attempt begun so far can have become.
+    pub(super) fn next_step(&self) -> u64 {
+        self.env.checker.last_sum().map_or(1, |(sum, _)| sum.step + 2)
+    }
+
     fn watch(&self) -> Watch {
-        let step = self.env.checker.last_sum().map_or(0, |(sum, _)| sum.step + 1);
         let ring = self.env.checker.last_sum().map(|(sum, _)| sum.ring);
-        Watch { since: self.env.now(), step: step + 1, ring }
+        Watch { since: self.env.now(), step: self.next_step(), ring }
     }
 
     fn has_stepped(&self, watch: Watch) -> bool {
@@ -272,7 +276,7 @@ impl World {
         }
     }
 
-    fn describe(&self) -> String {
+    pub(super) fn describe(&self) -> String {
         let lines = self.processes.values().map(|process| {
             let (id, member) = (process.id().0, &process.worker);
             let (round, stopped, why) =

@@ -1,0 +1,217 @@
+//! Scripted scenarios: faults in a fixed order, each timed by what the workers have just done.
+//!
+//! A script takes the place of a schedule's random faults. The seed still draws the latencies and
+//! the plan, and the job must heal afterwards as from any other faults. `heartbeat_timeout` is
+//! 500 ms, and `step_timeout` 3 s. With `skipping`, the last worker is always late.
+//!
+//! ```text
+//! ring 5 min 3                 the first line; it may end in `skipping` or `no-model`
+//!
+//! kill W                       it stays dead until `start W`, or the script's end
+//! crash W                      it dies between two of its next few effects
+//! pause W for 2s               the whole process
+//! hang W for 2s                its trainer
+//! leave W
+//! suspect W                    all others find that their link to it has broken
+//! write-off W                  it proposes to write off an absent worker
+//! rollback                     every script loads a checkpoint, two rounds from now
+//! cut W from W [for 2s]        `mute W to W` cuts one way only, and `heal` ends all cuts
+//! wipe store                   `restore store` brings back what it held before
+//! wait 500ms
+//!
+//! await W STATE                a mark: a run that does not reach it skips the rest
+//! within 3s W STATE            a promise that it will be so
+//! for 3s W STATE               a promise that it stays so
+//! ```
+//!
+//! `W` is a list such as `w0 w2`, `w3-w9`, `all` or `store`, and `STATE` is one of [`State`].
+
+use std::collections::BTreeSet;
+use std::str::FromStr;
+use std::time::Duration;
+
+use ringsum_protocol::Quorum;
+
+use crate::network::STORE;
+
+pub type Hosts = BTreeSet<usize>;
+
+#[derive(Clone, Debug)]
+pub struct Script {
+    pub(crate) quorum: Quorum,
+    pub(crate) skips: bool,
+    pub(crate) shares_model: bool,
+    /// Each with its text.
+    pub(crate) lines: Vec<(String, Line)>,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) enum Line {
+    Each(Deed, Hosts),
+    Rollback,
+    Cut { from: Hosts, to: Hosts, one_way: bool, lasts: Option<Duration> },
+    Heal,
+    WipeStore,
+    RestoreStore,
+    Wait(Duration),
+    Await(Hosts, State),
+    Within(Duration, Hosts, State),
+    For(Duration, Hosts, State),
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Deed {
+    Kill,
+    Start,
+    Crash,
+    Pause(Duration),
+    Hang(Duration),
+    Leave,
+    Suspect,
+    WriteOff,
+}
+
+/// In a script, `CaughtUp` is `caught-up` and `InRing(2)` is `in-ring 2`.
+#[derive(Clone, Copy, Debug)]
+pub enum State {
+    Dead,
+    /// It has ended, and no leaver has given up waiting.
+    Left,
+    /// The newest view that has taken effect lists it as a member, or does not.
+    Member,
+    Evicted,
+    /// It has entered this ring, or a later one. Of the store: it holds that ring's view.
+    InRing(u32),
+    /// It is a member, and lacks a round from before its ring.
+    Behind,
+    CaughtUp,
+    /// All of its contribution may have left it.
+    InDoubt,
+    Stopped,
+    /// It has acknowledged a successor that it has yet to enter.
+    Acknowledges,
+    /// The store has just served it, and the answer is on its way.
+    Served,
+    /// Its gradient is in a step that began after the script came to this line.
+    Counts,
+}
+
+impl FromStr for Script {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let lines = text.lines().filter_map(|line| line.split('#').next()).map(str::trim);
+        let mut lines = lines.filter(|line| !line.is_empty());
+        let first = lines.next().unwrap_or_default();
+        let mut script = header(&words(first)).ok_or_else(|| unreadable(first))?;
+        for text in lines {
+            let line = script.line(&words(text)).ok_or_else(|| unreadable(text))?;
+            script.lines.push((text.to_owned(), line));
+        }
+        Ok(script)
+    }
+}
+
+impl Script {
+    fn line(&self, words: &[&str]) -> Option<Line> {
+        let (words, lasts) = match words {
+            [words @ .., "for", time] => (words, Some(duration(time)?)),
+            _ => (words, None),
+        };
+        let cut = |sides: &[&str], between, one_way| {
+            let at = sides.iter().position(|&word| word == between)?;
+            let (from, to) = (self.hosts(&sides[..at])?, self.hosts(&sides[at + 1..])?);
+            Some(Line::Cut { from, to, one_way, lasts })
+        };
+        match words {
+            ["rollback"] => Some(Line::Rollback),
+            ["cut", sides @ ..] => cut(sides, "from", false),
+            ["mute", sides @ ..] => cut(sides, "to", true),
+            ["heal"] => Some(Line::Heal),
+            ["wipe", "store"] => Some(Line::WipeStore),
+            ["restore", "store"] => Some(Line::RestoreStore),
+            ["wait", time] => duration(time).map(Line::Wait),
+            ["await", rest @ ..] => self.state(rest).map(|(who, state)| Line::Await(who, state)),
+            [kind @ ("within" | "for"), time, rest @ ..] => {
+                let (who, state) = self.state(rest)?;
+                let line = if *kind == "for" { Line::For } else { Line::Within };
+                Some(line(duration(time)?, who, state))
+            }
+            [verb, who @ ..] => Some(Line::Each(deed(verb, lasts)?, self.hosts(who)?)),
+            [] => None,
+        }
+    }
+
+    fn state(&self, words: &[&str]) -> Option<(Hosts, State)> {
+        let (who, state) = match words {
+            [who @ .., "in-ring", number] => (who, State::InRing(number.parse().ok()?)),
+            [who @ .., "dead"] => (who, State::Dead),
+            [who @ .., "left"] => (who, State::Left),
+            [who @ .., "member"] => (who, State::Member),
+            [who @ .., "evicted"] => (who, State::Evicted),
+            [who @ .., "behind"] => (who, State::Behind),
+            [who @ .., "caught-up"] => (who, State::CaughtUp),
+            [who @ .., "in-doubt"] => (who, State::InDoubt),
+            [who @ .., "stopped"] => (who, State::Stopped),
+            [who @ .., "acknowledges"] => (who, State::Acknowledges),
+            [who @ .., "served"] => (who, State::Served),
+            [who @ .., "counts"] => (who, State::Counts),
+            _ => return None,
+        };
+        Some((self.hosts(who)?, state))
+    }
+
+    fn hosts(&self, words: &[&str]) -> Option<Hosts> {
+        let workers = self.quorum.workers;
+        let host = |name: &str| name.strip_prefix('w')?.parse().ok().filter(|&host| host < workers);
+        let mut hosts = Hosts::new();
+        for &word in words {
+            hosts.extend(match (word, word.split_once('-')) {
+                ("all", _) => 0..=workers - 1,
+                ("store", _) => STORE..=STORE,
+                (_, Some((first, last))) => host(first)?..=host(last)?,
+                (name, None) => host(name)?..=host(name)?,
+            });
+        }
+        (!hosts.is_empty()).then_some(hosts)
+    }
+}
+
+fn header(words: &[&str]) -> Option<Script> {
+    let ["ring", workers, "min", min_workers, option @ ..] = words else { return None };
+    matches!(option, [] | ["skipping" | "no-model"]).then_some(Script {
+        quorum: Quorum { workers: workers.parse().ok()?, min_workers: min_workers.parse().ok()? },
+        skips: option == ["skipping"],
+        shares_model: option != ["no-model"],
+        lines: Vec::new(),
+    })
+}
+
+fn deed(verb: &str, lasts: Option<Duration>) -> Option<Deed> {
+    Some(match (verb, lasts) {
+        ("kill", None) => Deed::Kill,
+        ("start", None) => Deed::Start,
+        ("crash", None) => Deed::Crash,
+        ("pause", Some(time)) => Deed::Pause(time),
+        ("hang", Some(time)) => Deed::Hang(time),
+        ("leave", None) => Deed::Leave,
+        ("suspect", None) => Deed::Suspect,
+        ("write-off", None) => Deed::WriteOff,
+        _ => return None,
+    })
+}
+
+fn duration(word: &str) -> Option<Duration> {
+    match word.strip_suffix("ms") {
+        Some(number) => number.parse().ok().map(Duration::from_millis),
+        None => word.strip_suffix('s')?.parse().ok().map(Duration::from_secs),
+    }
+}
+
+fn words(line: &str) -> Vec<&str> {
+    line.split_whitespace().collect()
+}
+
+fn unreadable(line: &str) -> String {
+    format!("cannot read `{line}`; crates/sim/src/script.rs describes the language")
+}

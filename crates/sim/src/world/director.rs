@@ -1,0 +1,155 @@
+//! Follows a [`Script`], in place of the nemesis.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use ringsum_protocol::Fault;
+
+use super::World;
+use crate::agenda::{Event, Input, Order};
+use crate::checker::promise;
+use crate::harm::Harm;
+use crate::network::{Partitioned, STORE, Side};
+use crate::script::{Deed, Hosts, Line, Script, State};
+use crate::store::Backup;
+use crate::trace::note;
+
+/// How long a run is given to reach a mark.
+const PATIENCE: Duration = Duration::from_secs(10);
+
+#[derive(Default)]
+pub struct Director {
+    lines: VecDeque<(String, Line)>,
+    /// When the script came to its present line, and the first step that had not begun by then.
+    since: Duration,
+    next_step: u64,
+    wiped: Backup,
+}
+
+impl Director {
+    pub fn new(script: &Script) -> Self {
+        Self { lines: script.lines.iter().cloned().collect(), ..Self::default() }
+    }
+
+    pub fn is_at_work(&self) -> bool {
+        !self.lines.is_empty()
+    }
+}
+
+impl World {
+    /// Goes as far as it can, after an event in which the store may have `served` a host.
+    pub(super) fn follow_script(&mut self, served: Option<usize>) {
+        while let Some((text, line)) = self.director.lines.front().cloned() {
+            let waited = self.env.now() - self.director.since;
+            let holds = |who: &Hosts, state| who.iter().all(|&host| self.is(host, state, served));
+            match line {
+                Line::Wait(time) if waited < time => return,
+                Line::Await(who, state) if !holds(&who, state) => {
+                    if waited < PATIENCE {
+                        return;
+                    }
+                    self.env.stats.missed_marks.insert(text, 1);
+                    self.director.lines.clear();
+                }
+                Line::Within(time, who, state) if !holds(&who, state) => {
+                    return promise!("script", waited < time, "{text}\n{}", self.describe());
+                }
+                Line::For(time, who, state) if waited < time => {
+                    return promise!("script", holds(&who, state), "{text}\n{}", self.describe());
+                }
+                _ => {
+                    note!(self.env, "SCRIPT {text}");
+                    self.act_out(line);
+                    self.director.lines.pop_front();
+                }
+            }
+            (self.director.since, self.director.next_step) = (self.env.now(), self.next_step());
+            if !self.director.is_at_work() {
+                self.env.network.heal();
+                // A connection that lost a message may take this long to break.
+                self.disturb_until(self.env.now() + self.env.scenario.timing.heartbeat_timeout);
+            }
+        }
+    }
+
+    fn is(&self, host: usize, state: State, served: Option<usize>) -> bool {
+        if let (STORE, State::InRing(number)) = (host, state) {
+            return self.env.store.ring().is_some_and(|ring| ring.number == number);
+        }
+        let name = self.env.hosts[host].name;
+        let members = &self.env.checker.newest_view().members;
+        let is_member = members.iter().any(|member| member.worker.name == format!("{name:?}"));
+        let worker = self.processes.get(&host).map(|process| &process.worker);
+        let is_behind = worker
+            .filter(|worker| worker.rank().is_some())
+            .map(|worker| worker.position().round < worker.view().start.round);
+        match state {
+            State::Dead => worker.is_none(),
+            State::Left => worker.is_none() && !self.env.stats.faults.contains_key(&Harm::Close),
+            State::Member => is_member,
+            State::Evicted => !is_member,
+            State::InRing(number) => worker.is_some_and(|w| w.view().ring.number >= number),
+            State::Behind => is_behind == Some(true),
+            State::CaughtUp => is_behind == Some(false),
+            State::InDoubt => worker.is_some_and(|worker| worker.in_doubt()),
+            State::Stopped => worker.is_some_and(|worker| worker.is_stopped()),
+            State::Acknowledges => worker.is_some_and(|worker| worker.successor().is_some()),
+            State::Served => served == Some(host),
+            State::Counts => self.env.checker.has_counted_since(name, self.director.next_step),
+        }
+    }
+
+    fn act_out(&mut self, line: Line) {
+        let now = self.env.now();
+        match line {
+            Line::Each(deed, hosts) => hosts.into_iter().for_each(|host| self.do_to(host, deed)),
+            Line::Rollback => self.inflict(Harm::Rollback, 0, now..now),
+            Line::Cut { from, to, one_way, lasts } => {
+                self.count(Harm::Split);
+                let during = now..now + lasts.unwrap_or(Duration::MAX / 4);
+                let cut = Partitioned { from: Side::Only(from), to: Side::Only(to), during };
+                self.env.network.cut(cut, one_way);
+            }
+            Line::Heal => self.env.network.heal(),
+            Line::WipeStore => {
+                self.count(Harm::StoreForgets);
+                self.director.wiped = self.env.store.backups.last().cloned().unwrap_or_default();
+                self.env.store.come_back_with(Backup::default());
+            }
+            Line::RestoreStore => {
+                self.count(Harm::OldStore);
+                let backup = self.director.wiped.clone();
+                backup.view.iter().for_each(|old| self.env.checker.lineage.bring_back(old.ring));
+                self.env.store.come_back_with(backup);
+            }
+            Line::Wait(_) | Line::Await(..) | Line::Within(..) | Line::For(..) => {}
+        }
+    }
+
+    fn do_to(&mut self, host: usize, deed: Deed) {
+        let now = self.env.now();
+        match deed {
+            Deed::Kill => {
+                self.count(Harm::Crash);
+                self.kill(host);
+            }
+            Deed::Start => self.env.agenda.after(Duration::ZERO, Event::Start(host)),
+            Deed::Crash => self.inflict(Harm::Crash, host, now..now),
+            Deed::Pause(time) => self.inflict(Harm::Pause, host, now..now + time),
+            Deed::Hang(time) => {
+                self.count(Harm::Hang);
+                self.disturb_until(now + time);
+                self.tell(host, Input::Order(Order::Hang(now + time)));
+            }
+            Deed::Leave => self.inflict(Harm::Leave, host, now..now),
+            Deed::WriteOff => self.inflict(Harm::WriteOff, host, now..now),
+            Deed::Suspect => {
+                self.count(Harm::FalseSuspicion);
+                let Some(suspect) = self.env.hosts[host].running else { return };
+                for other in (0..self.env.hosts.len()).filter(|&other| other != host) {
+                    self.tell(other, Input::Suspect(suspect, Fault::Broken));
+                }
+            }
+        }
+    }
+}

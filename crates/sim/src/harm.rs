@@ -48,4 +48,9 @@ impl Harm {
         Self::BadGradient, Self::Diverge, Self::Hang, Self::Withdraw, Self::Close, Self::Leave,
         Self::Flush, Self::Rollback, Self::WriteOff, Self::Newcomer, Self::JobRestart,
     ];
+
+    /// Whether it can neither kill a worker, nor silence a leaver's last words.
+    pub(crate) fn is_gentle(&self) -> bool {
+        matches!(self, Self::Leave | Self::StoreForgets)
+    }
 }

@@ -97,6 +97,7 @@ impl Scenario {
             latency: milliseconds(rng.within(20..=200) as u64) / workers.max(4) as u32,
             store_timeout: milliseconds(rng.within(50..=300) as u64),
             straggler: script.skips.then_some(workers - 1),
+            harms: Vec::new(),
             fault_count: 0,
             ..Self::draw(rng)
         }

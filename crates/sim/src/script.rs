@@ -11,7 +11,7 @@
 //! crash W                      it dies between two of its next few effects
 //! pause W for 2s               the whole process
 //! hang W for 2s                its trainer
-//! leave W
+//! leave W                      it waits for its flush for as long as that takes
 //! suspect W                    all others find that their link to it has broken
 //! write-off W                  it proposes to write off an absent worker
 //! rollback                     every script loads a checkpoint, two rounds from now
@@ -75,8 +75,6 @@ pub(crate) enum Deed {
 #[derive(Clone, Copy, Debug)]
 pub enum State {
     Dead,
-    /// It has ended, and no leaver has given up waiting.
-    Left,
     /// The newest view that has taken effect lists it as a member, or does not.
     Member,
     Evicted,
@@ -146,7 +144,6 @@ impl Script {
         let (who, state) = match words {
             [who @ .., "in-ring", number] => (who, State::InRing(number.parse().ok()?)),
             [who @ .., "dead"] => (who, State::Dead),
-            [who @ .., "left"] => (who, State::Left),
             [who @ .., "member"] => (who, State::Member),
             [who @ .., "evicted"] => (who, State::Evicted),
             [who @ .., "behind"] => (who, State::Behind),

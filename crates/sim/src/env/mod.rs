@@ -11,6 +11,7 @@ use ringsum_protocol::{Fault, Incarnation, LinkSample, RingId, View};
 
 use crate::agenda::{Agenda, Event, Input};
 use crate::checker::Checker;
+use crate::harm::Harm;
 use crate::network::{Fate, Network};
 use crate::packet::Packet;
 use crate::residual::ResidualFile;
@@ -131,6 +132,15 @@ impl Env {
             None => self.rng.up_to(longest),
             Some(straggler) if straggler == host => longest,
             Some(_) => self.rng.up_to(longest / 8),
+        }
+    }
+
+    /// One that gives up counts as dead, which excuses a store that cannot be restored. So where
+    /// nothing else could excuse that, it never does.
+    pub fn leavers_patience(&mut self) -> Duration {
+        match self.scenario.harms.iter().all(Harm::is_gentle) {
+            true => Duration::MAX / 2,
+            false => self.rng.up_to(2 * self.scenario.timing.step_timeout),
         }
     }
 

@@ -90,7 +90,7 @@ impl Process {
         self.trainer.has_sent = false;
         if self.wants_to_leave {
             if !self.trainer.is_leaving() {
-                let patience = env.rng.up_to(2 * env.scenario.timing.step_timeout);
+                let patience = env.leavers_patience();
                 self.trainer.state = State::Leaving { until: env.now() + patience };
                 self.worker.leave();
                 self.flush_awaited_for.get_or_insert(0);

@@ -85,7 +85,6 @@ impl World {
             .map(|worker| worker.position().round < worker.view().start.round);
         match state {
             State::Dead => worker.is_none(),
-            State::Left => worker.is_none() && !self.env.stats.faults.contains_key(&Harm::Close),
             State::Member => is_member,
             State::Evicted => !is_member,
             State::InRing(number) => worker.is_some_and(|w| w.view().ring.number >= number),

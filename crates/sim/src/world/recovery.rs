@@ -175,8 +175,8 @@ impl World {
         let (members, quorum) = (view.members.len(), view.quorum);
         // To leave is not to die, unless some other fault may have silenced the leaver's last
         // words.
-        let is_gentle = |harm: &Harm| matches!(harm, Harm::Leave | Harm::StoreForgets);
-        let some_died = living.len() < members && !self.env.stats.faults.keys().all(is_gentle);
+        let some_died =
+            living.len() < members && !self.env.stats.faults.keys().all(Harm::is_gentle);
         let others = quorum.workers.max(members + view.absent.len()) - living.len();
         let outnumbered = living.len() * 2 <= members || others >= quorum.min_workers;
         let is_lost = self.env.store.has_forgotten_since(view.ring);

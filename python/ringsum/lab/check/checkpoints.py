@@ -34,13 +34,15 @@ def violations(history: History, ledger: Ledger) -> Iterator[str]:
 
 
 def _evicted(history: History) -> dict[int, set[str]]:
-    """For each step, the workers of its launch that are not in its ring, and have not left."""
+    """For each step, the workers of its launch that are not in its ring, and no flush let go."""
     launched: dict[int, set[str]] = defaultdict(set)
     for worker, entry in history.entries("start"):
         launched[entry["launch"]].add(worker)
     left: dict[int, set[str]] = defaultdict(set)
     for worker, entry in history.entries("left"):
-        left[entry["step"]] |= {worker} if entry["flushed"] else set()
+        last = history.steps.get(entry["step"] - 1)
+        if entry["flushed"] and last and last.is_flush and worker in last.ring:
+            left[entry["step"]].add(worker)
     evicted, gone = {}, set[str]()
     for number, step in history.steps.items():
         gone = (gone | left[number]).difference(step.ring)

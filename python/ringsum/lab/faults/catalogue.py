@@ -1,5 +1,6 @@
 """Every fault that the lab can inject. None mends what it broke: the nemesis does that."""
 
+import math
 import time
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
@@ -17,6 +18,8 @@ from ringsum.lab.stores import EtcdStore, StoreKind
 STAGES = ("staged", "sent", "ready", "voted", "decided", "committed", "reported", "swapped")
 _STAGES_OF_A_CHANGE = ("reported", "swapped")
 _STAGES_OF_A_STEP = [stage for stage in STAGES if stage not in _STAGES_OF_A_CHANGE]
+# How far ahead a failpoint may be.
+_FAILPOINT_STEPS, _FAILPOINT_SECONDS = 40, 20.0
 # The early bypass starts 3 s after a worker's first step.
 _BYPASS_STARTS_S = 3.5
 
@@ -76,12 +79,12 @@ def kill_majority(scene: Scene) -> None:
     scene.linger(2 * scene.job.heartbeat_timeout)
 
 
-def kill_at(stage: str, scene: Scene) -> None:
+def kill_at(stage: str, scene: Scene, within_steps: int = _FAILPOINT_STEPS) -> None:
     # The first member of the ring is the one that writes the next record.
     (name,) = scene.pick(among=["w0"] if stage == "swapped" else [])
     worker = scene.fleet.workers[name]
     step = scene.step - launch.Launch.read(scene.folder).first_step
-    worker.restart({"RINGSUM_FAILPOINT": f"{stage}@{step + scene.random.randrange(40)}"})
+    worker.restart({"RINGSUM_FAILPOINT": f"{stage}@{step + scene.random.randrange(within_steps)}"})
     while stage in _STAGES_OF_A_CHANGE and worker.running:
         scene.until_whole(unless=lambda: not worker.running)
         scene.victims += [scene.random.choice(scene.others([name]))]
@@ -91,7 +94,11 @@ def kill_at(stage: str, scene: Scene) -> None:
 
 
 def kill_in_a_step(scene: Scene) -> None:
-    kill_at(scene.random.choice(_STAGES_OF_A_STEP), scene)
+    """Flushes of a large gradient take so long that the failpoint must be nearer."""
+    began = time.monotonic()
+    scene.until_steps(2)
+    steps = math.ceil(2 * _FAILPOINT_SECONDS / (time.monotonic() - began))
+    kill_at(scene.random.choice(_STAGES_OF_A_STEP), scene, min(steps, _FAILPOINT_STEPS))
 
 
 def kill_and_spoil(spoil: Callable[[Path, bytes], object], scene: Scene) -> None:

@@ -378,10 +378,35 @@ excused its step. With a flush as the only way out, a residual has three fates: 
 | starvation | a count alone, which had to allow five | two, and a third only if the record shows that it took over twice as long, and a second more |
 | the early bypass | its bound for every pause in a ring that skips; but it starts 3 s after a worker's first step | faults of their own, which wait for that. The simulator waits 61 s, until earlier faults have left the jitter. With the bypass disabled, 5 of 3,000 schedules fail. |
 
-The new rules were wrong four times before they were right, and the library was not at fault in any:
+The new rules were wrong six times before they were right, and the library was not at fault in any:
 
 - The codec flushes by itself after a spike, and that delivers an absent tensor's residual too. It also does so for the sparse
   table, whose size swings with no spike added: once in some 10,000 steps that met a step in which all abstained.
-- A worker that missed a load lists its own write-off beside the one that the members listed. Members need be told of only one.
+- A worker may list a write-off of its own beside the one that the members list. Members need be told of only one.
 - A leaver that had been evicted replays steps that its caller never sees, so its flush is not among the next few.
 - The lab took a kill during a resume for over before its victim had reached the failpoint.
+- A worker that was evicted, and left for nothing after a rollback, was taken to have been gone all along.
+- A failpoint 40 steps ahead outlasted the lab's patience, where every step was a flush of 7 s.
+
+The first bug that we planted in the bypass was missed: any read of the store sets the bypass off too, so it came late, but within
+the 8 s that tests allow. So the tests see only a bypass that is many seconds late, and the simulator holds the row exactly.
+
+### What was promised, and what was found
+
+By a reviewer who wrote none of the library. Besides [the run of `make faults`](../docs/faults.md#a-thousand-faults), 15 labs of 5 and 7 workers
+took 749 faults, mostly of the new kinds, among 23,573 steps, 3,787 flushes, 839 loads and 173 leaves, as the design was being built.
+
+| promise | checked by | result |
+|---|---|---|
+| agreement, on `flushed` too; `members` is exactly who counted | digests and tickets; under PyTorch, 145 steps of the rehearsal at 36 workers | kept |
+| conservation; a residual is delivered or written off aloud | the ledger | kept |
+| any member can ask for a flush, which leaves zeros, evicts nobody and waits for no evicted worker | the ledger; `flush`, `pause-in-flush` | kept |
+| any worker can save; `exact` is true | every worker's state after every step | kept |
+| an exact checkpoint goes on with the same bits | 30 resumes and 30 rollbacks, at 3 to 18 workers, among spikes and absences | kept |
+| a load lists one write-off, or none | each load | listed, but **at the wrong step** by a worker that is behind |
+| `leave()` flushes, or says that it did not; a zero residual is never written off | the ledger; by hand, all leaving at once, and below `min_workers` | kept; if all leave, each logs that the job must be restarted |
+| an absent gradient's residual waits; a zero gradient's drains | sums of absent tensors; by hand, 288 fell to 1e-12 in 40 steps | kept |
+| healthy steps need no store | `store-outage` | **broken by taking a gradient back.** `abstain()` after `add()` is now refused. An interrupted call still stalls the job. |
+| the bound on recovery | every fault | **missed 12 times in 310**, each when interrupts kept restarting a flush |
+
+Before this design, `make faults` broke no promise in 1,008 faults at `46d67a7` (`--seed 73`), nor in 1,008 at `3eb9d08` (`--seed 71`).

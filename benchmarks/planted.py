@@ -86,7 +86,7 @@ BUGS = {
         LOOPBACK,
     ),
     "a leaver goes without a flush": Bug(
-        "protocol/src/worker/leaving.rs",
+        "protocol/src/consensus/leaving.rs",
         "version.is_zero(latest.epoch))",
         "version.is_zero(u64::MAX))",
         "conservation",

@@ -171,7 +171,7 @@ def test_residuals_stay_bounded_and_drain_when_the_input_is_zero(job: Job) -> No
 
 def test_compression_is_fifteenfold_at_sixteen_workers(job: Job) -> None:
     shapes = {"weight": (4000, 4000)}
-    rings, tensors = job.found(16, shapes), gradient(shapes, 0)
+    rings, tensors = job.found(16, shapes, bits=2), gradient(shapes, 0)
     job.each(rings, lambda ring: [ring.allreduce(tensors) for _ in range(2)])
     float32_ring = 2 * (2 * 15 * 4 * 16e6)
     assert 15 <= float32_ring / sum(ring.bytes_sent for ring in rings) < 16

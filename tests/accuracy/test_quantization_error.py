@@ -38,7 +38,7 @@ def test_error_is_a_fraction_of_the_sum_and_hardly_grows_with_the_ring(schedule,
     rng = np.random.default_rng(0)
     errors = {}
     for workers in (256, 1000):
-        with Members(SHAPES, workers, schedule=schedule) as members:
+        with Members(SHAPES, workers, schedule=schedule, bits=2) as members:
             errors[workers] = usual_error(members, rng)
     assert errors[256] <= limit
     assert errors[1000] < 1.2 * errors[256]
@@ -47,7 +47,7 @@ def test_error_is_a_fraction_of_the_sum_and_hardly_grows_with_the_ring(schedule,
 @SCHEDULES
 def test_a_thousand_workers_overflow_nothing_whether_identical_or_lopsided(schedule):
     rng = np.random.default_rng(0)
-    with Members(SHAPES, 1000, schedule=schedule) as members:
+    with Members(SHAPES, 1000, schedule=schedule, bits=2) as members:
         # The sum comes within a hundredth of the largest float32.
         members.gradients[:] = 1e33 * rng.standard_normal(members.gradients.shape[1])
         identical = [relative_error(members) for _ in range(4)]

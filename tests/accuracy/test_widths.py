@@ -18,7 +18,7 @@ def relative_errors(job, rings):
 @pytest.mark.parametrize(
     "settings",
     [
-        {"tensor_bits": {"b": 4, "c": 6, "d": 32}},
+        {"bits": 2, "tensor_bits": {"b": 4, "c": 6, "d": 32}},
         {"bits": 32, "tensor_bits": {"a": 2, "b": 4, "c": 6}},
     ],
 )

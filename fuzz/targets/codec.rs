@@ -2,12 +2,15 @@
 #![no_main]
 
 use libfuzzer_sys::fuzz_target;
-use ringsum_codec::{Codec, Encode, MOST_EXTRA_BITS, Message, Settings, TensorSpec};
+use ringsum_codec::{
+    Codec, Encode, LEAST_EXTRA_BITS, MOST_EXTRA_BITS, Message, Settings, TensorSpec,
+};
 
-fuzz_target!(|input: (u8, u8, &[u8], &[u8])| {
+fuzz_target!(|input: (u8, i8, &[u8], &[u8])| {
     let (bits, extra_bits, state, bytes) = input;
     let bits = [1, 2, 3, 4, 8, 32][usize::from(bits) % 6];
-    let extra_bits = extra_bits % (MOST_EXTRA_BITS + 1);
+    let extra_bits =
+        LEAST_EXTRA_BITS + extra_bits.rem_euclid(MOST_EXTRA_BITS - LEAST_EXTRA_BITS + 1);
     let shapes = [(vec![9, 33], false), (vec![5], false), (vec![3], true)];
     let tensors = shapes.map(|(shape, exact)| TensorSpec { exact, ..TensorSpec::new("", shape) });
     let mut codec = Codec::new(tensors.into(), Settings::new(bits).unwrap(), 0);

@@ -26,7 +26,9 @@ class PlanCost:
     busiest_bytes: float
     uplink_bytes: float
 
-def plan_cost(racks: Sequence[int], schedule: str, bits: int, values: int) -> PlanCost: ...
+def plan_cost(
+    racks: Sequence[int], schedule: str, bits: int, narrow_first_hops: bool, values: int
+) -> PlanCost: ...
 
 class Log:
     def read(self) -> tuple[int, str] | None: ...

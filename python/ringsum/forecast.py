@@ -35,6 +35,8 @@ class FleetSpec:
     """The time that a core takes, while all its neighbours are busy too, over the Xeon's."""
     round_trip: float = 200e-6
     bits: int = 2
+    narrow_first_hops: bool = True
+    """As `compression` has them, and `bits` does not."""
     schedule: str = "auto"
 
 
@@ -64,7 +66,7 @@ class Forecast:
 def forecast(fleet: FleetSpec) -> Forecast:
     full, rest = divmod(fleet.workers, fleet.rack_size)
     racks = [fleet.rack_size] * full + [rest] * (rest > 0)
-    cost = _core.plan_cost(racks, fleet.schedule, fleet.bits, fleet.values)
+    cost = _core.plan_cost(racks, fleet.schedule, fleet.bits, fleet.narrow_first_hops, fleet.values)
 
     seconds_per_byte = 8 * _FRAME_OVER_PAYLOAD / fleet.rate
     messages = 2 * cost.chunks * (fleet.workers - 1) / fleet.workers

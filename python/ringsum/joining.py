@@ -12,9 +12,9 @@ from numpy.typing import NDArray
 from ringsum import _core
 from ringsum.options import Options
 from ringsum.ring import Ring
-from ringsum.settings import SettingError, resolve
+from ringsum.settings import SettingError, Settings, resolve
 from ringsum.state import Access, Arrays, Serialized, SharedState
-from ringsum.widths import WIDTHS, is_compression_off
+from ringsum.widths import WIDTHS, is_compression_off, wider_tensors
 
 if TYPE_CHECKING:
     from typing_extensions import Unpack
@@ -43,7 +43,8 @@ def join(
         coordinator: `ringsum://host:port`, or `etcd://a:2379,b:2379,c:2379`.
         name: This worker's. A worker that restarts under the same name gets its residual back.
         workers: How many the first ring waits for. More may join later.
-        bits: From 1 to 8 for each value, or 32 for no compression. By default 2. Muon needs 4.
+        bits: From 1 to 8 for every value, or 32 for no compression. Muon needs 4. By default
+            `compression=16` chooses, and gives most tensors 2.
         exact: Tensors to sum uncompressed, such as a loss or a count of frames.
         state: The model and optimizer, for a worker that is new or too far behind: a list of
             arrays that the trainer updates in place, or a `SharedState`. It is touched only on the
@@ -59,12 +60,13 @@ def join(
     access = _access(state, options.get("save_state"), options.get("load_state"))
     if is_compression_off():
         logger.warning("RINGSUM_UNCOMPRESSED is set, so every tensor travels as float32")
-        bits, options["tensor_bits"] = 32, None
+        bits, options["compression"], options["tensor_bits"] = 32, None, None
     given = {"coordinator": coordinator, "name": name, "workers": workers, "bits": bits, **options}
     settings = resolve(shares_model=access is not None, **given)
     checked = {key: _shape(key, shape) for key, shape in shapes.items()}
     exact, divisor = set(exact), options.get("divisor")
-    tensors = _tensors(checked, exact, options.get("tensor_bits") or {})
+    widths = _widths(checked, exact, options.get("tensor_bits") or {}, settings)
+    tensors = [(key, checked[key], key in exact, widths.get(key)) for key in sorted(checked)]
     if divisor is not None and (divisor not in exact or checked[divisor] != (1,)):
         raise SettingError(f"divisor must name an exact tensor of shape (1,), and not {divisor!r}")
     divisor_index = None if divisor is None else sorted(checked).index(divisor)
@@ -79,7 +81,7 @@ def join(
     _thread.start_new_thread(relay.start, ())
     core = _core.Ring(config, access)
     try:
-        return Ring(core, checked, settings)
+        return Ring(core, checked, settings, widths | dict.fromkeys(exact, 32))
     except BaseException:
         # After Ctrl-C, the traceback would keep this worker alive, and its name from the retry.
         core.detach()
@@ -100,16 +102,29 @@ def _access(
     return Access(Arrays(state) if isinstance(state, Sequence) else state, is_in_place=True)
 
 
-def _tensors(
-    shapes: Mapping[str, tuple[int, ...]], exact: set[str], widths: Mapping[str, int]
-) -> list[tuple[str, tuple[int, ...], bool, int | None]]:
+def _widths(
+    shapes: Mapping[str, tuple[int, ...]],
+    exact: set[str],
+    widths: Mapping[str, int],
+    settings: Settings,
+) -> dict[str, int]:
+    """Of the tensors that have their own: the caller's, and those that `compression` chooses."""
     if unknown := exact - shapes.keys():
         raise SettingError(f"exact names tensors that shapes does not: {sorted(unknown)}")
     if unknown := widths.keys() - shapes.keys():
         raise SettingError(f"tensor_bits names tensors that shapes does not: {sorted(unknown)}")
     if wrong := {key: width for key, width in widths.items() if width not in WIDTHS}:
         raise SettingError(f"tensor_bits must be from 1 to 8, or 32, and has {wrong}")
-    return [(key, shapes[key], key in exact, widths.get(key)) for key in sorted(shapes)]
+    if settings.compression is None:
+        return dict(widths)
+    free = {key: shape for key, shape in shapes.items() if key not in exact and key not in widths}
+    wider = wider_tensors(free, settings.compression)
+    logger.info(
+        "%s: compression=%g gives %d tensors %d bits a value, and %d small ones more; "
+        "see ring.tensor_bits",
+        *(settings.name, settings.compression, len(free) - len(wider), settings.bits, len(wider)),
+    )
+    return {**wider, **widths}
 
 
 def _shape(name: str, shape: Sequence[int]) -> tuple[int, ...]:

@@ -8,8 +8,11 @@ from typing import TypedDict
 class Compression(TypedDict, total=False):
     """The same on every worker, except for `threads`."""
 
+    compression: float | None
+    """From 1 to 25, and by default 16: a float32 ring's bytes over this job's, at 256 workers.
+    It chooses each tensor's width from the shapes alone, in place of `bits`."""
     tensor_bits: Mapping[str, int] | None
-    """Other widths than `bits` for some tensors, by name."""
+    """Widths for some tensors, by name. `compression` is then that of the rest."""
     schedule: str | None
     """`auto` (the default), `nested`, `direct`, or the classic `flat` ring."""
     tuning: Mapping[str, object] | None

@@ -48,11 +48,17 @@ class Ring:
     """One worker of a job, from `ringsum.join`. One thread at a time may step it."""
 
     def __init__(
-        self, core: _core.Ring, shapes: dict[str, tuple[int, ...]], settings: Settings
+        self,
+        core: _core.Ring,
+        shapes: dict[str, tuple[int, ...]],
+        settings: Settings,
+        own_bits: dict[str, int],
     ) -> None:
         self.name = settings.name
         self._rank = settings.rank
         self.bits = settings.bits
+        self.tensor_bits = {name: own_bits.get(name, self.bits) for name in shapes}
+        """The width of each tensor's sum, whether it was given or chosen."""
         self.shapes = shapes
         self.last_outcome: Step | BadInput | None = None
         """The last step that a call returned, or refusal that it raised."""

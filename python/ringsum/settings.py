@@ -3,12 +3,18 @@
 import os
 import re
 import socket
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from dataclasses import dataclass
 from typing import Any
 
 from ringsum.errors import JoinError
-from ringsum.widths import DEFAULT_BITS, WIDTHS
+from ringsum.widths import (
+    DEFAULT_COMPRESSION,
+    MOST_COMPRESSION,
+    WIDTHS,
+    bits_for,
+    narrows_first_hops,
+)
 
 # The variables that hold a worker's rank and the number of workers, innermost launcher first.
 _LAUNCHERS = (
@@ -35,6 +41,8 @@ class Settings:
     workers: int
     rack: str
     bits: int
+    compression: float | None
+    """What chose `bits`, unless the caller did."""
     schedule: str
     min_workers: int
     heartbeat_timeout: float
@@ -74,6 +82,10 @@ class Settings:
         if self.same_start and not self.shares_model:
             raise SettingError("same_start needs state, or save_state and load_state")
 
+    @property
+    def narrow_first_hops(self) -> bool:
+        return self.compression is not None and narrows_first_hops(self.bits)
+
     def __repr__(self) -> str:
         return f"Settings(job={self.job!r}, name={self.name!r})"  # never the secret
 
@@ -101,6 +113,7 @@ def resolve(*, shares_model: bool = False, **given: Any) -> Settings:
     rank, size = launcher_rank()
     coordinator = required("coordinator", str)
     workers = required("workers", _whole, size)
+    bits, compression = resolve_width(given)
     return Settings(
         coordinator=coordinator,
         job=setting("job", str, launcher_job()),
@@ -108,7 +121,8 @@ def resolve(*, shares_model: bool = False, **given: Any) -> Settings:
         rank=setting("rank", _whole, rank or rank_in(os.environ.get("RINGSUM_NAME", ""))),
         workers=workers,
         rack=setting("rack", str, ""),
-        bits=setting("bits", _whole, DEFAULT_BITS),
+        bits=bits,
+        compression=compression,
         schedule=setting("schedule", str, "auto"),
         min_workers=setting("min_workers", _whole, workers // 2 + 1),
         heartbeat_timeout=setting("heartbeat_timeout", float, setting("patience", float, 3.0)),
@@ -126,6 +140,24 @@ def resolve(*, shares_model: bool = False, **given: Any) -> Settings:
         shares_model=shares_model,
         same_start=given.get("same_start", False),
     )
+
+
+def resolve_width(given: Mapping[str, Any]) -> tuple[int, float | None]:
+    """`bits` and `compression`. Either one in `given` overrides both in the environment."""
+    keys = ("bits", "compression")
+    asked = {key: given[key] for key in keys if given.get(key) is not None}
+    asked = asked or {key: v for key in keys if (v := os.environ.get(f"RINGSUM_{key.upper()}"))}
+    if len(asked) > 1:
+        raise SettingError("give bits or compression, and not both")
+    key, value = next(iter(asked.items()), ("compression", DEFAULT_COMPRESSION))
+    try:
+        if key == "bits":
+            return _whole(value), None
+        if not 1 <= float(value) <= MOST_COMPRESSION:
+            raise ValueError(f"it must be from 1 to {MOST_COMPRESSION}")
+    except ValueError as error:
+        raise SettingError(f"{key} cannot be {value!r}: {error}") from None
+    return bits_for(float(value)), float(value)
 
 
 def _wait(value: str | float) -> float | None:

@@ -1,18 +1,75 @@
-"""The widths that optimizers need, as the accuracy gate found them. See docs/accuracy.md."""
+"""The bits that each tensor gets, as the accuracy gate found them. See docs/accuracy.md."""
 
+import math
 import os
+from collections import Counter
+from collections.abc import Mapping
 
 WIDTHS = (1, 2, 3, 4, 5, 6, 7, 8, 32)
 """Bits a value. 32 means no compression."""
 
-DEFAULT_BITS = 2
+DEFAULT_COMPRESSION = 16
 """Passes with AdamW, and with SGD with momentum."""
+
+MOST_COMPRESSION = 25
 
 MUON_BITS = 4
 """For a job that uses Muon. It raises a matrix's weak directions to full strength, and at 2 bits
 those hold more quantization error than gradient. Its other tensors need the bits too."""
 
+# A value's hops through 256 workers, there and back, by their bits beyond the result's.
+_HOPS = {0: 192 + 255, 1: 48, 2: 12, 4: 3}
+_HOPS_IF_NARROW = {-1: 128, 0: 96 + 255, 1: 16, 2: 12, 4: 3}
+_SCALE_BITS = 16 / 256
+_PAYLOAD_SHARE = 0.985
+"""Of all bytes. The rest are framing, votes, heartbeats and the flushes that follow spikes."""
+
 
 def is_compression_off() -> bool:
     """`ringsum compare` sets this for its float32 runs. It overrides all that a script asks for."""
     return os.environ.get("RINGSUM_UNCOMPRESSED") == "1"
+
+
+def bits_for(compression: float) -> int:
+    """The job's width: the most bits that leave it this compression."""
+    fitting = (bits for bits in WIDTHS[:-1] if _cost(bits, bits) <= _budget(compression))
+    return 32 if compression == 1 else max(fitting)
+
+
+def narrows_first_hops(bits: int) -> bool:
+    """In a job whose width is from `bits_for`."""
+    return 1 < bits <= 8
+
+
+def wider_tensors(shapes: Mapping[str, tuple[int, ...]], compression: float) -> dict[str, int]:
+    """Spends what the job's width leaves over on the shapes that hold the fewest values in all.
+
+    Those are biases, gains and the layers at a model's ends, which mind noise more than the hidden
+    matrices do. Neither names nor their order matter, so every worker chooses alike.
+    """
+    bits = bits_for(compression)
+    if bits >= 8:
+        return {}
+    wider = max(3, bits + 1)
+    values: Counter[tuple[int, ...]] = Counter()
+    for shape in shapes.values():
+        values[shape] += math.prod(shape)
+    usual = _cost(bits, bits)
+    left = values.total() * (_budget(compression) - usual) / (_cost(wider, bits) - usual)
+    chosen = set()
+    for count, shape in sorted((count, shape) for shape, count in values.items()):
+        if (left := left - count) >= 0:
+            chosen.add(shape)
+    return {name: wider for name, shape in shapes.items() if shape in chosen}
+
+
+def _budget(compression: float) -> float:
+    return 32 / compression * _PAYLOAD_SHARE
+
+
+def _cost(bits: int, job_bits: int) -> float:
+    """The mean bits of a value on a hop. A tensor that is wider than the job is never narrowed."""
+    hops = _HOPS_IF_NARROW if narrows_first_hops(job_bits) else _HOPS
+    least = 1 if bits == job_bits else bits
+    total = sum(count * min(8, max(least, bits + extra)) for extra, count in hops.items())
+    return total / sum(hops.values()) + _SCALE_BITS

@@ -56,7 +56,13 @@ def test_a_parameter_may_be_given_its_own_width(errors):
     assert first > 0.1 and second < 0.002
 
 
-@pytest.mark.parametrize("settings", [{"bits": 2}, {"tensor_bits": {"0.weight": 2}}])
+def test_compression_chooses_the_parameters_widths(errors):
+    assert min(errors(lambda m: torch.optim.AdamW(m.parameters()), compression=24)) > 0.4
+
+
+@pytest.mark.parametrize(
+    "settings", [{"bits": 2}, {"compression": 16}, {"tensor_bits": {"0.weight": 2}}]
+)
 def test_the_callers_widths_are_kept_with_a_warning_if_muon_will_suffer(errors, caplog, settings):
     assert errors(muon_and_adamw, **settings)[0] > 0.1
     assert "Muon updates matrices that travel at 2 bits" in caplog.text

@@ -25,7 +25,7 @@ pub struct Encode<'a> {
     /// The residual to keep if the step commits. Written in full, and fenced.
     pub staged: &'a mut [f32],
     /// How many more bits a value our message has than the result. Zero for the owner.
-    pub extra_bits: u8,
+    pub extra_bits: i8,
     /// `partial_sum_len(blocks, extra_bits)` long.
     pub message: &'a mut [u8],
 }

@@ -16,7 +16,7 @@ pub struct Hop<'a> {
     pub offset: Offset,
     pub residual: &'a [f32],
     pub staged: &'a mut [f32],
-    pub extra_bits: u8,
+    pub extra_bits: i8,
     pub message: &'a mut [u8],
 }
 

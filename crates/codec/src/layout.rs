@@ -17,7 +17,9 @@ const PLAIN_TAIL_LEN: usize = 8;
 const SHORTEST_ROTATION: usize = 64;
 
 /// The most bits that a hop may carry beyond the result's width.
-pub const MOST_EXTRA_BITS: u8 = 4;
+pub const MOST_EXTRA_BITS: i8 = 4;
+/// A first hop may carry a bit fewer than the result: see [`crate::Settings::narrow_first_hops`].
+pub const LEAST_EXTRA_BITS: i8 = -1;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TensorSpec {
@@ -65,6 +67,8 @@ pub(crate) struct Run {
     pub padded_block_len: usize,
     /// The width of this step's result.
     pub bits: u8,
+    /// No hop is narrower. It is `bits` in a flush, and for a tensor with a width of its own.
+    pub least_bits: u8,
     pub is_flush: bool,
 }
 
@@ -76,11 +80,11 @@ impl Run {
 
     /// The width of a compressed block on its way to the owner.
     #[inline(always)]
-    pub fn hop_bits(&self, extra_bits: u8) -> u8 {
-        (self.bits + extra_bits).min(8)
+    pub fn hop_bits(&self, extra_bits: i8) -> u8 {
+        self.bits.saturating_add_signed(extra_bits).max(self.least_bits).min(8)
     }
 
-    pub fn block_message_len(&self, extra_bits: u8) -> usize {
+    pub fn block_message_len(&self, extra_bits: i8) -> usize {
         match self.form {
             Form::Plain => self.block_len * size_of::<f32>(),
             Form::Compressed { vectors } => message::block_len(vectors, self.hop_bits(extra_bits)),
@@ -93,19 +97,19 @@ impl Run {
 pub(crate) struct Offset {
     blocks: usize,
     values: usize,
-    /// For each number of extra bits.
-    bytes: [usize; MOST_EXTRA_BITS as usize + 1],
+    /// For each number of extra bits, from the least.
+    bytes: [usize; (MOST_EXTRA_BITS - LEAST_EXTRA_BITS + 1) as usize],
 }
 
 impl Offset {
     /// In a message with this many extra bits.
     #[inline(always)]
-    pub fn bytes(&self, extra_bits: u8) -> usize {
-        self.bytes[usize::from(extra_bits)]
+    pub fn bytes(&self, extra_bits: i8) -> usize {
+        self.bytes[(extra_bits - LEAST_EXTRA_BITS) as usize]
     }
 
     /// Where `run` lies in a message, if it starts here.
-    pub fn bytes_of(&self, run: &Run, extra_bits: u8) -> Range<usize> {
+    pub fn bytes_of(&self, run: &Run, extra_bits: i8) -> Range<usize> {
         let start = self.bytes(extra_bits);
         start..start + run.blocks * run.block_message_len(extra_bits)
     }
@@ -119,7 +123,7 @@ impl Offset {
         Self {
             blocks: self.blocks + run.blocks,
             values: self.values_of(&run).end,
-            bytes: std::array::from_fn(|extra_bits| self.bytes_of(&run, extra_bits as u8).end),
+            bytes: std::array::from_fn(|i| self.bytes_of(&run, LEAST_EXTRA_BITS + i as i8).end),
         }
     }
 }
@@ -224,7 +228,7 @@ impl Layout {
     }
 
     /// Bytes in the blocks' message on a hop towards their owner.
-    pub fn partial_sum_len(&self, blocks: Range<usize>, extra_bits: u8) -> usize {
+    pub fn partial_sum_len(&self, blocks: Range<usize>, extra_bits: i8) -> usize {
         self.offset(blocks.end).bytes(extra_bits) - self.offset(blocks.start).bytes(extra_bits)
     }
 
@@ -243,6 +247,7 @@ impl Layout {
             (spec.value_count() / BLOCK_LEN, spec.value_count() % BLOCK_LEN);
         let (usual_bits, flush) = (self.usual_bits(tensor), self.flushes[tensor]);
         let bits = flush.unwrap_or(usual_bits).max(usual_bits);
+        let may_narrow = spec.bits.is_none() && flush.is_none() && bits > 1;
         let run = |indices: Range<usize>, block_len: usize| {
             let is_always_plain = usual_bits == PLAIN_BITS || block_len <= PLAIN_TAIL_LEN;
             let padded_block_len = if is_always_plain {
@@ -263,6 +268,7 @@ impl Layout {
                 },
                 padded_block_len,
                 bits,
+                least_bits: bits - u8::from(may_narrow),
                 is_flush: flush.is_some(),
             }
         };

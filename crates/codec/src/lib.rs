@@ -62,7 +62,7 @@ mod weights;
 pub use codec::Codec;
 pub use dtype::Dtype;
 pub use encode::{BadValue, Cause, Encode};
-pub use layout::{BLOCK_LEN, Layout, MOST_EXTRA_BITS, TensorSpec};
+pub use layout::{BLOCK_LEN, LEAST_EXTRA_BITS, Layout, MOST_EXTRA_BITS, TensorSpec};
 pub use measure::Measure;
 pub use message::Message;
 pub use settings::{Scale, Settings, SettingsError};

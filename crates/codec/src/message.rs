@@ -6,7 +6,7 @@ use crate::{grid, header};
 #[derive(Clone, Copy, Debug)]
 pub struct Message<'a> {
     /// How many more bits a value than in the result.
-    pub extra_bits: u8,
+    pub extra_bits: i8,
     pub bytes: &'a [u8],
 }
 

@@ -10,7 +10,7 @@ use crate::simd::{LANES, Level, Line};
 use crate::{Codec, Encode, Message, Settings, TensorSpec};
 
 /// The extra bits of a chain of hops, of which the last is the owner's.
-const EXTRA_BITS: [u8; 6] = [0, 1, 2, 3, 4, 0];
+const EXTRA_BITS: [i8; 6] = [0, 1, 2, 3, 4, 0];
 /// The size of each step's gradients. The step after a jump is a flush, at 8 bits or at 32.
 const SIZES: [f32; 14] =
     [1.0, 1.0, 30.0, 1.0, 300.0, 1.0, 1.0, 0.0, 1e-41, 1e-41, 1e-41, 1e30, 1e-20, 1.0];
@@ -52,7 +52,7 @@ fn skewed_transcript(level: Level, bits: u8, chunk_blocks: usize, skew: usize) -
     for (step, size) in (0..).zip(SIZES) {
         codec.begin();
         let layout = codec.layout().clone();
-        let mut received: Option<(u8, Vec<Vec<u8>>)> = None;
+        let mut received: Option<(i8, Vec<Vec<u8>>)> = None;
         for (worker, extra_bits) in EXTRA_BITS.into_iter().enumerate() {
             let gradient = gradient(Key(step).child(worker as u64), size, layout.buffer_len());
             let staged = skewed(&mut room, layout.buffer_len(), skew);

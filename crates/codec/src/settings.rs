@@ -20,6 +20,8 @@ pub enum Scale {
 pub struct Settings {
     /// Bits a value in a step's result, for tensors that give no width of their own.
     pub bits: u8,
+    /// Whether the plan gives a bit fewer to the hops that carry the fewest gradients.
+    pub narrow_first_hops: bool,
     pub scale: Scale,
     /// The fraction of the residual that an ordinary step feeds back.
     pub feedback: f32,
@@ -56,6 +58,7 @@ impl Settings {
     pub fn new(bits: u8) -> Result<Self, SettingsError> {
         Ok(Self {
             bits: Self::check_bits(bits)?,
+            narrow_first_hops: false,
             scale: Scale::Unbiased,
             feedback: 0.2,
             feedback_cap: 0.6,

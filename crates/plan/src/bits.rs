@@ -10,7 +10,7 @@ pub(crate) const SMALL_RING: usize = 16;
 /// Every level adds about as much quantization error as the first, yet carries a fraction of its bytes,
 /// so bits are cheap there. They follow the sender's share rather than the level's height: a member
 /// of a small rack stands for it often, and its link could not carry as many.
-pub(crate) fn extra_bits(one_in: usize, members: usize) -> u8 {
+pub(crate) fn extra_bits(one_in: usize, members: usize) -> i8 {
     if members <= SMALL_RING {
         return 0;
     }
@@ -20,6 +20,14 @@ pub(crate) fn extra_bits(one_in: usize, members: usize) -> u8 {
         12..48 => 2,
         48.. => 4,
     }
+}
+
+/// Whether a *first hop*, on which a sum sets out from its part of a group, may have a bit fewer.
+///
+/// In the two innermost levels such hops are nearly two thirds of all on the way in, yet each error
+/// is a share of only a few gradients' energy. So that is where a bit costs the least.
+pub(crate) fn may_narrow(one_in: usize) -> bool {
+    one_in < 12
 }
 
 pub(crate) fn warning(schedule: Schedule, bits: u8, members: usize) -> Option<String> {
@@ -32,7 +40,7 @@ pub(crate) fn warning(schedule: Schedule, bits: u8, members: usize) -> Option<St
         ))
     } else if bits == 1 {
         Some(
-            "bits=1 can cost accuracy: measure it with `ringsum compare` before you rely on it"
+            "1 bit a value can cost accuracy: measure it with `ringsum compare` before you rely on it"
                 .into(),
         )
     } else {

@@ -30,8 +30,8 @@ use tree::{Group, Tree};
 pub struct Hop {
     /// The member at the other end, by its rank.
     pub member: usize,
-    /// How many more bits a value that message has than the result. The codec stops at 8 in all.
-    pub extra_bits: u8,
+    /// How many more bits a value that message has than the result. The codec keeps to 1 to 8.
+    pub extra_bits: i8,
 }
 
 /// What one member does with one chunk.
@@ -70,6 +70,15 @@ impl Path {
         }
     }
 
+    /// Whether nothing in the group is sent to this position. In a star, only half are counted.
+    fn is_first_hop(self, position: usize, size: usize) -> bool {
+        match self {
+            Self::BothWays => (1..size).all(|sender| self.next(sender, size) != position),
+            Self::Star => 2 * position <= size,
+            Self::Ring => false,
+        }
+    }
+
     /// The position that a result comes from, on its way from position 0.
     fn before(self, position: usize, size: usize) -> usize {
         match self {
@@ -84,6 +93,7 @@ impl Path {
 pub struct Plan {
     schedule: Schedule,
     bits: u8,
+    narrow_first_hops: bool,
     reduce: Path,
     gather: Path,
     tree: Tree,
@@ -126,7 +136,12 @@ impl Plan {
         };
         let picks = Picks::new(&tree);
         let bounds = chunks::cut(block_count, result_len, picks.periods());
-        Self { schedule, bits, reduce, gather, tree, picks, bounds }
+        Self { schedule, bits, narrow_first_hops: false, reduce, gather, tree, picks, bounds }
+    }
+
+    /// Gives a bit fewer to the hops that carry the fewest gradients: 2 bits then make 16x.
+    pub fn with_narrow_first_hops(self, narrow_first_hops: bool) -> Self {
+        Self { narrow_first_hops, ..self }
     }
 
     /// The schedule in use, never [`Schedule::Auto`].
@@ -193,7 +208,8 @@ impl Plan {
             // Positions count round the ring from the picked part, which has position 0.
             let position = group.distance(picked, place);
             let at = |position: usize| {
-                self.representative(group.parts[(picked + position) % size], chunk)
+                let narrow = self.narrow_first_hops && self.reduce.is_first_hop(position, size);
+                self.representative(group.parts[(picked + position) % size], chunk, narrow)
             };
 
             let sinks = (1..size).rev().filter(|&sink| self.gather.before(sink, size) == position);
@@ -211,12 +227,13 @@ impl Plan {
     }
 
     /// The member that stands for a node of the tree in this chunk, and the bits that it sends.
-    fn representative(&self, mut node: usize, chunk: usize) -> Hop {
+    fn representative(&self, mut node: usize, chunk: usize, narrow: bool) -> Hop {
         let mut one_in = 1;
         while let Some(group @ Group { parts, .. }) = self.tree.group(node) {
             one_in *= parts.len();
             node = parts[self.picks.pick(group, chunk)];
         }
-        Hop { member: node, extra_bits: bits::extra_bits(one_in, self.tree.member_count()) }
+        let fewer = i8::from(narrow && bits::may_narrow(one_in));
+        Hop { member: node, extra_bits: bits::extra_bits(one_in, self.tree.member_count()) - fewer }
     }
 }

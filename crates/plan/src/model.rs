@@ -56,6 +56,12 @@ impl Step {
         Self { plan, routes, rack_of, values, bits }
     }
 
+    pub fn with_narrow_first_hops(self, narrow: bool) -> Self {
+        let plan = self.plan.with_narrow_first_hops(narrow);
+        let routes = (0..self.routes.len()).map(|member| plan.routes(member)).collect();
+        Self { plan, routes, ..self }
+    }
+
     pub fn owner(&self, chunk: usize) -> usize {
         self.routes.iter().position(|routes| routes[chunk].parent.is_none()).unwrap()
     }
@@ -95,7 +101,8 @@ impl Step {
 
     /// Of a hop's message, or of the result.
     fn width(&self, hop: Option<Hop>) -> u8 {
-        (self.bits + hop.map_or(0, |hop| hop.extra_bits)).min(self.bits.max(8))
+        let extra_bits = hop.map_or(0, |hop| hop.extra_bits);
+        self.bits.saturating_add_signed(extra_bits).clamp(1, self.bits.max(8))
     }
 
     /// The sender, receiver and bytes of every message.

@@ -23,6 +23,7 @@ pub struct Settings {
     workers: usize,
     rack: String,
     bits: u8,
+    narrow_first_hops: bool,
     schedule: String,
     min_workers: usize,
     heartbeat_timeout: f64,
@@ -55,6 +56,7 @@ impl Config {
         log: &Log,
     ) -> PyResult<Self> {
         let mut codec = ringsum_codec::Settings::new(settings.bits).map_err(invalid)?;
+        codec.narrow_first_hops = settings.narrow_first_hops;
         for bits in tensors.iter().filter_map(|tensor| tensor.3) {
             ringsum_codec::Settings::check_bits(bits).map_err(invalid)?;
         }

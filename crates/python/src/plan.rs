@@ -19,9 +19,16 @@ pub struct PlanCost {
 
 /// `racks` holds their sizes, which must add up to two or more.
 #[pyfunction]
-pub fn plan_cost(racks: Vec<usize>, schedule: &str, bits: u8, values: usize) -> PyResult<PlanCost> {
+pub fn plan_cost(
+    racks: Vec<usize>,
+    schedule: &str,
+    bits: u8,
+    narrow_first_hops: bool,
+    values: usize,
+) -> PyResult<PlanCost> {
     ringsum_codec::Settings::new(bits).map_err(invalid)?;
     let step = Step::new(&racks, schedule.parse().map_err(invalid)?, bits, values);
+    let step = step.with_narrow_first_hops(narrow_first_hops);
     let cost = step.cost();
     Ok(PlanCost {
         schedule: step.plan.schedule().to_string(),

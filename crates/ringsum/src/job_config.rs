@@ -59,8 +59,9 @@ impl JobConfig {
     }
 
     fn listed(&self) -> BTreeMap<String, String> {
+        let narrow = if self.codec.narrow_first_hops { " (from compression=)" } else { "" };
         let settings = [
-            ("bits", self.codec.bits.to_string()),
+            ("bits", format!("{}{narrow}", self.codec.bits)),
             ("tuning", format!("{:?}", self.codec)),
             ("divisor", format!("{:?}", self.divisor)),
             ("schedule", self.schedule.to_string()),
@@ -70,10 +71,13 @@ impl JobConfig {
             ("save_state", if self.shares_model { "given" } else { "not given" }.to_owned()),
             ("same_start", self.same_start.to_string()),
         ];
-        let tensors = self.tensors.iter().map(|TensorSpec { name, shape, exact, bits }| {
+        let tensors = self.tensors.iter().flat_map(|TensorSpec { name, shape, exact, bits }| {
             let exact = if *exact { ", exact" } else { "" };
-            let bits = bits.map_or(String::new(), |bits| format!(", {bits} bits"));
-            (format!("the shape of tensor '{name}'"), format!("{shape:?}{exact}{bits}"))
+            let bits = bits.map_or("the job's".to_owned(), |bits| format!("{bits} bits"));
+            [
+                (format!("the shape of tensor '{name}'"), format!("{shape:?}{exact}")),
+                (format!("the width of tensor '{name}'"), bits),
+            ]
         });
         settings.into_iter().map(|(key, value)| (key.to_owned(), value)).chain(tensors).collect()
     }

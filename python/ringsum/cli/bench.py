@@ -50,6 +50,9 @@ def bench(
         typer.Option(help="The model's, for `torch`. The simulated one copies 12 GB/s each way."),
     ] = BenchJob.device,
     bits: Annotated[int, typer.Option(help="1 to 8, or 32 for none.")] = BenchJob.bits,
+    compression: Annotated[
+        float | None, typer.Option(help="In place of --bits. A job's default is 16.")
+    ] = None,
     schedule: Annotated[
         str, typer.Option(help="auto, flat, nested or direct.")
     ] = BenchJob.schedule,
@@ -109,6 +112,7 @@ def bench(
             dtype=dtype,
             device=device,
             bits=bits,
+            compression=compression,
             schedule=schedule,
             threads=threads,
             steps=steps,

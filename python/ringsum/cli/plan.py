@@ -28,7 +28,7 @@ def plan(
     ] = False,
     round_trip_ms: Annotated[float, typer.Option(min=0)] = FleetSpec.round_trip * 1e3,
     backward: Annotated[float, typer.Option(min=0, help="Seconds that the sum can overlap.")] = 0,
-    bits: int = FleetSpec.bits,
+    bits: Annotated[int | None, typer.Option(help="By default as for compression=16.")] = None,
     schedule: str = FleetSpec.schedule,
     state_bytes: options.StateBytes = None,
     as_json: Annotated[bool, typer.Option("--json")] = False,
@@ -39,6 +39,7 @@ def plan(
         from ringsum.lab.bench.slowness import measure_slowness
 
         slowness = measure_slowness()
+    narrow_first_hops, bits = bits is None, FleetSpec.bits if bits is None else bits
     fleet = FleetSpec(
         workers=workers,
         values=int(values),
@@ -50,6 +51,7 @@ def plan(
         slowness=slowness,
         round_trip=round_trip_ms * 1e-3,
         bits=bits,
+        narrow_first_hops=narrow_first_hops,
         schedule=schedule,
     )
     try:

@@ -11,7 +11,8 @@ from torch.optim import Optimizer
 from torch.optim.optimizer import register_optimizer_step_pre_hook
 from torch.utils.hooks import RemovableHandle
 
-from ringsum.widths import DEFAULT_BITS, MUON_BITS, is_compression_off
+from ringsum.settings import resolve_width
+from ringsum.widths import MUON_BITS, is_compression_off
 
 logger = logging.getLogger("ringsum")
 
@@ -36,16 +37,20 @@ def choose_bits(
     given: int | None = settings.get("bits")
     if is_compression_off():
         return given
-    bits = _number(os.environ.get("RINGSUM_BITS") if given is None else given)
+    bits, _ = resolve_width(settings)
+    is_asked = any(
+        settings.get(key) is not None or os.environ.get(f"RINGSUM_{key.upper()}")
+        for key in ("bits", "compression")
+    )
     hungry = [type(optimizer).__name__ for optimizer in optimizers if _matrices(optimizer)]
-    if hungry and given is None and bits is None:
-        given = bits = MUON_BITS
+    if hungry and not is_asked:
         logger.warning(
             "gradients will travel at %d bits a value, since %s loses accuracy at the usual %d. "
-            "To choose for yourself, give bits= or tensor_bits=",
-            *(MUON_BITS, hungry[0], DEFAULT_BITS),
+            "To choose for yourself, give compression=, bits= or tensor_bits=",
+            *(MUON_BITS, hungry[0], bits),
         )
-    widths = widths_of(parameters, settings, bits or DEFAULT_BITS)
+        given = bits = MUON_BITS
+    widths = widths_of(parameters, settings, bits)
     for optimizer in optimizers:
         _warn_of_harm(optimizer, widths)
     return given
@@ -110,8 +115,3 @@ def _matrices(optimizer: Optimizer) -> list[Tensor]:
         return []
     groups = (group for group in optimizer.param_groups if group.get("use_muon", True))
     return [parameter for group in groups for parameter in group["params"] if parameter.ndim >= 2]
-
-
-def _number(bits: object) -> int | None:
-    """`join` will refuse whatever is not one."""
-    return int(str(bits)) if str(bits).isdigit() else None

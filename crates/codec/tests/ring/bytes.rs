@@ -1,6 +1,6 @@
 //! What tensors cost on the wire.
 
-use ringsum_codec::{Codec, MOST_EXTRA_BITS, TensorSpec};
+use ringsum_codec::{Codec, LEAST_EXTRA_BITS, MOST_EXTRA_BITS, TensorSpec};
 
 use crate::simulation::{awkward_tensors, tensor, tuned};
 
@@ -23,6 +23,15 @@ fn a_tensor_travels_at_its_own_width_and_no_hop_carries_more_than_8_bits() {
 }
 
 #[test]
+fn a_narrow_hop_leaves_a_tensor_its_own_width_and_any_tensor_one_bit() {
+    let tensors = [None, Some(3)].map(|bits| TensorSpec { bits, ..tensor(&[256]) });
+    for (bits, lens) in [(2, [34, 98]), (1, [34, 98]), (32, [1024, 98])] {
+        let codec = Codec::new(tensors.to_vec(), tuned(bits, &[]), 0);
+        assert_eq!([0, 1].map(|t| codec.layout().partial_sum_len(t..t + 1, -1)), lens);
+    }
+}
+
+#[test]
 fn a_tensor_above_4_gib_is_laid_out_whole() {
     let codec = Codec::new(vec![tensor(&[3, 1 << 31]), tensor(&[])], tuned(2, &[]), 0);
     let (layout, blocks) = (codec.layout(), 3 << 23);
@@ -41,7 +50,7 @@ fn any_cut_divides_buffers_and_messages_in_two() {
             let middle = layout.values(cut..cut).start;
             assert_eq!(layout.values(0..cut), 0..middle);
             assert_eq!(layout.values(cut..end), middle..layout.buffer_len());
-            for bits in 0..=MOST_EXTRA_BITS {
+            for bits in LEAST_EXTRA_BITS..=MOST_EXTRA_BITS {
                 let halves =
                     layout.partial_sum_len(0..cut, bits) + layout.partial_sum_len(cut..end, bits);
                 assert_eq!(halves, layout.partial_sum_len(0..end, bits));

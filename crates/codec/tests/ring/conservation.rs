@@ -35,6 +35,18 @@ fn every_value_is_conserved_at_every_width() {
 }
 
 #[test]
+fn every_value_is_conserved_over_narrow_hops_and_through_a_spike() {
+    for bits in [2, 3, 8] {
+        let tree = Tree::stars(&[(4, bits - 1), (4, bits + 1)]);
+        let mut ring = Ring::new(tree, awkward_tensors(), tuned(bits, &[]));
+        for size in [1.0, 1.0, 1e6, 1.0, 1.0, 0.0, 1.0] {
+            let gradients = ring.gradients(|_, _| size);
+            assert_step_conserves(&mut ring, &gradients);
+        }
+    }
+}
+
+#[test]
 fn every_value_is_conserved_across_the_range_of_float32() {
     for tree in [Tree::flat(3, 2), Tree::nested(), Tree::direct()] {
         let mut ring = Ring::new(tree, awkward_tensors(), tuned(2, &[]));

@@ -125,12 +125,12 @@ impl Ring {
         let layout = self.codec.layout();
         let blocks = 0..layout.block_count();
         let owner = self.tree.workers() - 1;
-        let mut inboxes = vec![Vec::<(u8, Vec<u8>)>::new(); owner + 2];
+        let mut inboxes = vec![Vec::<(i8, Vec<u8>)>::new(); owner + 2];
         let mut staged = vec![vec![f32::NAN; layout.buffer_len()]; owner + 1];
         for worker in 0..=owner {
             let result = (owner + 1, self.codec.settings().bits);
             let (parent, bits) = self.tree.0.get(worker).copied().unwrap_or(result);
-            let extra_bits = bits - result.1;
+            let extra_bits = bits as i8 - result.1 as i8;
             let tensors = layout.tensors_in(blocks.clone());
             let tensors = tensors.map(|t| Some(gradients[worker][layout.tensor_values(t)].into()));
             let children =

@@ -27,6 +27,17 @@ fn compression_is_15x_at_16_members_and_14x_at_256() {
 }
 
 #[test]
+fn narrow_first_hops_make_it_16x_and_stay_balanced() {
+    for members in [2, 3, 8, 16, 17, 33, 100, 251, 256, 1000] {
+        for racks in [vec![members], uneven_racks(members)] {
+            let cost = Step::new(&racks, Auto, 2, VALUES).with_narrow_first_hops(true).cost();
+            println!("{members} members in {} racks: {cost:.3?}", racks.len());
+            assert!(cost.compression >= 16.2 && cost.imbalance < 1.11 && cost.error < 0.8);
+        }
+    }
+}
+
+#[test]
 fn equal_racks_are_loaded_equally() {
     for schedule in [Flat, Nested, Direct] {
         assert!(cost(&[16; 16], schedule, VALUES).imbalance < 1.005);
@@ -110,7 +121,7 @@ fn eight_members_of_a_machine_load_its_link_little_more_than_one_would() {
         bits += route
             .parent
             .filter(|hop| hop.member >= 8)
-            .map_or(0, |hop| 2 + usize::from(hop.extra_bits));
+            .map_or(0, |hop| (2 + hop.extra_bits) as usize);
         bits += 2 * route.result_to.iter().filter(|&&to| to >= 8).count();
     }
     let alone = 2.0 * 2.0 * 12.0 / 13.0;

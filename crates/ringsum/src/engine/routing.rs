@@ -61,6 +61,7 @@ impl Routing {
         view: Arc<View>,
         rank: usize,
         schedule: Schedule,
+        narrow_first_hops: bool,
         layout: &Layout,
         divisor_block: Option<usize>,
     ) -> Self {
@@ -71,7 +72,8 @@ impl Routing {
         let sites = leaves.of_carriers(&sites);
         let result_len = |blocks| layout.result_len(blocks);
         let bits = layout.least_bits();
-        let plan = Plan::new(&sites, schedule, bits, layout.block_count(), &result_len);
+        let plan = Plan::new(&sites, schedule, bits, layout.block_count(), &result_len)
+            .with_narrow_first_hops(narrow_first_hops);
 
         let mut chunks: Vec<Chunk> = Vec::new();
         let mut chunks_of = vec![Vec::new(); layout.tensors().len()];

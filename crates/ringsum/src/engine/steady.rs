@@ -57,7 +57,7 @@ fn member(view: &Arc<View>, rank: usize, dir: &std::path::Path) -> (Arc<Routing>
     let mut workspace = Workspace::open(&config).unwrap();
     let Workspace { residual, codec, .. } = &mut workspace;
     residual.settle(residual.holdings().settle(view.run, Some(Default::default()), true));
-    let routing = Routing::new(view.clone(), rank, config.schedule, codec.layout(), None);
+    let routing = Routing::new(view.clone(), rank, config.schedule, true, codec.layout(), None);
     (Arc::new(routing), workspace)
 }
 

@@ -145,6 +145,7 @@ impl Node {
                 view.clone(),
                 rank,
                 self.config.schedule,
+                self.config.codec.narrow_first_hops,
                 &self.layout,
                 self.outputs.divisor_block(),
             ))

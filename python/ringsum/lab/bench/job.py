@@ -56,6 +56,8 @@ class BenchJob:
     device: Device = Device.CPU
     """These two are the model's, where there is one."""
     bits: int = 2
+    compression: float | None = None
+    """Chooses the widths in place of `bits`, which then only sets the wire floor."""
     schedule: str = "auto"
     threads: int | None = None
     steps: int = 10
@@ -74,7 +76,8 @@ class BenchJob:
     def ring_settings(self) -> dict[str, Any]:
         # A step that left someone out would be another, smaller benchmark.
         workers = {"workers": self.workers, "min_workers": self.workers}
-        return {**workers, "bits": self.bits, "schedule": self.schedule, "threads": self.threads}
+        width = {"compression": self.compression} if self.compression else {"bits": self.bits}
+        return {**workers, **width, "schedule": self.schedule, "threads": self.threads}
 
     @property
     def float32_ring_bytes(self) -> float:

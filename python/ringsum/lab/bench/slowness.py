@@ -20,5 +20,7 @@ def measure_slowness() -> float:
     workers = max(2, len(os.sched_getaffinity(0)))
     job = BenchJob(workers, _VALUES, threads=1, warmup=2, steps=5)
     record = run_locally(job, topology=None, store=StoreKind.COORDINATOR, slow_link=None)
-    on_links = forecast(FleetSpec(workers, _VALUES, rate=math.inf, rack_size=workers)).core_seconds
+    on_links = forecast(
+        FleetSpec(workers, _VALUES, rate=math.inf, rack_size=workers, narrow_first_hops=False)
+    ).core_seconds
     return summarize(job, record, link_rate=None).cpu_seconds / (on_links * _SHARE_ON_LOOPBACK)

@@ -12,6 +12,8 @@ import numpy as np
 
 from .corpora import SEQUENCE, Corpus
 
+SHARD = 32
+"""Sequences in one pass: few enough for the activations to stay in cache."""
 HEADS = 4
 KERNEL = 3
 
@@ -146,10 +148,12 @@ def _embedding(weights: Tensors, words: np.ndarray) -> tuple[np.ndarray, Backwar
     def back(dy: np.ndarray, gradients: Tensors) -> np.ndarray:
         gradient = gradients["embedding"]
         gradient[:] = 0
-        rows, parts = words.reshape(len(gradient), -1), _by_worker(dy, gradients)
-        # One position at a time, since a worker can see a word twice.
-        for position in range(rows.shape[1]):
-            gradient[np.arange(len(rows)), rows[:, position]] += parts[:, position]
+        # `add.at` is fast only in one dimension.
+        places = words[..., None].astype(int) * dy.shape[-1] + np.arange(dy.shape[-1])
+        for own, at, part in zip(
+            gradient, *(_by_worker(a, gradients) for a in (places, dy)), strict=True
+        ):
+            np.add.at(own.reshape(-1), at.ravel(), part.ravel())
         return dy
 
     return weights["embedding"][words], back

@@ -62,16 +62,87 @@ class Muon:
         self.values -= rate * (update.reshape(gradient.shape) + WEIGHT_DECAY * self.values)
 
 
+class Lion:
+    """Its steps are signs, so it takes a lower rate than AdamW, and more weight decay."""
+
+    def __init__(self, values: np.ndarray) -> None:
+        self.values = values
+        self.mean = np.zeros_like(values)
+
+    def step(self, gradient: np.ndarray, rate: float) -> None:
+        change = gradient - self.mean
+        self.values -= rate * (np.sign(self.mean + 0.1 * change) + 10 * WEIGHT_DECAY * self.values)
+        self.mean += 0.01 * change
+
+
+class Adafactor:
+    """As `torch.optim.Adafactor`: no momentum, and steps in proportion to the tensor's size."""
+
+    def __init__(self, values: np.ndarray) -> None:
+        self.values = values
+        self.squares: list[np.ndarray | float] = [0.0, 0.0]
+        self.steps = 0
+
+    def step(self, gradient: np.ndarray, rate: float) -> None:
+        self.steps += 1
+        square = gradient * gradient + 1e-30
+        now = (
+            [square.mean(axis, keepdims=True) for axis in (-1, -2)] if square.ndim > 1 else [square]
+        )
+        pairs = zip(self.squares, now, strict=False)
+        self.squares = [old + self.steps**-0.8 * (new - old) for old, new in pairs]
+        update = gradient / np.sqrt(self.squares[0])
+        if square.ndim > 1:
+            update *= np.sqrt(self.squares[0].mean(-2, keepdims=True) / self.squares[1])
+        self.values -= rate * max(1e-3, _rms(self.values)) / max(1, _rms(update)) * update
+
+
+class ScaledAdam:
+    """After icefall's: steps in proportion to the tensor's size, and an Adam for that size."""
+
+    def __init__(self, values: np.ndarray) -> None:
+        self.values = values
+        self.momentum, self.square = np.zeros_like(values), np.zeros_like(values)
+        self.size_square = 0.0
+        self.steps = 0
+
+    def step(self, gradient: np.ndarray, rate: float) -> None:
+        self.steps += 1
+        correction = 1 - BETAS[1] ** self.steps
+        self.square += (1 - BETAS[1]) * (gradient * gradient - self.square)
+        update = (
+            max(1e-2, _rms(self.values)) * gradient / (np.sqrt(self.square / correction) + 1e-8)
+        )
+        size_gradient = float(np.vdot(self.values, gradient))
+        self.size_square += (1 - BETAS[1]) * (size_gradient**2 - self.size_square)
+        update += (
+            0.1 * size_gradient / (math.sqrt(self.size_square / correction) + 1e-8) * self.values
+        )
+        self.momentum += (1 - BETAS[0]) * (rate * update - self.momentum)
+        self.values -= self.momentum
+
+
+OPTIMIZERS = {
+    "adamw": AdamW,
+    "sgd": Sgd,
+    "lion": Lion,
+    "adafactor": Adafactor,
+    "scaled": ScaledAdam,
+}
+
+
 def for_tensors(optimizer: str, weights: Tensors) -> dict[str, Optimizer]:
     """Muon takes only the hidden matrices, and leaves the rest to AdamW."""
     hidden = hidden_matrices({name: tensor.shape for name, tensor in weights.items()})
-    for_hidden, for_rest = {"adamw": (AdamW, AdamW), "muon": (Muon, AdamW), "sgd": (Sgd, Sgd)}[
-        optimizer
-    ]
+    for_hidden, for_rest = (Muon, AdamW) if optimizer == "muon" else [OPTIMIZERS[optimizer]] * 2
     return {
         name: (for_hidden if name in hidden else for_rest)(tensor)
         for name, tensor in weights.items()
     }
+
+
+def _rms(values: np.ndarray) -> float:
+    return float(np.linalg.norm(values)) / math.sqrt(values.size)
 
 
 def _orthogonalize(matrix: np.ndarray) -> np.ndarray:

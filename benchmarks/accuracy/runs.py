@@ -15,8 +15,9 @@ from . import corpora, model
 from .baselines import Float16, Float32, PowerSgd
 from .diloco import Diloco
 from .late import LateWorkers
-from .members import Members
-from .training import SHARD, DataParallel, Summer, Trainer, train
+from .members import Interrupted, Members
+from .spoken import Utterances
+from .training import DataParallel, Network, Summer, Trainer, train
 
 # What PowerSGD must match: the default settings' compression on a large model.
 POWERSGD_COMPRESSION = 15
@@ -33,6 +34,8 @@ class Run:
     """Sequences a step, over all workers."""
     steps: int = 1000
     rate: float = 0.012
+    warm_up: float = 0.05
+    """Its share of the steps."""
     seed: int = 0
     workers: int = 256
     method: str = "ringsum"
@@ -41,10 +44,15 @@ class Run:
     `tensor_bits` takes patterns, such as `*.bias`."""
     late: dict[str, Any] = field(default_factory=dict)
     """For `LateWorkers`, if any are."""
+    interrupted_by: str = ""
+    """Ten "flushes", or ten "resumes"."""
 
     def in_float32(self) -> "Run":
         """An exact sum does not depend on the number of workers, so this takes the cheapest."""
-        return replace(self, method="float32", settings={}, late={}, workers=self.batch // SHARD)
+        workers = 8 if self.network == "conformer" else self.batch // model.SHARD
+        return replace(
+            self, method="float32", settings={}, late={}, interrupted_by="", workers=workers
+        )
 
 
 @dataclass(frozen=True)
@@ -55,6 +63,8 @@ class Result:
     values: int
     compression: float
     seconds: float
+    error_rate: float | None = None
+    """A recognizer's wrong phones, as a share of those in the held-out speech."""
 
     @property
     def loss(self) -> float:
@@ -62,22 +72,35 @@ class Result:
 
 
 def execute(run: Run, threads: int) -> Result:
-    corpus = corpora.load(run.task)
-    shapes = model.shapes_for(corpus, run.network, run.width, run.layers)
+    if run.network == "conformer":
+        # Imported here, since only the recognizer needs JAX.
+        from . import conformer as network
+
+        corpus = Utterances(run.batch * run.steps)
+        shapes = network.shapes_for(run.width, run.layers)
+    else:
+        network, corpus = model, corpora.load(run.task)
+        shapes = model.shapes_for(corpus, run.network, run.width, run.layers)
     rng = np.random.default_rng(run.seed)
-    values = model.initial_values(shapes, rng)
+    values = network.initial_values(shapes, rng)
     started = time.monotonic()
     with ExitStack() as stack:
         pool = stack.enter_context(ThreadPoolExecutor(threads))
-        trainer = _trainer(run, corpus, shapes, values, pool, stack)
-        points = train(corpus, trainer, pool, rng, batch=run.batch, steps=run.steps, rate=run.rate)
+        trainer = _trainer(run, network, corpus, shapes, values, pool, stack)
+        recipe = {key: getattr(run, key) for key in ("batch", "steps", "rate", "warm_up")}
+        points = train(network, corpus, trainer, pool, rng, **recipe)
         curve = [(step, round(loss, 5)) for step, loss in points]
         compression = round(trainer.compression(), 3)
-    return Result(run, curve, len(values), compression, round(time.monotonic() - started))
+    error_rate = None
+    if run.network == "conformer":
+        error_rate = round(network.error_rate(trainer.weights, *corpus.validation()), 6)
+    seconds = round(time.monotonic() - started)
+    return Result(run, curve, len(values), compression, seconds, error_rate)
 
 
 def _trainer(
     run: Run,
+    network: Network,
     corpus: corpora.Corpus,
     shapes: model.Shapes,
     values: np.ndarray,
@@ -96,8 +119,10 @@ def _trainer(
             summer = PowerSgd(shapes, run.workers, POWERSGD_COMPRESSION, run.seed)
         case _:
             summer = stack.enter_context(Members(shapes, run.workers, **_settings(run, shapes)))
+            if run.interrupted_by:
+                summer = Interrupted(summer, run.interrupted_by, run.steps)
     late = LateWorkers(corpus, seed=run.seed, **run.late) if run.late else None
-    return DataParallel(shapes, values, run.optimizer, summer, pool, late)
+    return DataParallel(network, shapes, values, run.optimizer, summer, pool, late)
 
 
 def _settings(run: Run, shapes: model.Shapes) -> dict[str, Any]:

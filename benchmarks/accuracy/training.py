@@ -10,12 +10,24 @@ import numpy as np
 from . import model, optimizers
 from .corpora import Batch, Corpus
 from .late import LateWorkers
+from .spoken import Utterances
 
 CLIP_NORM = 1.0
-WARM_UP_SHARE = 0.05
-VALIDATE_EVERY = 100
-# Sequences in one pass: few enough for the activations to stay in cache.
-SHARD = 32
+VALIDATIONS = 2
+
+
+class Network(Protocol):
+    """The module `model`, or `conformer`."""
+
+    SHARD: int
+
+    def loss(
+        self,
+        weights: model.Tensors,
+        inputs: np.ndarray,
+        targets: np.ndarray,
+        gradients: model.Tensors | None = None,
+    ) -> float: ...
 
 
 class Summer(Protocol):
@@ -45,6 +57,7 @@ class DataParallel:
 
     def __init__(
         self,
+        network: Network,
         shapes: model.Shapes,
         values: np.ndarray,
         optimizer: str,
@@ -53,15 +66,16 @@ class DataParallel:
         late: LateWorkers | None,
     ) -> None:
         self.shapes, self.summer, self.pool, self.late = shapes, summer, pool, late
+        self.network = network
         self.weights = model.views(values, shapes)
         self.optimizers = optimizers.for_tensors(optimizer, self.weights)
 
     def step(self, batch: Batch, rate: float) -> None:
         rows = self.summer.gradients
-        passes = min(len(rows), len(batch[0]) // SHARD)
+        passes = min(len(rows), len(batch[0]) // self.network.SHARD)
         gradients = [model.views(part, self.shapes) for part in np.split(rows, passes)]
         inputs, targets = (np.split(part, passes) for part in batch)
-        list(self.pool.map(model.loss, [self.weights] * passes, inputs, targets, gradients))
+        list(self.pool.map(self.network.loss, [self.weights] * passes, inputs, targets, gradients))
         batches = self.late.skip(batch[1], rows) if self.late else len(rows)
         mean = model.views(clipped(self.summer.sum() / batches), self.shapes)
         list(self.pool.map(lambda name: self.optimizers[name].step(mean[name], rate), mean))
@@ -71,7 +85,8 @@ class DataParallel:
 
 
 def train(
-    corpus: Corpus,
+    network: Network,
+    corpus: Corpus | Utterances,
     trainer: Trainer,
     pool: Executor,
     rng: np.random.Generator,
@@ -79,14 +94,15 @@ def train(
     batch: int,
     steps: int,
     rate: float,
+    warm_up: float,
 ) -> Iterator[tuple[int, float]]:
     """Yields steps done and validation loss. The batches depend on nothing but `rng`."""
-    starts = corpus.starts(held_out=False)
-    inputs, targets = (np.split(part, len(part) // SHARD) for part in corpus.validation())
+    batches = corpus.batches(rng, batch)
+    inputs, targets = (np.split(part, len(part) // model.SHARD) for part in corpus.validation())
     for step in range(1, steps + 1):
-        trainer.step(corpus.batch(rng.choice(starts, batch)), rate * _schedule(step / steps))
-        if step % VALIDATE_EVERY == 0 or step == steps:
-            losses = pool.map(model.loss, [trainer.weights] * len(inputs), inputs, targets)
+        trainer.step(next(batches), rate * _schedule(step / steps, warm_up))
+        if step * VALIDATIONS % steps < VALIDATIONS:
+            losses = pool.map(network.loss, [trainer.weights] * len(inputs), inputs, targets)
             yield step, float(np.mean(list(losses)))
 
 
@@ -96,5 +112,5 @@ def clipped(gradient: np.ndarray) -> np.ndarray:
     return gradient
 
 
-def _schedule(progress: float) -> float:
-    return min(1, progress / WARM_UP_SHARE) * (1 + math.cos(math.pi * progress)) / 2
+def _schedule(progress: float, warm_up: float) -> float:
+    return min(1, progress / warm_up) * (1 + math.cos(math.pi * progress)) / 2

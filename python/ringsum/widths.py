@@ -9,13 +9,16 @@ WIDTHS = (1, 2, 3, 4, 5, 6, 7, 8, 32)
 """Bits a value. 32 means no compression."""
 
 DEFAULT_COMPRESSION = 16
-"""Passes with AdamW, and with SGD with momentum."""
+"""Passes with AdamW, Lion, and SGD with momentum."""
 
 MOST_COMPRESSION = 25
 
 MUON_BITS = 4
 """For a job that uses Muon. It raises a matrix's weak directions to full strength, and at 2 bits
 those hold more quantization error than gradient. Its other tensors need the bits too."""
+
+RELATIVE_STEP_BITS = 3
+"""For Adafactor and icefall's ScaledAdam, whose steps are in proportion to a tensor's size."""
 
 # A value's hops through 256 workers, there and back, by their bits beyond the result's.
 _HOPS = {0: 192 + 255, 1: 48, 2: 12, 4: 3}

@@ -40,6 +40,20 @@ def test_a_job_with_muon_gets_4_bits_and_is_told(errors, caplog):
     assert "ringsum compare" not in caplog.text
 
 
+@pytest.mark.parametrize(
+    ("kind", "has_3_bits"),
+    [
+        (torch.optim.Adafactor, True),
+        (type("ScaledAdam", (torch.optim.SGD,), {}), True),
+        (type("Lion", (torch.optim.SGD,), {}), False),
+    ],
+)
+def test_other_measured_optimizers_get_their_width_and_no_advice(errors, caplog, kind, has_3_bits):
+    found = errors(lambda module: kind(module.parameters()))
+    assert all(0.02 < error < 0.06 if has_3_bits else error > 0.1 for error in found)
+    assert "ringsum compare" not in caplog.text
+
+
 @pytest.mark.parametrize("use_muon", [True, False])
 def test_so_does_one_with_another_packages_muon_if_any_group_uses_it(errors, use_muon):
     class MuonWithAuxAdam(torch.optim.SGD):

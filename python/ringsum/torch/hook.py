@@ -33,7 +33,7 @@ class HookState:
 
     DDP cannot go on without a rank, so neither does this ring. `scaler`, `quorum_timeout` and the
     settings for `ringsum.join` are as for `DataParallel`, and so are the attributes.
-    Give `optimizer` if it is Muon or the like, which needs more bits.
+    Give `optimizer` if it is Muon, Adafactor or the like, which need more bits.
     """
 
     def __init__(

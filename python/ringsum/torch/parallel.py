@@ -52,7 +52,7 @@ class DataParallel(nn.Module):
         check_replicas: Raise `Diverged` on a worker whose replica differs from the majority's.
         quorum_timeout: Seconds for which a step waits while too few workers are within reach.
         settings: For `ringsum.join`. `exact` takes the names of parameters.
-            Unless `bits` or `compression` is given, a job that uses Muon gets 4 bits.
+            Unless `bits` or `compression` is given, Muon gets 4 bits, and Adafactor 3.
 
     Attributes:
         module: The model that was wrapped.

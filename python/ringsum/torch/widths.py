@@ -12,18 +12,20 @@ from torch.optim.optimizer import register_optimizer_step_pre_hook
 from torch.utils.hooks import RemovableHandle
 
 from ringsum.settings import resolve_width
-from ringsum.widths import MUON_BITS, is_compression_off
+from ringsum.widths import MUON_BITS, RELATIVE_STEP_BITS, is_compression_off
 
 logger = logging.getLogger("ringsum")
 
 # Optimizers come from many packages, so they are known by their classes' names, in lower case.
-_CHECKED = {"adam", "adamw", "fusedadam", "fusedadamw", "sparseadam", "sgd", "fusedsgd"}
+_CHECKED = {"adam", "adamw", "fusedadam", "fusedadamw", "sparseadam", "sgd", "fusedsgd", "lion"}
+_RELATIVE_STEP = {"adafactor", "scaledadam"}
 _LIKE_MUON = ("shampoo", "soap", "dion", "scion", "kron", "psgd", "kfac")
 _HOW_TO_CHECK = "Measure what compression costs this job with `ringsum compare` (docs/accuracy.md)"
 
 
 class _Kind(enum.Enum):
     CHECKED = enum.auto()
+    RELATIVE_STEP = enum.auto()
     MUON = enum.auto()
     LIKE_MUON = enum.auto()
     """Unchecked, and works on a matrix's directions as Muon does."""
@@ -42,14 +44,14 @@ def choose_bits(
         settings.get(key) is not None or os.environ.get(f"RINGSUM_{key.upper()}")
         for key in ("bits", "compression")
     )
-    hungry = [type(optimizer).__name__ for optimizer in optimizers if _matrices(optimizer)]
-    if hungry and not is_asked:
+    needs = [(_needed_bits(each), type(each).__name__) for each in optimizers if _matrices(each)]
+    if needs and not is_asked:
         logger.warning(
             "gradients will travel at %d bits a value, since %s loses accuracy at the usual %d. "
             "To choose for yourself, give compression=, bits= or tensor_bits=",
-            *(MUON_BITS, hungry[0], bits),
+            *(*max(needs), bits),
         )
-        given = bits = MUON_BITS
+        given = bits = max(needs)[0]
     widths = widths_of(parameters, settings, bits)
     for optimizer in optimizers:
         _warn_of_harm(optimizer, widths)
@@ -81,16 +83,16 @@ def _warn_of_harm(optimizer: Optimizer, widths: Mapping[Tensor, int]) -> None:
     title = type(optimizer).__name__
     is_unchecked = _kind(optimizer) in (_Kind.LIKE_MUON, _Kind.UNCHECKED)
     least = min((widths.get(matrix, 32) for matrix in _matrices(optimizer)), default=32)
-    if least < MUON_BITS:
+    if least < _needed_bits(optimizer):
         logger.warning(
-            "%s updates matrices that travel at %d bits a value. Muon needs %d to train as well "
+            "%s updates matrices that travel at %d bits a value. It needs %d to train as well "
             "as in float32, which DataParallel and HookState choose when they are given the "
-            "optimizer and no bits=. %s",
-            *(title, least, MUON_BITS, _HOW_TO_CHECK),
+            "optimizer and no bits= or compression=. %s",
+            *(title, least, _needed_bits(optimizer), _HOW_TO_CHECK),
         )
     elif is_unchecked and min(widths.values(), default=32) < 8:
         logger.warning(
-            "ringsum's accuracy has been measured with AdamW, SGD and Muon, but not with %s. %s",
+            "ringsum's accuracy has not been measured with %s. %s",
             *(title, _HOW_TO_CHECK),
         )
 
@@ -102,6 +104,8 @@ def _kind(optimizer: Optimizer) -> _Kind:
     # A subclass of a checked optimizer may do anything, so only its own name counts.
     if names[0] in _CHECKED:
         return _Kind.CHECKED
+    if names[0] in _RELATIVE_STEP:
+        return _Kind.RELATIVE_STEP
     is_like_muon = any(word in name for name in names for word in _LIKE_MUON)
     has_newton_schulz = any(
         group.keys() & {"ns_steps", "use_muon"} for group in optimizer.param_groups
@@ -109,9 +113,14 @@ def _kind(optimizer: Optimizer) -> _Kind:
     return _Kind.LIKE_MUON if is_like_muon or has_newton_schulz else _Kind.UNCHECKED
 
 
+def _needed_bits(optimizer: Optimizer) -> int:
+    """For its `_matrices`."""
+    return RELATIVE_STEP_BITS if _kind(optimizer) == _Kind.RELATIVE_STEP else MUON_BITS
+
+
 def _matrices(optimizer: Optimizer) -> list[Tensor]:
-    """Those whose weak directions it magnifies. `use_muon=False` marks a group that gets Adam."""
-    if _kind(optimizer) not in (_Kind.MUON, _Kind.LIKE_MUON):
+    """Those that need more than the usual bits. `use_muon=False` marks a group that gets Adam."""
+    if _kind(optimizer) in (_Kind.CHECKED, _Kind.UNCHECKED):
         return []
     groups = (group for group in optimizer.param_groups if group.get("use_muon", True))
     return [parameter for group in groups for parameter in group["params"] if parameter.ndim >= 2]

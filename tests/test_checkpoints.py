@@ -150,6 +150,24 @@ def test_a_worker_that_misses_a_rollback_never_delivers_its_residual(
     assert [lost_by(ring) for ring in others] == [[("*", 3)]] * 2
 
 
+def test_a_worker_that_loads_while_it_replays_dates_the_write_off_as_the_members_did(
+    job: Job,
+) -> None:
+    *others, late = rings = job.found(4, step_timeout=1, min_workers=2)
+    state = late.state_dict()
+    job.step(rings)
+    job.step(others)
+    job.each(others, lambda ring: ring.load_state_dict(state))
+    job.step(others)
+    crash(others.pop())
+    job.step(others)
+    until(lambda: late.behind == 3)
+
+    assert next(late.catch_up()).number == 1
+    late.load_state_dict(state)
+    assert lost_by(late) == lost_by(others[0]) == [("*", 2)]
+
+
 def test_a_newcomer_that_has_replayed_a_step_rolls_back_with_the_rest(job: Job) -> None:
     rings = job.found(2, straggler_wait=0.1, min_workers=2)
     state = rings[0].state_dict()

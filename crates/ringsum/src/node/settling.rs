@@ -72,13 +72,16 @@ impl Node {
         self.news.notify_all();
     }
 
-    /// Logs and lists a loss that no view announces.
+    /// Logs and lists a loss that no view announces. A loss of everyone's is found by each caller,
+    /// perhaps in a replay, so it is dated by the caller's step and not by the job's.
     pub fn write_off(&self, state: &mut State, worker: String, norm: f64, why: &str) {
         let owner = if worker == WriteOff::EVERYONE { "all workers" } else { &worker };
         let size = if norm.is_nan() { String::new() } else { format!(", of norm {norm:.3e},") };
         self.say(Level::Warning, format!("the residual of {owner}{size} is written off: {why}"));
         let view = state.worker.view();
-        let (step, ring) = (state.worker.position().max(view.start).step, view.ring.number);
+        let latest = state.worker.position().max(view.start);
+        let step = if worker == WriteOff::EVERYONE { state.seen.step } else { latest.step };
+        let ring = view.ring.number;
         state.write_offs.push_back(WriteOff { worker, norm, step, ring });
     }
 }

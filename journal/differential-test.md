@@ -1,0 +1,94 @@
+# The differential test
+
+Sums were checked under thousands of faults, and were right. Scripts around them still went wrong in silence: a barrier
+opened early, a checkpoint was never written, a restarted worker trained other layers. Each needed two or three ordinary
+things at once, which no test written by hand had mixed. `make differential` mixes them at random.
+
+## What it does
+
+A seed picks from about 50 features of `tests/differential/template.txt`, and gives a script of about 100 lines, 2 to 5 workers, a
+ring that skips or waits, up to three faults, and perhaps a second launch that resumes. `probe.py` records what the script
+sees. `reference.py` then runs **the same text** on ideal workers in plain PyTorch, and `oracle.py` compares the two.
+
+| the record says | and is held to |
+|---|---|
+| who counted in a step | All agree. In a ring that waits, only the gone are missing. |
+| each gradient | the ideal members' average, to 1e-5 |
+| weights, buffers, optimizer, rates, scaler, frozen layers, evaluations, files | the ideal worker's, bit for bit and in the same order |
+| a collective's answer | It is made from calls that had begun, and but for `AVG` from those of all who were not gone. |
+| the samples that were dealt | Each readable one counts once in an epoch, across a resume too. |
+| an error or an exit code | The rule gives grounds for it, and it names the worker. Nobody exits 0 unless the final model was written. |
+
+## Choices
+
+Only the last of each was built.
+
+| question | options | why |
+|---|---|---|
+| what is right | DDP itself; a model of each feature; **the script, on ideal workers** | DDP cannot change its members. With a model, each feature is written twice. Now it is a line in the template. |
+| rounding | a tolerance on weights; **take the real gradient once it is checked** | Adam turns noise in a zero gradient into a whole step, so any tolerance is too wide or fails. |
+| who was in a collective | ask ringsum; **find a subset of the callers that gives the answer** | It needs no word of ringsum's, and there are at most five. |
+| who was gone | the fault plan; **the signals sent, and a clock thread in each worker** | A busy machine freezes workers too. A stall of 0.7 of `heartbeat_timeout` excuses one until it counts again. |
+| starting workers | `python train.py`; **fork, and end through `Py_Exit`** | Importing PyTorch takes 4 s. Exit handlers and codes are still the interpreter's own. |
+
+Steps take 10 ms, and 250 ms while a worker is on its way back, or the job would be over first. It was back within 4 steps
+in all 35 returns that we counted.
+
+## It can fail
+
+On `1ce5fb1`, with those of seeds 0 to 499 that need no leader and no `steps(start, stop)`, 112 of 228 scripts failed. By the first thing wrong in each:
+
+| root | scripts | |
+|---|--:|---|
+| collectives go on without a live worker | 39 | 22 left one out, 6 made up a value, 11 exited 0 without rank 0 or its model |
+| only parameters are compared | 34 | 32 buffers, 2 frozen layers after a restart |
+| a restart or resume guesses | 20 | 13 dry runs, 4 of nanoGPT's resumes, 2 with another batch size, 1 wrong list |
+| catching up runs the data pipeline | 3 | A bad file ended the job. The check that a worker returns was never the first to fail. |
+| not traced | 16 | 3 hung. Most of the rest had a wrong gradient. |
+
+## What it found in the fixes
+
+| seeds | defect |
+|---|---|
+| 8, 18, 30 | After an overflow, or the loss of the first member, each replica kept its own buffers for a step. |
+| 20, 25 | An average of the weights that was made before wrapping raised `Diverged` at step 0. |
+| 50, 102 | A step with no members gave zeros, and momentum moved the weights. |
+| 12, 413 | After such a step, a restarted worker named another leader. |
+| 522, 1093 | In a ring that needs the reader back, a bad file killed it without end. |
+| 522, 626 | The first mend of that dropped good samples with the bad one. |
+
+## Where the test was wrong
+
+- The ideal workers kept their own buffers after a dry run, where DDP gives them rank 0's.
+- An idle ideal worker made up its ignored batch, which moves buffers. It now takes the recorded one.
+- One script clamped scaled gradients, which hides an overflow under DDP too. That pair of features is no longer drawn.
+- A bad file was first allowed 6 deaths, a guess. It is now allowed the 13 of [data.md](../docs/data.md).
+- Over a quarter of the faults struck after the loop. The first 1,000 scripts had 109 refusals, all warranted, and 86 of those were a rank 0
+  or leader that did not finish. Half of those faults were moved into the loop.
+
+## Results
+
+Seeds 0 to 999, 12 at a time, on 32 cores that other tests kept at load averages of about 100 at times. One run each.
+
+| at | passed | refused | failed | took |
+|---|--:|--:|--:|--:|
+| `385c2dd`, before the faults were moved | 882 | 109 | 9 | 655 s |
+| `99a72c1` | 907 | 85 | **8** | 475 s |
+
+Of the 85 refusals, 62 were a rank 0 or leader that did not finish, 15 a gather and 7 a broadcast without a worker, and 1 a timeout.
+In 56 of the 907, a restarted or thawed worker came back to a job that was over, and failed. We count those as passed, since the job's result was saved.
+
+The 8 failures were open when this was written:
+
+| seeds | defect |
+|---|---|
+| 12, 413, 555, 686, 992 | After a step with no members, each replica keeps the buffers that its own ignored batch made. Traced in the first three. |
+| 499 | A good sample is dropped with the bad one, since the last try still dealt two. |
+| 939 | A bad file in a launch's first batch kills its reader without end. |
+| 302 | A restarted worker waited 16 steps for its copy, while another member was replaying at the pace of its data. |
+
+## What it leaves out
+
+The integrations, `ringsum run`, `leave()`, newcomers, `torch.distributed.checkpoint`, rollbacks, rotated checkpoints, `step_timeout`,
+the device path, and faults of the network or the store. In a ring that skips, it does not ask whether a skipped worker was late.
+A seed fixes the script and the plan, and not how the processes interleave.

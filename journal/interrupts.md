@@ -47,6 +47,22 @@ It is raised at the next forward pass, which is inside the `try` of a script tha
 We gave up one thing. An exception that is not a signal's, from a callback that runs after ours, leaves the step counted. A script that
 then drops the gradients and repeats the pass gets `Diverged`, unless all workers did the same.
 
+## Taking the gradient back
+
+The caller may overwrite its gradient once a call has raised, so the call must take it back. That used to stop the ring. Fault runs
+showed the price: with two signals a second, the job stood still for as long as the store was down.
+
+| option | why not |
+|---|---|
+| Restart the attempt, counted as a stall part way | Built and dropped. Stalls may restart a round three times, and only where the ring skips. The same run stalled again. |
+| Always restart | Once all of a gradient has left, others may be ready, and a view may commit it. A restart would stage another residual over the one that counts. |
+| Copy the gradient at the interrupt | 4.8 GB more memory, just when a script is told to stop. |
+| **Restart if some has yet to leave. Otherwise let it stand** | |
+
+A gradient that stands needs nothing more of its caller: the member decodes and votes as usual, and the next call returns the step. A view
+change could already commit such a gradient, so callers see nothing new. The restart count grew from 2 bits to 16, and every chunk by 2 bytes.
+Stalls count in its high bits, so that members agree on the greater of two restarts that are set off at once.
+
 ## How it is tested, and what that found
 
 Real signals hit such windows by luck. So the tests raise from a profile function at point 0, 1, 2, ... of a

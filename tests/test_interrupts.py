@@ -177,6 +177,26 @@ def test_a_signal_just_before_the_commit_loses_no_step(job: Job, alarm: list[boo
         assert seen(step) == theirs.result() == (number, [[7] * 4] * 2)
 
 
+@pytest.mark.parametrize("values", [4, 1 << 20], ids=["all has left", "part has left"])
+def test_gradients_that_are_taken_back_need_no_store(
+    job: Job, alarm: list[bool], values: int
+) -> None:
+    rings = job.found(3, {"a": (values,)}, bits=32, step_timeout=10)
+    job.coordinator.close()
+    gradient = {"a": np.ones(values, np.float32)}
+
+    for number, ring in enumerate(rings):
+        for _ in range(5):
+            ring.begin().add("a", gradient["a"])
+            timer = threading.Timer(0.05, os.kill, (os.getpid(), signal.SIGUSR1))
+            with pytest.raises(Interrupt):
+                alarm.append(True)
+                timer.start()
+                ring.allreduce(gradient)
+        for step in job.each(rings, lambda ring: ring.allreduce(gradient)):
+            assert step.number == number and (step.sums["a"] == 3).all()
+
+
 def test_a_checkpoint_is_refused_until_an_interrupted_calls_step_is_applied(job: Job) -> None:
     (ring,) = job.found(1, SHAPES)
     for point in itertools.count():

@@ -37,8 +37,9 @@ pub struct Attempt {
     pub round: u64,
     /// The step that this attempt becomes, if it commits and is not a refusal.
     pub step: u64,
-    /// How often the ring has started this round over, without a member that stalled part way.
-    pub restarts: u8,
+    /// Grows each time that the ring starts this round over, without a gradient that stalled part
+    /// way or was taken back.
+    pub restarts: u16,
 }
 
 /// What an attempt came to, as computed from the result's bytes alone.
@@ -58,7 +59,7 @@ pub struct ResultDigest {
     /// As in [`Position::epoch`], but counting a load just before this round.
     pub epoch: u64,
     /// Of the attempt. Each restart stages another residual, which must have a version of its own.
-    pub restarts: u8,
+    pub restarts: u16,
 }
 
 /// How far a worker has come through the job's rounds.

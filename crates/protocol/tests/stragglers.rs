@@ -187,7 +187,7 @@ fn a_member_that_stalls_part_way_restarts_the_attempt_in_the_same_view() {
     ring.hand_in_over(TICK, &[299]);
     ring.wait(Duration::from_secs(1));
     let mut attempts = ring.workers.iter().map(|worker| worker.attempt().unwrap());
-    assert!(attempts.all(|attempt| (attempt.ring, attempt.restarts) == (view, 1)));
+    assert!(attempts.all(|attempt| attempt.ring == view && attempt.restarts == 1 << 14));
     assert_eq!(ring.commit(), Some(vec![299]));
 }
 
@@ -248,4 +248,39 @@ fn a_member_that_rests_makes_way_for_one_that_stalls_before_it_begins() {
     ring.hand_in_over(TICK, &[7]);
     ring.wait(Duration::from_secs(4));
     assert_eq!(ring.commit(), Some(vec![7]));
+}
+
+#[test]
+fn gradients_that_are_taken_back_part_way_restart_the_attempt_however_often() {
+    for wait in [StragglerWait::Forever, StragglerWait::Auto] {
+        let mut ring = Ring::new(300, wait);
+        let view = ring.workers[0].view().ring;
+        for rank in (0..300).step_by(7) {
+            ring.hand_in_over(TICK, &[]);
+            let void = ring.workers[rank].attempt();
+            ring.workers[rank].withdraw(true, ring.now);
+            ring.sent.fill(0);
+            ring.tick();
+            let next = ring.workers[rank].attempt();
+            assert!(next > void && ring.workers.iter().all(|worker| worker.attempt() == next));
+            assert!(ring.sent.iter().sum::<usize>() <= 6 * 300);
+        }
+        ring.hand_in_over(TICK, &[]);
+        assert_eq!((ring.commit(), ring.workers[0].view().ring), (Some(vec![]), view));
+    }
+}
+
+/// Others may be ready with it, so a restart would stage a residual over one that may yet count.
+#[test]
+fn a_gradient_that_has_all_left_stands_though_it_is_taken_back() {
+    let mut ring = Ring::new(8, StragglerWait::After(TICK));
+    ring.workers[3].set_spared(true);
+    ring.workers[3].supply(1, 1, 10, ring.now);
+    ring.workers[5].hand_in(ring.now);
+    ring.tick();
+    ring.workers[5].contributed();
+    ring.workers[5].withdraw(true, ring.now);
+    ring.hand_in_over(Duration::from_secs(30), &[3, 5]);
+    assert_eq!(ring.workers[5].attempt().map(|attempt| attempt.restarts), Some(0));
+    assert!(ring.workers[5].in_doubt() && ring.workers[0].awaited() == ["w0003"]);
 }

@@ -8,7 +8,7 @@ use crate::commit_tree;
 use crate::message::Body;
 use crate::reports::Progress;
 use crate::set::MemberSet;
-use crate::skipping::{Attendance, Count, Cutoff, Epoch, LAST_RESTART, Pace, Participation, Role};
+use crate::skipping::{Attendance, Count, Cutoff, Epoch, LAST_STALL, Pace, Participation, Role};
 use crate::view::Reason;
 
 /// A caller waits for a round that has yet to start for two usual rounds, and this much more.
@@ -42,8 +42,8 @@ impl Consensus {
         self.attempt().map_or(Role::Undecided, |_| self.skipping.participation.role)
     }
 
-    pub(super) fn restarts(&self) -> u8 {
-        self.skipping.attendance.epoch.restarts
+    pub(super) fn epoch(&self) -> Epoch {
+        self.skipping.attendance.epoch
     }
 
     /// Whether the ring is to wait for this worker, and never skip or bypass it. That is for one
@@ -95,10 +95,14 @@ impl Consensus {
     }
 
     /// Makes this round wait for every member's caller, as it must if they are all to change the
-    /// state that decoding depends on. An attempt that someone may have abstained from is given up.
+    /// state that decoding depends on. An attempt that someone may have abstained from is given up,
+    /// and so is one that has all of a gradient which our caller has taken back.
     pub fn forbid_skipping(&mut self, now: Duration) {
         self.skipping.participation.forbid_skipping();
-        if self.skipping.some_may_rest || self.role() == Role::Abstains {
+        if self.skipping.some_may_rest
+            || self.role() == Role::Abstains
+            || self.progress != Progress::Partial
+        {
             self.stop(now);
         }
     }
@@ -137,9 +141,9 @@ impl Consensus {
         loop {
             if self.give_up_at().is_some_and(|at| at <= now) {
                 self.skipping.participation.give_up();
-                self.restart(self.restarts() + 1);
+                self.restart(self.epoch().after_stalls(self.epoch().stalls() + 1));
             } else if self.is_in_the_way(now) {
-                self.restart(LAST_RESTART);
+                self.restart(self.epoch().after_stalls(LAST_STALL));
             }
             let (rank, wait, attempt) = (self.rank, self.straggler_wait(), self.attempt());
             let Skipping { participation, attendance, .. } = &mut self.skipping;
@@ -159,7 +163,9 @@ impl Consensus {
 
     fn give_up_at(&self) -> Option<Duration> {
         let Skipping { participation, attendance, .. } = &self.skipping;
-        participation.give_up_at(&attendance.cutoff).filter(|_| self.restarts() + 1 < LAST_RESTART)
+        let may_restart =
+            self.progress == Progress::Partial && self.epoch().stalls() + 1 < LAST_STALL;
+        participation.give_up_at(&attendance.cutoff).filter(|_| may_restart)
     }
 
     /// Whether our caller has stalled and long holds the round up, though the round might skip us
@@ -167,22 +173,24 @@ impl Consensus {
     fn is_in_the_way(&self, now: Duration) -> bool {
         let Skipping { participation, attendance, some_may_rest, .. } = &self.skipping;
         let some_abstain = attendance.cutoff.skipped.as_ref().map(|set| set.len() > 0);
-        (some_abstain.unwrap_or(*some_may_rest) || self.restarts() > 0)
-            && self.restarts() < LAST_RESTART
+        (some_abstain.unwrap_or(*some_may_rest) || self.epoch().stalls() > 0)
+            && self.epoch().stalls() < LAST_STALL
+            && self.progress == Progress::Partial
             && self.attempt().is_some()
             && self.is_awaited()
             && participation.stalled_at(self.straggler_wait()).is_some_and(|at| at <= now)
     }
 
-    /// Starts the attempt over. Only a member that has yet to finish its gradient sets this off, so
+    /// Starts the attempt over. Only a member that has yet to send all its part sets this off, so
     /// nobody can have been ready, and there is nothing for a view change or the store to settle.
-    fn restart(&mut self, restarts: u8) {
+    pub(super) fn restart(&mut self, epoch: Epoch) {
         self.progress = Progress::Partial;
         self.skipping.participation.restart();
-        if restarts == LAST_RESTART && !self.skipping.participation.decide_afresh() {
+        let is_last_stall = epoch.stalls() == LAST_STALL && self.epoch().stalls() < LAST_STALL;
+        if is_last_stall && !self.skipping.participation.decide_afresh() {
             self.handed_in = None;
         }
-        self.open_attendance(Epoch { restarts, ..self.skipping.attendance.epoch });
+        self.open_attendance(epoch);
         self.send_count();
         self.send_cutoff(commit_tree::children(self.rank, self.view.members.len()));
     }
@@ -204,7 +212,7 @@ impl Consensus {
 
     /// `sender` has entered our view, and has dropped whatever we sent it before.
     pub(super) fn repeat_attendance(&mut self, sender: usize) {
-        if !self.may_skip() || self.is_stopped() {
+        if !(self.may_skip() || self.epoch().restarts > 0) || self.is_stopped() {
             return;
         }
         if commit_tree::parent(self.rank) == Some(sender) {
@@ -216,11 +224,10 @@ impl Consensus {
 
     /// Follows any restart that `epoch` shows, and returns whether it is now ours.
     fn join_epoch(&mut self, epoch: Epoch) -> bool {
-        let ours = self.skipping.attendance.epoch;
+        let (ours, is_open) = (self.epoch(), !self.is_stopped());
         let is_ready = matches!(self.progress, Progress::Ready(_));
-        let is_open = self.may_skip() && !self.is_stopped() && epoch.restarts <= LAST_RESTART;
         if is_open && !is_ready && epoch.round == ours.round && epoch.restarts > ours.restarts {
-            self.restart(epoch.restarts);
+            self.restart(epoch);
         }
         is_open && epoch == self.skipping.attendance.epoch
     }

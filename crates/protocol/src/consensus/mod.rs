@@ -138,6 +138,8 @@ pub struct Consensus {
     unsettled: bool,
     /// Since when our caller has been waiting for this round.
     handed_in: Option<Duration>,
+    /// When it had begun to, if it has since taken back a gradient that had all left.
+    left_standing: Option<Duration>,
     lateness: Option<Lateness>,
     detector: Detector,
     skipping: Skipping,
@@ -175,6 +177,7 @@ impl Consensus {
             progress: Progress::Partial,
             unsettled: false,
             handed_in: None,
+            left_standing: None,
             lateness: None,
             detector: Detector::new(timing.heartbeat_timeout, now),
             skipping: Skipping::default(),
@@ -241,7 +244,7 @@ impl Consensus {
     }
 
     fn current_attempt(&self) -> Attempt {
-        Attempt { restarts: self.restarts(), ..self.position.attempt(self.view.ring) }
+        Attempt { restarts: self.epoch().restarts, ..self.position.attempt(self.view.ring) }
     }
 
     /// Whether our next round may commit, or have committed, with what we have already sent.

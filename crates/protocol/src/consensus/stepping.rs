@@ -25,19 +25,32 @@ impl Consensus {
         self.skipping.participation.hand_in(now);
     }
 
-    /// Our caller has taken its gradient back. What was `sent` of it cannot be, so the ring stops.
+    /// Our caller has taken its gradient back. If part of it was `sent`, the attempt starts over.
+    ///
+    /// If all of it was, others may be ready, so it stands in this attempt, and in no later one. The
+    /// driver then goes on to decode and vote, for which it needs nothing of the caller.
     pub fn withdraw(&mut self, sent: bool, now: Duration) {
-        self.handed_in = None;
+        let handed_in = self.handed_in.take();
         self.skipping.participation.withdraw();
-        if sent && self.role() == Role::Contributes {
-            self.stop(now);
+        if !sent || self.role() != Role::Contributes {
+            return;
         }
+        match (self.progress, self.epoch().after_withdrawal()) {
+            (Progress::Partial, Some(next)) => self.restart(next),
+            (Progress::Partial, None) => _ = self.stop(now),
+            _ => self.left_standing = self.left_standing.or(handed_in),
+        }
+    }
+
+    /// Since when the round has had all that it needs from our caller.
+    fn waiting_since(&self) -> Option<Duration> {
+        self.left_standing.filter(|_| self.progress != Progress::Partial).or(self.handed_in)
     }
 
     /// Our whole residual is staged, and the last piece of our contribution is about to leave.
     pub fn contributed(&mut self) {
         assert!(self.attempt().is_some() && self.progress == Progress::Partial);
-        self.progress = Progress::Sent;
+        (self.progress, self.left_standing) = (Progress::Sent, None);
     }
 
     /// Asks that `step` be a flush. That is agreed in the step before it, so a request that comes
@@ -191,7 +204,7 @@ impl Consensus {
     /// That we abstain is no excuse, since the next view may be unable to skip us.
     pub(super) fn is_idle_too(&self, now: Duration) -> bool {
         let is_long = |late: &Lateness| now >= late.since + self.timing.step_timeout / 2;
-        let is_away = self.is_awaited() || self.handed_in.is_none();
+        let is_away = self.is_awaited() || self.waiting_since().is_none();
         is_away && self.lateness.as_ref().is_some_and(is_long)
     }
 
@@ -202,7 +215,7 @@ impl Consensus {
 
     /// Whether a slow round is waiting for our caller.
     pub(super) fn is_awaited(&self) -> bool {
-        let is_in = self.handed_in.is_some() || self.role() == Role::Abstains;
+        let is_in = self.waiting_since().is_some() || self.role() == Role::Abstains;
         let lacks_ours = |round| !is_in || round != self.position.round;
         !self.is_stopped() && self.lateness.as_ref().is_some_and(|late| lacks_ours(late.round))
     }
@@ -238,7 +251,7 @@ impl Consensus {
         let slow_after = (self.timing.step_timeout / 4).min(Duration::from_secs(2));
         // A caller that first waited in vain for the round to go on without it has waited that too.
         let sat_out = self.skipping.participation.sat_out();
-        let waited = self.handed_in.map(|at| now - at + sat_out);
+        let waited = self.waiting_since().map(|at| now - at + sat_out);
         if self.attempt().is_some()
             && let Some(age) = waited.and_then(|waited| waited.checked_sub(slow_after))
         {

@@ -20,15 +20,34 @@ const EXACT_UP_TO: u32 = 32;
 /// Arrivals within this time go into one report.
 const BATCH: Duration = Duration::from_millis(20);
 
-/// Each restart costs the ring all that it had sent. A chunk's header has two bits for the count.
-/// In this one, even the members that abstain decide afresh.
-pub const LAST_RESTART: u8 = 3;
+/// Each restart costs the ring all that it had sent, so stalls set off no more than this many.
+/// After this one, even the members that abstain decide afresh.
+pub const LAST_STALL: u16 = 3;
+/// The low bits of `restarts` count the gradients taken back since the last stall, and the high
+/// bits the stalls. So of two restarts that are set off at once, every member follows the greater.
+const WITHDRAWAL_BITS: u32 = 14;
 
 /// One count: of a round, after so many restarts of its attempt.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Epoch {
     pub round: u64,
-    pub restarts: u8,
+    pub restarts: u16,
+}
+
+impl Epoch {
+    pub fn stalls(self) -> u16 {
+        self.restarts >> WITHDRAWAL_BITS
+    }
+
+    pub fn after_stalls(self, stalls: u16) -> Self {
+        Self { restarts: stalls << WITHDRAWAL_BITS, ..self }
+    }
+
+    /// `None` once the count has run out.
+    pub fn after_withdrawal(self) -> Option<Self> {
+        let next = Self { restarts: self.restarts.checked_add(1)?, ..self };
+        (next.stalls() == self.stalls()).then_some(next)
+    }
 }
 
 /// Of one member, or of all those below it too.

@@ -17,8 +17,8 @@ const PAYLOAD_LIMIT_BYTES: usize = 8 << 20;
 pub const RECORD_BYTES: usize = 16 << 10;
 /// Every frame starts with its kind, and its payload's length.
 const PREFIX_BYTES: usize = 5;
-/// A chunk's goes on with its ring, round and number.
-const HEADER_BYTES: usize = PREFIX_BYTES + 20;
+/// A chunk's goes on with its ring, round, number and restarts.
+const HEADER_BYTES: usize = PREFIX_BYTES + 22;
 
 const PING: u8 = 0;
 const MESSAGE: u8 = 1;
@@ -26,8 +26,6 @@ const MESSAGE: u8 = 1;
 const CHUNK: u8 = 4;
 const GATHER: u8 = 1;
 const REFUSED: u8 = 2;
-/// Its top two bits count the restarts.
-const RESTARTS_SHIFT: u8 = 6;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Pass {
@@ -39,7 +37,7 @@ pub enum Pass {
 pub struct Label {
     pub ring: RingId,
     pub round: u64,
-    pub restarts: u8,
+    pub restarts: u16,
     pub chunk: usize,
     pub pass: Pass,
     /// The payload is a refusal, and not values.
@@ -125,12 +123,12 @@ impl Pool {
         let header = frame.wire_mut();
         let gather = if label.pass == Pass::Gather { GATHER } else { 0 };
         header[0] = CHUNK | gather | if label.refused { REFUSED } else { 0 };
-        header[0] |= label.restarts << RESTARTS_SHIFT;
         header[1..5].copy_from_slice(&(payload_bytes as u32).to_le_bytes());
         header[5..9].copy_from_slice(&label.ring.number.to_le_bytes());
         header[9..13].copy_from_slice(&label.ring.nonce.to_le_bytes());
         header[13..21].copy_from_slice(&label.round.to_le_bytes());
         header[21..25].copy_from_slice(&(label.chunk as u32).to_le_bytes());
+        header[25..27].copy_from_slice(&label.restarts.to_le_bytes());
         frame
     }
 
@@ -174,15 +172,15 @@ pub async fn read(
             from.read_exact(&mut bytes).await?;
             postcard::from_bytes(&bytes).map(Incoming::Message).map_err(io::Error::other)
         }
-        _ if kind & !(GATHER | REFUSED | u8::MAX << RESTARTS_SHIFT) == CHUNK => {
+        _ if kind & !(GATHER | REFUSED) == CHUNK => {
             let label = Label {
                 ring: RingId {
                     number: from.read_u32_le().await?,
                     nonce: from.read_u32_le().await?,
                 },
                 round: from.read_u64_le().await?,
-                restarts: kind >> RESTARTS_SHIFT,
                 chunk: from.read_u32_le().await? as usize,
+                restarts: from.read_u16_le().await?,
                 pass: if kind & GATHER == 0 { Pass::Reduce } else { Pass::Gather },
                 refused: kind & REFUSED != 0,
             };

@@ -111,7 +111,9 @@ impl Node {
             let State { run: Some(run), submission, backlog, worker, .. } = &mut **state else {
                 return false;
             };
-            let input = if run.abstains() { Some(&backlog.nothing) } else { submission.as_ref() };
+            // Once all our part has left, the run goes on even if the gradient is taken back.
+            let needs_none = run.abstains() || worker.in_doubt();
+            let input = if needs_none { Some(&backlog.nothing) } else { submission.as_ref() };
             let Some(job) = input.and_then(|input| {
                 run.next_job(input, || {
                     worker.roll(input.supplied > 0).with_state(self.workspace.read().state_digest())

@@ -208,6 +208,13 @@ impl Node {
             _ => {
                 // Our children cannot be more than an attempt or two ahead, even in a flush.
                 let limit = 4 * size_of::<f32>() * self.layout.buffer_len() + (16 << 20);
+                if state.early_bytes >= limit {
+                    let at = |label: Label| (label.ring, label.round);
+                    state.early.retain(|(_, old)| {
+                        at(old.label) != (ring, round) || old.label.restarts >= restarts
+                    });
+                    state.early_bytes = state.early.iter().map(|(_, old)| old.footprint()).sum();
+                }
                 let fits = state.early_bytes < limit;
                 if fits {
                     state.early_bytes += frame.footprint();

@@ -147,7 +147,6 @@ impl Ring {
         if let Some(submission) = submission {
             let underway =
                 submission.attempts > 0 && submission.round == state.worker.position().round;
-            state.run.take_if(|run| !run.abstains());
             state.worker.withdraw(underway, self.node.now());
             self.node.follow_up(state);
         }

@@ -30,6 +30,18 @@ until its optimizer has applied one of the job's steps, so a dry run's batch is 
 Two wrong guesses. At first the copy said that the job *had begun* such a loop. A joiner that skipped it, for a later `while`, would have trained alone for ever.
 And we took a forward pass for the end of a step, so a script with one between `backward()` and its update would never have counted again.
 
+## Several passes in one turn of the loop
+
+With accumulation outside `no_sync()`, or a GAN's two optimizers, a copy may come from any of the turn's `k` passes, and a restart begins at the first.
+
+| option | verdict |
+|---|---|
+| members give copies only in the first pass | A ring that needs the worker for its quorum never gets there. |
+| fetch again until the passes agree | About `k` copies, and the calls before the first pass find no answer. Kept for a worker that is already inside the turn. |
+| **the copy says how many passes the turn has had, and the joiner makes those as dry runs** | One copy. Its collectives listen to the rounds of those passes. |
+
+An optimizer is given no gradients after a dry run. That also saves a warm-up that is undone its second copy.
+
 ## Where the step is saved
 
 | in | verdict |

@@ -52,6 +52,8 @@ class _Place:
     since_top: int | None = None
     """How many calls it has made since the top of the loop, once it has come to that."""
     is_leader: bool | None = None
+    back: int = 0
+    """After a copy, its script may yet be this many rounds before that one."""
 
 
 def _repeatable(
@@ -159,6 +161,11 @@ class Collectives:
         """
         self._set_up.note_top()
         self._mark_top()
+
+    def listen_back(self, rounds: int, *, is_top: bool) -> None:
+        """For wrappers: a restarted worker's script is `rounds` before the step of its copy."""
+        index, since_top = (None, 0) if is_top else (0, 1)
+        self._place = replace(self._locate(), back=rounds, index=index, since_top=since_top)
 
     def note_forward(self) -> None:
         """For wrappers: stands for `begin_step`, in a script that never calls that."""
@@ -345,9 +352,9 @@ class Collectives:
     def _ask(self, ring: Ring, kind: str, data: bytes, wait: Wait) -> Answer:
         place = self._place
         self._first_round = place.round if self._first_round is None else self._first_round
-        call = Call(kind, place.since_top == 0, self._first_round)
+        call, round = Call(kind, place.since_top == 0, self._first_round), place.round - place.back
         if place.index is not None:
-            answer, index = exchanges.gather(ring, place.round, place.index, call, data, wait)
+            answer, index = exchanges.gather(ring, round, place.index, call, data, wait)
         elif place.since_top is None:
             raise CallMismatch(
                 f"{self.name} has been given a copy of the model, and cannot tell which of the "
@@ -357,7 +364,7 @@ class Collectives:
             # Should the others have yet to make one of these, it must not hurry them.
             patient, index = wait._replace(for_behind=True, timeout=self.timeout), 0
             while True:
-                answer, index = exchanges.gather(ring, place.round, index, call, b"", patient)
+                answer, index = exchanges.gather(ring, round, index, call, b"", patient)
                 if answer.is_first or not answer.parts:
                     break
         since_top = None if place.since_top is None else place.since_top + 1

@@ -203,6 +203,37 @@ class OldCheckpointAfterReadingTheStep(Script):
         self.tally.load_state_dict({"count": 0})
 
 
+class Accumulating(Script):
+    """Without `no_sync`, so each pass is a step of the ring."""
+
+    def before(self, step):
+        assert self.model.collectives.mean(step) == step
+        for _ in range(4):
+            self.backward()
+            assert self.model.collectives.mean(-self.model.step) == -self.model.step
+
+
+class TakingTurns(Script):
+    """As a GAN's critic and generator do."""
+
+    def __init__(self, wrap, *place, **settings):
+        def with_critic(module, optimizer, *place, **settings):
+            self.critic = torch.optim.AdamW(module[2].parameters())
+            return wrap(module, [self.critic, optimizer], *place, **settings)
+
+        super().__init__(with_critic, *place, **settings)
+
+    def trained(self):
+        return self.module[:2]
+
+    def before(self, step):
+        for _ in range(3):
+            self.module.zero_grad()
+            self.backward()
+            self.critic.step()
+        self.module.zero_grad()
+
+
 @pytest.fixture
 def wrap(job):
     models = []
@@ -236,6 +267,8 @@ def wrap(job):
         SchedulerAfterADryRun,
         SchedulerFirst,
         OldCheckpointAfterReadingTheStep,
+        Accumulating,
+        TakingTurns,
     ],
 )
 def test_a_worker_that_runs_the_script_from_its_top_ends_as_the_others(job, wrap, kind, caplog):
@@ -257,8 +290,54 @@ def test_a_worker_that_runs_the_script_from_its_top_ends_as_the_others(job, wrap
     [each.result() for each in running]
     assert_identical([script.state() for script in scripts])
     assert scripts[2].made[0] >= JOIN_STEP
-    is_refetched = kind in (DryRunBeforeAWhileLoop, WarmUpThatIsUndone)
-    assert ("fetched again" in caplog.text) == is_refetched
+    assert ("fetched again" in caplog.text) == (kind is DryRunBeforeAWhileLoop)
+
+
+@pytest.mark.parametrize("kind", [Accumulating, TakingTurns])
+@pytest.mark.parametrize("fatal_step", [6, 7])
+def test_a_worker_that_dies_between_the_passes_of_one_update_comes_back(
+    job, wrap, kind, fatal_step, caplog
+):
+    """The ring cannot go on without it, so its copy is from that very pass."""
+
+    class Dying(kind):
+        def backward(self):
+            if self.model.step == fatal_step:
+                self.model.ring._detach()
+                raise ProcessLookupError
+            super().backward()
+
+    def run(script):
+        with contextlib.suppress(ProcessLookupError):
+            return script.run(20) or script
+        (again := kind(wrap, 1, 2, min_workers=2)).run(20)
+        assert again.made == scripts[0].made[1:]
+        return again
+
+    scripts = job.each(range(2), lambda rank: [kind, Dying][rank](wrap, rank, 2, min_workers=2))
+    assert_identical([script.state() for script in job.each(scripts, run)])
+    assert "fetched again" not in caplog.text
+
+
+def test_a_copy_that_comes_in_another_pass_of_the_update_is_not_used(job, wrap):
+    class Refetching(TakingTurns):
+        def backward(self):
+            if (self.rank, self.model.step) == (2, 5):
+                self.model.ring._reload()
+            super().backward()
+
+    def is_done(script):
+        return script.model.step > 40 and len(script.model.last_step.members) == 3
+
+    scripts = job.each(range(3), lambda rank: Refetching(wrap, rank, 3))
+    job.each(scripts, lambda script: script.run(is_done=is_done))
+    assert_identical([script.state() for script in scripts])
+
+
+@pytest.mark.parametrize("kind", [Script, Accumulating, TakingTurns])
+def test_several_passes_in_a_loop_with_no_known_top_are_warned_of(wrap, kind, caplog):
+    type("Case", (kind,), {"loop": DryRunBeforeAWhileLoop.loop})(wrap, 0, 1).run(12)
+    assert caplog.text.count("cannot find its place") == (kind is not Script)
 
 
 @pytest.mark.parametrize("kind", [DryRun, WarmUpThatIsUndone])

@@ -13,6 +13,7 @@ from ringsum.torch.support import Unsupported, check_optimizers
 
 NOT_SUMMED = "the last backward pass raised, and so was not summed"
 NOT_SYNCHRONIZED = "the last backward pass before a step was inside no_sync()"
+DRY_RUN = "the model has had this update already"
 
 
 class Guard:
@@ -43,7 +44,8 @@ class Guard:
         return args, {**kwargs, "closure": checked}
 
     def _check(self, optimizer: Optimizer) -> None:
-        objection = self.objection
+        if (objection := self.objection) is DRY_RUN:
+            return optimizer.zero_grad()
         # A scaler calls a fused optimizer even after an overflow, and tells it so.
         is_skipping = isinstance(objection, BadInput) and hasattr(optimizer, "found_inf")
         if objection and not is_skipping and any(p.grad is not None for p in self._summed):

@@ -26,7 +26,7 @@ from ringsum.torch.checkpoint import RingsumState
 from ringsum.torch.discovery import unwrap
 from ringsum.torch.exchange import Exchange, Outcome
 from ringsum.torch.flushes import Flushes
-from ringsum.torch.guard import NOT_SUMMED, NOT_SYNCHRONIZED, Guard
+from ringsum.torch.guard import DRY_RUN, NOT_SUMMED, NOT_SYNCHRONIZED, Guard
 from ringsum.torch.overflows import note_overflow
 from ringsum.torch.replica import Diverged, Replica, Stateful
 from ringsum.torch.signals import SignalHold
@@ -141,7 +141,7 @@ class DataParallel(nn.Module):
         Every worker may set it, between the same two steps. On one that has just joined a running
         job, that does nothing.
         """
-        return self._progress.step
+        return self._progress.step - self._progress.passes_owed * self._replica.joined_late
 
     @step.setter
     def step(self, step: int) -> None:
@@ -174,7 +174,7 @@ class DataParallel(nn.Module):
         try:
             self._progress.check_start(stop)
             while self.step < stop:
-                self.collectives.begin_step()
+                self._note_top()
                 yield self.step
         finally:
             self._progress.leave_loop(was_in_loop)
@@ -264,6 +264,12 @@ class DataParallel(nn.Module):
             self.ringsum_state.check_step()
             self._replica.enter_loop(self.ring._reload)
 
+    def _note_top(self) -> None:
+        self._progress.note_top()
+        self.collectives.begin_step()
+        if self._replica.joined_late:
+            self.collectives.listen_back(self._progress.passes_owed, is_top=True)
+
     def _is_mid_step(self) -> bool:
         return self._missed is not None or self._progress.is_update_due
 
@@ -323,13 +329,15 @@ class DataParallel(nn.Module):
 
     @torch.compiler.disable
     def _on_gradient(self, leaf: Tensor) -> None:
-        if self._replica.is_dry_run:
-            return  # The job made its own long ago, and its next step is for this worker's loop.
         if not (self._forward_syncs and self.require_backward_grad_sync):
             self._guard.objection = NOT_SYNCHRONIZED
             return
         # The last backward pass may have raised half way.
-        if not (self._pass and self._pass.is_current()):
+        is_first = not (self._pass and self._pass.is_current())
+        if self._replica.is_dry_run:
+            self._pass = private.Pass(self._finish_dry_run) if is_first else self._pass
+            return
+        if is_first:
             self._begin()
         # If a hook of the script's has yet to run, the gradient waits for the end of the pass.
         is_final = private.is_last_hook(leaf, self._on_gradient)
@@ -337,7 +345,7 @@ class DataParallel(nn.Module):
             self._exchange.add(leaf, leaf.grad)
 
     def _before_pass(self) -> None:
-        self._progress.has_gradients = False
+        self._progress.begin_pass()
         self._replica.before_pass(self.ring._reload)
         self.ringsum_state.check_weights()
 
@@ -352,6 +360,14 @@ class DataParallel(nn.Module):
             self._flushes.request(self.ring, self.step)
             is_void = self._is_stale or self._is_idle
             self._exchange.begin(None if is_void else self._weight, self._replica.loss_scale())
+
+    @torch.compiler.disable
+    def _finish_dry_run(self) -> None:
+        """The job made this pass before it gave out the copy, which has whatever came of it."""
+        self._pass, self._guard.objection = None, DRY_RUN
+        if (progress := self._progress).in_loop:
+            progress.passes, progress.passes_owed = progress.passes + 1, progress.passes_owed - 1
+            self.collectives.listen_back(progress.passes_owed, is_top=False)
 
     @torch.compiler.disable
     def _finish(self) -> None:
@@ -381,6 +397,8 @@ class DataParallel(nn.Module):
 
     def _deliver(self, outcome: Outcome, ours: Array) -> None:
         self._guard.objection = NOT_SUMMED
+        if self._progress.passes_owed:
+            return self._start_over("the job's model came from another backward pass of the loop")
         gradients: dict[Tensor, Tensor] = {}
         scaler = self._replica.scaler
         if isinstance(outcome, Step):
@@ -389,7 +407,11 @@ class DataParallel(nn.Module):
             except Diverged:
                 if not self._progress.is_untried:
                     raise
-                return self._start_over()
+                # A dry run has taken a step that the others applied, and looked like training.
+                return self._start_over(
+                    "a backward pass was not applied, and no loop over model.steps() or a "
+                    "ringsum.torch.Loader showed it to be a dry run"
+                )
             gradients = self._exchange.averages(outcome, self._replica.loss_scale())
             if not (outcome.members or scaler):
                 gradients = {}  # Zeros would move the weights. A GradScaler cannot do without.
@@ -415,13 +437,8 @@ class DataParallel(nn.Module):
             raise BadInput(*outcome.args)  # The ring keeps its own, which must get no traceback.
         self._guard.objection = outcome if isinstance(outcome, BadInput) else None
 
-    def _start_over(self) -> None:
-        """A dry run has taken a step that the others applied, and nothing told it from training."""
-        logger.warning(
-            "%s: a backward pass was not applied, so the model is fetched again. A dry run costs "
-            "nothing if the loop after it is over model.steps() or a ringsum.torch.Loader",
-            self.ring.name,
-        )
+    def _start_over(self, why: str) -> None:
+        logger.warning("%s: %s, so the model is fetched again", self.ring.name, why)
         self._exchange.abandon()
         self._progress.last_outcome, self._sits_out = self.ring.last_outcome, True
         self.ring._reload()

@@ -21,7 +21,7 @@ STEP_KEY = "ringsum_step"
 """In the first group of a saved optimizer. PyTorch keeps a group's unknown keys when it loads one,
 so this reaches us even if the script loads its checkpoint before it wraps the model."""
 
-_COPIED = ("step", "first_step", "saved_step", "source", "in_loop")
+_COPIED = ("step", "first_step", "saved_step", "source", "in_loop", "passes")
 
 Source = Literal["counting", "script", "ringsum_state", "nowhere"]
 
@@ -40,11 +40,15 @@ class Progress:
         """The ring's last one that the script has been given."""
         self.in_loop = False
         """The script is inside `model.steps()`, or a `Loader` has begun."""
+        self.passes = 0
+        """Synchronized backward passes since the top of that loop."""
+        self.passes_owed = 0
+        """How many more the job had made when it gave out this worker's copy."""
         self.is_new = False
         """This worker has joined a running job, and its optimizer has yet to apply a step."""
-        self.has_gradients = False
-        """A step has filled `.grad`, and no optimizer has been called since."""
-        self._optimizers = optimizers
+        self._yet_to_update: set[Optimizer] = set()
+        """Those that have not been called since a step filled `.grad`."""
+        self._optimizers, self._has_warned = optimizers, False
         for optimizer in sorted(optimizers, key=lambda each: STEP_KEY in each.param_groups[0]):
             if STEP_KEY in optimizer.param_groups[0] or _has_history(optimizer):
                 self._read(optimizer)
@@ -58,6 +62,11 @@ class Progress:
     def is_untried(self) -> bool:
         """Whether the job is training, and this worker's passes may all have been dry runs."""
         return self.is_new and self.first_step is None
+
+    @property
+    def has_gradients(self) -> bool:
+        """A step has filled `.grad`, and no optimizer has been called since."""
+        return len(self._yet_to_update) == len(self._optimizers) > 0
 
     @property
     def is_update_due(self) -> bool:
@@ -95,13 +104,29 @@ class Progress:
 
     def tell(self, step: int, source: Source = "script") -> None:
         if not self.is_overridden:
-            self.step, self.source, self.has_gradients = step, source, False
+            self.step, self.source, self._yet_to_update = step, source, set()
             self.first_step = None if self.first_step is None else step
 
     def count(self, outcome: Step | BadInput | None) -> None:
-        is_step = isinstance(outcome, Step)
+        due = set(self._optimizers if isinstance(outcome, Step) else ())
+        counts = self.step + 1, self.passes + self.in_loop
         # One assignment, which not even a second Ctrl-C can cut in two.
-        self.step, self.last_outcome, self.has_gradients = self.step + 1, outcome, is_step
+        (self.step, self.passes), self.last_outcome, self._yet_to_update = counts, outcome, due
+
+    def begin_pass(self) -> None:
+        is_mid_update = self._yet_to_update and self.first_step is None
+        if is_mid_update and not (self.in_loop or self._has_warned):
+            self._has_warned = True
+            logger.warning(
+                "a backward pass comes before every optimizer has applied the last. A restarted "
+                "worker cannot find its place among such passes, unless the loop around them is "
+                "over model.steps(), or it is model.step that tells them apart"
+            )
+        self._yet_to_update = set()
+
+    def note_top(self) -> None:
+        """A worker that still owes passes has gone another way, and will need another copy."""
+        self.passes, self.passes_owed = 0, 0 if self.passes else self.passes_owed
 
     def enter_loop(self) -> None:
         for optimizer in self._optimizers:
@@ -109,7 +134,7 @@ class Progress:
                 self._after_loading(optimizer)  # Its own `load_state_dict` calls no hook.
         if self.first_step is not None and not self.is_overridden:
             self.step = self.first_step
-        self.in_loop, self.has_gradients = True, False
+        self.in_loop, self._yet_to_update = True, set()
 
     def check_start(self, stop: int) -> None:
         if self.source == "nowhere":
@@ -123,14 +148,15 @@ class Progress:
 
     def leave_loop(self, was_in_loop: bool) -> None:
         """A script that joins later may skip this loop, and must not wait to come to it."""
-        self.in_loop = was_in_loop
+        self.in_loop, self.passes = was_in_loop, 0
         self.first_step = None if self.first_step is None else self.step
 
     def state_dict(self) -> dict[str, Any]:
         return {name: getattr(self, name) for name in _COPIED}
 
     def load_state_dict(self, state: dict[str, Any]) -> None:
-        vars(self).update(state, in_loop=self.in_loop)
+        self.passes_owed = state["passes"] - self.passes
+        vars(self).update(state, in_loop=self.in_loop, passes=self.passes)
 
     def _read(self, optimizer: Optimizer) -> None:
         self.saved_step = saved = optimizer.param_groups[0].get(STEP_KEY)
@@ -148,13 +174,13 @@ class Progress:
         if self.source != "nowhere" and (step := self.steps_applied):
             state["param_groups"][0][STEP_KEY] = step
 
-    def _after_update(self, *_: object) -> None:
+    def _after_update(self, optimizer: Optimizer, *_: object) -> None:
         if self.has_gradients:
             if self.source == "nowhere":
                 logger.warning("model.step counts from 0, since %s", _NO_STEP)
             self.first_step = self.saved_step = None
             self.source, self.is_new = "counting", False
-        self.has_gradients = False
+        self._yet_to_update.discard(optimizer)
 
 
 def has_gradient(parameter: Tensor) -> bool:

@@ -125,9 +125,10 @@ class Replica:
 
     @property
     def is_dry_run(self) -> bool:
-        """The job is inside its loop, and this worker's script has yet to come to that."""
-        copy = self._copy
-        return copy is not None and copy.state["progress"]["in_loop"] and not self.progress.in_loop
+        """This worker's script has yet to come to the job's loop, or to the job's pass in it."""
+        if self._copy is None or not self._copy.state["progress"]["in_loop"]:
+            return False
+        return not self.progress.in_loop or self.progress.passes_owed > 0
 
     def track(self, part: Stateful) -> None:
         if self.started:

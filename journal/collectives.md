@@ -122,8 +122,9 @@ The exit code is set by `Py_AtExit`. `os._exit` in an `atexit` handler would los
 ### Restarts
 
 Matching the set-up's answers by kind and count gave a restarted worker the validation files to train on, once a large answer had been dropped.
-They are now given in their exact order, and the log is cut off and never thinned. A script that leaves out one of two calls of the same kind and shape
-is still given the first's answer. We cannot see that.
+They are now given in their exact order, and the log is cut off and never thinned. A script that left out one of two calls of the same kind and shape
+was still given the first's answer, and `if not joined_late():` invites that. Refusing it when answers are left over would come after the wrong one had been used,
+and would also refuse a script that merely stops early. So an answer now carries a hash of its callers' stacks, and order decides only where that finds nothing.
 
 A restarted worker enters the loop at its top, and the others made calls after the last step that it never will.
 

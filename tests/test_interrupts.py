@@ -12,6 +12,7 @@ from typing import Any
 import numpy as np
 import pytest
 import ringsum
+from ringsum.set_up import SetUp
 from support import Interrupt, Interruption, until
 from threaded_job import Job, Tensors
 
@@ -126,6 +127,17 @@ def test_a_join_that_is_interrupted_raises_the_interrupt_and_can_be_made_again(j
         if not interruption.has_struck:
             break
     assert point > 100
+
+
+@pytest.mark.filterwarnings("ignore::pytest.PytestUnraisableExceptionWarning")
+def test_collectives_that_are_interrupted_as_they_start_raise_the_interrupt(job: Job) -> None:
+    place = {"coordinator": job.coordinator.url, "state_dir": job.state_dir}
+    for point in itertools.count():
+        with (interruption := Interruption(point)):
+            SetUp(None, {"name": "w0", "workers": 1, "job": f"{point}", **place})
+        if not interruption.has_struck:
+            break
+    assert point > 20
 
 
 def test_leaving_can_be_tried_again_after_an_exception(job: Job) -> None:

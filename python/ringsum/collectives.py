@@ -9,6 +9,8 @@ import json
 import logging
 import os
 import pickle
+import traceback
+import zlib
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass, replace
@@ -193,15 +195,6 @@ class Collectives:
         finally:
             self._is_over_present = before
 
-    @contextmanager
-    def unrecorded(self) -> Iterator[None]:
-        """For a wrapper's calls within a step, which a restarted worker's dry run does not make."""
-        before, self._set_up.is_closed = self._set_up.is_closed, True
-        try:
-            yield
-        finally:
-            self._set_up.is_closed = before
-
     def finish(self) -> None:
         """Waits until every live worker has finished too. No step or call may follow.
 
@@ -287,10 +280,11 @@ class Collectives:
         """The contributions by name. A caller whose `kind` is not that of most others raises."""
         timeout = self.timeout if timeout is None else timeout
         wait = Wait(not self._is_over_present, timeout, self.quorum_timeout)
+        site = _call_site()
         if (ring := self._set_up.ring) is None or self._is_setting_up_again(ring):
-            answer = self._set_up.recall(kind, timeout)
+            answer = self._set_up.recall(kind, site, timeout)
         else:
-            answer = self._ask(ring, kind, data, wait)
+            answer = self._ask(ring, kind, site, data, wait)
             self._check_kind(kind, answer, wait)
             if self._place.round == 0 or self._is_pinned:
                 self._set_up.record(answer)
@@ -349,10 +343,11 @@ class Collectives:
             return min(set(ring.members) - {self.name} or ring.members, key=by_number)
         return min(ring.members, key=by_number) if rank_in(self.name) is None else "w0"
 
-    def _ask(self, ring: Ring, kind: str, data: bytes, wait: Wait) -> Answer:
+    def _ask(self, ring: Ring, kind: str, site: int, data: bytes, wait: Wait) -> Answer:
         place = self._place
         self._first_round = place.round if self._first_round is None else self._first_round
-        call, round = Call(kind, place.since_top == 0, self._first_round), place.round - place.back
+        call = Call(kind, place.since_top == 0, self._first_round, site)
+        round = place.round - place.back
         if place.index is not None:
             answer, index = exchanges.gather(ring, round, place.index, call, data, wait)
         elif place.since_top is None:
@@ -397,6 +392,11 @@ class Collectives:
         array = np.asarray(values)
         gathered = self.gather_bytes(_encode(array), f"{verb} of {array.dtype}{list(array.shape)}")
         return np.asarray(functools.reduce(combine, map(_decode, gathered.values())))
+
+
+def _call_site() -> int:
+    lines = [(frame.f_code.co_name, line) for frame, line in traceback.walk_stack(None)]
+    return zlib.crc32(str(lines).encode())
 
 
 def _encode(values: ArrayLike) -> bytes:

@@ -36,6 +36,8 @@ class Call(NamedTuple):
     """It is the first since the top of the loop."""
     since: int
     """The round of this process's first call."""
+    site: int
+    """A hash of the lines that it was called from."""
 
 
 @dataclass(frozen=True)
@@ -45,6 +47,7 @@ class Answer:
     parts: dict[str, bytes]
     missing: dict[str, Absence]
     is_first: bool = False
+    sites: tuple[int, ...] = ()
 
     def that_are(self, *reasons: Absence) -> tuple[str, ...]:
         return tuple(
@@ -89,7 +92,8 @@ def gather(
                 del parts[name]
                 missing[name] = pieces.missing.get(name, "gone")
     whole = {name: bytes(parts[name]) for name in sorted(parts, key=by_number)}
-    return Answer(kind, whole, missing, is_first), index + 1
+    sites = tuple(sorted({calls[name].site for name in whole}))
+    return Answer(kind, whole, missing, is_first, sites), index + 1
 
 
 def exchange(ring: Ring, round: int, index: int | None, data: bytes, wait: Wait) -> Answer:

@@ -5,13 +5,13 @@ first workers form a small ring of its own for those. A worker that starts later
 when the others are long past them, so it is answered from a log that every worker keeps.
 """
 
+import _thread
 import io
 import logging
 import pickle
-import threading
+import queue
 import time
 from collections.abc import Mapping
-from concurrent.futures import Future, wait
 from typing import Any
 
 from ringsum import _core
@@ -112,8 +112,14 @@ class SetUp:
                 *(self.name, checkpoint),
             )
 
-    def recall(self, kind: str, timeout: float) -> Answer:
-        """The next answer in the log. Barriers carry nothing, and may be added or left out."""
+    def recall(self, kind: str, site: int, timeout: float) -> Answer:
+        """The next answer to a call from the same lines or, if there is none, simply the next.
+
+        Barriers carry nothing, and may be added or left out.
+        """
+        ahead = enumerate(self._entries[self.cursor :], self.cursor)
+        same = (at for at, entry in ahead if entry.kind == kind and site in entry.sites)
+        self.cursor = next(same, self.cursor)
         while (entry := self._next_entry(kind, timeout)) and entry.kind in (kind, BARRIER):
             self.cursor += 1
             if entry.kind == kind:
@@ -152,23 +158,35 @@ class SetUp:
         self._observers = [_core.Observer(settings.coordinator, j, settings.secret) for j in jobs]
         if self._has_begun():
             return None
-        joined: Future[Ring] = Future()
+        # Ctrl-C can break the locks of `threading` and of futures, and not these.
+        joined: queue.SimpleQueue[Ring | Exception] = queue.SimpleQueue()
 
         def join_small_ring() -> None:
             try:
-                joined.set_result(_join(jobs[1], settings))
-            except BaseException as error:
-                joined.set_exception(error)
+                joined.put(_join(jobs[1], settings))
+            except Exception as error:
+                joined.put(error)
 
-        # The store may have forgotten a running job for a moment, so we go on looking for one.
-        threading.Thread(target=join_small_ring, daemon=True).start()
-        while not wait([joined], timeout=8 * _POLL_SECONDS).done:
-            if self._has_begun():
-                joined.add_done_callback(
-                    lambda late: None if late.exception() else late.result().close()
-                )
-                return None
-        return joined.result()
+        def close_small_ring() -> None:
+            if isinstance(late := joined.get(), Ring):
+                late.close()
+
+        found = None
+        _thread.start_new_thread(join_small_ring, ())
+        try:
+            # The store may have forgotten a running job for a moment, so we go on looking for one.
+            while found is None:
+                try:
+                    found = joined.get(timeout=8 * _POLL_SECONDS)
+                except queue.Empty:
+                    if self._has_begun():
+                        return None
+        finally:
+            if found is None:
+                _thread.start_new_thread(close_small_ring, ())
+        if isinstance(found, Exception):
+            raise found
+        return found
 
     def _has_begun(self) -> bool:
         return self._fetch() or self.is_complete

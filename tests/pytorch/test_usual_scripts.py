@@ -82,6 +82,10 @@ def test_a_restarted_rank_0_gets_the_first_broadcast_and_the_current_averages(ru
     assert len({(tmp_path / f"run-{rank}").read_text() for rank in range(3)}) == 1
 
 
+def test_a_restart_that_leaves_out_one_of_two_like_calls_gets_the_others_answer(run):
+    assert run("a_restarted_worker_leaves_out_a_broadcast", restarts=1) == [0, 0, 0]
+
+
 def test_set_up_goes_on_after_a_dry_run(run, tmp_path):
     assert run("a_worker_restarts_through_a_dry_run", restarts=1) == [0, 0, 0]
     assert len({(tmp_path / f"run-{rank}").read_text() for rank in range(3)}) == 1

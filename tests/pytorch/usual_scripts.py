@@ -205,6 +205,23 @@ def a_worker_restarts_through_a_dry_run():
     (FOLDER / f"run-{RANK}").write_text(str(batch))
 
 
+def a_restarted_worker_leaves_out_a_broadcast():
+    def shared(value):
+        dist.broadcast_object_list(box := [value if RANK == 0 else None])
+        return box[0]
+
+    dist.init_process_group("ringsum")
+    if not ringsum.torch.joined_late():
+        assert shared("checkpoint") == "checkpoint"
+    assert shared("folder") == "folder"
+    model = wrap()
+    for number in model.steps(10**6):
+        if RANK == 2 and number == 3:
+            die_once()
+        if model.collectives.mean(len(step(model)) == 3 and number > 3):
+            break
+
+
 def the_checkpoint_is_broadcast():
     dist.init_process_group("ringsum")
     dist.broadcast_object_list([Path(__file__) if RANK == 0 else None])

@@ -103,7 +103,7 @@ class Buffers:
             sums = outcome.sums["(buffers)"]
         else:
             is_sender = collectives.name in self._last_counted[:1]
-            with collectives.over_present(), collectives.unrecorded():
+            with collectives.over_present():
                 sent = collectives.broadcast_bytes(
                     lambda: self._encode().tobytes(), is_sender, None, BUFFERS
                 )

@@ -322,14 +322,16 @@ def test_a_worker_that_dies_between_the_passes_of_one_update_comes_back(
 def test_a_copy_that_comes_in_another_pass_of_the_update_is_not_used(job, wrap):
     class Refetching(TakingTurns):
         def backward(self):
-            if (self.rank, self.model.step) == (2, 5):
+            if self.rank == 2 and self.model.step % 4 == 3 and len(self.made) in (1, 3, 5):
+                until(lambda: scripts[0].model.step > self.model.step + 9)
                 self.model.ring._reload()
             super().backward()
 
     def is_done(script):
-        return script.model.step > 40 and len(script.model.last_step.members) == 3
+        return script.model.collectives.mean(script.rank == 2 and len(script.made) > 6)
 
-    scripts = job.each(range(3), lambda rank: Refetching(wrap, rank, 3))
+    settings = {"history": 2, "straggler_wait": 0.1}
+    scripts = job.each(range(3), lambda rank: Refetching(wrap, rank, 3, **settings))
     job.each(scripts, lambda script: script.run(is_done=is_done))
     assert_identical([script.state() for script in scripts])
 
@@ -412,6 +414,25 @@ def test_a_codebook_that_changes_through_data_is_the_first_members_or_refused(
         assert errors == [None, None]
     else:
         assert all("shared_buffers=" in str(error) for error in errors)
+
+
+@pytest.mark.parametrize("size", [64, 100_000])
+def test_a_buffer_that_is_not_persistent_is_the_first_members_or_warned_of(job, wrap, size, caplog):
+    def train(rank):
+        module = nn.Linear(WIDTH, WIDTH)
+        for name, length in (("cache", 1), ("mean", size)):
+            module.register_buffer(name, torch.zeros(length), persistent=False)
+        module.register_forward_pre_hook(lambda _, x: (module.mean.add_(1 + rank), x)[1])
+        model = wrap(module, torch.optim.SGD(module.parameters()), rank, 2)
+        for step in model.steps(3):
+            with torch.inference_mode():
+                module.cache = torch.full([1 + (step == rank)], 1.0 + rank)
+            model(torch.ones(WIDTH)).sum().backward()
+            assert module.cache[0] == (1 if step == 2 else 1 + rank)
+        return module.mean[7].item()
+
+    assert job.each(range(2), train) == ([3, 3] if size == 64 else [3, 6])
+    assert caplog.text.count("shared_buffers=") == (0 if size == 64 else 2)
 
 
 @pytest.mark.parametrize("fault", ["overflow", "first member leaves"])

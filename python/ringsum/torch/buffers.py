@@ -3,9 +3,12 @@
 They ride in the step itself, so they cost no round trip and a replay restores them. Only the first
 member sends any. Three bytes go in each float32, where adding zeros cannot change them. One large
 table could outweigh all the gradients, so those are only checked, unless the script names them.
+One that is not persistent may be a cache, and is left alone while its size is not its first.
 """
 
+import logging
 from collections.abc import Iterable, Sequence
+from itertools import compress
 
 import numpy as np
 import torch
@@ -20,6 +23,8 @@ from ringsum.torch import private
 from ringsum.torch.packing import bytes_of, checksum
 from ringsum.torch.support import Unsupported
 
+logger = logging.getLogger("ringsum")
+
 # What is shared unasked adds about 1% to a step of 2 bits a value.
 _LEAST_ROOM_BYTES, _VALUES_PER_BYTE_OF_ROOM = 64 << 10, 512
 
@@ -27,46 +32,48 @@ _LEAST_ROOM_BYTES, _VALUES_PER_BYTE_OF_ROOM = 64 << 10, 512
 class Buffers:
     def __init__(self, module: nn.Module, named: Iterable[str]) -> None:
         saved, named = module.state_dict().keys(), set(named)
+        self._caches = {name for name, _ in module.named_buffers()} - saved - named
         # A layer may replace its buffer, so we remember where each lives.
-        self._shared: list[tuple[nn.Module, str]] = []
+        self._shared: dict[str, tuple[nn.Module, str]] = {}
         self._constant: dict[str, tuple[nn.Module, str]] = {}
         values = sum(p.numel() for p in module.parameters() if p.requires_grad)
         room = max(_LEAST_ROOM_BYTES, values // _VALUES_PER_BYTE_OF_ROOM)
-        for name, buffer in sorted(module.named_buffers(), key=lambda each: each[1].numel()):
+        buffers = dict(module.named_buffers())
+        for name in sorted(buffers, key=lambda name: (name not in saved, buffers[name].numel())):
             path, _, attribute = name.rpartition(".")
-            layer = module.get_submodule(path)
+            layer, buffer = module.get_submodule(path), buffers[name]
             if name in named or getattr(layer, "track_running_stats", False):
-                self._shared.append((layer, attribute))
+                self._shared[name] = (layer, attribute)
                 named.discard(name)
-            elif name not in saved:
-                continue
             elif private.is_plain(buffer) and buffer.is_contiguous() and buffer.nbytes <= room:
-                self._shared.append((layer, attribute))
+                self._shared[name] = (layer, attribute)
                 room -= buffer.nbytes
             else:
                 self._constant[name] = (layer, attribute)
         if named:
             raise Unsupported(f"shared_buffers names what the model lacks: {sorted(named)}")
-        self._sizes = [buffer.nbytes for buffer in self.shared()]
-        self.float_count = 1 + -(-sum(self._sizes) // 3)
-        """The first counts the senders."""
+        self._sizes = {name: buffers[name].nbytes for name in self._shared}
+        self.float_count = 1 + -(-(len(self._sizes) + sum(self._sizes.values())) // 3)
+        """The first counts the senders. Then a byte for each buffer says whether it is there."""
         self._last_counted: Sequence[str] = ()
 
     def marks(self) -> dict[str, tuple[int, int]]:
         """Differs once a buffer that is not shared has been written to or replaced."""
-        buffers = {name: getattr(*place) for name, place in self._constant.items()}
+        buffers = _tensors(self._constant)
         return {name: (id(buffer), private.version(buffer)) for name, buffer in buffers.items()}
 
     def check_unchanged(self, marks: dict[str, tuple[int, int]]) -> None:
-        if changed := [name for name, mark in self.marks().items() if mark != marks[name]]:
-            raise Unsupported(
-                f"the forward pass changed buffers {changed}, so replicas would differ; list them "
-                "in shared_buffers=, or register them with persistent=False to keep them local"
-            )
+        if changed := [name for name, mark in self.marks().items() if mark != marks.get(name)]:
+            what = f"the forward pass changed buffers {changed}, which are too large to be shared "
+            what += "unasked, so replicas differ in them; list them in shared_buffers="
+            if not self._caches.issuperset(changed):
+                raise Unsupported(f"{what}, or give them persistent=False if they are caches")
+            logger.warning("%s, unless they are caches", what)
+            self._constant = {k: v for k, v in self._constant.items() if k not in changed}
 
     def checksums(self) -> list[torch.Tensor]:
         """Of the buffers that are not shared. These also show a write through `.data`."""
-        buffers = (getattr(*place) for place in self._constant.values())
+        buffers = (b for name, b in _tensors(self._constant).items() if name not in self._caches)
         sums = [checksum(buffer) for buffer in buffers if private.is_plain(buffer)]
         devices = dict.fromkeys(each.device for each in sums)
         return [torch.stack([each for each in sums if each.device == at]) for at in devices]
@@ -79,16 +86,18 @@ class Buffers:
 
     def _encode(self) -> Array:
         tensors = self.shared()
-        if [buffer.nbytes for buffer in tensors] != self._sizes:
+        if resized := sorted(self._sizes.keys() - tensors.keys() - self._caches):
             raise Unsupported(
-                "a buffer has changed its size since the model was wrapped; register it with "
-                "persistent=False to keep it local"
+                f"buffers {resized} have changed their size since the model was wrapped; register "
+                "them with persistent=False to keep them local"
             )
-        raw = np.zeros(3 * self.float_count, np.uint8)
-        raw[0] = 1
+        raw, start = np.zeros(3 * self.float_count, np.uint8), 3 + len(self._sizes)
+        raw[0], raw[3:start] = 1, [name in tensors for name in self._sizes]
         if tensors:
-            parts = [bytes_of(buffer).to(tensors[0].device) for buffer in tensors]
-            raw[3 : 3 + sum(self._sizes)] = torch.cat(parts).cpu().numpy()
+            device = next(iter(tensors.values())).device
+            parts = [bytes_of(buffer).to(device) for buffer in tensors.values()]
+            joined = torch.cat(parts).cpu().numpy()
+            raw[start : start + len(joined)] = joined
         return np.pad(raw.reshape(-1, 3), ((0, 0), (0, 1))).view("<u4").ravel().astype(np.float32)
 
     def adopt(self, outcome: Step | BadInput, collectives: Collectives) -> None:
@@ -108,12 +117,23 @@ class Buffers:
                     lambda: self._encode().tobytes(), is_sender, None, BUFFERS
                 )
             sums = np.frombuffer(sent, np.float32)
-        tensors = self.shared()
+        if not (tensors := self.shared()):
+            return
         raw = sums[1:].astype("<u4").view(np.uint8).reshape(-1, 4)[:, :3].ravel()
-        parts = torch.from_numpy(raw[: sum(self._sizes)]).to(tensors[0].device).split(self._sizes)
-        for buffer, part in zip(tensors, parts, strict=True):
-            # Through `data`, so that a graph that is kept for a second backward pass stays valid.
-            buffer.data.copy_(part.clone().view(buffer.dtype).view(buffer.shape))
+        sizes = dict(compress(self._sizes.items(), raw))
+        joined = torch.from_numpy(raw[len(self._sizes) :][: sum(sizes.values())])
+        parts = joined.to(next(iter(tensors.values())).device).split([*sizes.values()])
+        for name, part in zip(sizes, parts, strict=False):
+            if (buffer := tensors.get(name)) is not None:
+                # Through `data`, so that a graph that is kept for a second pass stays valid.
+                with torch.inference_mode(buffer.is_inference()):
+                    buffer.data.copy_(part.clone().view(buffer.dtype).view(buffer.shape))
 
-    def shared(self) -> list[torch.Tensor]:
-        return [getattr(*place) for place in self._shared]
+    def shared(self) -> dict[str, torch.Tensor]:
+        """Those that have their first size."""
+        return {k: v for k, v in _tensors(self._shared).items() if v.nbytes == self._sizes[k]}
+
+
+def _tensors(places: dict[str, tuple[nn.Module, str]]) -> dict[str, torch.Tensor]:
+    buffers = {name: getattr(*place, None) for name, place in places.items()}
+    return {name: buffer for name, buffer in buffers.items() if buffer is not None}

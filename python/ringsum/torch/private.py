@@ -184,8 +184,8 @@ def is_plain(tensor: Tensor) -> bool:
 
 
 def version(tensor: Tensor) -> int:
-    """Grows whenever the tensor is written to."""
-    return tensor._version
+    """Grows whenever the tensor is written to. One that was made for inference has none."""
+    return 0 if tensor.is_inference() else tensor._version
 
 
 def rows_of(sparse: Tensor) -> Tensor:

@@ -59,7 +59,7 @@ class _Copy:
     def __init__(self, unpacking: Unpacking, state: dict[str, Any], buffers: Buffers) -> None:
         self.state, self._unpacking = state, unpacking
         # Any forward pass changes these, and the next step brings the job's.
-        self._ignored = {buffer.data_ptr() for buffer in buffers.shared()}
+        self._ignored = {buffer.data_ptr() for buffer in buffers.shared().values()}
         self._checksums = unpacking.checksums(self._ignored)
 
     def is_intact(self) -> bool:

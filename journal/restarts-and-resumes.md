@@ -40,6 +40,10 @@ With accumulation outside `no_sync()`, or a GAN's two optimizers, a copy may com
 | fetch again until the passes agree | About `k` copies, and the calls before the first pass find no answer. Kept for a worker that is already inside the turn. |
 | **the copy says how many passes the turn has had, and the joiner makes those as dry runs** | One copy. Its collectives listen to the rounds of those passes. |
 
+`model.steps(n)` at first counted backward passes. Tried from outside, a loop with four in a turn made 10 updates for 40 in silence, and one that
+accumulated over turns never ended. Refusing both was smaller, but they are ordinary. A count of turns beside `model.step` would have to be saved with it, and scripts would
+mix the two up. So inside that loop `model.step` itself counts turns.
+
 An optimizer is given no gradients after a dry run. That also saves a warm-up that is undone its second copy.
 
 ## Where the step is saved

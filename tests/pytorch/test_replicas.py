@@ -1,5 +1,6 @@
 """All that ringsum can see of a replica is compared in every step, and copied to a joiner."""
 
+import collections
 import contextlib
 import copy
 import threading
@@ -11,7 +12,7 @@ from launching import DEVICES, assert_identical
 from ringsum.torch import DataParallel, Diverged, Unsupported
 from support import until
 from torch import nn
-from torch.optim.lr_scheduler import LambdaLR, ReduceLROnPlateau
+from torch.optim.lr_scheduler import CyclicLR, LambdaLR, ReduceLROnPlateau
 
 WIDTH, CHANGE_STEP, JOIN_STEP = 48, 3, 8
 START = nn.Sequential(nn.Linear(WIDTH, WIDTH), nn.BatchNorm1d(WIDTH), nn.Linear(WIDTH, WIDTH))
@@ -172,6 +173,43 @@ class AdaptiveLossWeight(Script):
         (loss / last.norm()).backward()
 
 
+class SecondOptimizer(Script):
+    def before(self, step):
+        if step >= CHANGE_STEP:
+            self.optimizer = torch.optim.SGD(self.module.parameters())
+
+
+class Cyclic(Script):
+    """It takes a key out of the state that it loads."""
+
+    def set_up(self):
+        self.schedule = CyclicLR(self.optimizer, 0.001, 0.01, 5)
+
+
+class SchedulerOfItsOwn(Script):
+    class Scheduler(Tally):
+        def step(self):
+            self.count += 1
+            self.optimizer.param_groups[0]["lr"] = 0.01 / self.count
+
+    def set_up(self):
+        self.schedule = self.Scheduler()
+        self.schedule.optimizer = self.optimizer
+
+
+class SchedulerThatHoldsAnother(Script):
+    def set_up(self):
+        super().set_up()
+        self.schedule.then = CyclicLR(self.optimizer, 0.001, 0.01, 5)
+
+
+class OddOptimizerState(Script):
+    def after(self):
+        state = self.optimizer.state[weight := self.module[0].weight]
+        state.setdefault("master", weight.detach().double()).add_(1e-12)
+        state.setdefault("norms", collections.deque(maxlen=3)).append(self.model.step)
+
+
 class LateScheduler(Script):
     def set_up(self):
         assert self.model.step >= 0
@@ -208,9 +246,9 @@ class Accumulating(Script):
 
     def before(self, step):
         assert self.model.collectives.mean(step) == step
-        for _ in range(4):
+        for number in range(3):
             self.backward()
-            assert self.model.collectives.mean(-self.model.step) == -self.model.step
+            assert self.model.collectives.mean([self.model.step, number])[1] == number
 
 
 class TakingTurns(Script):
@@ -234,6 +272,17 @@ class TakingTurns(Script):
         self.module.zero_grad()
 
 
+class AccumulatingOverTurns(Script):
+    def loop(self, total):
+        for step in self.model.steps(total):
+            assert self.model.collectives.mean(step) == step
+            if (step + 1) % 4:
+                with self.model.no_sync():
+                    self.backward()
+            else:
+                yield step
+
+
 @pytest.fixture
 def wrap(job):
     models = []
@@ -249,7 +298,7 @@ def wrap(job):
     job.each(models, DataParallel.close)
 
 
-@pytest.mark.filterwarnings("ignore:.*lr_scheduler.step")
+@pytest.mark.filterwarnings("ignore:.*lr_scheduler.step", "ignore:Optimizer.load_state_dict")
 @pytest.mark.parametrize(
     "kind",
     [
@@ -263,12 +312,18 @@ def wrap(job):
         LoopThatAJoinerSkips,
         ForwardPassBeforeTheUpdate,
         AdaptiveLossWeight,
+        SecondOptimizer,
+        Cyclic,
+        SchedulerOfItsOwn,
+        SchedulerThatHoldsAnother,
+        OddOptimizerState,
         LateScheduler,
         SchedulerAfterADryRun,
         SchedulerFirst,
         OldCheckpointAfterReadingTheStep,
         Accumulating,
         TakingTurns,
+        AccumulatingOverTurns,
     ],
 )
 def test_a_worker_that_runs_the_script_from_its_top_ends_as_the_others(job, wrap, kind, caplog):
@@ -291,27 +346,28 @@ def test_a_worker_that_runs_the_script_from_its_top_ends_as_the_others(job, wrap
     assert_identical([script.state() for script in scripts])
     assert scripts[2].made[0] >= JOIN_STEP
     assert ("fetched again" in caplog.text) == (kind is DryRunBeforeAWhileLoop)
+    assert ("DataParallel was not given" in caplog.text) == (kind is SecondOptimizer)
 
 
 @pytest.mark.parametrize("kind", [Accumulating, TakingTurns])
-@pytest.mark.parametrize("fatal_step", [6, 7])
+@pytest.mark.parametrize("fatal_pass", [6, 7])
 def test_a_worker_that_dies_between_the_passes_of_one_update_comes_back(
-    job, wrap, kind, fatal_step, caplog
+    job, wrap, kind, fatal_pass, caplog
 ):
     """The ring cannot go on without it, so its copy is from that very pass."""
 
     class Dying(kind):
         def backward(self):
-            if self.model.step == fatal_step:
+            if self.model.ring.next_step == fatal_pass:
                 self.model.ring._detach()
                 raise ProcessLookupError
             super().backward()
 
     def run(script):
         with contextlib.suppress(ProcessLookupError):
-            return script.run(20) or script
-        (again := kind(wrap, 1, 2, min_workers=2)).run(20)
-        assert again.made == scripts[0].made[1:]
+            return script.run(5) or script
+        (again := kind(wrap, 1, 2, min_workers=2)).run(5)
+        assert again.made == [1, 2, 3, 4]
         return again
 
     scripts = job.each(range(2), lambda rank: [kind, Dying][rank](wrap, rank, 2, min_workers=2))
@@ -322,8 +378,8 @@ def test_a_worker_that_dies_between_the_passes_of_one_update_comes_back(
 def test_a_copy_that_comes_in_another_pass_of_the_update_is_not_used(job, wrap):
     class Refetching(TakingTurns):
         def backward(self):
-            if self.rank == 2 and self.model.step % 4 == 3 and len(self.made) in (1, 3, 5):
-                until(lambda: scripts[0].model.step > self.model.step + 9)
+            if self.rank == 2 and self.model.ring.next_step % 4 == 3 and len(self.made) in (1, 3):
+                until(lambda: scripts[0].model.ring.next_step > self.model.ring.next_step + 9)
                 self.model.ring._reload()
             super().backward()
 
@@ -342,10 +398,62 @@ def test_several_passes_in_a_loop_with_no_known_top_are_warned_of(wrap, kind, ca
     assert caplog.text.count("cannot find its place") == (kind is not Script)
 
 
+@pytest.mark.parametrize("kind", [Accumulating, TakingTurns, AccumulatingOverTurns])
+def test_steps_counts_turns_as_range_does_and_flushes_at_their_end(wrap, kind):
+    script, flushed = kind(wrap, 0, 1), []
+    script.model.flush_every(8)
+    script.run(16, lambda _: script.model.last_step.flushed and flushed.append(script.model.step))
+    assert script.made == ([3, 7, 11, 15] if kind is AccumulatingOverTurns else [*range(16)])
+    assert flushed == [8, 16]
+
+
+def test_a_loop_that_counts_from_0_in_each_epoch_is_refused(wrap):
+    class Epochs(Script):
+        def loop(self, total):
+            for _ in range(2):
+                yield from self.model.steps(total)
+
+    with pytest.raises(Unsupported, match="the step to stop at"):
+        Epochs(wrap, 0, 1).run(3)
+
+
 @pytest.mark.parametrize("kind", [DryRun, WarmUpThatIsUndone])
 def test_a_dry_run_takes_no_step_from_the_loop(wrap, kind):
     (script := kind(wrap, 0, 1)).run(4)
     assert script.made == [0, 1, 2, 3]
+
+
+def test_a_joiner_that_differs_in_what_it_has_just_fetched_again_raises(job, wrap):
+    scripts, has_failed = job.each(range(2), lambda r: Script(wrap, r, 2)), threading.Event()
+
+    def is_done(script):
+        return script.model.collectives.mean(has_failed.is_set())
+
+    running = [job.start(script.run, is_done=is_done) for script in scripts]
+    until(lambda: scripts[0].made)
+    (joiner := Script(wrap, 2, 2)).tally.fingerprint = bytes
+    try:
+        with pytest.raises(Diverged, match="Tally"):
+            joiner.run()
+    finally:
+        has_failed.set()
+    [each.result() for each in running]
+
+
+def test_an_optimizer_whose_state_cannot_be_copied_is_refused_at_once(wrap):
+    class Odd(Script):
+        def after(self):
+            self.optimizer.state[self.module[0].weight]["seen"] = set()
+
+    with pytest.raises(Unsupported, match="holds a set"):
+        Odd(wrap, 0, 1).run(2)
+
+
+def test_a_buffer_that_is_resized_by_the_first_pass_is_refused_with_the_way_round(wrap):
+    module = Tables(1)
+    module.register_forward_pre_hook(lambda _, x: (module.table.resize_(9), x)[1])
+    with pytest.raises(Unsupported, match="run one forward pass before"):
+        wrap(module, torch.optim.SGD(module.parameters()))(torch.ones(WIDTH)).sum().backward()
 
 
 class Tables(nn.Linear):
@@ -435,7 +543,7 @@ def test_a_buffer_that_is_not_persistent_is_the_first_members_or_warned_of(job, 
     assert caplog.text.count("shared_buffers=") == (0 if size == 64 else 2)
 
 
-@pytest.mark.parametrize("fault", ["overflow", "first member leaves"])
+@pytest.mark.parametrize("fault", ["overflow", "first member leaves", "all are idle"])
 def test_buffers_are_alike_after_a_step_that_could_not_carry_them(job, wrap, fault):
     def train(rank):
         module, scaler = copy.deepcopy(START), torch.amp.GradScaler("cpu")
@@ -449,11 +557,12 @@ def test_buffers_are_alike_after_a_step_that_could_not_carry_them(job, wrap, fau
             model.close()
         else:
             waiting.append(model)
+            model._is_idle = fault == "all are idle"
             scaler.scale(loss).backward()
         return own, module[1].running_mean
 
     everyone, waiting = threading.Barrier(3), []
-    own, taken = zip(*job.each(range(3), train)[fault != "overflow" :], strict=True)
+    own, taken = zip(*job.each(range(3), train)[fault == "first member leaves" :], strict=True)
     assert_identical([own[0], *taken])
 
 

@@ -86,6 +86,15 @@ def test_a_restart_that_leaves_out_one_of_two_like_calls_gets_the_others_answer(
     assert run("a_restarted_worker_leaves_out_a_broadcast", restarts=1) == [0, 0, 0]
 
 
+@pytest.mark.parametrize("leads", [{}, {"LEADS": "1"}], ids=["rank 0", "leader"])
+def test_a_restarted_rank_0_overwrites_no_file_of_a_loop_that_is_over(start, tmp_path, leads):
+    with start("rank_0_restarts_in_a_later_epoch", RINGSUM_MIN_WORKERS="3", **leads) as fleet:
+        (first := fleet.workers["w0"]).wait()
+        first.start()
+        assert first.wait() == (0 if leads else 1)
+    assert [(tmp_path / f"epoch-{epoch}").read_text() for epoch in range(2)] == ["4", "8"]
+
+
 def test_set_up_goes_on_after_a_dry_run(run, tmp_path):
     assert run("a_worker_restarts_through_a_dry_run", restarts=1) == [0, 0, 0]
     assert len({(tmp_path / f"run-{rank}").read_text() for rank in range(3)}) == 1

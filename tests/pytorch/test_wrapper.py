@@ -164,6 +164,41 @@ def test_an_overflow_never_reaches_an_optimizer_that_the_scaler_does_not_guard(w
         optimizer.step()
 
 
+@pytest.mark.parametrize("sets_to_none", [True, False])
+def test_one_overflow_costs_optimizers_that_take_turns_one_update(wrap, sets_to_none):
+    layers, scaler = nn.ModuleList([network(), network()]), torch.amp.GradScaler("cpu", 4)
+    optimizers = [torch.optim.Adam(each.parameters()) for each in layers]
+    model, _ = wrap(layers, optimizers, scaler=scaler)
+    for step in model.steps(4):
+        for layer, optimizer in zip(layers, optimizers, strict=True):
+            factor = torch.inf if (step, layer) == (1, layers[0]) else 1
+            scaler.scale(loss(layer) * factor).backward()
+            scaler.step(optimizer)
+            optimizer.zero_grad(sets_to_none)
+        scaler.update()
+    assert [next(iter(each.state.values()))["step"] for each in optimizers] == [3, 4]
+
+
+def test_an_overflow_in_the_first_of_two_summed_passes_skips_their_update(wrap):
+    model, optimizer = wrap(network(), scaler=(scaler := torch.amp.GradScaler("cpu", 4)))
+    for factor in (torch.inf, 1):
+        scaler.scale(loss(model) * factor).backward()
+    scaler.step(optimizer)
+    scaler.update()
+    assert scaler.get_scale() == 2
+
+
+def test_a_backward_pass_that_goes_round_the_wrapper_is_not_summed(wrap):
+    """As for a saliency map, in an evaluation on one worker."""
+    model, optimizer = wrap(network())
+    loss(model).backward()
+    optimizer.step()
+    loss(model.module).backward()
+    assert model.ring.next_step == 1
+    with pytest.raises(Unsupported, match=r"model\.call"):
+        optimizer.step()
+
+
 def test_a_worker_whose_own_loop_changes_its_weights_is_stopped_alone(job, wrap):
     def train(rank):
         model, optimizer = wrap(network(), rank=rank, workers=3)

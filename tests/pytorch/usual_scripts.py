@@ -222,6 +222,17 @@ def a_restarted_worker_leaves_out_a_broadcast():
             break
 
 
+def rank_0_restarts_in_a_later_epoch():
+    model = wrap()
+    for epoch in range(3):
+        for number in model.steps(4 * (epoch + 1)):
+            if RANK == 0 and number == 10:
+                die_once()
+            step(model)
+        if model.is_leader if "LEADS" in os.environ else RANK == 0:
+            (FOLDER / f"epoch-{epoch}").write_text(str(model.step))
+
+
 def the_checkpoint_is_broadcast():
     dist.init_process_group("ringsum")
     dist.broadcast_object_list([Path(__file__) if RANK == 0 else None])

@@ -88,8 +88,8 @@ class Buffers:
         tensors = self.shared()
         if resized := sorted(self._sizes.keys() - tensors.keys() - self._caches):
             raise Unsupported(
-                f"buffers {resized} have changed their size since the model was wrapped; register "
-                "them with persistent=False to keep them local"
+                f"buffers {resized} have changed their size since the model was wrapped; run one "
+                "forward pass before that, or give them persistent=False to keep them local"
             )
         raw, start = np.zeros(3 * self.float_count, np.uint8), 3 + len(self._sizes)
         raw[0], raw[3:start] = 1, [name in tensors for name in self._sizes]
@@ -102,9 +102,7 @@ class Buffers:
 
     def adopt(self, outcome: Step | BadInput, collectives: Collectives) -> None:
         """Once the step has been delivered. If it carried none, a broadcast does."""
-        if isinstance(outcome, Step):
-            if not outcome.members:
-                return
+        if isinstance(outcome, Step) and outcome.members:
             self._last_counted = outcome.members
         if not self._shared:
             return

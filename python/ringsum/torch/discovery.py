@@ -36,9 +36,19 @@ def unwrap(optimizer: Any) -> Any:
     return optimizer
 
 
-def find_schedulers(optimizers: Sequence[Optimizer]) -> list[LRScheduler]:
+def is_scheduler(thing: object) -> bool:
+    """Those of icefall, timm and fairseq do not derive from PyTorch's."""
+    kinds = type(thing).__mro__
+    return any("Scheduler" in kind.__name__ for kind in kinds) and hasattr(thing, "state_dict")
+
+
+def find_schedulers(optimizers: Sequence[Optimizer]) -> list[Any]:
     """In an order that is the same in every process."""
-    live = _live(LRScheduler)
+    holders = gc.get_referrers(*optimizers)
+    holders += gc.get_referrers(*(each for each in holders if type(each) is dict))
+    kinds = {type(each) for each in holders if is_scheduler(each)}
+    del holders
+    live = _live(LRScheduler, *kinds)
     # SequentialLR and ChainedScheduler save and load their parts themselves.
     parts = [part for scheduler in live for part in private.parts_of(scheduler)]
     found = []
@@ -53,10 +63,10 @@ def find_schedulers(optimizers: Sequence[Optimizer]) -> list[LRScheduler]:
     return found
 
 
-def _live(kind: type) -> list[Any]:
+def _live(*bases: type) -> list[Any]:
     """Instances refer to their class. `gc.get_objects` would also get hold of tuples that other
     threads are half way through building, and make those threads fail."""
-    kinds = _with_subclasses(kind)
+    kinds = set[type]().union(*map(_with_subclasses, bases))
 
     def instances() -> list[Any]:
         return [thing for thing in gc.get_referrers(*kinds) if type(thing) in kinds]

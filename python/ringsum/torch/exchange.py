@@ -241,6 +241,9 @@ class Exchange:
         """A gradient that makes a GradScaler skip its step."""
         return self._filled(parameter, torch.inf)
 
+    def culprit(self, refusal: BadInput) -> Tensor | None:
+        return next((p for p, name in self._names.items() if name == refusal.tensor), None)
+
     def _write_off(self, step: Step, unused: list[str]) -> None:
         """A flush delivers every residual, but an unused parameter has no `.grad` to take it."""
         norm = step.report._norm_of_sums([self.ring._index[name] for name in unused])

@@ -19,8 +19,7 @@ class Flushes:
             self._steps.add(then)
         return then > step and then in self._steps
 
-    def request(self, ring: Ring, step: int) -> None:
-        """Before the gradient of `step` is handed in. The ring agrees on a flush one step ahead."""
-        then = step + 2
-        if then in self._steps or (self.period and then % self.period == 0):
+    def request(self, ring: Ring, then: int | None) -> None:
+        """Before a gradient is handed in, since the ring agrees on a flush one step ahead."""
+        if then and (then in self._steps or (self.period and then % self.period == 0)):
             ring.request_flush(ring.next_step + 1)

@@ -12,7 +12,10 @@ from ringsum.torch import private
 from ringsum.torch.support import Unsupported, check_optimizers
 
 NOT_SUMMED = "the last backward pass raised, and so was not summed"
-NOT_SYNCHRONIZED = "the last backward pass before a step was inside no_sync()"
+NOT_SYNCHRONIZED = (
+    "the last backward pass before a step was inside no_sync(), or went round the wrapper in a "
+    "script that otherwise calls it; make that forward pass with model.call(function, ...)"
+)
 DRY_RUN = "the model has had this update already"
 
 

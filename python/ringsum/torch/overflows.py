@@ -1,12 +1,37 @@
 """Refused steps, as a script meets them that is given an overflow and not an exception."""
 
 import logging
+from collections.abc import Iterable
 
+from torch import Tensor
 from torch.amp.grad_scaler import GradScaler
+from torch.utils.hooks import RemovableHandle
 
 from ringsum.errors import BadInput
 
 logger = logging.getLogger("ringsum")
+
+
+class Bystanders:
+    """Parameters that are given an infinite gradient only so that their optimizer skips a step.
+
+    If optimizers take turns, the script may never clear those. So they last until the next pass.
+    The one that did overflow keeps its own, as under DDP.
+    """
+
+    def __init__(self) -> None:
+        self._hooks: dict[Tensor, RemovableHandle] = {}
+
+    def watch(self, parameters: Iterable[Tensor]) -> None:
+        self._hooks = {parameter: parameter.register_hook(self.clear) for parameter in parameters}
+
+    def clear(self, *_: object) -> None:
+        """Before autograd adds to any of them."""
+        while self._hooks:
+            parameter, hook = self._hooks.popitem()
+            hook.remove()
+            if parameter.grad is not None and not parameter.grad.to_dense().isfinite().all():
+                parameter.grad = None
 
 
 def note_overflow(name: str, refusal: BadInput, scaler: GradScaler | None) -> None:

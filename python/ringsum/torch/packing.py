@@ -5,7 +5,7 @@ memory, on whatever device, so neither saving nor loading copies them.
 """
 
 import json
-from collections import Counter
+from collections import Counter, deque
 from collections.abc import Callable, Container, Mapping
 from functools import reduce
 from typing import Any
@@ -23,6 +23,7 @@ _CONTAINERS: dict[str, Any] = {
     "tuple": tuple,
     "dict": dict,
     "counter": lambda pairs: Counter(dict(pairs)),  # MultiStepLR's milestones
+    "deque": lambda items: deque(items[1:], items[0]),
 }
 _CHECKSUM_PIECE_BYTES = 64 << 20
 
@@ -55,6 +56,8 @@ def pack(state: object) -> tuple[bytes, list[Buffer]]:
                 "counter" if isinstance(value, Counter) else "dict",
                 *map(describe, value.items()),
             ]
+        if isinstance(value, deque):
+            return ["deque", value.maxlen, *map(describe, value)]
         if isinstance(value, list | tuple):
             return ["list" if isinstance(value, list) else "tuple", *map(describe, value)]
         raise Unsupported(
@@ -127,7 +130,7 @@ def _build(node: Any, path: Path, tensor: Callable[..., Any]) -> Any:
     kind, *items = node
     if kind == "tensor":
         return tensor(path, *items)
-    if kind in ("list", "tuple"):
+    if kind in ("list", "tuple", "deque"):
         built = [_build(item, (*path, index), tensor) for index, item in enumerate(items)]
     else:
         keys = [_build(key, path, tensor) for _, key, _ in items]
@@ -164,7 +167,10 @@ def _fits(tensor: Any, kind: torch.dtype, shape: list[int], order: list[int]) ->
 
 
 def _buffer(raw: Tensor) -> Buffer:
-    return raw.numpy() if raw.is_cpu else OnDevice(raw)
+    if not raw.is_cpu:
+        return OnDevice(raw)
+    # After `numpy()` a tensor can never be resized, as a quantizer's are. Old NumPy needs it.
+    return array if (array := np.from_dlpack(raw)).flags.writeable else raw.numpy()
 
 
 class OnDevice:

@@ -27,7 +27,7 @@ from ringsum.torch.discovery import unwrap
 from ringsum.torch.exchange import Exchange, Outcome
 from ringsum.torch.flushes import Flushes
 from ringsum.torch.guard import DRY_RUN, NOT_SUMMED, NOT_SYNCHRONIZED, Guard
-from ringsum.torch.overflows import note_overflow
+from ringsum.torch.overflows import Bystanders, note_overflow
 from ringsum.torch.replica import Diverged, Replica, Stateful
 from ringsum.torch.signals import SignalHold
 from ringsum.torch.support import Unsupported, check_layers, check_optimizers, check_parameters
@@ -96,10 +96,13 @@ class DataParallel(nn.Module):
         self._replica.on_load, self._progress = self._on_load, self._replica.progress
         self._graph_splitter = private.GraphSplitter(self._summed)
         self._graph_cutter = private.GraphCutter()
-        self._guard, self._flushes = Guard(self._summed), Flushes()
+        self._guard, self._flushes, self._bystanders = Guard(self._summed), Flushes(), Bystanders()
 
+        self._last_stop = -1
+        """Of a loop over `steps()` that this process has run to its end."""
+        self._refetched_at = -1
         self._weight = 1.0
-        self._forward_syncs = True
+        self._forward_syncs, self._is_called = True, False
         self._pass: private.Pass | None = None
         self._sits_out = False
         """The others are making the next step without us. We wait at the end of `backward()`."""
@@ -128,7 +131,7 @@ class DataParallel(nn.Module):
                 *self._progress.attach(),
                 *(p.register_post_accumulate_grad_hook(self._on_gradient) for p in self._summed),
                 *(each.register_step_pre_hook(self._guard.before_update) for each in optimizers),
-                *(each.register_step_post_hook(self._signals.let_through) for each in optimizers),
+                *(each.register_step_post_hook(self._after_update) for each in optimizers),
             ]
         except BaseException:
             self.ring._detach()  # Or the traceback would keep its name from a second try.
@@ -136,12 +139,12 @@ class DataParallel(nn.Module):
 
     @property
     def step(self) -> int:
-        """The job's synchronized backward passes so far, those that overflowed too.
+        """The job's turns of `steps()` so far, and its synchronized backward passes outside it.
 
         Every worker may set it, between the same two steps. On one that has just joined a running
         job, that does nothing.
         """
-        return self._progress.step - self._progress.passes_owed * self._replica.joined_late
+        return self._progress.step
 
     @step.setter
     def step(self, step: int) -> None:
@@ -150,6 +153,7 @@ class DataParallel(nn.Module):
     @property
     def is_leader(self) -> bool:
         """Use it for `rank == 0`. It is true on one live worker, and never on one that replays."""
+        self._progress.uses_leader = True
         return self.collectives.is_leader
 
     @property
@@ -161,23 +165,29 @@ class DataParallel(nn.Module):
         """As `range`, except that a worker that joins starts where the job is.
 
         With no start, it goes on from `step`. Backward passes before it that no optimizer has
-        applied were a dry run, and are not counted.
+        applied were a dry run, and are not counted. A turn without any is made again.
         """
         if stop is None:
             stop = start_or_stop
         else:
             self.step = start_or_stop
-        if self._replica.joined_late and self.step >= stop:
-            return
-        was_in_loop = self._progress.in_loop
+        progress = self._progress
+        if self.step >= stop:
+            self._check_empty_loop(stop)
+            if self._replica.joined_late:
+                return
+        was_in_loop = progress.in_loop
         self._enter_loop()
         try:
-            self._progress.check_start(stop)
+            progress.begin_turns(stop)
+            is_empty = self.step >= stop
             while self.step < stop:
                 self._note_top()
                 yield self.step
+                progress.step += self._has_only_accumulated()
         finally:
-            self._progress.leave_loop(was_in_loop)
+            progress.leave_loop(was_in_loop)
+        self._last_stop = self._last_stop if is_empty else stop
         self._signals.release()
 
     def flush_every(self, steps: int) -> None:
@@ -264,10 +274,36 @@ class DataParallel(nn.Module):
             self.ringsum_state.check_step()
             self._replica.enter_loop(self.ring._reload)
 
+    def _check_empty_loop(self, stop: int) -> None:
+        if stop <= self._last_stop:
+            raise Unsupported(
+                f"model.steps({stop}) has nothing to do, since it goes on from where the last loop "
+                f"ended, at {self.step}. Give it the step to stop at, as (epoch + 1) * {stop}"
+            )
+        is_saver = self.ring._rank == 0 and not self._progress.uses_leader
+        if is_saver and self._replica.joined_late and self.step > stop:
+            raise Unsupported(
+                f"rank 0 has restarted at step {self.step}, and would repeat what follows "
+                f"model.steps({stop}), such as a save, with later weights. Leave out the loops "
+                "that end before model.step, or save under `if model.is_leader:`"
+            )
+
+    def _has_only_accumulated(self) -> bool:
+        """In this turn. A copy has its own step, and a script that gives up clears `.grad`."""
+        if self._progress.passes or self._is_stale or self._guard.objection is not NOT_SYNCHRONIZED:
+            return False
+        return not self._takes_part or any(p.grad is not None for p in self._summed)
+
+    def _after_update(self, *_: object) -> None:
+        """As under DDP, a pass is not summed if it goes round a wrapper that the script calls."""
+        self._signals.let_through()
+        if self._is_called and not self._progress.yet_to_update:
+            self._forward_syncs = False
+
     def _note_top(self) -> None:
         self._progress.note_top()
         self.collectives.begin_step()
-        if self._replica.joined_late:
+        if self._replica.joined_late and self.step == self._progress.top:
             self.collectives.listen_back(self._progress.passes_owed, is_top=True)
 
     def _is_mid_step(self) -> bool:
@@ -311,7 +347,7 @@ class DataParallel(nn.Module):
                 self.ring._reload()
         if torch.is_grad_enabled() and not private.is_running():
             self._pass = None
-            self._forward_syncs = self.require_backward_grad_sync
+            self._forward_syncs, self._is_called = self.require_backward_grad_sync, True
             if not self._replica.is_dry_run:
                 self.collectives.note_forward()
             private.run_last(self._summed, self._on_gradient)
@@ -345,6 +381,7 @@ class DataParallel(nn.Module):
             self._exchange.add(leaf, leaf.grad)
 
     def _before_pass(self) -> None:
+        self._bystanders.clear()
         self._progress.begin_pass()
         self._replica.before_pass(self.ring._reload)
         self.ringsum_state.check_weights()
@@ -357,7 +394,7 @@ class DataParallel(nn.Module):
         self._look_for_missed()
         self._is_stale |= self._progress.is_untried
         if self._takes_part:
-            self._flushes.request(self.ring, self.step)
+            self._flushes.request(self.ring, self._progress.step_after_next_pass)
             is_void = self._is_stale or self._is_idle
             self._exchange.begin(None if is_void else self._weight, self._replica.loss_scale())
 
@@ -365,9 +402,9 @@ class DataParallel(nn.Module):
     def _finish_dry_run(self) -> None:
         """The job made this pass before it gave out the copy, which has whatever came of it."""
         self._pass, self._guard.objection = None, DRY_RUN
-        if (progress := self._progress).in_loop:
-            progress.passes, progress.passes_owed = progress.passes + 1, progress.passes_owed - 1
-            self.collectives.listen_back(progress.passes_owed, is_top=False)
+        if self._progress.in_loop:
+            self._progress.count_dry_run()
+            self.collectives.listen_back(self._progress.passes_owed, is_top=False)
 
     @torch.compiler.disable
     def _finish(self) -> None:
@@ -405,7 +442,7 @@ class DataParallel(nn.Module):
             try:
                 self._replica.check(ours, outcome.sums["(fingerprint)"], len(outcome.members))
             except Diverged:
-                if not self._progress.is_untried:
+                if not self._progress.is_untried or self._refetched_at == self.step:
                     raise
                 # A dry run has taken a step that the others applied, and looked like training.
                 return self._start_over(
@@ -418,10 +455,12 @@ class DataParallel(nn.Module):
         elif scaler is not None:
             note_overflow(self.ring.name, outcome, scaler)
             # Only where an optimizer will zero it, or the next step would overflow too.
-            updated = set(self._progress.parameters())
+            updated = {p for p in self._progress.parameters() if p.requires_grad}
             gradients = {p: self._exchange.overflowed(p) for p in self._summed if p in updated}
         own_users = self._exchange.bridge.own_users
         private.set_gradients({p: gradients.get(p) for p in self._summed}, own_users)
+        if isinstance(outcome, BadInput):
+            self._bystanders.watch(gradients.keys() - {self._exchange.culprit(outcome)})
 
         self._signals.is_on = True
         if self._listener is not None and self._progress.in_loop:
@@ -442,6 +481,7 @@ class DataParallel(nn.Module):
         self._exchange.abandon()
         self._progress.last_outcome, self._sits_out = self.ring.last_outcome, True
         self.ring._reload()
+        self._refetched_at = self.step
         self._finish()
 
 

@@ -26,7 +26,7 @@ from torch._C._distributed_c10d import Store, _create_work_from_future
 from torch.distributed import distributed_c10d
 from torch.futures import Future
 from torch.nn.parallel import DistributedDataParallel
-from torch.utils._pytree import tree_leaves, tree_map_only
+from torch.utils._pytree import tree_leaves, tree_map, tree_map_only
 
 from ringsum.settings import SettingError, launcher_rank
 from ringsum.torch.support import Unsupported
@@ -191,6 +191,11 @@ def version(tensor: Tensor) -> int:
 def rows_of(sparse: Tensor) -> Tensor:
     """Without coalescing it, so some may repeat."""
     return sparse._indices()[0]
+
+
+def in_new_containers(state: Any) -> Any:
+    """The same values, for a `load_state_dict` that takes some out of what it is given."""
+    return tree_map(lambda value: value, state)
 
 
 def parts_of(scheduler: object) -> Sequence[object]:

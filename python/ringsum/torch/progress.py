@@ -1,14 +1,18 @@
 """`model.step`: how it is counted, and how a run that resumes is told it."""
 
 import logging
+import weakref
 from collections.abc import Iterator, Sequence
+from functools import partial
 from typing import Any, Literal
 
 from torch import Tensor
 from torch.optim import Optimizer
+from torch.optim.optimizer import register_optimizer_step_post_hook
 
 from ringsum.errors import BadInput
 from ringsum.step import Step
+from ringsum.torch.discovery import unwrap
 from ringsum.torch.support import Unsupported
 
 logger = logging.getLogger("ringsum")
@@ -21,7 +25,7 @@ STEP_KEY = "ringsum_step"
 """In the first group of a saved optimizer. PyTorch keeps a group's unknown keys when it loads one,
 so this reaches us even if the script loads its checkpoint before it wraps the model."""
 
-_COPIED = ("step", "first_step", "saved_step", "source", "in_loop", "passes")
+_COPIED = ("step", "first_step", "saved_step", "source", "in_loop", "passes", "top", "uses_leader")
 
 Source = Literal["counting", "script", "ringsum_state", "nowhere"]
 
@@ -29,7 +33,7 @@ Source = Literal["counting", "script", "ringsum_state", "nowhere"]
 class Progress:
     def __init__(self, optimizers: Sequence[Optimizer]) -> None:
         self.step = 0
-        """Synchronized backward passes so far. Unlike the ring's numbers, it counts refusals."""
+        """Turns of `model.steps()` so far, and synchronized backward passes outside it."""
         self.first_step: int | None = 0
         """What that was before any dry run. None once the job has applied a step."""
         self.saved_step: int | None = None
@@ -40,15 +44,19 @@ class Progress:
         """The ring's last one that the script has been given."""
         self.in_loop = False
         """The script is inside `model.steps()`, or a `Loader` has begun."""
-        self.passes = 0
-        """Synchronized backward passes since the top of that loop."""
+        self.passes: int | None = None
+        """The synchronized backward passes of this turn of `model.steps()`. None outside it."""
+        self.top = 0
+        """The step of the first turn after those passes, or of that turn if it has had none."""
+        self._last_passes = 1
         self.passes_owed = 0
         """How many more the job had made when it gave out this worker's copy."""
+        self.uses_leader = False
         self.is_new = False
         """This worker has joined a running job, and its optimizer has yet to apply a step."""
-        self._yet_to_update: set[Optimizer] = set()
+        self.yet_to_update: set[Optimizer] = set()
         """Those that have not been called since a step filled `.grad`."""
-        self._optimizers, self._has_warned = optimizers, False
+        self._optimizers, self._warnings = optimizers, set[str]()
         for optimizer in sorted(optimizers, key=lambda each: STEP_KEY in each.param_groups[0]):
             if STEP_KEY in optimizer.param_groups[0] or _has_history(optimizer):
                 self._read(optimizer)
@@ -66,7 +74,7 @@ class Progress:
     @property
     def has_gradients(self) -> bool:
         """A step has filled `.grad`, and no optimizer has been called since."""
-        return len(self._yet_to_update) == len(self._optimizers) > 0
+        return len(self.yet_to_update) == len(self._optimizers) > 0
 
     @property
     def is_update_due(self) -> bool:
@@ -80,6 +88,15 @@ class Progress:
             return self.first_step
         return self.step - self.is_update_due
 
+    @property
+    def step_after_next_pass(self) -> int | None:
+        """Not the one that is beginning. None unless it will end a turn, by the last one's look."""
+        if self.passes is None:
+            return self.step + 2
+        updates, is_mid_turn = divmod(self.passes + 2, self._last_passes)
+        steps = self._counts_after_a_pass()[0] - self.top
+        return None if is_mid_turn else self.top + steps * updates
+
     def parameters(self) -> Iterator[Tensor]:
         """Those that an optimizer updates."""
         groups = (group for each in self._optimizers for group in each.param_groups)
@@ -87,7 +104,9 @@ class Progress:
 
     def attach(self) -> list[Any]:
         """Returns its hooks. Until now it has changed nothing, so wrapping can be tried again."""
-        hooks = []
+        this = weakref.ref(self)
+        hooks = [register_optimizer_step_post_hook(partial(_after_any_update, this))]
+        weakref.finalize(self, hooks[0].remove)
         for optimizer in self._optimizers:
             optimizer.param_groups[0].pop(STEP_KEY, None)
             hooks += [
@@ -104,29 +123,34 @@ class Progress:
 
     def tell(self, step: int, source: Source = "script") -> None:
         if not self.is_overridden:
-            self.step, self.source, self._yet_to_update = step, source, set()
-            self.first_step = None if self.first_step is None else step
+            self.step, self.source, self.yet_to_update = step, source, set()
+            self.first_step, self.top = None if self.first_step is None else step, step
 
     def count(self, outcome: Step | BadInput | None) -> None:
         due = set(self._optimizers if isinstance(outcome, Step) else ())
-        counts = self.step + 1, self.passes + self.in_loop
+        counts = self._counts_after_a_pass()
         # One assignment, which not even a second Ctrl-C can cut in two.
-        (self.step, self.passes), self.last_outcome, self._yet_to_update = counts, outcome, due
+        (self.step, self.passes), self.last_outcome, self.yet_to_update = counts, outcome, due
+
+    def count_dry_run(self) -> None:
+        if self.passes is not None:
+            self.step, self.passes = self._counts_after_a_pass()
+            self.passes_owed -= 1
 
     def begin_pass(self) -> None:
-        is_mid_update = self._yet_to_update and self.first_step is None
-        if is_mid_update and not (self.in_loop or self._has_warned):
-            self._has_warned = True
-            logger.warning(
+        if self.yet_to_update and self.first_step is None and not self.in_loop:
+            self._warn_once(
                 "a backward pass comes before every optimizer has applied the last. A restarted "
                 "worker cannot find its place among such passes, unless the loop around them is "
                 "over model.steps(), or it is model.step that tells them apart"
             )
-        self._yet_to_update = set()
+        self.yet_to_update = set()
 
     def note_top(self) -> None:
         """A worker that still owes passes has gone another way, and will need another copy."""
-        self.passes, self.passes_owed = 0, 0 if self.passes else self.passes_owed
+        if self.passes:
+            self._last_passes, self.top = self.passes, self.step
+            self.passes = self.passes_owed = 0
 
     def enter_loop(self) -> None:
         for optimizer in self._optimizers:
@@ -134,9 +158,10 @@ class Progress:
                 self._after_loading(optimizer)  # Its own `load_state_dict` calls no hook.
         if self.first_step is not None and not self.is_overridden:
             self.step = self.first_step
-        self.in_loop, self._yet_to_update = True, set()
+        self.in_loop, self.yet_to_update = True, set()
 
-    def check_start(self, stop: int) -> None:
+    def begin_turns(self, stop: int) -> None:
+        self.passes, self.top = 0, self.step
         if self.source == "nowhere":
             raise Unsupported(_NO_STEP)
         if self.step >= stop and self.step == self.saved_step:
@@ -148,15 +173,26 @@ class Progress:
 
     def leave_loop(self, was_in_loop: bool) -> None:
         """A script that joins later may skip this loop, and must not wait to come to it."""
-        self.in_loop, self.passes = was_in_loop, 0
+        self.in_loop, self.passes = was_in_loop, None
         self.first_step = None if self.first_step is None else self.step
 
     def state_dict(self) -> dict[str, Any]:
         return {name: getattr(self, name) for name in _COPIED}
 
-    def load_state_dict(self, state: dict[str, Any]) -> None:
-        self.passes_owed = state["passes"] - self.passes
+    def load_state_dict(self, state: dict[str, Any], is_final: bool) -> None:
+        """Until `is_final`, the script has yet to go from the job's top to the job's pass."""
+        self.passes_owed = (state["passes"] or 0) - (self.passes or 0)
         vars(self).update(state, in_loop=self.in_loop, passes=self.passes)
+        if not is_final and state["passes"] is not None:
+            self.step = self.top
+
+    def _counts_after_a_pass(self) -> tuple[int, int | None]:
+        return self.step + (not self.passes), None if self.passes is None else self.passes + 1
+
+    def _warn_once(self, warning: str) -> None:
+        if warning not in self._warnings:
+            self._warnings.add(warning)
+            logger.warning(warning)
 
     def _read(self, optimizer: Optimizer) -> None:
         self.saved_step = saved = optimizer.param_groups[0].get(STEP_KEY)
@@ -180,7 +216,24 @@ class Progress:
                 logger.warning("model.step counts from 0, since %s", _NO_STEP)
             self.first_step = self.saved_step = None
             self.source, self.is_new = "counting", False
-        self._yet_to_update.discard(optimizer)
+        self.yet_to_update.discard(optimizer)
+
+
+def _after_any_update(this: "weakref.ref[Progress]", optimizer: Optimizer, *_: object) -> None:
+    if (progress := this()) is None or not progress.has_gradients:
+        return
+    theirs = {parameter for group in optimizer.param_groups for parameter in group["params"]}
+    if (
+        not theirs.isdisjoint(progress.parameters())
+        and unwrap(optimizer) not in progress._optimizers
+    ):
+        progress._warn_once(
+            f"the model is updated by a {type(optimizer).__name__} that DataParallel was not "
+            "given. A restarted worker will lack its state, and so raise Diverged. Make every "
+            "optimizer before wrapping, and give them as a list"
+        )
+        for each in progress._optimizers:
+            progress._after_update(each)
 
 
 def has_gradient(parameter: Tensor) -> bool:

@@ -6,7 +6,7 @@ that is where a joiner applies it for the last time, over whatever its script ha
 
 import logging
 import weakref
-from collections import Counter
+from collections import Counter, deque
 from collections.abc import Callable, Sequence
 from typing import Any, Protocol
 
@@ -21,7 +21,7 @@ from ringsum.state import Buffer
 from ringsum.step import Array
 from ringsum.torch import fingerprint, private
 from ringsum.torch.buffers import Buffers
-from ringsum.torch.discovery import find_scaler, find_schedulers
+from ringsum.torch.discovery import find_scaler, find_schedulers, is_scheduler
 from ringsum.torch.packing import Path, Unpacking, pack
 from ringsum.torch.progress import STEP_KEY, Progress
 from ringsum.torch.support import Unsupported
@@ -136,7 +136,7 @@ class Replica:
         self._others.append(part)
         key = [*_keyed(self._others)][-1]
         if self._copy is not None and key in self._copy.state["parts"]:
-            part.load_state_dict(self._copy.state["parts"][key])
+            part.load_state_dict(private.in_new_containers(self._copy.state["parts"][key]))
 
     def enter_loop(self, reload: Callable[[], None]) -> None:
         """What the loop reads or saves before its first backward pass is the job's too."""
@@ -153,10 +153,11 @@ class Replica:
             self.on_load()
         # A scheduler marks its optimizer, so one that is made late is found too.
         marks = ["initial_lr" in each.param_groups[0] for each in self.optimizers]
-        if (self.progress.in_loop, marks) != self._searched_at:
+        stage = self.progress.in_loop, self.progress.first_step is None, marks
+        if stage != self._searched_at:
             # Fail now, and not when a worker joins.
-            pack([part.state_dict() for part in self._find_parts()])
-            self._searched_at = self.progress.in_loop, marks
+            pack([*map(_saved, [*self._find_parts(), *self.optimizers])])
+            self._searched_at = stage
 
     def loss_scale(self) -> float:
         return 1.0 if self.scaler is None else self.scaler.get_scale()
@@ -260,7 +261,7 @@ class Replica:
             "module": self._module.state_dict(),
             "groups": [*map(self._groups, self.optimizers)],
             "optimizers": [optimizer.state_dict() for optimizer in self.optimizers],
-            "parts": {key: part.state_dict() for key, part in _keyed(parts).items()},
+            "parts": {key: _saved(part) for key, part in _keyed(parts).items()},
             "requires_grad": [parameter.requires_grad for parameter in self._names],
         }
         for saved in state["optimizers"]:
@@ -286,13 +287,13 @@ class Replica:
                 if state["is_running"] and not is_final:
                     continue
                 optimizer.param_groups = [{"params": self._named(names)} for names in groups]
-            optimizer.load_state_dict(state["optimizers"][at])
+            _load_optimizer(optimizer, state["optimizers"][at])
         for key in ours.keys() & theirs.keys():
-            ours[key].load_state_dict(theirs[key])
+            ours[key].load_state_dict(private.in_new_containers(theirs[key]))
         if is_final:
             for parameter, is_trained in zip(self._names, state["requires_grad"], strict=True):
                 parameter.requires_grad_(is_trained)
-        self.progress.load_state_dict(state["progress"])
+        self.progress.load_state_dict(state["progress"], is_final)
 
     def _named(self, names: Sequence[str]) -> list[nn.Parameter]:
         if not self._parameters.keys() >= set(names):
@@ -318,6 +319,29 @@ def _before_loading(module: nn.Module, loading: dict[str, Any], prefix: str, *_:
     if (replica := _replica_of(module)) and replica.joined_late and not replica.started:
         ours = module.state_dict(prefix=prefix)
         loading.update((key, ours[key]) for key in ours.keys() & loading.keys())
+
+
+def _saved(part: Stateful) -> Any:
+    """A warm-up may hold the scheduler that follows it, which is found and saved by itself."""
+    state = part.state_dict()
+    if is_scheduler(part) and isinstance(state, dict):
+        return {key: value for key, value in state.items() if not is_scheduler(value)}
+    return state
+
+
+def _load_optimizer(optimizer: Optimizer, saved: dict[str, Any]) -> None:
+    """PyTorch casts the state to its parameter's type, though that may be a float32 master copy."""
+    optimizer.load_state_dict(saved)
+    for ours, theirs in zip(optimizer.param_groups, saved.get("param_groups", ()), strict=False):
+        for parameter, index in zip(ours["params"], theirs["params"], strict=True):
+            for key, value in saved["state"].get(index, {}).items():
+                loaded = optimizer.state[parameter].get(key)
+                if isinstance(value, deque):
+                    optimizer.state[parameter][key] = value  # It would lose its `maxlen`.
+                elif (
+                    torch.is_tensor(value) and getattr(loaded, "dtype", value.dtype) != value.dtype
+                ):
+                    optimizer.state[parameter][key] = value.to(loaded.device)
 
 
 def _summary(part: Any) -> object:

@@ -41,7 +41,7 @@ class SignalHold:
         if (error := self._take()) is not None:
             raise error
 
-    def let_through(self, *_: object) -> None:
+    def let_through(self) -> None:
         """From now on. What is held stays so, since the loop's body has yet to end."""
         self.is_on = False
 

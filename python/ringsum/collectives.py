@@ -106,6 +106,7 @@ class Collectives:
         self._place = _Place()
         self._is_pinned = self._is_over_present = self._uses_leader = False
         self._first_round: int | None = None
+        self._saved_round: int | None = None
         self._known: set[str] = set()
         self._logged_missing: tuple[str, ...] = ()
         self._start()
@@ -195,6 +196,10 @@ class Collectives:
         finally:
             self._is_over_present = before
 
+    def note_saved(self) -> None:
+        """For wrappers: this worker writes the model. After the last step, that replaces rank 0."""
+        self._saved_round = self._locate().round
+
     def finish(self) -> None:
         """Waits until every live worker has finished too. No step or call may follow.
 
@@ -204,7 +209,8 @@ class Collectives:
         place, ring = self._locate(), self._set_up.ring
         if ring is not None and not place.is_copy:
             wait = Wait(True, self.timeout, self.quorum_timeout)
-            ending.finish(ring, place.round, self._leader(), self._uses_leader, wait)
+            uses_leader = self._uses_leader or self._saved_round == place.round
+            ending.finish(ring, place.round, self._leader(), uses_leader, wait)
 
     def close(self) -> None:
         """Needed only if no ring was attached. It leaves an attached one open."""

@@ -21,6 +21,10 @@ Absence = Literal["late", "behind", "passed", "gone"]
 """As in the protocol. The dead are not listed at all."""
 
 
+class TooLarge(Error):
+    """A call's parts exceed `MAX_BYTES` in all."""
+
+
 class Wait(NamedTuple):
     for_behind: bool
     timeout: float
@@ -76,7 +80,7 @@ def gather(
     parts = {name: part for name, part in parts.items() if calls[name].kind == kind}
     is_first = 2 * sum(calls[name].is_first for name in parts) > len(parts)
     if (total := sum(lengths[name] for name in parts)) > MAX_BYTES:
-        raise Error(
+        raise TooLarge(
             f"a {kind} of {total} bytes in all is too large: these collectives are for metrics "
             "and the like, and every worker gets every part"
         )

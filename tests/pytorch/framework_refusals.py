@@ -6,6 +6,7 @@ import lightning
 import pytest
 import torch
 from accelerate import DataLoaderConfiguration
+from lightning.pytorch.callbacks import GradientAccumulationScheduler, StochasticWeightAveraging
 from ringsum.integrations import fabric, speechbrain, transformers
 from ringsum.integrations.accelerate import Accelerator
 from ringsum.integrations.lightning import RingsumStrategy
@@ -57,5 +58,9 @@ with refused("manual optimization"):
     fit(Module(is_automatic=False), loader)
 with refused("reload_dataloaders"):
     fit(Module(), loader, reload_dataloaders_every_n_epochs=1)
+with refused("StochasticWeightAveraging"):
+    fit(Module(), loader, callbacks=[StochasticWeightAveraging(0.1)])
+with refused("GradientAccumulationScheduler"):
+    fit(Module(), loader, callbacks=[GradientAccumulationScheduler({0: 1, 2: 2})])
 with refused("ConcatDataset"):
     fit(Module(), [loader, loader])

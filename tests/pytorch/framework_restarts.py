@@ -76,7 +76,21 @@ def with_transformers():
 def with_lightning():
     """With no sanity check, Lightning sets validation up only when it first comes to it."""
     import lightning
+    from lightning.pytorch.callbacks import EMAWeightAveraging
+    from lightning.pytorch.loggers import CSVLogger
     from ringsum.integrations.lightning import RingsumStrategy
+
+    class Counting(lightning.Callback):
+        batches = 0
+
+        def on_train_batch_end(self, *_):
+            self.batches += 1
+
+        def state_dict(self):
+            return {"batches": self.batches}
+
+        def load_state_dict(self, state):
+            self.batches = state["batches"]
 
     class Module(lightning.LightningModule):
         def __init__(self):
@@ -96,8 +110,11 @@ def with_lightning():
             return torch.optim.AdamW(self.parameters())
 
     options = {"check_val_every_n_epoch": 2, "num_sanity_val_steps": 0, "max_epochs": -1}
+    options["callbacks"] = [counting := Counting(), EMAWeightAveraging(decay=0.98)]
+    options |= {"logger": CSVLogger(".", flush_logs_every_n_steps=1), "log_every_n_steps": 1}
     trainer = lightning.Trainer(strategy=RingsumStrategy(), enable_progress_bar=False, **options)
-    trainer.fit(Module(), *[DataLoader(torch.ones(3 * PERIOD, 64))] * 2)
+    trainer.fit(module := Module(), *[DataLoader(torch.ones(3 * PERIOD, 64))] * 2)
+    torch.save((module.state_dict(), counting.batches), f"{NAME}.pt")
     Path("steps").write_text(str(trainer.global_step))
 
 

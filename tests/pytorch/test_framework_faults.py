@@ -1,5 +1,6 @@
 """What a framework's script sees and writes when a worker stalls, dies or restarts."""
 
+import csv
 import json
 import time
 from collections import defaultdict
@@ -8,8 +9,8 @@ from contextlib import contextmanager
 import pytest
 import torch
 from framework_faults import BATCH, HELD_OUT
-from framework_restarts import PERIOD
-from launching import command
+from framework_restarts import KILL_STEP, PERIOD
+from launching import assert_identical, command, run
 from ringsum.lab import Fleet
 
 ENV = {"OMP_NUM_THREADS": "1", "CUDA_VISIBLE_DEVICES": "", "PYTHONWARNINGS": "ignore"}
@@ -91,8 +92,30 @@ def test_a_checkpoint_is_written_between_rank_0s_return_and_its_first_gradient(t
         assert torch.load(tmp_path / f"step_{step}/optimizer.bin")["state"][0]["step"] == step
 
 
-def test_a_restarted_worker_joins_lightnings_next_validation(tmp_path):
-    train_through_a_restart("lightning", tmp_path)
+def test_a_restarted_rank_0_of_lightning_validates_and_has_the_callbacks_state(tmp_path):
+    steps = train_through_a_restart("lightning", tmp_path)
+    (ours, batches), (theirs, _) = (torch.load(tmp_path / f"{name}.pt") for name in ("w0", "w1"))
+    assert_identical([ours, theirs])
+    assert batches == steps
+    assert [path.name for path in (tmp_path / "lightning_logs").iterdir()] == ["version_0"]
+    with (tmp_path / "lightning_logs/version_0/metrics.csv").open() as table:
+        logged = [int(row["step"]) for row in csv.DictReader(table)]
+    assert logged[0] < KILL_STEP < logged[-1]
+
+
+@pytest.mark.parametrize(("saver", "code"), [("rank 0", 70), ("save_model", 0)])
+def test_without_rank_0_trainer_has_the_same_loss_and_succeeds_only_if_it_saved(
+    tmp_path, saver, code
+):
+    with job_of("trainer_without_rank_0.py", tmp_path, saver) as (workers, lines):
+        wait_until_ended(workers["w1"], workers["w2"])
+        assert "the losses are right" in lines["w1"]
+        assert workers["w1"].wait() == workers["w2"].wait() == code
+    assert (tmp_path / "final").exists() == (code == 0)
+
+
+def test_trainer_says_what_to_do_about_huge_logits_and_an_epoch_that_is_cut_short(tmp_path):
+    run(1, "trainer_refusals.py", tmp_path)
 
 
 def test_saving_accelerates_state_on_rank_0_alone_is_refused(tmp_path):

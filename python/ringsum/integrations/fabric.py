@@ -77,7 +77,7 @@ class Following:
         return torch.stack(self._job.gather_tensors(tensor))
 
     def remove_checkpoint(self, filepath: Any) -> None:
-        if self._job.writes():
+        if self._job.writes(is_model=False):
             self.checkpoint_io.remove_checkpoint(filepath)  # type: ignore[attr-defined]
 
     @cached_property

@@ -65,7 +65,7 @@ class Job:
         self._has_restarted = self.joined_late
         return self.model
 
-    def writes(self, path: object = None) -> bool:
+    def writes(self, path: object = None, *, is_model: bool = True) -> bool:
         """All workers call it, and it is True on the one that is to write a checkpoint.
 
         That is the leader, unless it has died since the last step. Give the `path` if the script
@@ -96,13 +96,25 @@ class Job:
             return False
         usual = min(calls.values(), key=lambda each: each[0], default=call)[1]
         able = [name for name, (_, each, is_new) in calls.items() if each == usual and not is_new]
-        # Asking for the leader tells the job that it may end without rank 0. A script that chooses
-        # its own paths may well leave its last save to that rank, so it must say so itself.
-        leader = self.collectives.leader if path is None else None
+        # Not `.leader`, which would tell the job that the script can end without rank 0.
+        leader = self.collectives._leader()
         writer = leader if leader in able else next(iter(able), None)
         # One that has yet to count may be hearing the answer that its last process got.
         self.is_saving = self.collectives.name in able and not self.joined_late
-        return self.is_saving and writer == self.collectives.name
+        writes = self.is_saving and writer == self.collectives.name
+        # A script that chooses its own paths may well leave its last save to rank 0.
+        if writes and is_model and path is None:
+            self.collectives.note_saved()
+        return writes
+
+    def writes_unasked(self) -> bool:
+        """With no call to the others, since a script may save the model on rank 0 alone."""
+        step = self.model.last_step if self.model is not None else None
+        has_rank_0 = step is not None and "w0" in (*step.members, *step.skipped)
+        writer = "w0" if has_rank_0 else self.collectives._leader()
+        if writes := writer == self.collectives.name and not self.joined_late:
+            self.collectives.note_saved()
+        return writes
 
     def gather(self, own: T) -> dict[int, T]:
         """By rank, from those that are there. One that has been missing stays out until the next

@@ -1,17 +1,28 @@
 """Lightning: `Trainer(strategy=RingsumStrategy())`."""
 
+import csv
+import logging
 import sys
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import contextmanager, nullcontext
 from dataclasses import fields
+from pathlib import Path
 from typing import Any
 
 import lightning.pytorch as pl
 import torch
 from lightning.fabric.utilities.optimizer import _optimizers_to_device
-from lightning.pytorch.callbacks import EarlyStopping, ModelCheckpoint
+from lightning.pytorch.callbacks import (
+    GradientAccumulationScheduler,
+    ModelCheckpoint,
+    StochasticWeightAveraging,
+    Timer,
+    WeightAveraging,
+)
+from lightning.pytorch.loggers import CSVLogger, TensorBoardLogger
 from lightning.pytorch.strategies import DDPStrategy
 from lightning.pytorch.trainer.states import TrainerFn
+from lightning.pytorch.utilities.model_helpers import is_overridden
 from lightning_utilities.core.apply_func import apply_to_collection
 from torch.optim import Optimizer
 from torchmetrics import Metric
@@ -20,6 +31,8 @@ from ringsum.integrations.fabric import STATE_KEY, Following
 from ringsum.integrations.job import Job, overriding
 from ringsum.torch import DataParallel, Unsupported
 from ringsum.torch.loader import EndlessLoader
+
+logger = logging.getLogger("ringsum")
 
 _SCORE = "score"
 
@@ -41,8 +54,10 @@ class RingsumStrategy(Following, DDPStrategy):
         super().setup_environment()
         connector = vars(self._trainer()._checkpoint_connector)
         connector.pop("resume_start", None)
-        if self._trainer().state.fn == TrainerFn.FITTING and self._job.joined_late:
-            connector["resume_start"] = lambda *_, **__: None
+        if self._trainer().state.fn == TrainerFn.FITTING:
+            _keep_log_folders(self._trainer(), self._job)
+            if self._job.joined_late:
+                connector["resume_start"] = lambda *_, **__: None
 
     def setup(self, trainer: pl.Trainer) -> None:
         """DDP's wraps the model before there are optimizers, and for testing sends the weights."""
@@ -203,11 +218,18 @@ class RingsumStrategy(Following, DDPStrategy):
 
 
 class _Callbacks:
-    """Gives a joiner the state of those callbacks that decide which collectives are called."""
+    """Gives a joiner the callbacks' state, as a checkpoint would."""
 
     def __init__(self, trainer: pl.Trainer) -> None:
-        kinds = (EarlyStopping, ModelCheckpoint)
-        self._callbacks = [each for each in trainer.callbacks if isinstance(each, kinds)]
+        # A timer's state differs between workers, and a joiner takes a part from each.
+        self._callbacks = [each for each in trainer.callbacks if not isinstance(each, Timer)]
+        for each in self._callbacks:
+            if is_overridden("on_load_checkpoint", each) and not isinstance(each, WeightAveraging):
+                logger.warning(
+                    "a restarted worker is given only the state_dict() of %s, and not what its "
+                    "on_load_checkpoint reads",
+                    type(each).__name__,
+                )
 
     def fingerprint(self) -> bytes:
         """Scores that are logged without `sync_dist` differ between workers, as under DDP."""
@@ -215,18 +237,53 @@ class _Callbacks:
 
     def state_dict(self) -> Any:
         """Scores go as numbers. A joiner's tensors are written in place, and these share some."""
-        states = [callback.state_dict() for callback in self._callbacks]
-        return apply_to_collection(states, torch.Tensor, lambda score: (_SCORE, score.item()))
 
-    def load_state_dict(self, states: Sequence[Any]) -> None:
+        def sendable(tensor: torch.Tensor) -> Any:
+            return (_SCORE, tensor.item(), str(tensor.dtype)) if tensor.ndim == 0 else tensor
+
+        states = {each.state_key: each.state_dict() for each in self._callbacks}
+        return {
+            "states": apply_to_collection(states, torch.Tensor, sendable),
+            "averages": [
+                [each._average_model.state_dict(), each._latest_update_epoch]
+                for each in self._averaging()
+            ],
+        }
+
+    def load_state_dict(self, saved: Mapping[str, Any]) -> None:
         def restored(value: Any) -> Any:
-            if isinstance(value, dict):
+            if isinstance(value, tuple) and value[:1] == (_SCORE,):
+                return torch.tensor(value[1], dtype=getattr(torch, value[2].removeprefix("torch.")))
+            if type(value) is dict:
                 return {key: restored(each) for key, each in value.items()}
-            is_score = isinstance(value, tuple) and value[:1] == (_SCORE,)
-            return torch.tensor(value[1]) if is_score else value
+            return type(value)(map(restored, value)) if type(value) in (list, tuple) else value
 
-        for callback, state in zip(self._callbacks, states, strict=True):
-            callback.load_state_dict(restored(state))
+        for each in self._callbacks:
+            if state := saved["states"].get(each.state_key):
+                each.load_state_dict(restored(state))
+        for each, (average, epoch) in zip(self._averaging(), saved["averages"], strict=True):
+            each._average_model.load_state_dict(average)
+            each._latest_update_epoch = epoch
+
+    def _averaging(self) -> list[Any]:
+        """Their `state_dict` leaves the average out."""
+        return [each for each in self._callbacks if isinstance(each, WeightAveraging)]
+
+
+def _keep_log_folders(trainer: pl.Trainer, job: Job) -> None:
+    """A restarted rank 0 would begin the next version. It is told the first workers' answer."""
+    loggers = [each for each in trainer.loggers if isinstance(each, CSVLogger | TensorBoardLogger)]
+    versions = job.collectives.broadcast_object([each.version for each in loggers])
+    for each, version in zip(loggers, versions, strict=False):  # Some give only rank 0 a logger.
+        if each._experiment is not None:
+            continue  # The script has begun to write.
+        each._version = version
+        table = Path(each.log_dir, "metrics.csv")
+        is_writer = trainer.is_global_zero and job.joined_late and isinstance(each, CSVLogger)
+        if is_writer and table.exists():
+            rows = [*csv.DictReader(table.read_text().splitlines())]
+            each.experiment.metrics[:0] = rows  # Making the experiment deletes the file.
+            each.experiment.save()
 
 
 def _gather_metric(state: torch.Tensor, group: Any = None) -> list[torch.Tensor]:
@@ -235,7 +292,14 @@ def _gather_metric(state: torch.Tensor, group: Any = None) -> list[torch.Tensor]
 
 
 def _check(trainer: pl.Trainer, module: pl.LightningModule) -> None:
+    def has(kind: type) -> bool:
+        return any(isinstance(each, kind) for each in trainer.callbacks)
+
     refusals = {
+        "StochasticWeightAveraging swaps the scheduler on the way, which a restarted worker "
+        "cannot follow; use WeightAveraging": has(StochasticWeightAveraging),
+        "the loader's steps are of one size, so give accumulate_grad_batches in place of a "
+        "GradientAccumulationScheduler": has(GradientAccumulationScheduler),
         "manual optimization hides where a step ends; use Fabric or a plain loop": (
             not module.automatic_optimization
         ),

@@ -53,7 +53,8 @@ class Brain(sb.Brain):
         methods += [(each, "log_stats") for each in hparams if isinstance(each, TrainLogger)]
         for owner, name in methods:
             if owner is not None:
-                setattr(owner, name, functools.partial(self._on_one_worker, getattr(owner, name)))
+                method = functools.partial(self._on_one_worker, name, getattr(owner, name))
+                setattr(owner, name, method)
 
     def fit(self, epoch_counter: Any, train_set: Any, *args: Any, **kwargs: Any) -> None:
         if type(epoch_counter) is not EpochCounter:
@@ -146,11 +147,13 @@ class Brain(sb.Brain):
         with self._job.over_present():
             return bool(self._job.collectives.broadcast_object(is_time))
 
-    def _on_one_worker(self, method: Callable[..., Any], *args: Any, **kwargs: Any) -> Any:
+    def _on_one_worker(
+        self, name: str, method: Callable[..., Any], /, *args: Any, **kwargs: Any
+    ) -> Any:
         """SpeechBrain has rank 0 write, and sends the others what it did, so needs it alive."""
         if ddp_prevent_block():
             return method(*args, **kwargs)  # The script has chosen the worker.
-        if not self._job.writes():
+        if not self._job.writes(is_model=name == "save_checkpoint"):
             return None
         rank, os.environ["RANK"] = os.environ["RANK"], "0"
         try:

@@ -18,6 +18,7 @@ from torch.utils.data import DataLoader, RandomSampler, SequentialSampler
 from transformers import TrainerControl, TrainerState
 from transformers.trainer_callback import ExportableState
 
+from ringsum.exchanges import TooLarge
 from ringsum.integrations.accelerate import Gathering, check_accelerator
 from ringsum.integrations.job import Job, check_version, overriding, start_backend_early
 from ringsum.torch import Unsupported
@@ -149,7 +150,7 @@ class Trainer(transformers.Trainer):
         self.current_flos = 0
 
     def save_model(self, output_dir: str | None = None, _internal_call: bool = False) -> None:
-        with ExitStack() if _internal_call else self._writing(self._job.collectives.is_leader):
+        with ExitStack() if _internal_call else self._writing(self._job.writes_unasked()):
             super().save_model(output_dir, _internal_call)
 
     def _wrap_model(self, model: Any, training: bool = True, *args: Any, **kwargs: Any) -> Any:
@@ -236,12 +237,23 @@ class _Accelerator(Gathering):
     """The workers among which the data of the evaluation under way is sharded."""
     is_alone = False
 
+    @property
+    def num_processes(self) -> int:
+        """A loss that is divided by the tokens of all is multiplied by this, and then averaged."""
+        return super().num_processes if self.sharers is None else len(self.sharers)
+
     def _parts(self, own: Any) -> dict[int, Any]:
         if self.is_alone:
             return {0: own}
         if self.sharers is None:
             return super()._parts(own)
-        parts = self._job.collectives.gather_objects(own)
+        try:
+            parts = self._job.collectives.gather_objects(own)
+        except TooLarge as error:
+            raise TooLarge(
+                f"{error}. Give Trainer preprocess_logits_for_metrics, to keep only what the "
+                "metrics need, such as the argmax, or a smaller per_device_eval_batch_size"
+            ) from None
         if gone := [name for name in self.sharers if name not in parts]:
             raise _SharerGone(", ".join(gone))
         return {place: parts[name] for place, name in enumerate(self.sharers)}
@@ -270,6 +282,15 @@ class _Follower(transformers.TrainerCallback):
         self._follow(state, self._loader.steps - state.global_step)
         control.should_epoch_stop |= state.global_step % self._loader.steps_per_epoch == 0
         self._trainer._sum_tokens()
+
+    def on_epoch_end(
+        self, args: Any, state: TrainerState, control: TrainerControl, **_: Any
+    ) -> None:
+        if state.global_step % self._loader.steps_per_epoch and not control.should_training_stop:
+            raise Unsupported(
+                "a callback ended an epoch early, and ringsum tells the epoch from the step; set "
+                "should_evaluate or should_save in place of should_epoch_stop"
+            )
 
     def fingerprint(self) -> bytes:
         """Of what decides when training stops. A script may log on one worker alone."""

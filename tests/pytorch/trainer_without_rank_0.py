@@ -1,0 +1,43 @@
+"""Rank 0 dies for good. The others write a checkpoint on the way, evaluate, and save at the end."""
+
+import os
+import signal
+import sys
+
+import pytest
+import torch
+from ringsum.integrations.transformers import Trainer
+from transformers import TrainerCallback, TrainingArguments
+
+
+class Model(torch.nn.Linear):
+    """Its loss is 2 for each token, and is divided by the tokens of all workers."""
+
+    def forward(self, x, labels, **kwargs):
+        total = 0 * super().forward(x).sum() + 2 * labels.numel()
+        return {"loss": total / kwargs["num_items_in_batch"]}
+
+
+class Death(TrainerCallback):
+    def on_step_end(self, args, state, control, **_):
+        if (args.process_index, state.global_step) == (0, 2):
+            os.kill(os.getpid(), signal.SIGKILL)
+        control.should_save = state.global_step == 4
+
+
+class Stream(torch.utils.data.IterableDataset):
+    def __iter__(self):
+        return iter(SAMPLES)
+
+
+SAMPLES = [{"x": torch.ones(8), "labels": torch.ones(5, dtype=torch.long)}] * 48
+
+os.chdir(sys.argv[1])
+arguments = TrainingArguments(".", max_steps=6, save_strategy="no", use_cpu=True, disable_tqdm=True)
+trainer = Trainer(Model(8, 8), arguments, train_dataset=SAMPLES, callbacks=[Death()])
+trainer.train()
+for samples in (SAMPLES, Stream()):
+    assert trainer.evaluate(samples)["eval_loss"] == pytest.approx(2)
+print("the losses are right")
+if sys.argv[2] == "save_model" or trainer.is_world_process_zero():
+    trainer.save_model("final")

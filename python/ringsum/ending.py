@@ -64,6 +64,11 @@ def finish_at_exit(ring: Ring, finish: Callable[[], None]) -> None:
         _unfinished[ring] = finish
 
 
+def has_a_worker() -> bool:
+    """Whether this process is a rank of some job, and has yet to finish."""
+    return bool(_unfinished)
+
+
 def close(ring: Ring) -> None:
     """A script that closes in a `finally:`, on its way to a crash, has not finished."""
     finish, error = _unfinished.pop(ring, None), sys.exc_info()[1]

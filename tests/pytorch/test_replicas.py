@@ -566,6 +566,17 @@ def test_buffers_are_alike_after_a_step_that_could_not_carry_them(job, wrap, fau
     assert_identical([own[0], *taken])
 
 
+@pytest.mark.parametrize("way", ["set", "loaded", "left"])
+def test_a_buffer_that_is_set_after_wrapping_is_warned_of(wrap, way, caplog):
+    model = wrap(module := Tables(3), torch.optim.SGD(module.parameters()))
+    if way == "set":
+        module.table.data[0] = 1
+    elif way == "loaded":
+        module.load_state_dict(module.state_dict() | {"table": torch.ones(3)})
+    model(torch.ones(WIDTH))
+    assert ("set it before wrapping" in caplog.text) == (way == "set")
+
+
 def test_tracked_objects_start_as_one_workers(job, wrap):
     def train(rank):
         module, average = copy.deepcopy(START), nn.Linear(2, 2)

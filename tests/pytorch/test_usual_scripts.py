@@ -105,6 +105,7 @@ def test_set_up_goes_on_after_a_dry_run(run, tmp_path):
     [
         ("the_checkpoint_is_broadcast", "ringsum.torch.joined_late()"),
         ("the_checkpoint_is_broadcast_and_loaded_only_at_first", None),
+        ("two_models_are_wrapped", "nn.ModuleDict"),
         ("gloo_is_left_in", 'init_process_group("ringsum")'),
     ],
 )

@@ -18,11 +18,11 @@ RANK, FOLDER = int(os.environ["RANK"]), Path(sys.argv[1])
 FINAL = FOLDER / "final.pt"
 
 
-def wrap(backend="ringsum"):
+def wrap(backend="ringsum", **settings):
     if backend and not dist.is_initialized():
         dist.init_process_group(backend)
     layer = torch.nn.Linear(4, 4)
-    return ringsum.torch.DataParallel(layer, torch.optim.SGD(layer.parameters(), 0.01))
+    return ringsum.torch.DataParallel(layer, torch.optim.SGD(layer.parameters(), 0.01), **settings)
 
 
 def step(model):
@@ -244,6 +244,13 @@ def the_checkpoint_is_broadcast_and_loaded_only_at_first():
     assert not ringsum.torch.joined_late()
     dist.broadcast_object_list([Path(__file__) if RANK == 0 else None])
     step(wrap())
+
+
+def two_models_are_wrapped():
+    step(wrap())
+    with pytest.raises(ringsum.torch.Unsupported, match="ModuleDict"):
+        wrap()
+    step(wrap(job="second"))
 
 
 def gloo_is_left_in():

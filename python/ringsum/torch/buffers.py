@@ -7,6 +7,7 @@ One that is not persistent may be a cache, and is left alone while its size is n
 """
 
 import logging
+import zlib
 from collections.abc import Iterable, Sequence
 from itertools import compress
 
@@ -56,6 +57,23 @@ class Buffers:
         self.float_count = 1 + -(-(len(self._sizes) + sum(self._sizes.values())) // 3)
         """The first counts the senders. Then a byte for each buffer says whether it is there."""
         self._last_counted: Sequence[str] = ()
+        self._first_digests: list[int] = []
+
+    def note_start(self) -> None:
+        """Every worker has been given the same."""
+        self._first_digests = self._digests()
+
+    def check_start(self, has_loaded: bool) -> None:
+        """Before the first forward pass, where DDP would broadcast them."""
+        before, self._first_digests = self._first_digests, []
+        if before and not has_loaded and before != self._digests():
+            logger.warning(
+                "a buffer has been set since the model was wrapped. Unlike DDP, ringsum shares "
+                "buffers only after a step, so set it before wrapping, or on every worker"
+            )
+
+    def _digests(self) -> list[int]:
+        return [zlib.crc32(bytes_of(b).cpu().clone().numpy().data) for b in self.shared().values()]
 
     def marks(self) -> dict[str, tuple[int, int]]:
         """Differs once a buffer that is not shared has been written to or replaced."""
@@ -100,17 +118,20 @@ class Buffers:
             raw[start : start + len(joined)] = joined
         return np.pad(raw.reshape(-1, 3), ((0, 0), (0, 1))).view("<u4").ravel().astype(np.float32)
 
-    def adopt(self, outcome: Step | BadInput, collectives: Collectives) -> None:
+    def adopt(self, outcome: Step | BadInput, collectives: Collectives, is_stale: bool) -> None:
         """Once the step has been delivered. If it carried none, a broadcast does."""
-        if isinstance(outcome, Step) and outcome.members:
-            self._last_counted = outcome.members
+        members = outcome.members if isinstance(outcome, Step) else ()
+        self._last_counted = members or self._last_counted
         if not self._shared:
             return
         if isinstance(outcome, Step) and outcome.sums["(buffers)"][0] == 1:
             sums = outcome.sums["(buffers)"]
         else:
-            is_sender = collectives.name in self._last_counted[:1]
+            # A copy has the buffers of after a forward pass, which its worker may have made again.
+            is_fit = collectives.name in members if members else not is_stale
             with collectives.over_present():
+                fit = collectives.gather_bytes(bytes(is_fit), BUFFERS)
+                is_sender = collectives.name == max(fit, key=fit.__getitem__)
                 sent = collectives.broadcast_bytes(
                     lambda: self._encode().tobytes(), is_sender, None, BUFFERS
                 )

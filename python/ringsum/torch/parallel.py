@@ -30,7 +30,13 @@ from ringsum.torch.guard import DRY_RUN, NOT_SUMMED, NOT_SYNCHRONIZED, Guard
 from ringsum.torch.overflows import Bystanders, note_overflow
 from ringsum.torch.replica import Diverged, Replica, Stateful
 from ringsum.torch.signals import SignalHold
-from ringsum.torch.support import Unsupported, check_layers, check_optimizers, check_parameters
+from ringsum.torch.support import (
+    Unsupported,
+    check_layers,
+    check_only_model,
+    check_optimizers,
+    check_parameters,
+)
 from ringsum.torch.widths import choose_bits
 
 logger = logging.getLogger("ringsum")
@@ -82,6 +88,7 @@ class DataParallel(nn.Module):
         self._summed = list(parameters.values())
         if taken := settings.keys() & {"state", "save_state", "load_state", "same_start"}:
             raise Unsupported(f"DataParallel sets {sorted(taken)} itself; add state with also=")
+        check_only_model(settings)
         check_layers(module)
         check_parameters(parameters)
         check_optimizers(optimizers, set(self._summed))
@@ -122,6 +129,7 @@ class DataParallel(nn.Module):
         self._exchange = Exchange(module, parameters, metadata, quorum_timeout, settings)
         self.ring = self._exchange.ring
         try:
+            self._buffer_sync.note_start()
             self._signals = SignalHold()
             self.ringsum_state = RingsumState(self.ring, module, self._progress, self._is_mid_step)
             self.collectives = backend.collectives_for(self.ring, quorum_timeout)
@@ -345,6 +353,8 @@ class DataParallel(nn.Module):
             self._signals.release()
             if self._replica.is_half_loaded:
                 self.ring._reload()
+            has_loaded = self.ringsum_state.has_loaded or self.ring.next_step > 0
+            self._buffer_sync.check_start(has_loaded)
         if torch.is_grad_enabled() and not private.is_running():
             self._pass = None
             self._forward_syncs, self._is_called = self.require_backward_grad_sync, True
@@ -469,8 +479,9 @@ class DataParallel(nn.Module):
         self._progress.count(self.ring.last_outcome)
         self.collectives.pin(is_training=self._progress.first_step is None)
         self._weight = 1.0
+        was_stale = self._is_stale
         self._is_stale = self._is_idle = self._sits_out = False
-        self._buffer_sync.adopt(outcome, self.collectives)
+        self._buffer_sync.adopt(outcome, self.collectives, was_stale)
         if isinstance(outcome, BadInput) and scaler is None:
             self._guard.objection = None
             raise BadInput(*outcome.args)  # The ring keeps its own, which must get no traceback.

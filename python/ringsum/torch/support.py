@@ -1,5 +1,6 @@
 """What cannot be trained correctly, and so is refused."""
 
+import logging
 from collections.abc import Mapping, Sequence
 
 import torch
@@ -7,7 +8,10 @@ from torch import nn
 from torch.nn.parallel import DistributedDataParallel
 from torch.optim import LBFGS, Optimizer
 
+from ringsum import ending
 from ringsum.errors import Error
+
+logger = logging.getLogger("ringsum")
 
 _DTYPES = (torch.float32, torch.bfloat16, torch.float16)
 
@@ -38,6 +42,19 @@ def check_parameters(parameters: Mapping[str, nn.Parameter]) -> torch.device:
         places = " and ".join(sorted(map(str, [device, *others])))
         raise Unsupported(f"the model is on {places}; put it on the CPU or on one CUDA device")
     return device
+
+
+def check_only_model(settings: Mapping[str, object]) -> None:
+    if "name" in settings or not ending.has_a_worker():
+        return
+    advice = "put models that train together in one nn.ModuleDict, or close() the first"
+    if "job" not in settings:
+        raise Unsupported(f"this process has wrapped another model already; {advice}")
+    logger.warning(
+        "this process has wrapped another model already. A restarted worker would join the two at "
+        "different steps, and each would then wait for the other for ever; %s",
+        advice,
+    )
 
 
 def check_layers(module: nn.Module) -> None:

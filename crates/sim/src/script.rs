@@ -12,6 +12,7 @@
 //! pause W for 2s               the whole process
 //! hang W for 2s                its trainer
 //! leave W                      it waits for its flush for as long as that takes
+//! interrupt W                  its trainer takes its gradient back
 //! suspect W                    all others find that their link to it has broken
 //! write-off W                  it proposes to write off an absent worker
 //! rollback                     every script loads a checkpoint, two rounds from now
@@ -67,12 +68,13 @@ pub(crate) enum Deed {
     Pause(Duration),
     Hang(Duration),
     Leave,
+    Interrupt,
     Suspect,
     WriteOff,
 }
 
 /// In a script, `CaughtUp` is `caught-up` and `InRing(2)` is `in-ring 2`.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub enum State {
     Dead,
     /// The newest view that has taken effect lists it as a member, or does not.
@@ -85,6 +87,8 @@ pub enum State {
     CaughtUp,
     /// All of its contribution may have left it.
     InDoubt,
+    /// It has just come to hold a whole result.
+    Votes,
     Stopped,
     /// It has acknowledged a successor that it has yet to enter.
     Acknowledges,
@@ -149,6 +153,7 @@ impl Script {
             [who @ .., "behind"] => (who, State::Behind),
             [who @ .., "caught-up"] => (who, State::CaughtUp),
             [who @ .., "in-doubt"] => (who, State::InDoubt),
+            [who @ .., "votes"] => (who, State::Votes),
             [who @ .., "stopped"] => (who, State::Stopped),
             [who @ .., "acknowledges"] => (who, State::Acknowledges),
             [who @ .., "served"] => (who, State::Served),
@@ -192,6 +197,7 @@ fn deed(verb: &str, lasts: Option<Duration>) -> Option<Deed> {
         ("pause", Some(time)) => Deed::Pause(time),
         ("hang", Some(time)) => Deed::Hang(time),
         ("leave", None) => Deed::Leave,
+        ("interrupt", None) => Deed::Interrupt,
         ("suspect", None) => Deed::Suspect,
         ("write-off", None) => Deed::WriteOff,
         _ => return None,

@@ -63,6 +63,8 @@ pub struct Env {
     pub stats: Stats,
     pub trace: Trace,
     pub ambush: Option<(Moment, Event)>,
+    /// How often [`Moment::Ready`] has been reached.
+    pub votes: u64,
     /// Who has yet to learn that its connection to whom has lost a message.
     pub breaking: BTreeSet<(Incarnation, Incarnation)>,
     pub store_calls_hang_until: Duration,
@@ -90,6 +92,7 @@ impl Env {
             stats: Stats { schedules: 1, ..Stats::default() },
             trace,
             ambush: None,
+            votes: 0,
             breaking: BTreeSet::new(),
             store_calls_hang_until: Duration::ZERO,
             loads: BTreeSet::new(),
@@ -210,6 +213,7 @@ impl Env {
     }
 
     pub fn reached(&mut self, moment: Moment) {
+        self.votes += u64::from(moment == Moment::Ready);
         if let Some((_, strike)) = self.ambush.take_if(|(awaited, _)| *awaited == moment) {
             let delay = self.rng.any_scale_up_to(self.scenario.latency * 4);
             self.agenda.after(delay, strike);

@@ -37,11 +37,11 @@ impl Director {
 }
 
 impl World {
-    /// Goes as far as it can, after an event in which the store may have `served` a host.
-    pub(super) fn follow_script(&mut self, served: Option<usize>) {
+    /// Goes as far as it can, after an event that may `just` have put a host in a passing state.
+    pub(super) fn follow_script(&mut self, just: Option<(usize, State)>) {
         while let Some((text, line)) = self.director.lines.front().cloned() {
             let waited = self.env.now() - self.director.since;
-            let holds = |who: &Hosts, state| who.iter().all(|&host| self.is(host, state, served));
+            let holds = |who: &Hosts, state| who.iter().all(|&host| self.is(host, state, just));
             match line {
                 Line::Wait(time) if waited < time => return,
                 Line::Await(who, state) if !holds(&who, state) => {
@@ -72,7 +72,7 @@ impl World {
         }
     }
 
-    fn is(&self, host: usize, state: State, served: Option<usize>) -> bool {
+    fn is(&self, host: usize, state: State, just: Option<(usize, State)>) -> bool {
         if let (STORE, State::InRing(number)) = (host, state) {
             return self.env.store.ring().is_some_and(|ring| ring.number == number);
         }
@@ -93,7 +93,7 @@ impl World {
             State::InDoubt => worker.is_some_and(|worker| worker.in_doubt()),
             State::Stopped => worker.is_some_and(|worker| worker.is_stopped()),
             State::Acknowledges => worker.is_some_and(|worker| worker.successor().is_some()),
-            State::Served => served == Some(host),
+            State::Served | State::Votes => just == Some((host, state)),
             State::Counts => self.env.checker.has_counted_since(name, self.director.next_step),
         }
     }
@@ -141,6 +141,10 @@ impl World {
                 self.tell(host, Input::Order(Order::Hang(now + time)));
             }
             Deed::Leave => self.inflict(Harm::Leave, host, now..now),
+            Deed::Interrupt => {
+                self.count(Harm::Withdraw);
+                self.tell(host, Input::Order(Order::Interrupt));
+            }
             Deed::WriteOff => self.inflict(Harm::WriteOff, host, now..now),
             Deed::Suspect => {
                 self.count(Harm::FalseSuspicion);

@@ -16,7 +16,7 @@ use crate::agenda::{Event, Input};
 use crate::env::{Env, host_of};
 use crate::harm::Harm;
 use crate::process::Process;
-use crate::script::Script;
+use crate::script::{Script, State};
 use crate::stats::Stats;
 use crate::tokens::Name;
 use crate::trace::{Trace, note};
@@ -53,20 +53,23 @@ impl World {
         world.inspect();
         while !matches!(world.act, Act::Over) {
             world.env.stats.events += 1;
-            let event = world.env.agenda.advance();
-            let served = match event {
-                Event::Store(caller, _) => Some(host_of(caller)),
-                _ => None,
-            };
-            match event {
-                Event::Process(to, input) => world.hand_to(to, input),
-                Event::Store(caller, call) => world.env.serve(caller, call),
+            let mut just = None;
+            match world.env.agenda.advance() {
+                Event::Process(to, input) => {
+                    let votes = world.env.votes;
+                    world.hand_to(to, input);
+                    just = (world.env.votes > votes).then_some((host_of(to), State::Votes));
+                }
+                Event::Store(caller, call) => {
+                    world.env.serve(caller, call);
+                    just = Some((host_of(caller), State::Served));
+                }
                 Event::Start(host) => world.start(host),
                 Event::Found => world.bootstrap(),
                 Event::Strike(number) => world.strike(number),
                 Event::Inspect => world.inspect(),
             }
-            world.follow_script(served);
+            world.follow_script(just);
         }
         Stats {
             largest_ring: world.env.scenario.quorum.workers,

@@ -43,6 +43,8 @@ pub struct Checker {
     forfeited: BTreeMap<Name, BTreeSet<Attempt>>,
     /// Names that two hosts have borne at once. Either may turn up without the other's residual.
     doubled: BTreeSet<Name>,
+    /// Workers that have been told to leave, and so may hand in nothing.
+    leavers: BTreeSet<Name>,
     pub lineage: Lineage,
 }
 
@@ -82,10 +84,29 @@ impl Checker {
         }
     }
 
-    /// A round has gone on without this many late members.
-    pub fn skipped(&self, ring: RingId, late: usize) {
-        let Some(View { members, quorum, .. }) = self.view(ring) else { return };
-        promise!("one side", members.len() - late >= quorum.min_workers, "{ring:?} skipped {late}");
+    /// A member says that these ranks were late. Only a leaver may lack a gradient and not be.
+    pub fn skipped(&self, attempt: Attempt, late: &[usize]) {
+        let Some(view) = self.view(attempt.ring) else { return };
+        let enough = view.members.len() - late.len() >= view.quorum.min_workers;
+        promise!("one side", enough, "{attempt:?} skipped {late:?}");
+        let late = BTreeSet::from_iter(late.iter().map(|&rank| Name::parse(view.name(rank))));
+        for (worker, Contribution { gradient, .. }) in
+            self.contributions.get(&attempt).into_iter().flatten()
+        {
+            let is_true = match late.contains(worker) {
+                true => gradient.is_none(),
+                false => gradient.is_some() || self.leavers.contains(worker),
+            };
+            promise!(
+                "exactly once",
+                is_true,
+                "{worker:?} gave {gradient:?}, and {late:?} were late"
+            );
+        }
+    }
+
+    pub fn leaves(&mut self, worker: Name) {
+        self.leavers.insert(worker);
     }
 
     pub fn withdrawn(&mut self, gradient: Gradient) {

@@ -253,7 +253,7 @@ impl Process {
         let outcome = exchange.and_then(|exchange| exchange.outcome);
         let outcome = outcome.expect("told to commit an attempt whose result we do not hold");
         let outcome = Rc::new(outcome);
-        env.checker.skipped(commit.attempt.ring, commit.skipped.len());
+        env.checker.skipped(commit.attempt, &commit.skipped);
         if outcome.sum.is_some() {
             self.check_flush_comes(outcome.result.flushed, env);
             self.file.commit();

@@ -159,7 +159,10 @@ impl World {
                 self.tell(victim, Input::Order(order));
             }
             Harm::Close => self.tell(victim, Input::Order(Order::Close)),
-            Harm::Leave => self.tell(victim, Input::Order(Order::Leave)),
+            Harm::Leave => {
+                env.checker.leaves(name);
+                self.tell(victim, Input::Order(Order::Leave));
+            }
             Harm::Flush => self.tell(victim, Input::Order(Order::Flush)),
             Harm::Rollback => {
                 let rounds = self.processes.values().map(|p| p.worker.position().round);

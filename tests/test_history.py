@@ -16,7 +16,7 @@ import pytest
 import ringsum
 from ringsum import sizing
 from support import needs_root
-from threaded_job import Job, bits_of, gradient
+from threaded_job import Job, gradient
 
 from benchmarks import returns
 
@@ -33,7 +33,8 @@ def in_a_process_of_its_own(work: Callable[..., T], *arguments: object) -> T:
 def flip_a_bit_in_each_run_of(value: np.float32) -> None:
     """Anywhere in this process's heap. Through the file, a part that has just been freed is only
     an error."""
-    run = re.compile(b"(?:%s){1000,}" % re.escape(value.tobytes()))
+    once = re.escape(value.tobytes())
+    run = re.compile(b"%s(?:%s){999,}" % (once, once))  # A literal prefix is found far sooner.
     with Path("/proc/self/mem").open("r+b", buffering=0) as memory:
         for line in Path("/proc/self/maps").read_text().splitlines():
             span, permissions, _, _, _, *name = line.split()
@@ -45,23 +46,30 @@ def flip_a_bit_in_each_run_of(value: np.float32) -> None:
                         os.pwrite(memory.fileno(), flipped, start + found.start() + 400)
 
 
-def replay_after_bit_flips(state_dir: Path) -> list[bytes] | str:
-    mark = np.float32(12345.678)
+def replay_after_bit_flips(state_dir: Path, first: int) -> tuple[int, str]:
+    """A copy that is on its way to the absent worker escapes the flip, so each step has a turn."""
+    marks = np.float32(12345.678) + np.arange(6, dtype=np.float32)
     with Job(state_dir) as job:
         *others, hung = job.found(3, SHAPES, bits=32, step_timeout=1)
-        for value in (mark / 2, 1):
+        for value in [*marks / 2, 1]:
             tensors = {"x": np.full(4096, value, np.float32)}
             job.each(others, lambda ring, tensors=tensors: ring.allreduce(tensors))
-        flip_a_bit_in_each_run_of(mark)
-        try:
-            return [bits_of(step.sums) for step in hung.catch_up()]
-        except ringsum.TooFarBehind as error:
-            return str(error)
+        missed = hung.catch_up()
+        for number, mark in enumerate(marks):
+            if number >= first:
+                flip_a_bit_in_each_run_of(mark)
+            try:
+                assert (next(missed).sums["x"] == mark).all(), "a flipped bit was replayed"
+            except ringsum.TooFarBehind as error:
+                return number, str(error)
+    raise AssertionError("every step had a copy that escaped the flip")
 
 
-def test_history_whose_bits_have_flipped_is_never_replayed(tmp_path: Path) -> None:
-    outcome = in_a_process_of_its_own(replay_after_bit_flips, tmp_path)
-    assert "no copy matches the committed digest of step 0" in outcome
+@pytest.mark.parametrize("first", [0, 2], ids=["as it is fetched", "once it has been fetched"])
+def test_history_whose_bits_have_flipped_is_never_replayed(tmp_path: Path, first: int) -> None:
+    step, error = in_a_process_of_its_own(replay_after_bit_flips, tmp_path, first)
+    assert step >= first
+    assert f"no copy matches the committed digest of step {step}" in error
 
 
 def history_growth(state_dir: Path, bits: int) -> float:

@@ -112,6 +112,7 @@ def peak_through_faults(state_dir: Path, values: int) -> float:
         leaving = job.start(leaver.leave)
         while not leaving.done():
             job.each(others, lambda ring: ring.allreduce(calm))
+        assert leaving.result(), "its flush is part of the peak"
     peak = re.search(r"VmHWM:\s*(\d+)", Path("/proc/self/status").read_text())
     assert peak is not None
     return (1024 * int(peak[1]) - before) / 4

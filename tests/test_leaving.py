@@ -48,6 +48,14 @@ def test_an_evicted_worker_catches_up_to_leave(job: Job, callbacks: Any) -> None
     assert_they_leave(job, others, [leaver])
 
 
+def test_a_skipped_worker_leaves_with_its_residual(job: Job) -> None:
+    *others, leaver = rings = job.found(3, straggler_wait=1.0, min_workers=2)
+    job.step(rings)
+    steps = job.each(others, lambda ring: ring.allreduce(gradient(SHAPES, 1)))
+    assert steps[0].skipped == ("w2",)
+    assert_they_leave(job, others, [leaver])
+
+
 def test_a_restarted_worker_leaves_with_the_residual_of_its_last_life(job: Job) -> None:
     *others, leaver = rings = job.found(3)
     job.step(rings)

@@ -98,6 +98,13 @@ def test_a_frozen_worker_is_bypassed_within_the_bound(tmp_path: Path) -> None:
     assert bypass.removed == bypass.victims
 
 
+def test_a_job_whose_rank_0_is_never_skipped_keeps_every_promise(tmp_path: Path) -> None:
+    faults = ["kill-at-swapped", "kill-several", "pause", "kill-majority", "leave"]
+    verdict = survive(replace(SKIPPING, has_rank_0=True), faults, tmp_path)
+    assert verdict.history.write_offs == {}
+    assert verdict.ledger.balanced_steps == len(verdict.history.steps)
+
+
 def test_faults_among_spikes_and_their_flushes_break_no_promise(tmp_path: Path) -> None:
     faults = [*(f"kill-at-{stage}" for stage in STAGES), "leave", "pause", "stall", "slow-compute"]
     # Half of this is a stall that fits the backlog. One that does not is rightly evicted.

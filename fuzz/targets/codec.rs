@@ -48,5 +48,5 @@ fuzz_target!(|input: (u8, i8, &[u8], &[u8])| {
     }
     codec.begin();
     codec.decode(0, blocks, &result, &mut sums);
-    codec.commit();
+    codec.commit(false);
 });

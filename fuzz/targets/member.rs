@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use libfuzzer_sys::fuzz_target;
 use ringsum_protocol::{
-    Candidate, Founder, Fault, Incarnation, Message, Output, Peer, Proposal, Quorum, Stored, Timing, View,
-    Vote, Worker, bootstrap,
+    Candidate, Consensus, Fault, Founder, Incarnation, Message, Output, Peer, Proposal, Quorum,
+    Stored, Timing, View, Vote, bootstrap,
 };
 
 #[derive(serde::Deserialize)]
@@ -36,7 +36,7 @@ fuzz_target!(|bytes: &[u8]| {
         Timing { heartbeat_timeout: Duration::from_secs(1), step_timeout: Duration::from_secs(9), straggler_wait: ringsum_protocol::StragglerWait::After(Duration::from_secs(1)) };
     let (mut now, mut held) = (Duration::ZERO, None);
     let me = first_members[usize::from(rank % 3)].worker.clone();
-    let mut member = Worker::new(me, timing, Arc::new(view), now);
+    let mut member = Consensus::new(me, timing, Arc::new(view), now);
     while member.poll().is_some() {}
 
     member.set_can_abstain(true);

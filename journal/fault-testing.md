@@ -410,3 +410,35 @@ took 749 faults, mostly of the new kinds, among 23,573 steps, 3,787 flushes, 839
 | the bound on recovery | every fault | **missed 12 times in 310**, each when interrupts kept restarting a flush |
 
 Before this design, `make faults` broke no promise in 1,008 faults at `46d67a7` (`--seed 73`), nor in 1,008 at `3eb9d08` (`--seed 71`).
+
+## Tests that changed with flushes and leaves
+
+Judged by a reviewer who had written none of them. Each mend is a commit of its own. A verdict with no figure is from reading.
+
+| commit | change | verdict |
+|---|---|---|
+| `9898775` | in the simulator, `min_workers` counts only late members | Follows the guarantees. But **weaker; mended**: who was late was taken on trust, and "the roll forgets who was late" escaped 20,000 schedules. The list is now held against what each handed in, and that bug fails seed 0. |
+| `73d0546` | a leaver that times out counts as a close | **Weaker; mended.** It excused the very stall that this commit fixed. With the fix undone, 0 of 1,000 schedules of leaves and wiped stores failed. No leaver gives up in such a schedule now, and 371 fail. |
+| `874ddfe` | the ledger | **Stricter**: a token must come from the worker that owes it, and only a write-off of that name clears it. A load clears all debts. The simulator checks that `exact` is honest, but the announcement itself is the runtime's, and only the real faults check it. |
+| `eb7df17` | the early bypass's bound | Stricter. |
+| `0ccacca` | checkpoints in `test_wrapper` and `test_checkpointing` | Follow from the withdrawal of saved residuals. A resume is still bit for bit, after a flush, and one without must be announced. The write-off's norm is no longer compared, since it has none. |
+| `0ccacca` | `test_skipping` | The checkpoint tests are as strict. **The skipped leaver's test had no successor; restored** in `test_leaving`. |
+| `9898775` | the leave in `test_history` | **Weaker; mended.** A leave that timed out would have kept its flush out of the peak. |
+| `1e1457c` | skipping equals handing in nothing | As strict, and on every worker. |
+| `eb0cb5d` | the workload no longer abstains after `add` | Follows from that call's refusal, which has a test. Under faults, only signals now take a gradient back. |
+| `52214a7`, `a5e7d6b` | a spike of 350; a wait for the victim | Stricter. |
+| `e8349ba` | w2 is late, not w0 | As strict. |
+| `9e418d6` | the wrapper's inputs | As strict. A wrong hyperparameter has its own case in `test_replicas`. |
+| `a530392` | one signal at each point | As strict, and the test was wrong. Two signals in one `backward()` are not tested here. |
+| `f6380d8` | the sparse table is exempt from the rule on absent gradients | **Narrower, and left so.** The record cannot tell the codec's own flush from a leak. The table is still held to conservation, and the other tensors to the rule. |
+| `1b1cbb6` | a caller that is told of a forgotten answer counts as gone | As strict: only for that call, at which a real one raises. |
+| `1939d08` | `has_rank_0` is off in the labs | **Weaker; mended in part.** No checked record had a rank 0, which every real job has. One test in `test_faults` now does. `make faults` still has none. |
+
+### Flipped history that was replayed
+
+`test_history_whose_bits_have_flipped_is_never_replayed` once failed because the replay succeeded. With its sums compared, it did so in
+3 of 9 runs on a busy machine, and **the sums were right each time**. The absent worker fetches in the background, and its copy, made while the scan of the
+heap was under way, escaped the flip. A first attempt reported wrong sums, because the scan had flipped the expected ones too.
+
+The test was wrong. Now each of several steps has its turn to be flipped, each sum that is replayed must be right, and some step must fail. With the check
+before a replay removed, its second case failed 5 runs of 5.

@@ -2,7 +2,7 @@
 
 The protocol had been reasoned about and never run. `crates/sim` was written by someone who had not
 written the protocol. It drives the production `Member` and the production plan, inside a model of
-the runtime, through 24 kinds of fault. Gradients are indivisible tokens, so conservation is checked
+the runtime, through 26 kinds of fault. Gradients are indivisible tokens, so conservation is checked
 exactly. The checker sees what callers hand in and get back, and what records announce.
 
 A schedule has three acts: up to ten faults, half of them lying in wait for a vote, a commit, a swap
@@ -55,9 +55,7 @@ job is held to the same promises. `cargo test` runs 20,000 schedules, in 21 s on
 
 ## Bugs
 
-All were in code that was already on main. `make planted-bugs` undoes the fixes to show that each is
-missed, and `tests/regressions.rs` keeps the seeds that it names. A change to the plan or to a timer
-makes a seed mean another run, so for the rarest bugs that command may have to search for minutes.
+All were in code that was already on main. `make planted-bugs` undoes the fixes to show that each is missed.
 
 | promise | what happened | fix |
 |---|---|---|
@@ -117,21 +115,55 @@ That left 25 failures in 100,000, and for a time the simulator excused them as b
 [They were not](an-old-etcd.md), and it no longer does. What it still allows is that a whole job, restarted
 on an old store, goes on from an earlier step than its files show.
 
+## Why eight planted bugs escaped
+
+At `3d785ae`, eight had escaped 25,000 schedules and were left to unit tests. The first guess was that new harms had diluted
+the schedules, or that the checker had gone soft. Neither explains them.
+
+| planted bug | cause |
+|---|---|
+| the writer cuts itself off, once seed 676 | **A later fix masks it.** Planted, it fails 9 of 20,000 schedules at `3eb9d08`, 14 just before `5a83498`, and none at that commit, which evicts the members that cannot hear. It still stalls a job whose writer has just been admitted, and no lasting fault strikes then. |
+| a worker that is always late never insists | **No worker was always late.** All drew their compute times alike. Now a tenth of the schedules that may skip have a straggler, and it fails 12 of the first 1,000. |
+| two successors acknowledged; an unreported catch-up; an earlier read vouches for the store; no back-off; an old store believed about the next ring | **They were never common.** Their seeds were 279,637, 100,439, 89,666, 388,911 and 301,205, and the script began its search there. Any change to a timer took that away. This is read from the history, and was not measured again. |
+| a handoff takes effect twice | Its guard had become redundant. Handoffs are gone. |
+
+## Scripts in place of seeds
+
+By the time that there were 26 harms, the older seeds in `regressions.rs` all meant other runs, and still passed.
+
+| option | |
+|---|---|
+| find the seeds again after each change | Done twice, and stale within the day. The rarest takes some 400,000 schedules. |
+| bias the random faults towards each bug | Done for the straggler, which was a real gap. The rivals need five faults in order. |
+| a script with one fixed run, as in etcd's raft | It would name messages, and so break with each change to them. |
+| **a script that waits for what workers do, under 200 seeds** | Chosen. It names only workers and their states, and the seeds cover the races between its lines. |
+
+`crates/sim/tests/scripts` has 21, which take about 6 s in all. `src/script.rs` describes the language. Each `await` is a mark, and
+a script fails if under a quarter of its runs reach them all. Marks do not show that a script bites: four reached all of theirs, and
+missed their bugs until they were retimed. So each has a planted bug that it must catch.
+
+Four old seeds have no script, since random schedules catch their bugs early: a view that takes effect unacknowledged, rivals
+that share a name, newcomers that replace a silent majority, and acknowledgements across a gap. Seed 154,718 was the checker's own mistake.
+
+One draft found a slow recovery, which is still there. A returning worker fetches a copy from the only member that has committed a
+step, and that member dies. The survivor is below `min_workers`, and a step behind, and answers `Away`. The worker waits out `AWAY_FOR`,
+30 s, before it starts over and lets the ring go on.
+
 ## Planted bugs
 
-`make planted-bugs` planted 54 in a temporary copy, and at `3d785ae` all were caught: the fixes above undone, and others,
-among them a double count (caught at seed 45), a residual applied on abort (0) and a commit without all
-votes (10,537). The simulator catches 32, each by the promise that it is meant to break. Unit tests catch
-the other 22, and two of the 32 as well. Five more, in the collectives, were added since, and are caught at `e8e4291`.
+`make planted-bugs` plants 73, in four copies at once. It takes three minutes on 8 threads, and allows each bug only
+as many schedules as `cargo test` runs. All are caught, each by the promise or the test that it names:
 
-Seven that were the simulator's to catch **escaped 25,000 schedules**, and are now caught by unit tests, which no
-change of seeds can blunt: a late worker that never insists, two successors acknowledged, a writer that cuts itself
-off, an unreported catch-up, an earlier read that vouches for the store, no back-off, and an old store believed about
-the next ring. The old seeds of these in `regressions.rs` had come to mean other runs, and are gone.
+| caught by | bugs | |
+|---|---|---|
+| random schedules | 32 | the latest at seed 2,163 |
+| a script | 21 | the seven above among them, and the four that were found with flushes and leaves |
+| the simulations of the collectives and of the rendezvous | 12 | |
+| a unit test | 8 | One is also a script's. The other seven: a corrupt shard, a repeated notice, another run's residual, a stale member that answers a collective, history shared on a machine, rivals named for a version, and time for absent workers to ask. |
 
-"A handoff takes effect twice" escapes too, because its guard in `Worker::enter` is now redundant. A proposal names
-the leaver's version, and a leaver that comes back is `opened` in a later ring, so `is_current` drops the proposal
-anyway. The planted bug now breaks `opened`, and a unit test catches that.
+The first whole run caught 66 of 72. Four of the six escapes needed a script, or a better one. Two were
+[holes in the checker](fault-testing.md#tests-that-changed-with-flushes-and-leaves). One of the four is masked as the writer's is:
+since a leaver sends the view to two members, its word to its neighbours matters only if it cannot reach those.
 
 ## Fuzzers
 

@@ -429,10 +429,15 @@ Judged by a reviewer who had written none of them. Each mend is a commit of its 
 | `52214a7`, `a5e7d6b` | a spike of 350; a wait for the victim | Stricter. |
 | `e8349ba` | w2 is late, not w0 | As strict. |
 | `9e418d6` | the wrapper's inputs | As strict. A wrong hyperparameter has its own case in `test_replicas`. |
-| `a530392` | one signal at each point | As strict, and the test was wrong. Two signals in one `backward()` are not tested here. |
+| `a530392` | one signal at each point | As strict, and the test was wrong. A second signal has its own test. |
 | `f6380d8` | the sparse table is exempt from the rule on absent gradients | **Narrower, and left so.** The record cannot tell the codec's own flush from a leak. The table is still held to conservation, and the other tensors to the rule. |
 | `1b1cbb6` | a caller that is told of a forgotten answer counts as gone | As strict: only for that call, at which a real one raises. |
 | `1939d08` | `has_rank_0` is off in the labs | **Weaker; mended in part.** No checked record had a rank 0, which every real job has. One test in `test_faults` now does. `make faults` still has none. |
+| `daabef2` | the ledger of `ringsum check` | **Stricter**: nothing but a write-off excuses drift. That excuse is loose, at four times the announced norm, or the largest yet seen if none was announced. A residual that is never seen again, and never written off, leaves all later steps unbalanced and unreported, except in the tests that count balanced steps. |
+| `2d82171`, `2b5bbc6`, `d9f4304`, `6a81625` | slow compute, extra steps, two skips, a richer `make faults` | Stricter. |
+| `463a147` | a leaver counts as evicted until its own flush | A little wider, and rightly: it only excuses a checkpoint that is called inexact. |
+| `fe4adbe` | a nearer failpoint | As strict: the same stages, and the victim must still die. |
+| `ed1f828` | the wrapper's checkpoint and interrupt tests | Resumes are stricter, and weights alone no longer bring a step, by design. The sweep of `backward()` now sends a real signal at each point, where it raised an exception. So it no longer covers one that no signal caused. |
 
 ### Flipped history that was replayed
 

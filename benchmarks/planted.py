@@ -35,13 +35,19 @@ class Bug:
 
 BUGS = {
     "a residual is applied on abort": Bug(
-        "ringsum/src/node/drive.rs",
-        "if round.refusal.is_none() {",
-        "if round.refusal.is_some() { self.workspace.write().residual.commit() } else {",
+        "protocol/src/worker/mod.rs",
+        "let sharding = self.catch_up.history.sharding();",
+        "if !is_step {"
+        "    let mut backend = self.backend.write();"
+        "    let codec = backend.save_codec(at.step);"
+        "    backend.commit(at, &mut sums, &results, false);"
+        "    backend.load_codec(at.step, &codec).unwrap();"
+        "}"
+        "let sharding = self.catch_up.history.sharding();",
         "conservation",
     ),
     "the first member's message is counted twice": Bug(
-        "ringsum/src/engine/job.rs",
+        "ringsum/src/backend/workspace.rs",
         "let messages = chunk.route.children.iter().zip(children);",
         "let messages = chunk.route.children.iter().zip(children);"
         "let messages = messages.clone().chain(messages.filter(|(hop, _)| hop.member == 0));",
@@ -67,18 +73,21 @@ BUGS = {
         faults="kill",
     ),
     "a lost residual is not announced": Bug(
-        "ringsum/src/node/watch.rs", "state.write_offs.push_back(lost.clone());", "", "conservation"
+        "protocol/src/worker/watch.rs",
+        "self.write_offs.push_back(lost.clone());",
+        "",
+        "conservation",
     ),
     "a flush is announced, and the step is compressed": Bug(
-        "ringsum/src/engine/workspace.rs",
-        "begin(&mut self.codec, at.is_flush());",
-        "begin(&mut self.codec, at.is_flush() && false);",
+        "ringsum/src/backend/result.rs",
+        "if is_flush {",
+        "if is_flush && false {",
         "conservation",
         "intruder intruder intruder",
         LOOPBACK,
     ),
     "a worker that abstains is named a member": Bug(
-        "ringsum/src/node/drive.rs",
+        "protocol/src/worker/exchange.rs",
         "round.skip(&roll.abstained());",
         "",
         "nothing stale or refused counts",
@@ -94,23 +103,23 @@ BUGS = {
         LOOPBACK,
     ),
     "a checkpoint forgets an evicted worker's residual": Bug(
-        "ringsum/src/node/drive.rs",
-        "flushed && finished.routing.view.holds_all_residuals(epoch)",
+        "protocol/src/worker/exchange.rs",
+        "flushed && membership.view.holds_all_residuals(epoch)",
         "flushed",
         CHECKPOINTS,
         "resume-while-evicted resume-while-evicted",
         LOOPBACK,
     ),
     "a skipped worker saves the codec's state of a later step": Bug(
-        "ringsum/src/node/skipping.rs",
-        "state.backlog.first_step().map_or_else(current, StepResult::codec_before)",
-        "current()",
+        "protocol/src/worker/call.rs",
+        "self.delivery.codec_before_backlog().cloned()",
+        "None::<Vec<u8>>",
         CHECKPOINTS,
         "stall",
         SKIPPING,
     ),
     "an inexact checkpoint is resumed in silence": Bug(
-        "ringsum/src/ring/checkpoint.rs",
+        "protocol/src/worker/call.rs",
         "match (checkpoint.exact, ",
         "match (true, ",
         CHECKPOINTS,

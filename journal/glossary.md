@@ -8,8 +8,10 @@ Entries up to `3c3dbe4` use words that the project coined. The code and docs hav
 | the two passes | reduce-scatter, allgather |
 | record, change of ring | view, view change |
 | turn; place; seat | round; rank; member |
-| `Member` (the state machine); `Worker` (a name and address) | `Worker`; `Peer` |
+| `Member` (the state machine); `Worker` (a name and address) | `Consensus`; `Peer` |
+| `Worker`, before [one core](one-core.md); the runtime's `engine/` | `Consensus`; `crates/engine` and the backend |
 | left out; level; chase | evicted; caught up; catch-up |
+| a worker that was left out, and may be owed its residual | absentee: an evicted worker that the view still lists |
 | ballot, verdict | commit tree, result digest |
 | tally, accusation, backer | reports, suspicion, acknowledgement |
 | request (for the next record) | proposal |

@@ -6,9 +6,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use libfuzzer_sys::fuzz_target;
+use ringsum_protocol::consensus::Output;
 use ringsum_protocol::{
-    Candidate, Consensus, Fault, Founder, Incarnation, Message, Output, Peer, Proposal, Quorum,
-    Stored, Timing, View, Vote, bootstrap,
+    Candidate, Consensus, Fault, Founder, Incarnation, Message, Peer, Proposal, Quorum, Stored,
+    Timing, View, Vote, bootstrap,
 };
 
 #[derive(serde::Deserialize)]
@@ -32,8 +33,11 @@ fuzz_target!(|bytes: &[u8]| {
     let Some((rank, mut bytes)) = bytes.split_first() else { return };
     let first_members = [0, 1, 2].map(first_member);
     let view = bootstrap(&first_members, Quorum { workers: 3, min_workers: 2 }, 0);
-    let timing =
-        Timing { heartbeat_timeout: Duration::from_secs(1), step_timeout: Duration::from_secs(9), straggler_wait: ringsum_protocol::StragglerWait::After(Duration::from_secs(1)) };
+    let timing = Timing {
+        heartbeat_timeout: Duration::from_secs(1),
+        step_timeout: Duration::from_secs(9),
+        straggler_wait: ringsum_protocol::StragglerWait::After(Duration::from_secs(1)),
+    };
     let (mut now, mut held) = (Duration::ZERO, None);
     let me = first_members[usize::from(rank % 3)].worker.clone();
     let mut member = Consensus::new(me, timing, Arc::new(view), now);

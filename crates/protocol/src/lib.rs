@@ -1,4 +1,5 @@
-//! The commit and the view change, as a state machine with no sockets and no clock.
+//! A worker and all its decisions, as a state machine with no sockets, no files and no clock.
+//! Start at [`Worker`], which owns the rest.
 //!
 //! A job is a sequence of *rounds*. Each ends, on every member alike, as a committed sum (a *step*)
 //! or as a refusal of bad input. A ring makes one *attempt* at a round: an attempt that fails ends
@@ -18,19 +19,25 @@
 //! - `skipping`: closing a round without the latest of them.
 //! - `roll`: who added no gradient to a round, and whether the next step is a flush.
 //! - `traffic`, `slow_link`: which flow, if any, held a round up, and whether our link is to blame.
-//! - [`Consensus`] joins these, and leaves by a flush. Events go in, and [`Output`]s come out.
+//! - [`Consensus`] joins these, and leaves by a flush.
 //! - [`CatchUp`] brings a worker back into the ring, from the members' [`History`].
-//! - [`collective`], which stands apart: small exact collectives between rounds.
-//! - [`transfer`] is a machine of its own, which brings a worker the model.
+//! - [`collective`]: small exact collectives between rounds.
+//! - [`transfer`] brings a worker the model.
+//! - `frame`, `refusal`: a chunk as it travels, and what may travel in its place.
+//! - [`Worker`] joins all these to the step engine and to its caller, over a [`Backend`].
 
+mod backend;
 mod backoff;
 mod blocked;
 mod catch_up;
 pub mod collective;
 mod commit_tree;
-mod consensus;
+pub mod consensus;
 mod decide;
 mod detector;
+pub mod encoding;
+mod error;
+mod frame;
 mod gossip;
 mod history;
 mod lateness;
@@ -39,6 +46,7 @@ mod names;
 mod non_finite;
 mod norms;
 mod outlier;
+mod refusal;
 pub mod rendezvous;
 mod reports;
 mod residual;
@@ -52,20 +60,26 @@ mod traffic;
 pub mod transfer;
 mod view;
 mod view_change;
+mod worker;
 
+pub use backend::{Backend, BadValue, Sums};
 pub use blocked::Blocked;
 pub use catch_up::{
     Action, CallError, CallId, CatchUp, Failure, Local, Query, Reply, RingState, Unreplayable,
 };
 pub use commit_tree::{Summary, Vote};
-pub use consensus::{Commit, Consensus, Output, Stored, Timing};
+pub use consensus::{Commit, Consensus, Stored, Timing};
 pub use decide::{Candidate, Founder, Proposal, bootstrap};
 pub use detector::LinkSample;
-pub use history::{History, Retention, Shard, Sharding};
+pub use error::{CallerError, Error};
+pub use frame::{Frame, LABEL_BYTES, Label, Pool};
+pub use history::shard::{Round, Shard, WireShard};
+pub use history::{History, Retention, Sharding};
 pub use message::Message;
 pub use names::some_of;
 pub use non_finite::NON_FINITE_LIMIT;
 pub use outlier::Gradients;
+pub use refusal::{Grounds, Refusal};
 pub use reports::Fault;
 pub use residual::{Holdings, Settlement, Stamp};
 pub use roll::Roll;
@@ -75,4 +89,8 @@ pub use traffic::{Flow, Traffic};
 pub use view::{
     Absentee, Attempt, Incarnation, Member, Peer, Position, Quorum, Reason, ResidualVersion,
     ResultDigest, RingId, View, WriteOff,
+};
+pub use worker::{
+    Call, Checkpoint, Done, Goal, Job, Level, Milestone, Outcome, Output, Performed, Rates, Record,
+    Replay, Settings, Settle, Settled, Task, Turn, WaitLimit, Worker,
 };

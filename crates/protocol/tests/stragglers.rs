@@ -4,8 +4,9 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
+use ringsum_protocol::consensus::Output;
 use ringsum_protocol::{
-    Consensus, Incarnation, Message, Output, Peer, Quorum, ResultDigest, Role, Roll, StragglerWait,
+    Consensus, Incarnation, Message, Peer, Quorum, ResultDigest, Role, Roll, StragglerWait,
     Summary, Timing, Vote, bootstrap,
 };
 

@@ -9,7 +9,6 @@ use ringsum_plan::Schedule;
 use ringsum_protocol::{Quorum, Timing};
 use ringsum_secure::Secret;
 
-use crate::error::Error;
 use crate::log::Log;
 
 #[derive(Clone)]
@@ -54,26 +53,9 @@ pub struct Config {
 }
 
 impl Config {
-    /// Rank 0 is never skipped or bypassed. Nor is a leader that stands in for it, which takes the
-    /// launcher's names, or it would be replaying by the time that it came to save.
-    pub(crate) fn is_spared(&self, leader: Option<&str>) -> bool {
-        let leads = |rank| leader == Some(&self.name) && self.name == format!("w{rank}");
-        self.rank.is_some_and(|rank| rank == 0 || leads(rank))
-    }
-
     /// How long a connection may take to open, or a small question to be answered. A short
     /// `heartbeat_timeout` suits open links, but not a handshake on a busy machine.
     pub(crate) fn dial_timeout(&self) -> Duration {
         self.timing.heartbeat_timeout.max(Duration::from_secs(2))
-    }
-
-    pub(crate) fn join_timed_out(&self, why: &str) -> Error {
-        let (job, seconds) = (&self.job, self.join_timeout.as_secs_f64());
-        Error::Join(format!("could not join job '{job}' within {seconds} s: {why}"))
-    }
-
-    /// How long a call waits for enough workers before it is refused.
-    pub(crate) fn refuse_after(&self) -> Duration {
-        (2 * self.timing.heartbeat_timeout).max(Duration::from_secs(6))
     }
 }

@@ -8,7 +8,7 @@ use ringsum_protocol::{Quorum, StragglerWait, rendezvous};
 use serde::{Deserialize, Serialize};
 
 use crate::config::Config;
-use crate::encoding::encode;
+use ringsum_protocol::encoding::encode;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct JobConfig {

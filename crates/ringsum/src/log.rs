@@ -2,20 +2,12 @@
 
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 
-pub(crate) use ringsum_protocol::some_of;
+use ringsum_protocol::Level;
 
 use crate::descriptors::note_shortage;
 
 /// Lines beyond this many unread ones are dropped: logging must never hold up a step.
 const BACKLOG: usize = 1024;
-
-/// The values are those of Python's `logging`.
-#[derive(Clone, Copy, Debug)]
-pub enum Level {
-    Info = 20,
-    Warning = 30,
-    Error = 40,
-}
 
 #[derive(Clone)]
 pub struct Log(SyncSender<(Level, String)>);

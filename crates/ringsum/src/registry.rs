@@ -7,7 +7,7 @@ use ringsum_secure::Secret;
 use ringsum_store::{Reading, Store, StoreError};
 use serde::de::DeserializeOwned;
 
-use crate::encoding::encode;
+use ringsum_protocol::encoding::encode;
 
 pub struct Registry {
     pub store: Store,

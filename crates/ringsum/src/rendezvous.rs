@@ -13,10 +13,10 @@ use ringsum_store::StoreError;
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
+use crate::Error;
+use crate::Level;
 use crate::config::Config;
-use crate::error::Error;
 use crate::job_config::JobConfig;
-use crate::log::Level;
 use crate::net::{Acceptor, DialError, Identity, Inbound, Purpose};
 use crate::node::Parts;
 use crate::registry::Registry;
@@ -46,13 +46,14 @@ pub async fn find_job(
     };
     let mut links = Vec::new();
     let view = tokio::select! {
-        view = driver.search() => view?,
-        view = driver.accept(acceptor, &mut links) => view,
-        never = driver.remind() => match never {},
-        () = driver.run_out_of_time(deadline) => {
-            return Err(config.join_timed_out(driver.rendezvous.lock().waiting_for()));
-        }
-    };
+            view = driver.search() => view?,
+            view = driver.accept(acceptor, &mut links) => view,
+            never = driver.remind() => match never {},
+            () = driver.run_out_of_time(deadline) => {
+                let rendezvous = driver.rendezvous.lock();
+    return Err(Error::join_timed_out(&config.job, config.join_timeout, rendezvous.waiting_for()));
+            }
+        };
     Ok((view, links))
 }
 

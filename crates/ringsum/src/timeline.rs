@@ -7,8 +7,8 @@ use std::thread::Thread;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-
-use crate::net::{Label, Pass};
+use ringsum_engine::Pass;
+use ringsum_protocol::Label;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Activity {

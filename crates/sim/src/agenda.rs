@@ -5,13 +5,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ringsum_protocol::transfer::{Response, Unreachable};
-use ringsum_protocol::{CallError, CallId, Fault, Incarnation, Peer, Query, Reply, Stored, View};
+use ringsum_protocol::{
+    CallError, CallId, Fault, Incarnation, Peer, Query, Reply, Shard, Stored, View,
+};
 
 use crate::checker::promise;
 use crate::packet::Packet;
 use crate::process::StateCall;
 use crate::store::Call;
-use crate::tokens::Shard;
 
 const MOST_PENDING: usize = 1 << 20;
 
@@ -39,7 +40,7 @@ pub enum Input {
     Reply(CallId, Result<Reply<Shard>, CallError>),
     StateRequest(Box<StateCall>),
     StateResponse(Box<(StateCall, Result<Response, Unreachable>)>),
-    /// The gradient of this id is ready.
+    /// The trainer's time outside a call, which has this id, is over.
     Computed(u64),
     Order(Order),
     /// Carries the time that it was set for, which tells it from those that it has replaced.

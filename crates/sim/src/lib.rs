@@ -7,10 +7,11 @@
 //!
 //! - `world`: one run. Its `nemesis` inflicts the faults, or its `director` those of a [`Script`],
 //!   and `recovery` waits for the job to heal.
-//! - `process`: a worker, as a [`ringsum_protocol::Consensus`] inside a model of the runtime.
+//! - `process`: the production [`ringsum_protocol::Worker`], with a driver and a script.
+//! - `toy`: its backend, whose values are tokens.
 //! - `env`, `agenda`, `network`, `store`: what lies between workers.
 //! - `checker`: what must hold all the same.
-//! - `scenario`, `harm`, `packet`, `residual`, `routes`, `tokens`: plain data.
+//! - `scenario`, `harm`, `packet`, `residual`, `tokens`: plain data.
 //!
 //! [`rendezvous`] is a world of its own, which ends where the others begin: at the first view.
 //! So is [`transfer`], for start-up and state transfer at the sizes of real models.
@@ -27,12 +28,12 @@ mod process;
 pub mod rendezvous;
 mod residual;
 mod rng;
-mod routes;
 mod scenario;
 pub mod script;
 mod stats;
 mod store;
 mod tokens;
+mod toy;
 mod trace;
 pub mod transfer;
 mod world;

@@ -1,27 +1,10 @@
-//! What workers send one another.
+//! What workers send one another on their links.
 
-use std::rc::Rc;
-
-use ringsum_protocol::{Attempt, Message, Roll};
-
-use crate::tokens::Token;
+use ringsum_protocol::{Frame, Message};
 
 #[derive(Clone, Debug)]
+#[expect(clippy::large_enum_variant, reason = "most packets are messages")]
 pub enum Packet {
-    Protocol(Message),
-    Piece(Attempt, Label, Piece),
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Label {
-    Partial { lane: usize, from: usize },
-    Result { lane: usize },
-}
-
-#[derive(Clone, Debug)]
-pub struct Piece {
-    /// `None` stands for bad input, which spoils every sum that it meets.
-    pub tokens: Option<Rc<[Token]>>,
-    /// Of the members that it has passed through.
-    pub roll: Roll,
+    Message(Message),
+    Chunk(Frame),
 }

@@ -39,12 +39,14 @@ impl ResidualFile {
         }
     }
 
-    /// Without `tokens`, the staged slot is only half written.
-    pub fn stage(&mut self, attempt: Attempt, flushed: bool, tokens: Option<Rc<[Token]>>) {
+    pub fn unseal(&mut self) {
+        self.slots[1 - self.current] = None;
+    }
+
+    pub fn seal(&mut self, attempt: Attempt, flushed: bool, tokens: Rc<[Token]>) {
         let stamp = self.current().expect("a member's residual is settled").stamp;
         let version = ResidualVersion { counted: Some(attempt), flushed, ..stamp.version };
-        self.slots[1 - self.current] =
-            tokens.map(|tokens| Residual { stamp: Stamp { version, ..stamp }, tokens });
+        self.slots[1 - self.current] = Some(Residual { stamp: Stamp { version, ..stamp }, tokens });
     }
 
     pub fn commit(&mut self) {

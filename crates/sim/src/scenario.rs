@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use ringsum_plan::Schedule;
-use ringsum_protocol::{Quorum, Retention, StragglerWait, Timing};
+use ringsum_protocol::{Quorum, Retention, Sharding, StragglerWait, Timing};
 
 use crate::harm::Harm;
 use crate::rng::Rng;
@@ -77,6 +77,13 @@ impl Scenario {
             harms,
             fault_count: rng.within(1..=10),
         }
+    }
+
+    /// Room for as many of the toy's rounds as `retention` has for rounds of `result_bytes`.
+    pub fn toy_retention(&self) -> Retention {
+        let round_bytes = 400 * Sharding::new(self.result_bytes).count + 600 * self.blocks.min(4);
+        let rounds = self.retention.budget_bytes as f64 / self.result_bytes as f64;
+        Retention { budget_bytes: (rounds * round_bytes as f64) as usize, ..self.retention }
     }
 
     /// A script speaks of ranks and of seconds, so it fixes the order of the ring and the timeouts.

@@ -5,6 +5,8 @@ use std::rc::Rc;
 
 use ringsum_protocol::{Attempt, Position, ResultDigest};
 
+use crate::toy::Toy;
+
 /// A worker's number, which outlives its processes and its hosts.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Name(pub usize);
@@ -51,7 +53,7 @@ impl Gradient {
 }
 
 /// What one worker puts into one attempt.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub struct Contribution {
     /// `None` if it abstains.
     pub gradient: Option<Gradient>,
@@ -65,31 +67,24 @@ pub struct Contribution {
 #[derive(Debug, PartialEq)]
 pub struct Outcome {
     pub attempt: Attempt,
-    /// The ranks that the caller is told have abstained.
-    pub skipped: Vec<usize>,
+    /// Those that the caller is told have abstained.
+    pub skipped: Vec<Name>,
     /// Sorted. `None` for a refusal.
-    pub sum: Option<Vec<Token>>,
+    pub sum: Option<Rc<[Token]>>,
     pub result: ResultDigest,
     pub after: Position,
 }
 
-/// A shard of history. Each stands for the whole outcome.
-#[derive(Clone, Debug)]
-pub struct Shard {
-    pub outcome: Rc<Outcome>,
-    pub bytes: usize,
-}
-
-impl ringsum_protocol::Shard for Shard {
-    fn round(&self) -> u64 {
-        self.outcome.attempt.round
-    }
-
-    fn result(&self) -> ResultDigest {
-        self.outcome.result
-    }
-
-    fn bytes(&self) -> usize {
-        self.bytes
+impl Outcome {
+    pub fn of(
+        ringsum_protocol::Outcome { at, round, sums, .. }: &ringsum_protocol::Outcome<Toy>,
+    ) -> Self {
+        Self {
+            attempt: Attempt { restarts: round.result.restarts, ..at.attempt(round.ring) },
+            skipped: round.skipped.iter().map(|name| Name::parse(name)).collect(),
+            sum: sums.as_ref().map(|sums| sums.0.clone()),
+            result: round.result,
+            after: at.after(round.ring, round.result),
+        }
     }
 }

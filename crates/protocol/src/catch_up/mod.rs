@@ -36,7 +36,7 @@ use self::tracker::Tracker;
 use crate::blocked::Blocked;
 use crate::consensus::Consensus;
 use crate::decide::Candidate;
-use crate::history::{History, Shard};
+use crate::history::{History, Kept};
 use crate::reports::Fault;
 use crate::view::{Incarnation, Peer, Position, ResidualVersion, View};
 
@@ -106,7 +106,7 @@ pub struct CatchUp<S> {
     outbox: Outbox,
 }
 
-impl<S: Shard> CatchUp<S> {
+impl<S: Kept> CatchUp<S> {
     /// For a worker that has just started. If it is not a member, it needs a snapshot.
     pub fn new(worker: &Consensus, shares_model: bool, history: History<S>) -> Self {
         Self {

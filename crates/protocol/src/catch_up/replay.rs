@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use super::calls::Outbox;
 use super::messages::{CallError, CallId, Query, Reply, Unreplayable};
-use crate::history::{Shard, Sharding};
+use crate::history::{Kept, Sharding};
 use crate::view::{Incarnation, Peer, View, fingerprint};
 
 /// How far fetching runs ahead of the caller. It is never less than two rounds.
@@ -80,7 +80,7 @@ pub struct Replay<S> {
     silent: BTreeSet<Incarnation>,
 }
 
-impl<S: Shard> Replay<S> {
+impl<S: Kept> Replay<S> {
     pub fn new(sharding: Sharding) -> Self {
         let (ready, batches) = (VecDeque::new(), VecDeque::new());
         Self { sharding, ready, batches, silent: BTreeSet::new() }
@@ -278,7 +278,7 @@ impl<S> Fetch<S> {
     }
 }
 
-impl<S: Shard> Batch<S> {
+impl<S: Kept> Batch<S> {
     fn is_first_round_whole(&self) -> bool {
         self.fetches.iter().all(|fetch| !fetch.fetched.is_empty())
     }
@@ -319,6 +319,6 @@ impl Sources<'_> {
     }
 }
 
-fn are_first_of<S: Shard>(shards: &[S], rounds: &Range<u64>) -> bool {
+fn are_first_of<S: Kept>(shards: &[S], rounds: &Range<u64>) -> bool {
     !shards.is_empty() && shards.iter().map(S::round).eq(rounds.clone().take(shards.len()))
 }

@@ -3,6 +3,7 @@
 //! Every member ends a round holding its whole result, so spare copies cost no traffic. They do
 //! cost memory, and so are the first to go: the oldest rounds are held once in the whole ring.
 
+pub(crate) mod shard;
 mod sharding;
 
 use std::collections::BTreeMap;
@@ -25,8 +26,8 @@ const RELEASED_BYTES: usize = 32 << 20;
 /// another.
 const JOINER_GRACE: Duration = Duration::from_secs(10);
 
-/// One shard of one round's result. Its bytes are the driver's business.
-pub trait Shard: Clone {
+/// What history must know of one shard of one round's result.
+pub trait Kept: Clone {
     fn round(&self) -> u64;
     /// Of the whole round.
     fn result(&self) -> ResultDigest;
@@ -55,7 +56,7 @@ struct Tier<S> {
     bytes: usize,
 }
 
-impl<S: Shard> Tier<S> {
+impl<S: Kept> Tier<S> {
     fn new() -> Self {
         Self { shards: BTreeMap::new(), bytes: 0 }
     }
@@ -84,7 +85,7 @@ pub struct History<S> {
     joiner_seen: Option<Duration>,
 }
 
-impl<S: Shard> History<S> {
+impl<S: Kept> History<S> {
     pub fn new(sharding: Sharding, retention: Retention) -> Self {
         let (primary, spare) = (Tier::new(), Tier::new());
         Self { sharding, retention, primary, spare, joiner_seen: None }

@@ -10,7 +10,7 @@ pub struct Sized {
     pub bytes: usize,
 }
 
-impl Shard for Sized {
+impl Kept for Sized {
     fn round(&self) -> u64 {
         self.round
     }

@@ -89,7 +89,7 @@ impl Identity {
         to: Incarnation,
     ) -> io::Result<Greeting> {
         tune(stream);
-        let rest = crate::encoding::encode(&(&self.me, purpose, to));
+        let rest = ringsum_protocol::encoding::encode(&(&self.me, purpose, to));
         write_value(stream, &Greeting { version: VERSION.to_owned(), job: self.job.clone(), rest })
             .await?;
         read_value(stream, GREETING_LIMIT_BYTES).await

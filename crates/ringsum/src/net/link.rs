@@ -8,13 +8,13 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use ringsum_protocol::{Fault, Incarnation, Message};
+use ringsum_protocol::{Fault, Frame, Incarnation, Message, Pool};
 use ringsum_secure::Stream;
 use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::sync::Notify;
 
-use super::frame::{self, Frame, Incoming, Pool, RECORD_BYTES};
+use super::frame::{self, Incoming, RECORD_BYTES};
 use super::meter::Meter;
 
 /// The kernel holds no more than this unsent. It keeps a link busy while we wait for a core, and is

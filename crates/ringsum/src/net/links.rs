@@ -6,13 +6,13 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
-use ringsum_protocol::{Fault, Incarnation, LinkSample, Message, Peer};
+use ringsum_protocol::{Fault, Frame, Incarnation, LinkSample, Message, View};
 use ringsum_secure::Stream;
 use tokio::runtime::Handle;
 use tokio::task::AbortHandle;
 
 use super::acceptor::{DialError, Identity, Purpose};
-use super::frame::{self, Frame};
+use super::frame;
 use super::link::{Link, Listen};
 use super::meter::Reading;
 use super::tail_probe::TailProbe;
@@ -57,11 +57,13 @@ impl<L: Listen> Links<L> {
         self.start(peer, async { Ok(stream) });
     }
 
-    /// Opens a link to this worker, unless there is one.
-    pub fn connect(&mut self, to: &Peer) {
-        if !self.peers.contains_key(&to.incarnation) {
-            let (identity, worker) = (self.identity.clone(), to.clone());
-            self.start(to.incarnation, async move { identity.dial(&worker, Purpose::Link).await });
+    /// Opens a link to this worker if it is a member, unless there is one.
+    pub fn connect(&mut self, to: Incarnation, view: &View) {
+        if !self.peers.contains_key(&to)
+            && let Some(rank) = view.rank_of(to)
+        {
+            let (identity, worker) = (self.identity.clone(), view.members[rank].worker.clone());
+            self.start(to, async move { identity.dial(&worker, Purpose::Link).await });
         }
     }
 
@@ -104,9 +106,8 @@ impl<L: Listen> Links<L> {
         }
     }
 
-    pub fn send_chunk(&mut self, to: &Peer, frame: Frame) {
-        self.connect(to);
-        if let Some(link) = self.link(to.incarnation) {
+    pub fn send_chunk(&self, to: Incarnation, frame: Frame) {
+        if let Some(link) = self.link(to) {
             link.send_chunk(frame);
             self.tail_probe.note_send(link);
         }

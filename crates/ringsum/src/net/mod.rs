@@ -11,6 +11,5 @@ mod meter;
 mod tail_probe;
 
 pub use acceptor::{Acceptor, DialError, Identity, Inbound, Purpose};
-pub use frame::{Frame, Label, Pass, Pool};
 pub use link::{Link, Listen};
 pub use links::Links;

@@ -6,10 +6,9 @@ use std::time::{Duration, Instant};
 use parking_lot::MutexGuard;
 use ringsum_codec::Layout;
 
-use super::{Alarm, Node, Settling, State};
+use super::{Alarm, Node, State};
 use crate::config::Config;
-use crate::engine::Run;
-use crate::error::Error;
+use crate::timeline::Activity;
 
 /// Up to this many values take less time to encode than a thread takes to wake.
 const INLINE_VALUES: usize = 1 << 16;
@@ -49,7 +48,7 @@ impl Node {
     }
 
     fn wake_if_behind(&self, state: &mut State) {
-        let jobs = usize::from(state.must_settle()) + state.run.as_ref().map_or(0, Run::jobs_due);
+        let jobs = state.worker.jobs_due();
         let behind =
             jobs > 0 && jobs * self.chunk_values(state) >= state.computing * BACKLOG_VALUES;
         if behind && self.work.notify_one() {
@@ -57,15 +56,17 @@ impl Node {
         }
     }
 
-    /// As [`Node::follow_up`], for a network thread. While the wire sets the pace, chunks come one
+    /// As [`Node::update`], for a network thread. While the wire sets the pace, chunks come one
     /// at a time, and to do a small one's work at once costs less than to wake a thread for it.
-    pub(super) fn pitch_in(&self, state: &mut MutexGuard<'_, State>) {
-        self.advance(state);
+    pub(super) fn pitch_in(&self, event: impl FnOnce(&mut State, Duration)) {
+        let (state, now) = (&mut self.state.lock(), self.now());
+        event(state, now);
+        state.worker.advance(now);
+        self.carry_out(state);
         let began = Instant::now();
         let is_light = state.computing == 0 && self.chunk_values(state) <= LIGHT_CHUNK_VALUES;
         if is_light && began + LIGHT_BURST >= state.pitch_in_from {
-            _ = (0..LIGHT_JOBS)
-                .all(|_| state.settling == Settling::Done && self.compute_once(state));
+            _ = (0..LIGHT_JOBS).all(|_| self.do_job(state));
             state.pitch_in_from =
                 state.pitch_in_from.max(began) + began.elapsed().div_f32(LIGHT_SHARE);
         }
@@ -73,7 +74,7 @@ impl Node {
     }
 
     fn chunk_values(&self, state: &State) -> usize {
-        self.layout.buffer_len() / state.routing.as_ref().map_or(1, |routing| routing.chunks.len())
+        self.layout.buffer_len() / state.worker.routing().map_or(1, |routing| routing.chunks.len())
     }
 
     pub(super) fn start_computing(&self) {
@@ -83,7 +84,7 @@ impl Node {
                 let _alarm = Alarm(&node);
                 let mut state = node.state.lock();
                 state.computing += 1;
-                while state.failure.is_none() {
+                while state.worker.failure().is_none() {
                     if !node.compute_once(&mut state) {
                         state.computing -= 1;
                         node.work.wait(&mut state);
@@ -92,46 +93,36 @@ impl Node {
             };
             let started = std::thread::Builder::new().name("ringsum-compute".into()).spawn(work);
             if let Err(error) = started {
-                self.fail(
-                    &mut self.state.lock(),
-                    Error::Failed(format!("cannot start a thread: {error}")),
-                );
+                self.fail(format!("cannot start a thread: {error}"));
             }
         }
     }
 
     /// Does one piece of work, with the lock let go meanwhile. Returns whether there was any.
-    pub(super) fn compute_once(&self, state: &mut MutexGuard<'_, State>) -> bool {
-        if state.failure.is_some() {
-            return false;
+    fn compute_once(&self, state: &mut MutexGuard<'_, State>) -> bool {
+        let Some(settle) = state.worker.next_settlement() else { return self.do_job(state) };
+        let settled = MutexGuard::unlocked(state, || settle.perform(&self.workspace));
+        state.worker.settled(settled);
+        state.worker.advance(self.now());
+        self.carry_out(state);
+        true
+    }
+
+    fn do_job(&self, state: &mut MutexGuard<'_, State>) -> bool {
+        let Some(job) = state.worker.next_job() else { return false };
+        if state.computing > 0 {
+            self.wake_if_behind(state);
         }
-        if state.must_settle() {
-            self.settle(state);
-        } else {
-            let State { run: Some(run), submission, backlog, worker, .. } = &mut **state else {
-                return false;
-            };
-            // Once all our part has left, the run goes on even if the gradient is taken back.
-            let needs_none = run.abstains() || worker.in_doubt();
-            let input = if needs_none { Some(&backlog.nothing) } else { submission.as_ref() };
-            let Some(job) = input.and_then(|input| {
-                run.next_job(input, || {
-                    worker.roll(input.supplied > 0).with_state(self.workspace.read().state_digest())
-                })
-            }) else {
-                return false;
-            };
-            if state.computing > 0 {
-                self.wake_if_behind(state);
-            }
-            // Taken before the state is let go, so that no later attempt can slip in between.
-            let workspace = self.workspace.read();
-            let done = MutexGuard::unlocked(state, move || {
-                self.timeline.span(job.activity(), || job.perform(&workspace, &self.pool))
-            });
-            self.complete(state, done);
-        }
-        self.advance(state);
+        let (workspace, chunk) = (self.workspace.read(), job.chunk);
+        let activity =
+            if job.encodes() { Activity::Encode { chunk } } else { Activity::Decode { chunk } };
+        let done = MutexGuard::unlocked(state, move || {
+            self.timeline.span(activity, || job.perform(&workspace, &self.pool, &self.config.name))
+        });
+        let (State { worker, links, recent_steps, .. }, now) = (&mut **state, self.now());
+        worker.complete(done, |consensus| self.traffic(consensus, links, recent_steps), now);
+        worker.advance(now);
+        self.carry_out(state);
         true
     }
 }

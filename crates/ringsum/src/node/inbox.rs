@@ -4,12 +4,13 @@
 //! whose holder may itself be waiting for a core. The network's thread does that for it.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 use super::{Node, State};
-use crate::engine::Gradient;
+use crate::backend::Gradient;
 
 #[derive(Default)]
 pub struct Inbox {
@@ -29,23 +30,11 @@ impl Inbox {
         self.arrived.notify_one();
     }
 
-    /// Empties it into the submission. If there is none, the tensors are dropped.
-    pub fn collect(&self, state: &mut State) {
+    /// Gives the worker all that it holds.
+    pub fn collect(&self, state: &mut State, now: Duration) {
         for (tensor, gradient) in std::iter::from_fn(|| self.tensors.lock().pop_front()) {
-            state.supply(tensor, gradient);
+            state.worker.supply(tensor, gradient, now);
         }
-    }
-}
-
-impl State {
-    /// Gives a tensor to the submission, and to its attempt if that has started.
-    pub fn supply(&mut self, tensor: usize, gradient: Gradient) {
-        let Some(submission) = &mut self.submission else { return };
-        // A caller that was interrupted cannot know whether it has added the tensor already.
-        let slot @ None = &mut submission.gradients[tensor] else { return };
-        *slot = Some(gradient);
-        (submission.supplied, submission.has_grown) = (submission.supplied + 1, true);
-        self.run.iter_mut().for_each(|run| run.supply(tensor));
     }
 }
 
@@ -53,9 +42,7 @@ impl Node {
     pub(super) async fn collect_tensors(&self) {
         loop {
             self.inbox.arrived.notified().await;
-            let mut state = self.state.lock();
-            self.inbox.collect(&mut state);
-            self.pitch_in(&mut state);
+            self.pitch_in(|state, now| self.inbox.collect(state, now));
         }
     }
 }

@@ -6,9 +6,10 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use ringsum_protocol::{Flow, Peer, Summary, Traffic, View};
+use ringsum_protocol::{Consensus, Flow, Peer, Record, Summary, Traffic, View};
 
-use super::{Node, Outcome, State};
+use super::{Node, State};
+use crate::net::Links;
 use crate::status::{Metrics, Sample};
 
 const STEPS_KEPT: usize = 32;
@@ -45,29 +46,21 @@ struct Kept {
 }
 
 impl RecentSteps {
-    pub fn note(
-        &mut self,
-        step: u64,
-        outcome: &Outcome,
-        members: &Arc<Vec<String>>,
-        late: &[usize],
-        now: Duration,
-    ) {
+    pub fn note(&mut self, record: Record, now: Duration) {
+        let Record { step, names: members, late, gradients, sum_energy, summary } = record;
         let skipped = Vec::from_iter(late.iter().map(|&rank| members[rank].clone()));
         for name in &skipped {
             *self.skips.entry(name.clone()).or_default() += 1;
         }
         let period = now - std::mem::replace(&mut self.last_commit, now);
-        let is_a_sum = outcome.round.refusal.is_none() && !outcome.round.members.is_empty();
-        let Some(summary) = outcome.summary.filter(|_| is_a_sum) else {
+        let Some(summary) = summary.filter(|_| gradients > 0) else {
             return;
         };
         self.last_bottleneck = summary.bottleneck().or(self.last_bottleneck);
         if self.recent.len() == STEPS_KEPT {
             self.recent.pop_front();
         }
-        let sum_energy = outcome.measures.iter().map(|measure| measure.sum_energy).sum();
-        let mean_wait_s = summary.total_wait_s / outcome.round.members.len() as f32;
+        let mean_wait_s = summary.total_wait_s / gradients as f32;
         // With nobody late, all would have waited as long as the last to hand in usually does.
         let usual_s = skipped.first().and_then(|_| self.usual_exposed_s());
         let least_s = summary.shortest_wait_s.min(usual_s.unwrap_or(f32::INFINITY));
@@ -76,7 +69,7 @@ impl RecentSteps {
         self.recent.push_back(Kept {
             step,
             period,
-            members: members.clone(),
+            members,
             skipped,
             stragglers_s,
             summary,
@@ -128,16 +121,21 @@ fn shared_ends(view: &View, earlier: Flow, later: [&Peer; 2]) -> i32 {
 
 impl Node {
     /// What we have sent since our last vote.
-    pub(super) fn traffic(&self, state: &mut State) -> Traffic {
+    pub(super) fn traffic(
+        &self,
+        consensus: &Consensus,
+        links: &Links<Self>,
+        recent_steps: &mut RecentSteps,
+    ) -> Traffic {
         let totals =
             [&self.bytes_sent, &self.background_bytes_sent].map(|count| count.load(Relaxed));
-        let told = std::mem::replace(&mut state.recent_steps.bytes_told, totals);
+        let told = std::mem::replace(&mut recent_steps.bytes_told, totals);
         let (sent_bytes, background_bytes) = (totals[0] - told[0], totals[1] - told[1]);
-        let Some(from) = state.worker.rank().filter(|_| sent_bytes >= METERED_BYTES) else {
+        let Some(from) = consensus.rank().filter(|_| sent_bytes >= METERED_BYTES) else {
             return Traffic::new(sent_bytes, background_bytes, []);
         };
-        let readings = state.links.readings().filter(|(_, sent)| sent.bytes >= METERED_BYTES);
-        let (view, last) = (state.worker.view(), state.recent_steps.last_bottleneck);
+        let readings = links.readings().filter(|(_, sent)| sent.bytes >= METERED_BYTES);
+        let (view, last) = (consensus.view(), recent_steps.last_bottleneck);
         let flows = readings.filter_map(|(peer, sent)| {
             let to = view.rank_of(peer)?;
             let ends = [self.me(), &view.members[to].worker];
@@ -151,11 +149,11 @@ impl Node {
     }
 
     pub(super) fn metrics(&self, state: &State, now: Duration) -> Metrics {
-        let (worker, recent_steps) = (&state.worker, &state.recent_steps);
+        let (worker, recent_steps) = (state.worker.consensus(), &state.recent_steps);
         let position = worker.position().max(worker.view().start);
         let tensors = 0..self.layout.tensors().len();
         let values = tensors.map(|tensor| self.layout.tensor_values(tensor).len()).sum();
-        let schedule = state.routing.as_ref().map_or(self.config.schedule, |r| r.schedule);
+        let schedule = state.worker.routing().map_or(self.config.schedule, |r| r.schedule);
         let owned = |names: Vec<&str>| names.into_iter().map(str::to_owned).collect();
         Metrics {
             step: position.step,

@@ -1,8 +1,7 @@
-//! The state that a worker's threads share, under one lock.
+//! The worker, and what carries out its outputs, under one lock.
 //!
 //! Three kinds of thread meet here: the caller's, the network's, and those that compute. Each does
-//! its slow work outside the lock, and then changes the state through [`Node::update`], which lets
-//! everything that follows from the change happen before it returns.
+//! its slow work outside the lock, and then gives the worker an event through [`Node::update`].
 
 mod catch_up;
 mod collectives;
@@ -12,43 +11,28 @@ mod inbox;
 mod metrics;
 mod probe;
 mod serve;
-mod settling;
-mod skipping;
-mod slow_link;
 mod transfer;
-mod watch;
 
-use std::collections::VecDeque;
 use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex, MutexGuard, RwLock};
-use ringsum_codec::{Layout, Measure};
-use ringsum_protocol::transfer::Transfer;
-use ringsum_protocol::{
-    CatchUp, Consensus, History, Incarnation, Peer, Position, Retention, Sharding, SlowLink,
-    Summary, View, WriteOff,
-};
+use ringsum_codec::Layout;
+use ringsum_protocol::{History, Peer, Pool, Retention, Settings, Sharding, View, Worker};
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, Semaphore};
 use tokio_util::sync::CancellationToken;
 
-use self::collectives::CollectiveDriver;
 pub use self::collectives::{CollectiveRequest, SetUpLog, fetch_set_up_log};
 use self::inbox::Inbox;
 use self::metrics::RecentSteps;
-pub use self::settling::Settling;
-use self::skipping::Backlog;
-use self::transfer::TransferDriver;
-use self::watch::Watch;
+use self::transfer::TransferLines;
+use crate::Error;
+use crate::backend::{Outputs, Workspace};
 use crate::config::Config;
-use crate::engine::{Finished, Outputs, Routing, Run, StepResult, Submission, Workspace};
-use crate::error::Error;
-use crate::history::{Round, Shard};
 use crate::job_config::JobConfig;
-use crate::log::Level;
-use crate::net::{Acceptor, Frame, Inbound, Links, Pool};
+use crate::net::{Acceptor, Inbound, Links};
 use crate::registry::Registry;
 use crate::rpc::RpcClient;
 use crate::slice_memory::SliceMemory;
@@ -70,16 +54,14 @@ pub struct Node {
     pub inbox: Inbox,
     pub outputs: Arc<Outputs>,
     /// Taken after `state`, if both are. While `state` is held, only for a moment.
-    pub workspace: RwLock<Workspace>,
+    pub workspace: Arc<RwLock<Workspace>>,
     pub state: Mutex<State>,
     /// Wakes the caller's thread.
     pub news: Condvar,
-    /// Wakes the task that keeps time for catch-up.
-    pub lagging: Notify,
     /// Wakes the threads that compute.
     work: Condvar,
     /// Wakes the task that keeps time.
-    hurry: Notify,
+    timer: Notify,
     /// History goes to one caller at a time.
     serving_history: Semaphore,
     /// Zero for a model so small that waking a thread would cost more than the work.
@@ -93,74 +75,21 @@ pub struct Node {
 }
 
 pub struct State {
-    pub worker: Consensus,
+    pub worker: Worker<Workspace>,
     pub links: Links<Node>,
-    /// Why we cannot go on. It is never cleared.
-    pub failure: Option<Error>,
-
-    /// `None` while we are not a member.
-    pub routing: Option<Arc<Routing>>,
-    pub settling: Settling,
-    /// A thread is settling the residual, so whoever holds `state` must not wait for the workspace.
-    pub residual_is_busy: bool,
-    pub submission: Option<Submission>,
-    pub run: Option<Run>,
+    /// How often the caller has been woken, so that it misses no news while it is not asleep.
+    pub wakes: u64,
+    /// The caller's record of the collectives before the first step.
+    pub set_up_log: Option<Vec<u8>>,
+    /// What the timer is set for.
+    deadline: Duration,
     /// How many compute threads are at work, or have been woken to it.
     computing: usize,
     /// When the network threads will have made up for the time that they spent on jobs.
     pitch_in_from: Instant,
-    /// Frames of an attempt that we have yet to start.
-    early: Vec<(Incarnation, Frame)>,
-    early_bytes: usize,
-    /// The result that we have voted for.
-    ready: Option<Ready>,
-    /// A round that has committed, until the caller takes it.
-    pub outcome: Option<Outcome>,
-    /// The rounds after that one.
-    pub backlog: Backlog,
-    /// The position that the caller has seen.
-    pub seen: Position,
-
-    pub catch_up: CatchUp<Shard>,
-    pub transfer: TransferDriver,
-    pub write_offs: VecDeque<WriteOff>,
+    stopped_since: Option<Duration>,
+    transfer: TransferLines,
     recent_steps: RecentSteps,
-    pub slow_link: SlowLink,
-    pub collectives: CollectiveDriver,
-    pub watch: Watch,
-}
-
-impl State {
-    /// Whether we are a member, and have all that the ring has committed.
-    pub fn is_caught_up(&self) -> bool {
-        self.catch_up.is_caught_up(&self.worker)
-    }
-
-    /// Takes the members' word that the ring has come this far without us.
-    pub fn catch_up_to(&mut self, position: Position) -> Result<(), Error> {
-        if self.worker.rank().is_some() && position.round > self.worker.view().start.round {
-            let what = format!("claim to have reached step {} without a member", position.step);
-            return Err(Error::contradiction(what));
-        }
-        self.worker.caught_up(position);
-        Ok(())
-    }
-}
-
-struct Ready {
-    position: Position,
-    round: Round,
-    finished: Finished,
-    measures: Vec<Measure>,
-}
-
-pub struct Outcome {
-    pub round: Round,
-    /// Of this worker's own part, by tensor.
-    pub measures: Vec<Measure>,
-    pub summary: Option<Summary>,
-    /// Kept in a job with a divisor, whose caller may need it decoded again.
-    pub result: Option<StepResult>,
 }
 
 /// What a worker has by the time that it has found its job.
@@ -172,58 +101,60 @@ pub struct Parts {
     pub acceptor: Acceptor,
 }
 
+pub fn new_worker(
+    config: &Config,
+    me: Peer,
+    view: Arc<View>,
+    workspace: &Arc<RwLock<Workspace>>,
+) -> Worker<Workspace> {
+    let (gradient_bytes, result_bytes) = sizes(workspace.read().codec.layout());
+    let settings = Settings {
+        job: config.job.clone(),
+        launcher_rank: config.rank,
+        shape: Box::new(workspace.read().shape()),
+        gradient_bytes,
+        schedule: config.schedule,
+        timing: config.timing,
+        join_timeout: config.join_timeout,
+        write_off_after: config.write_off_after,
+        shares_model: config.shares_model,
+        same_start: config.same_start,
+    };
+    let retention = Retention::new(gradient_bytes, config.history);
+    let history = History::new(Sharding::new(result_bytes), retention);
+    Worker::new(me, view, settings, workspace.clone(), history, Duration::ZERO)
+}
+
+/// The bytes of a gradient in float32, and of a result.
+fn sizes(layout: &Layout) -> (usize, usize) {
+    (size_of::<f32>() * layout.buffer_len(), layout.result_len(0..layout.block_count()))
+}
+
 impl Node {
     /// Must be called inside the runtime that is to run its tasks.
     pub fn start(parts: Parts, view: Arc<View>, inbound_links: Vec<Inbound>) -> Arc<Self> {
-        let Parts { config, workspace, rpc, registry, acceptor } = parts;
-        let layout = workspace.codec.layout().clone();
-        let mut worker =
-            Consensus::new(rpc.identity.me.clone(), config.timing, view.clone(), Duration::ZERO);
-        if worker.rank().is_some() {
-            worker.caught_up(view.start);
-        }
-        worker.set_spared(config.is_spared(None));
-        let result_bytes = layout.result_len(0..layout.block_count());
-        let gradient_bytes = size_of::<f32>() * layout.buffer_len();
-        let retention = Retention::new(gradient_bytes, config.history);
-        let history = History::new(Sharding::new(result_bytes), retention);
-        let mut catch_up = CatchUp::new(&worker, config.shares_model, history);
-        let transfer = match worker.rank().filter(|_| config.same_start && view.members.len() > 1) {
-            Some(rank) => {
-                catch_up.want_snapshot(view.start.round);
-                Transfer::founder(view.clone(), rank, config.join_timeout, Duration::ZERO)
-            }
-            None => Transfer::default(),
-        };
+        let Parts { config, mut workspace, rpc, registry, acceptor } = parts;
+        let (layout, outputs) = (workspace.codec.layout().clone(), workspace.outputs.clone());
+        let (gradient_bytes, result_bytes) = sizes(&layout);
+        let compute_threads = compute::thread_count(&config, &layout);
+        workspace.threads = compute_threads.max(1);
+        let workspace = Arc::new(RwLock::new(workspace));
 
         let node = Arc::new_cyclic(|this: &Weak<Self>| {
             let state = State {
+                worker: new_worker(&config, rpc.identity.me.clone(), view, &workspace),
                 links: Links::new(rpc.identity.clone(), this.clone(), Handle::current()),
-                failure: None,
-                routing: None,
-                settling: Settling::Unknown,
-                residual_is_busy: false,
-                submission: None,
-                run: None,
+                wakes: 0,
+                set_up_log: None,
+                deadline: Duration::ZERO,
                 computing: 0,
                 pitch_in_from: Instant::now(),
-                early: Vec::new(),
-                early_bytes: 0,
-                ready: None,
-                outcome: None,
-                backlog: Backlog::new(&layout),
-                seen: worker.position(),
-                catch_up,
-                transfer: TransferDriver::new(transfer),
-                write_offs: VecDeque::new(),
+                stopped_since: None,
+                transfer: TransferLines::default(),
                 recent_steps: RecentSteps::default(),
-                slow_link: SlowLink::default(),
-                collectives: CollectiveDriver::new(&config, &rpc.identity.me, &view),
-                watch: Watch::default(),
-                worker,
             };
             Self {
-                compute_threads: compute::thread_count(&config, &layout),
+                compute_threads,
                 job_config: JobConfig::of(&config).encoded(),
                 config,
                 layout,
@@ -235,13 +166,12 @@ impl Node {
                 timeline: Timeline::default(),
                 slice_memory: SliceMemory::default(),
                 inbox: Inbox::default(),
-                outputs: workspace.outputs.clone(),
-                workspace: RwLock::new(workspace),
+                outputs,
+                workspace,
                 state: Mutex::new(state),
                 news: Condvar::new(),
-                lagging: Notify::new(),
                 work: Condvar::new(),
-                hurry: Notify::new(),
+                timer: Notify::new(),
                 serving_history: Semaphore::new(1),
                 // A step holds its whole result, and the wider messages that are on their way.
                 pool: Arc::new(Pool::new(
@@ -263,10 +193,7 @@ impl Node {
         node.spawn(|node| async move { node.keep_time().await });
         let tail_probe = node.state.lock().links.tail_probe.clone();
         node.spawn(|_| async move { tail_probe.run().await });
-        node.spawn(|node| async move { node.keep_deadlines().await });
         node.spawn(|node| async move { node.collect_tensors().await });
-        node.spawn(|node| async move { node.time_catch_up().await });
-        node.spawn(|node| async move { node.time_transfer().await });
         node
     }
 
@@ -282,45 +209,35 @@ impl Node {
         self.compute_threads.max(1)
     }
 
-    /// Changes the state, and carries out whatever follows.
-    pub fn update<T>(&self, change: impl FnOnce(&mut State, Duration) -> T) -> T {
-        let mut state = self.state.lock();
-        let result = change(&mut state, self.now());
+    /// Gives the worker an event, and carries out whatever follows.
+    pub fn update<T>(&self, event: impl FnOnce(&mut State, Duration) -> T) -> T {
+        let (mut state, now) = (self.state.lock(), self.now());
+        let result = event(&mut state, now);
+        state.worker.advance(now);
         self.follow_up(&mut state);
         result
     }
 
-    /// As [`Node::update`], for a thread that already holds the lock. It may be let go meanwhile.
+    /// Carries out what the worker has come to. The lock may be let go meanwhile.
     pub fn follow_up(&self, state: &mut MutexGuard<'_, State>) {
-        self.advance(state);
+        self.carry_out(state);
         self.hand_out_work(state);
     }
 
-    pub fn say(&self, level: Level, line: String) {
-        self.config.log.say(level, line);
+    fn fail(&self, why: String) {
+        let state = &mut *self.state.lock();
+        state.worker.fail(Error::Failed(why));
+        self.carry_out(state);
     }
 
-    /// Ends this worker. Its links are cut, so that the others go on without it at once.
-    pub fn fail(&self, state: &mut State, error: Error) {
-        if state.failure.is_none() && !matches!(error, Error::JobGone) {
-            self.say(Level::Error, error.to_string());
-        }
-        self.end(state, error);
-        state.links.sever();
-    }
-
-    /// Stops everything but the links.
-    pub fn end(&self, state: &mut State, why: Error) {
-        state.failure.get_or_insert(why);
-        (state.submission, state.run, state.ready) = (None, None, None);
-        self.inbox.collect(state);
-        state.early.clear();
-        state.backlog.clear();
-        state.catch_up.history.clear();
-        state.transfer.free_memory();
+    /// Stops everything but the links, once the worker has ended.
+    pub fn stop(&self, state: &mut State) {
+        self.inbox.collect(state, self.now());
+        state.transfer.hang_up();
         self.slice_memory.clear();
         self.stop.cancel();
         state.computing += self.work.notify_all();
+        state.wakes += 1;
         self.news.notify_all();
     }
 
@@ -341,7 +258,7 @@ impl Drop for Alarm<'_> {
     fn drop(&mut self) {
         if std::thread::panicking() {
             let error = "a thread of ringsum panicked; this is a bug, so please report it";
-            self.0.fail(&mut self.0.state.lock(), Error::Failed(error.to_owned()));
+            self.0.fail(error.to_owned());
         }
     }
 }

@@ -34,7 +34,7 @@ const LIMIT: Duration = Duration::from_secs(6);
 impl Node {
     /// Bits a second, in the slower direction. `None` if there is no telling.
     pub(super) async fn probe(&self) -> Option<f64> {
-        let view = self.state.lock().worker.view().clone();
+        let view = self.state.lock().worker.consensus().view().clone();
         let partners = self.partners(&view).into_iter().take(PARTNERS + 1);
         let dials = partners.map(|partner| self.rpc.identity.dial(partner, Purpose::Flood));
         // One is dialled in reserve, so that a lost packet or a paused partner holds nothing up.
@@ -59,7 +59,7 @@ impl Node {
 
     /// What a probe of some other member nearby comes to.
     pub(super) async fn usual_rate(&self) -> Option<f64> {
-        let view = self.state.lock().worker.view().clone();
+        let view = self.state.lock().worker.consensus().view().clone();
         let other = *self.partners(&view).first()?;
         match timeout(LIMIT, self.rpc.call(other, &Request::Probe)).await {
             Ok(Ok(Response::Rate(rate))) => Some(rate),

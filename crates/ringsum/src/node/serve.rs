@@ -38,7 +38,7 @@ impl Node {
                     continue;
                 }
                 Request::Collective(request) => {
-                    self.serve_collective(&mut self.state.lock(), peer.incarnation, request)
+                    self.update(|state, now| state.serve_collective(peer.incarnation, request, now))
                 }
                 Request::Probe => self.probe().await.map_or(Response::Later, Response::Rate),
                 request => self.update(|state, now| self.reply(state, request, now)),
@@ -48,7 +48,7 @@ impl Node {
     }
 
     fn reply(&self, state: &mut State, request: Request, now: Duration) -> Response {
-        let view = state.worker.view().clone();
+        let view = state.worker.consensus().view().clone();
         match request {
             Request::Rendezvous(query) => {
                 Response::Rendezvous(query.answer_as_member(&self.job_config, &view))

@@ -16,10 +16,10 @@ use ringsum_codec::Codec;
 use ringsum_protocol::{Attempt, Holdings, ResidualVersion, Settlement, Stamp};
 
 use self::slot::{Home, Slot, UNWRITTEN};
+use crate::Level;
 use crate::config::Config;
-use crate::encoding::digest;
 use crate::floats::Floats;
-use crate::log::Level;
+use ringsum_protocol::encoding::digest;
 
 /// Enough for any usual chunk. They are never written, and so take no memory.
 static ZEROS: LazyLock<Vec<f32>> = LazyLock::new(|| vec![0.0; 1 << 22]);

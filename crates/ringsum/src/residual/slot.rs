@@ -12,8 +12,8 @@ use std::path::{Path, PathBuf};
 use parking_lot::Mutex;
 use ringsum_protocol::Stamp;
 
-use crate::encoding::{digest, encode};
 use crate::floats::Floats;
+use ringsum_protocol::encoding::{digest, encode};
 
 /// The seal follows the values, and has a page to itself.
 const SEAL_FLOATS: usize = 1024;

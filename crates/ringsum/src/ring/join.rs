@@ -5,25 +5,22 @@ use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use ringsum_protocol::{Incarnation, Peer};
+use ringsum_protocol::{Call, Goal, Incarnation, Peer};
 use ringsum_secure::{Listener, random};
 
-use super::wait_limit::WaitLimit;
-use super::{Caller, Model, POLL_EVERY, Ring};
+use super::{Caller, Ring};
+use crate::Error;
+use crate::backend::Workspace;
 use crate::config::Config;
 use crate::descriptors;
-use crate::engine::Workspace;
-use crate::error::Error;
 use crate::net::{Acceptor, Identity};
-use crate::node::{Node, Parts, Settling};
+use crate::node::{Node, Parts};
 use crate::registry::Registry;
 use crate::rendezvous::find_job;
 use crate::rpc::RpcClient;
 
 /// Above this many values, sending and receiving each need a thread to fill a fast link.
 const TWO_NETWORK_THREADS_ABOVE: usize = 1 << 28;
-const NO_DONOR: &str =
-    "no member has handed over its state, which each does only inside a call to ringsum";
 const HALF_LOADED: &str = "the job ended while this worker was loading its model, and the new job \
     would start from that half-loaded model; restart this worker";
 
@@ -43,10 +40,10 @@ impl Ring {
         loop {
             let ring = Self::start(config, progressed + config.join_timeout, caller)?;
             let (is_founder, keeps_own) = {
-                let state = ring.node.state.lock();
+                let worker = &ring.node.state.lock().worker;
                 let keeps_own =
-                    state.transfer.machine.is_origin() || !state.catch_up.needs_snapshot();
-                (state.worker.rank().is_some(), keeps_own)
+                    worker.transfer().is_origin() || !worker.catch_up().needs_snapshot();
+                (worker.consensus().rank().is_some(), keeps_own)
             };
             if is_half_loaded && keeps_own {
                 return Err(Error::Join(HALF_LOADED.to_owned()));
@@ -54,11 +51,11 @@ impl Ring {
             if is_founder {
                 progressed = Instant::now();
             }
-            match ring.wait_for_state(progressed, caller) {
+            match ring.call(Goal::Join { waited: progressed.elapsed() }, caller) {
                 Err(Error::JobGone) => {
-                    is_half_loaded |= ring.node.state.lock().transfer.machine.is_half_loaded();
+                    is_half_loaded |= ring.node.state.lock().worker.transfer().is_half_loaded();
                 }
-                outcome => return outcome.map(|()| ring),
+                outcome => return outcome.map(|_| ring),
             }
         }
     }
@@ -80,7 +77,7 @@ impl Ring {
         };
         let interrupt = async {
             loop {
-                tokio::time::sleep(POLL_EVERY).await;
+                tokio::time::sleep(Call::POLL_EVERY).await;
                 if let Err(error) = caller.check_interrupt() {
                     return Err(Error::Caller(error));
                 }
@@ -94,33 +91,8 @@ impl Ring {
 
     /// Fetches the job's model once more, for a caller that has spoilt the copy that it was given.
     pub fn reload(&self, caller: &mut dyn Caller) -> Result<(), Error> {
-        self.withdraw(&mut self.node.state.lock());
-        self.node.update(|state, _| state.catch_up.want_snapshot(state.seen.round));
-        let mut limit = WaitLimit::new(&self.node.config);
-        self.wait(caller, Model::Unknown, |state| {
-            if state.worker.make_way_for_snapshot(self.node.now()) {
-                let round = state.worker.position().round;
-                state.catch_up.want_snapshot(round);
-                return Some(Ok(()));
-            }
-            self.node.follow_up(state);
-            limit.reached(state).map(Err)
-        })?;
-        self.wait_for_state(Instant::now(), caller)
-    }
-
-    /// Gives up once nothing has moved for `join_timeout`, counted from `since` at the earliest.
-    fn wait_for_state(&self, since: Instant, caller: &mut dyn Caller) -> Result<(), Error> {
-        self.wait(caller, Model::AtRest, |state| {
-            if !state.catch_up.needs_snapshot() && state.settling == Settling::Done {
-                return Some(Ok(()));
-            }
-            let transfer = &state.transfer.machine;
-            (!transfer.is_complete() && self.is_without_progress(state, since)).then(|| {
-                let why = transfer.trouble().or_else(|| state.trouble());
-                Err(self.node.config.join_timed_out(why.as_deref().unwrap_or(NO_DONOR)))
-            })
-        })
+        self.call(Goal::Discard, caller)?;
+        self.call(Goal::Join { waited: Duration::ZERO }, caller).map(drop)
     }
 }
 

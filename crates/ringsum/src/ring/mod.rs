@@ -3,11 +3,9 @@
 mod checkpoint;
 mod collective;
 mod join;
-mod leave;
 mod outputs;
 mod snapshot;
 mod step;
-mod wait_limit;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -16,21 +14,19 @@ use std::time::{Duration, Instant};
 use parking_lot::{Mutex, MutexGuard};
 use ringsum_codec::Layout;
 use ringsum_plan::Schedule;
-use ringsum_protocol::{Reason, WriteOff};
+use ringsum_protocol::{Call, Goal, Outcome, Performed, Task, Turn, Worker, WriteOff};
 use tokio::runtime::Runtime;
 
-pub use self::checkpoint::Checkpoint;
 pub use self::snapshot::{Description, NoState, SharedState, Sink};
 pub use self::step::Step;
-use crate::engine::StepResult;
-use crate::error::{CallerError, Error};
+use crate::backend::{StepResult, Sums, Workspace};
+use crate::descriptors::note_shortage;
 use crate::floats::Floats;
 use crate::node::{Node, State};
 use crate::residual::Residual;
 use crate::timeline::Timeline;
+use crate::{CallerError, Error};
 
-/// How often a caller that waits is asked whether it has been interrupted.
-const POLL_EVERY: Duration = Duration::from_millis(100);
 /// How long a worker that closes waits for its last messages to be read.
 const FAREWELL: Duration = Duration::from_secs(1);
 
@@ -39,14 +35,6 @@ pub trait Caller {
     /// An error ends the call.
     fn check_interrupt(&mut self) -> Result<(), CallerError>;
     fn state(&mut self) -> &mut dyn SharedState;
-}
-
-/// Whether a call is one during which the caller's model may be copied or replaced.
-#[derive(Clone, Copy, PartialEq)]
-enum Model {
-    /// The caller has applied every step that it was given, and nothing more.
-    AtRest,
-    Unknown,
 }
 
 /// One worker. Its blocking calls must be made one at a time.
@@ -69,34 +57,32 @@ impl Ring {
 
     /// The number of the next step that the caller will be given.
     pub fn next_step(&self) -> u64 {
-        self.node.state.lock().seen.step
+        self.node.state.lock().worker.seen().step
     }
 
     /// The rounds that the caller's model has seen: its steps, and the refusals among them.
     pub fn rounds_seen(&self) -> u64 {
-        self.node.state.lock().seen.round
+        self.node.state.lock().worker.seen().round
     }
 
     /// Whether the next step goes on without the caller, which has been given all before it.
     pub fn is_sitting_out(&self) -> bool {
-        self.node.state.lock().is_sitting_out(self.node.now())
+        self.node.state.lock().worker.is_sitting_out(self.node.now())
     }
 
     /// The steps that the caller has missed, as far as we know, and any that it is missing now.
     pub fn behind(&self) -> u64 {
-        let state = self.node.state.lock();
-        state.catch_up.target().max(state.worker.position()).step.saturating_sub(state.seen.step)
-            + u64::from(state.worker.is_sitting_out(self.node.now()))
+        self.node.state.lock().worker.behind(self.node.now())
     }
 
     pub fn members(&self) -> Vec<String> {
-        let view = self.node.state.lock().worker.view().clone();
+        let view = self.node.state.lock().worker.consensus().view().clone();
         view.members.iter().map(|member| member.worker.name.clone()).collect()
     }
 
     /// The schedule in use. `None` while we are not a member.
     pub fn schedule(&self) -> Option<Schedule> {
-        self.node.state.lock().routing.as_ref().map(|routing| routing.schedule)
+        self.node.state.lock().worker.routing().map(|routing| routing.schedule)
     }
 
     /// All that our links have handed to their sockets.
@@ -109,15 +95,28 @@ impl Ring {
     }
 
     pub fn write_offs(&self) -> Vec<WriteOff> {
-        self.node.state.lock().write_offs.iter().cloned().collect()
+        self.node.state.lock().worker.write_offs().cloned().collect()
+    }
+
+    /// Takes part with no gradient until a flush has delivered the residual, and then closes.
+    /// Returns false if it had to write the residual off. It closes after an interrupt too.
+    pub fn leave(&self, timeout: Duration, caller: &mut dyn Caller) -> Result<bool, Error> {
+        let left =
+            self.call(Goal::Leave { until: self.node.now().saturating_add(timeout) }, caller);
+        let is_flushed = self.node.state.lock().worker.consensus().is_flushed();
+        self.close();
+        match left {
+            Err(interrupt @ Error::Caller(_)) => Err(interrupt),
+            _ => Ok(is_flushed),
+        }
     }
 
     /// Ends this worker, and gives up its residual. A worker that has failed keeps it for the next.
     pub fn close(&self) {
         self.pass_on_decisions();
         let healthy = self.node.update(|state, now| {
-            state.worker.excuse(Reason::Closed, now);
-            state.failure.is_none()
+            state.worker.close(now);
+            state.worker.failure().is_none()
         });
         self.end(|residual| {
             if healthy {
@@ -137,7 +136,8 @@ impl Ring {
         self.node.outputs.close();
         // Others may still be waiting for us to pass on the last commit.
         let mut state = self.node.state.lock();
-        self.node.end(&mut state, Error::Closed);
+        state.worker.end(Error::Closed);
+        self.node.stop(&mut state);
         state.links.close();
         self.node.news.wait_while_for(&mut state, |state| !state.links.is_empty(), FAREWELL);
         state.links.sever();
@@ -149,54 +149,109 @@ impl Ring {
         residual.unlock_files();
     }
 
+    /// Makes a call, and does the tasks that it brings.
+    fn call(
+        &self,
+        goal: Goal,
+        caller: &mut dyn Caller,
+    ) -> Result<Option<Outcome<Workspace>>, Error> {
+        let (node, mut state) = (&self.node, self.node.state.lock());
+        let (now, mut polled) = (node.now(), Instant::now());
+        node.inbox.collect(&mut state, now);
+        let mut call = Call::start(goal, &mut state.worker, now);
+        node.follow_up(&mut state);
+        let result = loop {
+            let wakes = state.wakes;
+            let mut turn = call.turn(&mut state.worker, node.now());
+            while let Turn::Do(task) = turn {
+                node.follow_up(&mut state);
+                let performed = MutexGuard::unlocked(&mut state, || self.perform(task, caller));
+                turn = call.performed(&mut state.worker, performed, node.now());
+            }
+            if let Turn::Return(result) = turn {
+                break result;
+            }
+            node.follow_up(&mut state);
+            if let Err(interrupt) = self.pause(&mut state, wakes, &mut polled, caller) {
+                break Err(interrupt);
+            }
+        };
+        let was_at_rest = call.is_at_rest();
+        call.end(&mut state.worker, result.as_ref().err(), node.now());
+        node.follow_up(&mut state);
+        drop(state);
+        if was_at_rest {
+            caller.state().release();
+        }
+        result.map_err(explain)
+    }
+
+    fn perform(&self, task: Task<Workspace>, caller: &mut dyn Caller) -> Performed<Workspace> {
+        let node = &self.node;
+        match task {
+            Task::Transfer { task, seen, codec } => {
+                self.transfer(task, seen, codec, caller.state()).map_or_else(
+                    |error| Performed::Raised {
+                        is_interrupt: caller.state().is_interrupt(&error),
+                        error,
+                    },
+                    Performed::Transfer,
+                )
+            }
+            Task::Decode(Sums { result, .. }) => {
+                let result = result.expect("the result of a step that was not delivered is kept");
+                // SAFETY: only an attempt with the caller's gradient decodes to the outputs, and there
+                // can be none until the caller has been given this round.
+                unsafe { result.decode(&node.config, &node.outputs, node.threads()) };
+                Performed::Decoded
+            }
+            Task::Replay(replay) => replay.perform(&node.workspace),
+        }
+    }
+
     /// Waits until `check` gives a result.
     fn wait<T>(
         &self,
         caller: &mut dyn Caller,
-        model: Model,
-        check: impl FnMut(&mut MutexGuard<'_, State>) -> Option<Result<T, Error>>,
+        mut check: impl FnMut(&Worker<Workspace>) -> Option<Result<T, Error>>,
     ) -> Result<T, Error> {
-        let mut state = self.node.state.lock();
-        let result = self.keep_waiting(&mut state, caller, model, check);
-        // Any other call may come from a signal handler or a thread, in the middle of one of these.
-        if model == Model::AtRest {
-            state.transfer.machine.call_ended(self.node.now());
-            drop(state);
-            caller.state().release();
+        let (mut state, mut polled) = (self.node.state.lock(), Instant::now());
+        loop {
+            if let Some(result) =
+                check(&state.worker).or_else(|| state.worker.failure().cloned().map(Err))
+            {
+                return result.map_err(explain);
+            }
+            let wakes = state.wakes;
+            self.pause(&mut state, wakes, &mut polled, caller)?;
         }
-        result
     }
 
-    fn keep_waiting<T>(
+    /// Sleeps, unless the caller has been woken since `wakes`, and now and then looks for an interrupt.
+    fn pause(
         &self,
         state: &mut MutexGuard<'_, State>,
+        wakes: u64,
+        polled: &mut Instant,
         caller: &mut dyn Caller,
-        model: Model,
-        mut check: impl FnMut(&mut MutexGuard<'_, State>) -> Option<Result<T, Error>>,
-    ) -> Result<T, Error> {
-        let (began, mut polled) = (Instant::now(), Instant::now());
-        loop {
-            let at_rest = model == Model::AtRest && state.failure.is_none();
-            if at_rest {
-                state.catch_up.caller_is_here(self.node.now());
-            }
-            let is_busy = at_rest && self.transfer_state(state, caller)?;
-            if at_rest && self.must_go_on_loading(state, began) {
-                // Any result would have the caller use, or come back to, half a model.
-            } else if !is_busy && let Some(result) = check(state) {
-                return result;
-            }
-            if let Some(failure) = &state.failure {
-                return Err(failure.clone());
-            }
-            if !is_busy {
-                self.node.news.wait_until(state, polled + POLL_EVERY);
-            }
-            if polled.elapsed() >= POLL_EVERY {
-                MutexGuard::unlocked(state, || caller.check_interrupt()).map_err(Error::Caller)?;
-                polled = Instant::now();
-            }
+    ) -> Result<(), Error> {
+        if state.wakes == wakes {
+            self.node.news.wait_until(state, *polled + Call::POLL_EVERY);
         }
+        if polled.elapsed() >= Call::POLL_EVERY {
+            MutexGuard::unlocked(state, || caller.check_interrupt()).map_err(Error::Caller)?;
+            *polled = Instant::now();
+        }
+        Ok(())
+    }
+}
+
+/// Adds what only the process knows to the error of a call that has waited in vain.
+fn explain(error: Error) -> Error {
+    match error {
+        Error::StepAborted(why) => Error::StepAborted(note_shortage(why)),
+        Error::OutcomeUnknown(why) => Error::OutcomeUnknown(note_shortage(why)),
+        other => other,
     }
 }
 

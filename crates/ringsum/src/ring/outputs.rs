@@ -1,10 +1,10 @@
-//! Lets a caller take averages in its own memory and types. See [`crate::engine::Outputs`].
+//! Lets a caller take averages in its own memory and types. See [`crate::backend::Outputs`].
 
 use std::sync::Arc;
 
 use super::Ring;
-use crate::engine::{Outbox, Outputs, Writable};
-use crate::error::Error;
+use crate::Error;
+use crate::backend::{Outbox, Outputs, Writable};
 
 impl Ring {
     pub fn outputs(&self) -> &Outputs {

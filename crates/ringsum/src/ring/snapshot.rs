@@ -1,19 +1,15 @@
 //! The part of state transfer that needs the caller's thread: reading its model, and writing it.
 
 use std::ops::Range;
-use std::time::Instant;
 
 use bytes::Bytes;
-use parking_lot::MutexGuard;
-use ringsum_protocol::Position;
 use ringsum_protocol::transfer::{Chunk, Chunks, Outcome, Outline, Source, Task};
+use ringsum_protocol::{Backend, Position};
 use xxhash_rust::xxh3::Xxh3;
 
-use super::{Caller, POLL_EVERY, Ring};
-use crate::error::{CallerError, Error};
-use crate::log::Level;
-use crate::node::State;
+use super::Ring;
 use crate::slice_memory::{PIECE_BYTES, SliceMemory};
+use crate::{CallerError, Error};
 
 /// The caller's model, as it stands after the last step that it was given: a header, and a run of
 /// bytes that is read and written in place.
@@ -75,66 +71,7 @@ impl SharedState for NoState {
 }
 
 impl Ring {
-    /// Does the transfer's tasks for a while. Returns whether more may be due.
-    pub(super) fn transfer_state(
-        &self,
-        state: &mut MutexGuard<'_, State>,
-        caller: &mut dyn Caller,
-    ) -> Result<bool, Error> {
-        let began = Instant::now();
-        while state.failure.is_none() {
-            // To describe the state we read the workspace, which we must not wait for under the lock.
-            if state.residual_is_busy && !state.transfer.machine.is_idle() {
-                self.node.news.wait_for(state, POLL_EVERY / 10);
-                return Ok(true);
-            }
-            let (seen, is_origin) = (state.seen, state.transfer.machine.is_origin());
-            let has_handed_in = state.submission.as_ref().is_some_and(|s| s.finished.is_some());
-            let (machine, context) = state.transfer_in_context(&self.node);
-            let Some(task) = machine.next_task(seen, has_handed_in, &context) else { break };
-
-            let loads = matches!(task, Task::Prepare(_) | Task::Write { .. } | Task::Finish { .. });
-            let finishes = if let Task::Finish { outline, .. } = &task {
-                Some(outline.position)
-            } else {
-                None
-            };
-            if loads {
-                state.submission = None;
-            }
-            let codec = matches!(task, Task::Describe).then(|| self.node.codec_as_seen(state));
-            let perform = || self.perform(task, seen, codec.flatten(), caller.state());
-            let result = MutexGuard::unlocked(state, perform);
-            let (outcome, raised) = match result {
-                Ok(outcome) => (outcome, None),
-                Err(error) if loads => (Outcome::LoadFailed, Some(error)),
-                Err(error) if is_origin || caller.state().is_interrupt(&error) => {
-                    (Outcome::Failed(error.to_string()), Some(error))
-                }
-                Err(error) => {
-                    let line = "cannot copy its state for another worker, and goes on training";
-                    if state.is_caught_up() {
-                        self.node.say(Level::Warning, format!("this worker {line}: {error}"));
-                    }
-                    (Outcome::Failed(error.to_string()), None)
-                }
-            };
-            if let (Some(position), None) = (finishes, &raised) {
-                self.adopt(state, position)?;
-            }
-            state.transfer.machine.done(outcome, self.node.now());
-            self.node.advance_transfer(state);
-            if let Some(error) = raised {
-                return Err(Error::Caller(error));
-            }
-            if began.elapsed() >= POLL_EVERY {
-                return Ok(true);
-            }
-        }
-        Ok(false)
-    }
-
-    fn perform(
+    pub(super) fn transfer(
         &self,
         task: Task,
         seen: Position,
@@ -197,44 +134,9 @@ impl Ring {
         })
     }
 
-    /// The caller's model is now that of `position`.
-    fn adopt(&self, state: &mut MutexGuard<'_, State>, position: Position) -> Result<(), Error> {
-        state.catch_up_to(position).inspect_err(|error| self.node.fail(state, error.clone()))?;
-        (state.seen, state.outcome) = (position, None);
-        state.backlog.clear();
-        state.catch_up.snapshot_loaded(position);
-        state.collectives.machine.note_copied(position.round);
-        self.node.lagging.notify_one();
-        Ok(())
-    }
-
-    /// Whether a call is in the middle of loading a model. A worker that is left with half of one,
-    /// and can get no further, fails.
-    pub(super) fn must_go_on_loading(&self, state: &mut State, call_began: Instant) -> bool {
-        let machine = &state.transfer.machine;
-        let (is_loading, is_half_loaded) = (machine.is_loading(), machine.is_half_loaded());
-        let is_stalled = is_loading && self.is_without_progress(state, call_began);
-        if is_stalled && is_half_loaded {
-            let seconds = self.node.config.join_timeout.as_secs_f64();
-            let error = format!(
-                "no part of the model has come for {seconds} s, and this worker's own is half \
-                 overwritten; do not use or save it, but restart this worker"
-            );
-            self.node.fail(state, Error::Join(error));
-        }
-        is_half_loaded || (is_loading && !is_stalled)
-    }
-
-    /// Whether no transfer has moved for `join_timeout`, counted from `since` at the earliest.
-    pub(super) fn is_without_progress(&self, state: &State, since: Instant) -> bool {
-        let quiet =
-            state.transfer.machine.progressed().map(|at| self.node.now().saturating_sub(at));
-        quiet.unwrap_or(since.elapsed()).min(since.elapsed()) >= self.node.config.join_timeout
-    }
-
     /// Seconds since a state last moved to or from this worker, or to one that it has heard from.
     pub fn seconds_since_transfer(&self) -> f64 {
-        let progressed = self.node.state.lock().transfer.machine.progressed();
+        let progressed = self.node.state.lock().worker.transfer().progressed();
         progressed.map_or(f64::INFINITY, |at| self.node.now().saturating_sub(at).as_secs_f64())
     }
 }

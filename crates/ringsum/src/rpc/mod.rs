@@ -7,12 +7,11 @@ mod hedge;
 use std::sync::Arc;
 
 use ringsum_protocol::collective::{Answer, Contribution, Key};
-use ringsum_protocol::{Query, Reply, View, rendezvous};
+use ringsum_protocol::{Query, Reply, View, WireShard, rendezvous};
 use serde::{Deserialize, Serialize};
 
 pub use self::client::{RpcClient, answer, next_request};
 pub use self::hedge::{first_response, shuffled};
-use crate::history::WireShard;
 use crate::node::{CollectiveRequest, SetUpLog};
 use crate::status::{Metrics, RendezvousStatus, TransferStatus};
 

@@ -29,7 +29,7 @@ pub struct Checker {
     contributions: BTreeMap<Attempt, BTreeMap<Name, Contribution>>,
     /// The first sight that any caller had of each round.
     rounds: BTreeMap<u64, Rc<Outcome>>,
-    /// Rounds that a newcomer was told to start after, though its donor's caller had yet to see them.
+    /// Rounds that a worker has committed, and that may have to be checked though no caller sees them.
     passed_over: BTreeMap<u64, Rc<Outcome>>,
     /// The next round and step that each caller must see.
     expected: BTreeMap<Incarnation, (u64, u64)>,
@@ -126,9 +126,15 @@ impl Checker {
         self.expected.insert(caller, (position.round, position.step));
     }
 
-    /// In a job that shares no model, a newcomer may see a later round before anyone sees this one.
-    pub fn passed_over(&mut self, outcome: &Rc<Outcome>) {
-        self.passed_over.insert(outcome.attempt.round, outcome.clone());
+    /// No caller may ever see it: one that leaves does not, and in a job that shares no model a
+    /// newcomer may start after it.
+    pub fn committed(&mut self, outcome: &Rc<Outcome>) {
+        let rival = self.passed_over.insert(outcome.attempt.round, outcome.clone());
+        promise!(
+            "agreement",
+            rival.as_ref().is_none_or(|it| it == outcome),
+            "{outcome:?} or {rival:?}"
+        );
     }
 
     pub fn delivered(&mut self, caller: Incarnation, outcome: &Rc<Outcome>) {
@@ -178,9 +184,8 @@ impl Checker {
         let all = members.len() == view.members.len() && given.keys().eq(&members);
         promise!("exactly once", all, "{attempt:?} sums {:?} for {members:?}", given.keys());
 
-        let announced = BTreeSet::from_iter(skipped.iter().map(|&r| Name::parse(view.name(r))));
         for (worker, Contribution { gradient, .. }) in given {
-            let as_announced = gradient.is_none() == announced.contains(worker);
+            let as_announced = gradient.is_none() == skipped.contains(worker);
             promise!("exactly once", as_announced, "{worker:?} gave {gradient:?} to {attempt:?}");
             let Some(gradient) = gradient else { continue };
             let fresh = gradient.round == attempt.round;

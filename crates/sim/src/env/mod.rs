@@ -2,12 +2,12 @@
 
 mod store_calls;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::ops::Range;
-use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
-use ringsum_protocol::{Fault, Incarnation, LinkSample, RingId, View};
+use ringsum_protocol::{Fault, Incarnation, LinkSample, Pool, View};
 
 use crate::agenda::{Agenda, Event, Input};
 use crate::checker::Checker;
@@ -16,12 +16,12 @@ use crate::network::{Fate, Network};
 use crate::packet::Packet;
 use crate::residual::ResidualFile;
 use crate::rng::Rng;
-use crate::routes::Routes;
 use crate::scenario::Scenario;
 use crate::script::Script;
 use crate::stats::Stats;
 use crate::store::Store;
 use crate::tokens::Name;
+use crate::toy::Messages;
 use crate::trace::Trace;
 
 /// An incarnation reads as its host and its life: 7002 is the second process on host 7.
@@ -71,7 +71,8 @@ pub struct Env {
     /// The rounds before which the script loads a checkpoint.
     pub loads: BTreeSet<u64>,
     gradients: u64,
-    routes: BTreeMap<RingId, Rc<Routes>>,
+    pub messages: Messages,
+    pub pool: Arc<Pool>,
 }
 
 impl Env {
@@ -97,7 +98,8 @@ impl Env {
             store_calls_hang_until: Duration::ZERO,
             loads: BTreeSet::new(),
             gradients: 0,
-            routes: BTreeMap::new(),
+            messages: Messages::default(),
+            pool: Arc::new(Pool::new(1 << 20)),
         }
     }
 
@@ -205,11 +207,6 @@ impl Env {
             let delay = self.rng.up_to(self.scenario.timing.heartbeat_timeout);
             self.agenda.after(delay, Event::Process(end, Input::Suspect(other, Fault::Broken)));
         }
-    }
-
-    pub fn routes(&mut self, view: &View) -> Rc<Routes> {
-        let plan = || Rc::new(Routes::new(view, self.scenario.schedule, self.scenario.blocks));
-        self.routes.entry(view.ring).or_insert_with(plan).clone()
     }
 
     pub fn reached(&mut self, moment: Moment) {

@@ -1,99 +1,94 @@
-//! One life of a worker: the production [`Consensus`], inside a model of the runtime that drives it.
+//! One life of a worker: the production [`Worker`] over a [`Toy`], and a driver that decides nothing.
 
-mod catch_up;
-mod checkpoints;
-mod exchange;
-mod settling;
-mod snapshot;
+mod calls;
 mod trainer;
 
-use std::collections::BTreeSet;
 use std::fmt;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::RwLock;
 use ringsum_protocol::{
-    Attempt, CallId, CatchUp, Commit, Consensus, Fault, History, Incarnation, Output, Peer, Reason,
-    RingId, Sharding, View,
+    Attempt, Consensus, Fault, History, Incarnation, Milestone, Output, Peer, Record, RingId,
+    Settings, Sharding, View, Worker,
 };
 
+use self::calls::OpenCalls;
+pub use self::calls::StateCall;
+use self::trainer::Trainer;
 use crate::agenda::{Event, Input};
+use crate::checker::promise;
 use crate::env::{Env, Moment, host_of};
 use crate::packet::Packet;
 use crate::residual::ResidualFile;
+use crate::rng::Rng;
 use crate::store::Operation;
-use crate::tokens::{Name, Shard};
+use crate::tokens::{Name, Outcome};
+use crate::toy::{Blocks, Effect, Toy};
 use crate::trace::{Trace, note};
-use exchange::{Exchange, Inbox};
-pub use snapshot::Call as StateCall;
-use snapshot::Snapshots;
-use trainer::Trainer;
 
 const CHORES_EVERY: Duration = Duration::from_millis(300);
+const NEVER: Duration = Duration::from_secs(1 << 30);
 
 pub struct Process {
     me: Peer,
     name: Name,
-    pub worker: Consensus,
+    pub worker: Worker<Toy>,
+    toy: Arc<RwLock<Toy>>,
     /// The number of effects on the world that it has left, so that it can die between any two.
     pub fuse: u64,
     trainer: Trainer,
-    file: ResidualFile,
-    inbox: Inbox,
-    exchange: Option<Exchange>,
-    /// An attempt that we contributed to, and whose fate our caller has not been told.
+    calls: OpenCalls,
+    /// The last that it has acted on.
+    ring: RingId,
+    /// An attempt that we contributed to, and whose fate we do not know.
     unsettled: Option<Attempt>,
-    pub catch_up: CatchUp<Shard>,
-    open_calls: BTreeSet<CallId>,
-    snapshots: Snapshots,
-    /// Some view has listed this incarnation.
-    listed: bool,
     /// The last ring in which we were asked for admission, which that ring will stop to give.
     asked_in: Option<RingId>,
-    wants_to_leave: bool,
-    /// Of its model: as in [`Position::epoch`](ringsum_protocol::Position::epoch).
-    epoch: u64,
-    must_load: bool,
-    /// The sums that it has taken part in since it came to want a flush.
-    flush_awaited_for: Option<u32>,
-    diverges: bool,
+    /// The last step that counted its gradient.
+    last_counted: Option<u64>,
     next_tick: Duration,
 }
 
 impl Process {
     pub fn start(me: Peer, view: Arc<View>, env: &mut Env) -> Self {
-        let host = &mut env.hosts[host_of(me.incarnation)];
+        let (now, rng, ring) = (env.now(), Rng::new(env.rng.bits()), view.ring);
+        let (host, scenario) = (&mut env.hosts[host_of(me.incarnation)], &env.scenario);
         host.running = Some(me.incarnation);
-        let (scenario, file) = (&env.scenario, host.file.clone());
-        let worker = Consensus::new(me.clone(), scenario.timing, view, env.agenda.now());
-        let history = History::new(Sharding::new(scenario.result_bytes), scenario.retention);
+        let toy = Toy::new(scenario.blocks, env.messages.clone(), host.file.clone(), rng);
+        #[expect(clippy::arc_with_non_send_sync, reason = "it is the runtime that has threads")]
+        let toy = Arc::new(RwLock::new(toy));
+        let settings = Settings {
+            job: "simulated".to_owned(),
+            launcher_rank: None,
+            shape: Box::new(Blocks(scenario.blocks)),
+            gradient_bytes: 0,
+            schedule: scenario.schedule,
+            timing: scenario.timing,
+            join_timeout: NEVER,
+            write_off_after: NEVER,
+            shares_model: scenario.shares_model,
+            same_start: false,
+        };
+        let history = History::new(Sharding::new(scenario.result_bytes), scenario.toy_retention());
         let mut process = Self {
             name: host.name,
-            file,
-            catch_up: CatchUp::new(&worker, scenario.shares_model, history),
-            worker,
+            worker: Worker::new(me.clone(), view, settings, toy.clone(), history, now),
+            toy,
             me,
             fuse: u64::MAX,
             trainer: Trainer::default(),
-            inbox: Inbox::new(),
-            exchange: None,
+            calls: OpenCalls::default(),
+            ring,
             unsettled: None,
-            open_calls: BTreeSet::new(),
-            snapshots: Snapshots::default(),
-            listed: false,
             asked_in: None,
-            wants_to_leave: false,
-            epoch: 0,
-            must_load: false,
-            flush_awaited_for: None,
-            diverges: false,
+            last_counted: None,
             next_tick: Duration::MAX,
         };
         process.note(env, format_args!("starts"));
-        process.compute(env);
+        process.join(env);
         env.agenda.after(Duration::ZERO, Event::Process(process.id(), Input::Chores));
-        process.carry_out(env);
         process
     }
 
@@ -105,193 +100,201 @@ impl Process {
         host_of(self.id())
     }
 
+    pub fn consensus(&self) -> &Consensus {
+        self.worker.consensus()
+    }
+
     pub fn is_dead(&self) -> bool {
         self.fuse == 0
     }
 
     /// Whether no fault that was aimed at it has yet to take effect.
     pub fn is_untroubled(&self) -> bool {
-        let doomed = self.fuse < u64::MAX / 2;
-        let ordered = self.wants_to_leave
-            || self.diverges
-            || self.trainer.bad_gradients > 0
-            || self.worker.is_faulty();
-        let will_stop = self.asked_in == Some(self.worker.view().ring);
-        !(doomed || ordered || will_stop || self.worker.is_stopped())
+        let (doomed, consensus) = (self.fuse < u64::MAX / 2, self.consensus());
+        let ordered = self.trainer.has_orders()
+            || self.toy.read().will_diverge.get()
+            || consensus.is_faulty();
+        let will_stop = self.asked_in == Some(consensus.view().ring);
+        !(doomed || ordered || will_stop || consensus.is_stopped())
     }
 
     pub fn has_counted_since(&self, step: u64) -> bool {
-        self.trainer.last_counted.is_some_and(|last| last >= step)
+        self.last_counted.is_some_and(|last| last >= step)
     }
 
     pub fn handle(&mut self, input: Input, env: &mut Env) {
         if env.trace == Trace::Everything {
             self.note(env, format_args!("gets {input:?}"));
         }
-        let now = env.now();
+        let (now, us) = (env.now(), self.id());
         match input {
-            Input::Packet(from, packet) => self.receive(from, packet, env),
-            Input::Suspect(peer, fault) => self.suspect(peer, fault, env),
+            Input::Packet(from, Packet::Message(message)) => {
+                self.worker.receive(from, message, now)
+            }
+            Input::Packet(from, Packet::Chunk(frame)) => {
+                self.worker.receive_chunk(from, frame, now)
+            }
+            Input::Suspect(peer, fault) => {
+                env.breaking.remove(&(us, peer));
+                // Across a partition, an attempt to dial again only times out.
+                let within_reach = env.network.connects(self.host(), host_of(peer), now);
+                self.worker.link_failed(
+                    peer,
+                    if within_reach { fault } else { Fault::Silent },
+                    now,
+                );
+            }
             Input::Read(result) => self.worker.store_read(result, now),
             Input::Swapped(result) => self.worker.store_swapped(result, now),
+            Input::LookedUp(view) => self.worker.looked_up(view.as_deref()),
             Input::Query(from, id, query) => self.answer(&from, id, query, env),
             Input::Reply(id, reply) => self.hear_reply(id, reply, env),
-            Input::LookedUp(view) => self.catch_up.looked_up(&self.worker, view.as_deref()),
             Input::StateRequest(call) => self.take_state_request(*call, env),
             Input::StateResponse(response) => self.take_state_response(*response, env),
             Input::Computed(id) => self.computed(id, env),
             Input::Order(order) => self.obey(order, env),
             Input::Tick(due) if due == self.next_tick => {
                 self.next_tick = Duration::MAX;
-                self.look(env);
+                let sample = |peer: &Peer| env.sample_link(peer.incarnation, us);
+                self.worker.tick(|consensus, _| consensus.neighbours().map(sample).collect(), now);
             }
             Input::Tick(_) => return,
             Input::Chores => self.do_chores(env),
         }
-        self.tick(env);
-        self.advance_transfer(env);
-        self.advance_catch_up(env);
-        self.exchange_pieces(env);
-        self.tick(env);
-        self.serve_skipped(env);
-        self.tick(env);
-        // A round may have committed, and we may be abstaining from the next.
-        self.exchange_pieces(env);
-        self.tick(env);
-        self.settle_doubt(env);
-        self.advance_transfer(env);
-        self.tick(env);
+        self.worker.advance(now);
+        self.follow_up(env);
+        self.attend(env);
 
-        let deadlines =
-            [self.worker.deadline(), self.catch_up.deadline(), self.transfer_deadline(now)]
-                .into_iter()
-                .flatten();
-        let next = deadlines.fold(self.worker.next_look(), Duration::min);
-        let due = next.clamp(now, now + self.worker.tick_interval());
+        let due = self.worker.deadline().min(self.trainer.deadline()).max(now);
         if due < self.next_tick {
             self.next_tick = due;
-            env.agenda.at(due, Event::Process(self.id(), Input::Tick(due)));
+            env.agenda.at(due, Event::Process(us, Input::Tick(due)));
         }
     }
 
-    fn tick(&mut self, env: &mut Env) {
-        self.carry_out(env);
-        if self.trainer.is_backlog_full() && env.scenario.shares_model {
-            self.worker.run_out_of_room(env.now());
-        }
-        self.worker.set_can_abstain(self.has_room_to_abstain());
-        self.worker.tick(env.now());
-        self.carry_out(env);
-    }
-
-    fn receive(&mut self, from: Incarnation, packet: Packet, env: &mut Env) {
-        match packet {
-            Packet::Protocol(message) => self.worker.receive(from, message, env.now()),
-            Packet::Piece(attempt, label, piece) => _ = self.inbox.insert((attempt, label), piece),
-        }
-    }
-
-    fn suspect(&mut self, peer: Incarnation, fault: Fault, env: &mut Env) {
-        env.breaking.remove(&(self.id(), peer));
-        // Across a partition, an attempt to dial again only times out.
-        let within_reach = env.network.connects(self.host(), host_of(peer), env.now());
-        let fault = if within_reach { fault } else { Fault::Silent };
-        if self.worker.is_stopped() || self.worker.neighbours().any(|w| w.incarnation == peer) {
-            self.catch_up.lost_touch(peer, fault);
-            self.worker.suspect(peer, fault, env.now());
-        }
-    }
-
-    fn look(&mut self, env: &Env) {
-        if env.now() >= self.worker.next_look() {
-            let sample = |peer: &Peer| env.sample_link(peer.incarnation, self.id());
-            self.worker.look(&Vec::from_iter(self.worker.neighbours().map(sample)), env.now());
-        }
-    }
-
+    /// A dead neighbour's host refuses a ping.
     fn do_chores(&mut self, env: &mut Env) {
-        let neighbours = Vec::from_iter(self.worker.neighbours().map(|peer| peer.incarnation));
-        for peer in neighbours {
+        for peer in Vec::from_iter(self.consensus().neighbours().map(|peer| peer.incarnation)) {
             if env.is_gone(peer, self.id()) {
-                self.worker.suspect(peer, Fault::Gone, env.now());
+                self.worker.link_failed(peer, Fault::Gone, env.now());
             }
         }
         let delay = env.rng.up_to(CHORES_EVERY);
         env.agenda.after(delay, Event::Process(self.id(), Input::Chores));
     }
 
-    fn carry_out(&mut self, env: &mut Env) {
-        while let Some(output) = self.worker.poll() {
-            match output {
-                Output::Send { to, message } => self.send(to, Packet::Protocol(message), env),
-                Output::Commit(commit) => self.commit(&commit, env),
-                Output::Ring(view) => self.enter(&view, env),
-                Output::Silent(peer) => self.suspect(peer, Fault::Silent, env),
-                Output::Ping | Output::Disconnect(_) => {}
-                Output::ReadStore => self.call_store(Operation::Read, env),
-                Output::SwapStore { version, view } => {
-                    let parent = self.worker.view().ring;
-                    self.call_store(Operation::Swap { version, view, parent }, env);
-                }
-                Output::Seek(view) => self.catch_up.seek(&self.worker, &view),
-                Output::StoreForgot => {
-                    self.call_store(Operation::Signpost(self.worker.view().clone()), env);
-                }
-                Output::StaleCopy => {
-                    env.stats.stale_copies += 1;
-                    self.withdraw(env);
-                    self.catch_up.missed_rollback(&self.worker);
-                }
-                Output::Replaced | Output::MissedCheckpoint => self.exit(),
+    /// Carries out the outputs, and does the work that is due, in no time.
+    fn follow_up(&mut self, env: &mut Env) {
+        loop {
+            self.carry_out(env);
+            if let Some(settle) = self.worker.next_settlement() {
+                self.worker.settled(settle.perform(&self.toy));
+            } else if let Some(job) = self.worker.next_job() {
+                let done = job.perform(&self.toy.read(), &env.pool, &self.me.name);
+                self.worker.complete(done, |_| Default::default(), env.now());
+            } else {
+                return;
             }
+            self.worker.advance(env.now());
         }
     }
 
-    fn commit(&mut self, commit: &Commit, env: &mut Env) {
-        let exchange = self.exchange.take().filter(|exchange| exchange.attempt == commit.attempt);
-        let was_late = exchange.as_ref().is_some_and(|ours| commit.skipped.contains(&ours.rank));
-        let outcome = exchange.and_then(|exchange| exchange.outcome);
-        let outcome = outcome.expect("told to commit an attempt whose result we do not hold");
-        let outcome = Rc::new(outcome);
-        env.checker.skipped(commit.attempt, &commit.skipped);
+    /// As in the runtime, a file is written at once, while what is to be sent may die in a queue.
+    fn carry_out(&mut self, env: &mut Env) {
+        let effects = self.toy.read().effects.take();
+        for effect in effects {
+            match effect {
+                Effect::Saved(file) => self.save_file(file, env),
+                Effect::Sealed(attempt, contribution) if self.survives() => {
+                    env.checker.contributed(self.name, attempt, contribution);
+                    self.unsettled = Some(attempt);
+                }
+                Effect::Sealed(..) => {}
+            }
+        }
+        while let Some(output) = self.worker.poll() {
+            if !self.is_dead() {
+                self.act(output, env);
+            }
+        }
+        self.settle_doubt(env);
+    }
+
+    fn act(&mut self, output: Output, env: &mut Env) {
+        match output {
+            Output::Send { to, message } => self.send(to, Packet::Message(message), env),
+            Output::SendChunk { to, frame } => self.send(to, Packet::Chunk(frame), env),
+            Output::Ring { view, .. } => {
+                self.note(
+                    env,
+                    format_args!("enters ring {}.{:x}", view.ring.number, view.ring.nonce),
+                );
+                self.ring = view.ring;
+                env.checker.entered(&view);
+                env.reached(Moment::Ring);
+            }
+            Output::ReadStore => self.call_store(Operation::Read, env),
+            Output::SwapStore { version, view } => {
+                self.call_store(Operation::Swap { version, view, parent: self.ring }, env);
+            }
+            Output::LookUp => self.call_store(Operation::LookUp, env),
+            Output::Advertise => {
+                self.call_store(Operation::Signpost(self.consensus().view().clone()), env);
+            }
+            Output::Query { id, to, query } => self.query(id, &to, query, env),
+            Output::AskForState { to, request, ticket } => {
+                self.ask_for_state(to, request, ticket, env)
+            }
+            Output::RespondWithState { ticket, response } => self.respond(ticket, response, env),
+            Output::Wake => self.trainer.wake(),
+            Output::Log(_, line) => {
+                promise!("agreement", !line.contains("this is a bug"), "{line}");
+                let has_stepped = self.consensus().position().round > 0;
+                env.stats.stale_copies +=
+                    u64::from(has_stepped && line.contains("loaded a checkpoint"));
+                self.note(env, format_args!("says: {line}"));
+            }
+            Output::Committed(record) => self.committed(&record, env),
+            Output::Reached(Milestone::Voted, step) => {
+                self.note(env, format_args!("is ready with step {step}"));
+                env.reached(Moment::Ready);
+            }
+            Output::Failed => self.exit(),
+            // Links have no queues here, and callers make no collectives.
+            _ => {}
+        }
+    }
+
+    fn committed(&mut self, record: &Record, env: &mut Env) {
+        let latest = self.worker.unseen().max_by_key(|outcome| outcome.at.round);
+        let outcome = Rc::new(Outcome::of(latest.expect("it has just committed")));
+        env.checker.skipped(outcome.attempt, &record.late);
+        env.checker.committed(&outcome);
         if outcome.sum.is_some() {
             self.check_flush_comes(outcome.result.flushed, env);
-            self.file.commit();
-            self.save_file(env);
         }
-        self.inbox.retain(|(attempt, _), _| attempt.round > commit.attempt.round);
-        env.stats.commits_after_stopping += u64::from(commit.summary.is_none());
-        self.keep_history(commit, &outcome, env);
-        if let Some(summary) = commit.summary {
-            let (next, view) = (commit.attempt.round + 1, self.worker.view());
-            self.snapshots.transfer.committed(summary.snapshots, next, view, env.now());
-        }
-        if was_late {
-            self.keep_skipped(outcome, env);
+        env.stats.commits_after_stopping += u64::from(record.summary.is_none());
+        let has_sent = self.toy.read().has_sent.take();
+        if record.late.iter().any(|&rank| record.names[rank] == self.me.name) {
+            self.note(env, format_args!("is skipped in round {}", outcome.attempt.round));
+            env.stats.abstentions += 1;
+            env.stats.abstentions_part_way += u64::from(has_sent);
         } else {
-            self.trainer.last_counted = Some(commit.attempt.step);
-            self.deliver(&outcome, env);
+            self.last_counted = Some(record.step);
         }
         env.reached(Moment::Commit);
     }
 
-    fn enter(&mut self, view: &Arc<View>, env: &mut Env) {
-        self.note(env, format_args!("enters ring {}.{:x}", view.ring.number, view.ring.nonce));
-        if !self.is_dead() {
-            env.checker.entered(view);
-        }
-        self.catch_up.enter_view(&self.worker, view);
-        self.follow_version(view, env);
-        if let Some(rank) = view.rank_of(self.id()) {
-            self.worker.meet(env.routes(view).peers(rank));
-        }
-        let absentee = view.absentee(&self.me.name).filter(|a| a.worker == self.me);
-        if absentee
-            .is_some_and(|absentee| matches!(absentee.reason, Reason::Diverged | Reason::NonFinite))
+    /// Tells the checker when the protocol says that a contribution has not counted.
+    fn settle_doubt(&mut self, env: &mut Env) {
+        let round = self.consensus().position().round;
+        self.unsettled.take_if(|attempt| attempt.round < round);
+        if !(self.consensus().in_doubt() || self.is_dead())
+            && let Some(attempt) = self.unsettled.take()
         {
-            self.exit();
+            self.note(env, format_args!("is told that round {} did not count", attempt.round));
+            env.checker.disowned(self.name, attempt);
         }
-        env.reached(Moment::Ring);
     }
 
     /// Whether the process lives to have its next effect.
@@ -316,10 +319,10 @@ impl Process {
         }
     }
 
-    fn save_file(&mut self, env: &mut Env) {
+    fn save_file(&mut self, file: ResidualFile, env: &mut Env) {
         if self.survives() {
             let host = &mut env.hosts[self.host()];
-            let replaced = std::mem::replace(&mut host.file, self.file.clone());
+            let replaced = std::mem::replace(&mut host.file, file);
             if env.rng.percent(20) {
                 host.old_file = replaced;
             }

@@ -1,212 +1,340 @@
-//! The caller: it computes gradients, sees rounds, and sometimes hangs, gives up or goes away.
+//! The caller: a script that makes the real calls, and sometimes hangs, gives up or goes away.
+//!
+//! Its model is a few chunks, each of which says only which round and epoch it is of. Large states
+//! and slow callbacks are for the world in `crate::transfer`.
 
-use std::collections::VecDeque;
 use std::rc::Rc;
 use std::time::Duration;
 
-use ringsum_protocol::{NON_FINITE_LIMIT, Proposal, Reason};
+use bytes::Bytes;
+use ringsum_protocol::transfer::{self, Chunk, Outline};
+use ringsum_protocol::{
+    Backend, Call, Checkpoint, Error, Goal, NON_FINITE_LIMIT, Performed, Position, Task, Turn,
+};
 
 use super::Process;
 use crate::agenda::{Event, Input, Order};
+use crate::checker::promise;
 use crate::env::{Env, host_of};
 use crate::harm::Harm;
 use crate::residual::ResidualFile;
-use crate::routes::LANES;
 use crate::tokens::{Gradient, Outcome};
+use crate::toy::Toy;
 
-/// Few enough for a hung trainer to fill.
-const BACKLOG_ROUNDS: usize = 12;
+/// The smallest state that is sent in slices.
+const SLICED_BYTES: u64 = (1 << 20) + 1;
+/// How often it takes the rounds that it has missed, before it computes again.
+const CATCHES_UP_PERCENT: usize = 80;
 
 #[derive(Default)]
 pub struct Trainer {
-    state: State,
+    /// The call that it is in, and when it next looks at that unless it is woken.
+    call: Option<(Call, Purpose, Duration)>,
+    /// What it does once its time outside any call is over. An id tells that from earlier ones.
+    next: Option<(u64, Move)>,
     hung_until: Duration,
     /// How many of its next gradients are not finite.
-    pub bad_gradients: u32,
+    bad_gradients: u32,
     /// It takes its gradient back as soon as it is told that this is safe.
     gives_up: bool,
-    /// Part of its gradient has left.
-    pub has_sent: bool,
-    /// Rounds that committed while it was late.
-    backlog: VecDeque<Rc<Outcome>>,
-    /// The last step that counted its gradient.
-    pub last_counted: Option<u64>,
+    wants_to_leave: bool,
+    /// It is to load a checkpoint before this round.
+    loads_before: Option<u64>,
+    /// The sums that it has taken part in since it came to want a flush.
+    flush_awaited_for: Option<u32>,
+    /// The state that is being written over its model.
+    incoming: Option<Bytes>,
 }
 
-#[derive(Default)]
-enum State {
-    Computing(u64),
-    /// It has handed in the first lane's part.
-    Streaming(Gradient),
-    Waiting(Gradient),
-    /// It has no gradient, and waits for the round that goes on without it.
-    #[default]
-    SittingOut,
-    /// It hands in nothing to each round, and closes if it has not left by then.
-    Leaving {
-        until: Duration,
+#[derive(Clone, Copy)]
+enum Purpose {
+    Join,
+    Finish(Gradient),
+    CatchUp,
+    Restore,
+    Leave,
+}
+
+#[derive(Clone, Copy)]
+enum Move {
+    GoOn {
+        catches_up: bool,
     },
+    CatchUp,
+    Restore,
+    /// Hands in its first tensor.
+    Begin,
+    Finish(Gradient),
 }
 
 impl Trainer {
-    pub fn gradient(&self) -> Option<Gradient> {
-        match self.state {
-            State::Waiting(gradient) => Some(gradient),
-            _ => None,
-        }
+    pub fn has_orders(&self) -> bool {
+        self.wants_to_leave || self.bad_gradients > 0
     }
 
-    /// Its gradient, if it has handed in the part that this lane needs.
-    pub fn supplied(&self, lane: usize) -> Option<Gradient> {
-        match self.state {
-            State::Streaming(gradient) if lane == 0 => Some(gradient),
-            _ => self.gradient(),
-        }
+    pub fn wake(&mut self) {
+        self.call.iter_mut().for_each(|(_, _, due)| *due = Duration::ZERO);
     }
 
-    pub fn is_in_a_call(&self, now: Duration) -> bool {
-        now >= self.hung_until
+    pub fn deadline(&self) -> Duration {
+        self.call.as_ref().map_or(Duration::MAX, |&(_, _, due)| due)
     }
 
-    pub fn is_backlog_full(&self) -> bool {
-        self.backlog.len() >= BACKLOG_ROUNDS
-    }
-
-    pub fn backlog(&self) -> impl Iterator<Item = &Rc<Outcome>> {
-        self.backlog.iter()
-    }
-
-    pub fn has_backlog(&self) -> bool {
-        !self.backlog.is_empty()
-    }
-
-    pub fn is_leaving(&self) -> bool {
-        matches!(self.state, State::Leaving { .. })
+    /// The one that it is waiting with.
+    fn gradient(&self) -> Option<Gradient> {
+        let Some((_, Purpose::Finish(gradient), _)) = self.call else { return None };
+        Some(gradient)
     }
 }
 
 impl Process {
-    pub(super) fn compute(&mut self, env: &mut Env) {
-        self.trainer.has_sent = false;
-        if self.wants_to_leave {
-            if !self.trainer.is_leaving() {
-                let patience = env.leavers_patience();
-                self.trainer.state = State::Leaving { until: env.now() + patience };
-                self.worker.leave();
-                self.flush_awaited_for.get_or_insert(0);
-            }
-            return self.relay(env);
+    pub(super) fn join(&mut self, env: &mut Env) {
+        if self.consensus().rank().is_some() {
+            env.checker.loaded(self.id(), self.worker.seen());
         }
-        let id = env.new_gradient_id();
-        self.trainer.state = State::Computing(id);
-        self.work_on(id, env);
+        self.call(Goal::Join { waited: Duration::ZERO }, Purpose::Join, env);
     }
 
-    /// What a caller does while it is in `leave`.
-    pub(super) fn relay(&mut self, env: &mut Env) {
-        let State::Leaving { until } = self.trainer.state else { return };
-        self.take_skipped(usize::MAX, env);
-        if self.worker.has_left() {
-            env.stats.leaves += 1;
-            self.close(env);
-        } else if env.now() >= until || self.catch_up.needs_snapshot() {
-            *env.stats.faults.entry(Harm::Close).or_default() += 1;
-            self.close(env);
-        } else {
-            self.worker.hand_in(env.now());
+    fn call(&mut self, goal: Goal, purpose: Purpose, env: &mut Env) {
+        let call = Call::start(goal, &mut self.worker, env.now());
+        self.trainer.call = Some((call, purpose, Duration::ZERO));
+        self.follow_up(env);
+    }
+
+    /// Takes the turns of its call that are due.
+    pub(super) fn attend(&mut self, env: &mut Env) {
+        let now = env.now();
+        while !self.is_dead()
+            && let Some((mut call, purpose, _)) = self.trainer.call.take_if(|it| it.2 <= now)
+        {
+            let mut turn = call.turn(&mut self.worker, now);
+            while let Turn::Do(task) = turn {
+                self.follow_up(env);
+                let performed = self.perform(task, env);
+                turn = call.performed(&mut self.worker, performed, now);
+            }
+            if let Turn::Return(result) = turn {
+                self.carry_out(env);
+                call.end(&mut self.worker, result.as_ref().err(), now);
+                self.follow_up(env);
+                self.returned(purpose, result.map(|it| it.as_ref().map(Outcome::of)), env);
+            } else {
+                self.trainer.call = Some((call, purpose, now + Call::POLL_EVERY));
+                self.follow_up(env);
+            }
         }
-    }
-
-    fn work_on(&mut self, id: u64, env: &mut Env) {
-        let done = env.now().max(self.trainer.hung_until) + env.time_to_compute(self.host());
-        env.agenda.at(done, Event::Process(self.id(), Input::Computed(id)));
-    }
-
-    pub(super) fn computed(&mut self, id: u64, env: &mut Env) {
-        let (now, current) = (env.now(), self.worker.position().round);
-        match self.trainer.state {
-            State::Computing(computing) if computing == id => {
-                let round = current - self.trainer.backlog.len() as u64;
-                if !self.load_if_due(round, env) {
-                    return self.work_on(id, env);
-                }
-                let bad = self.trainer.bad_gradients > 0 || self.worker.is_faulty();
-                self.trainer.bad_gradients = self.trainer.bad_gradients.saturating_sub(1);
-                self.trainer.state = State::Streaming(Gradient { id, round, bad });
-                self.worker.supply(round, 1, LANES, now);
-                self.work_on(id, env);
-            }
-            State::Streaming(gradient) if gradient.id == id => {
-                self.trainer.state = State::Waiting(gradient);
-                if gradient.round == current {
-                    self.worker.hand_in(now);
-                }
-            }
-            _ => {}
+        if let Some(gradient) = self.trainer.gradient()
+            && self.trainer.gives_up
+            && !(self.consensus().in_doubt() || self.is_dead())
+        {
+            env.checker.withdrawn(gradient);
+            self.interrupt(env);
+            self.attend(env);
         }
     }
 
-    /// Gives the caller the rounds that skipped it, if it is in a call. It then usually catches up
-    /// before it computes again.
-    pub(super) fn serve_skipped(&mut self, env: &mut Env) {
-        self.relay(env);
-        let is_sitting_out = matches!(self.trainer.state, State::SittingOut);
-        let has_outcome = self.trainer.gradient().is_some() && !self.trainer.backlog.is_empty();
-        if !(is_sitting_out || has_outcome) {
+    fn returned(
+        &mut self,
+        purpose: Purpose,
+        result: Result<Option<Outcome>, Error>,
+        env: &mut Env,
+    ) {
+        if self.is_dead() {
             return;
         }
-        let catches_up = is_sitting_out || env.rng.percent(80);
-        self.take_skipped(if catches_up { usize::MAX } else { 1 }, env);
-        if catches_up && !self.must_load && self.worker.is_sitting_out(env.now()) {
-            self.trainer.state = State::SittingOut;
-            self.worker.await_commit(env.now());
-        } else {
-            self.compute(env);
+        let error = result.as_ref().err();
+        error.into_iter().for_each(|error| self.note(env, format_args!("is told: {error}")));
+        env.stats.refused_calls +=
+            u64::from(matches!(error, Some(Error::StepAborted(_) | Error::OutcomeUnknown(_))));
+        let mut catches_up = false;
+        match (purpose, result) {
+            (_, Ok(Some(outcome))) => {
+                self.see(&Rc::new(outcome), env);
+                catches_up =
+                    matches!(purpose, Purpose::CatchUp) || env.rng.percent(CATCHES_UP_PERCENT);
+            }
+            (Purpose::Leave, result) => {
+                match result {
+                    Ok(_) => env.stats.leaves += 1,
+                    Err(_) => *env.stats.faults.entry(Harm::Close).or_default() += 1,
+                }
+                return self.close(env);
+            }
+            (Purpose::Finish(gradient), Err(Error::OutcomeUnknown(_))) => {
+                _ = self.worker.begin(env.now());
+                self.worker.supply(1, gradient, env.now());
+                return self.make(Move::Finish(gradient), env);
+            }
+            (Purpose::Finish(gradient), Err(Error::StepAborted(_))) => {
+                env.checker.withdrawn(gradient)
+            }
+            (Purpose::Restore, Ok(_)) => {
+                self.note(env, format_args!("has loaded a checkpoint"));
+                let (lost, step) = (self.worker.write_offs().last(), self.worker.seen().step);
+                promise!(
+                    "conservation",
+                    lost.is_some_and(|it| it.step == step),
+                    "{lost:?} at {step}"
+                );
+                env.stats.loads += 1;
+                self.trainer.loads_before = None;
+                catches_up = !self.worker.is_caught_up();
+            }
+            (Purpose::Restore, Err(_)) => return self.make_later(Move::CatchUp, env),
+            (Purpose::Join, Ok(_)) => {
+                self.come_to_start(env);
+                catches_up = true;
+            }
+            (Purpose::CatchUp, Err(_)) => catches_up = true,
+            _ => {}
         }
-    }
-
-    /// Comes before anything that is fetched from other members.
-    pub(super) fn empty_backlog(&mut self, env: &mut Env) {
-        if !self.trainer.backlog.is_empty() {
-            self.take_skipped(usize::MAX, env);
-            self.compute(env);
-        }
-    }
-
-    fn take_skipped(&mut self, most: usize, env: &mut Env) {
-        for _ in 0..most.min(self.trainer.backlog.len()) {
-            let outcome = self.trainer.backlog.pop_front().expect("it was counted");
-            self.see(&outcome, env);
-            self.worker.take_skipped(env.now());
-        }
-    }
-
-    /// The round has committed while we abstained.
-    pub(super) fn keep_skipped(&mut self, outcome: Rc<Outcome>, env: &mut Env) {
-        self.note(env, format_args!("is skipped in round {}", outcome.attempt.round));
-        env.stats.abstentions += 1;
-        env.stats.abstentions_part_way += u64::from(std::mem::take(&mut self.trainer.has_sent));
-        self.trainer.backlog.push_back(outcome);
-        self.unsettled = None;
-    }
-
-    pub(super) fn has_room_to_abstain(&self) -> bool {
-        !self.trainer.is_backlog_full()
-    }
-
-    pub(super) fn deliver(&mut self, outcome: &Rc<Outcome>, env: &mut Env) {
-        self.see(outcome, env);
-        self.unsettled = None;
-        self.compute(env);
+        self.trainer.gives_up = false;
+        self.make(Move::GoOn { catches_up }, env);
     }
 
     fn see(&mut self, outcome: &Rc<Outcome>, env: &mut Env) {
+        let next = outcome.attempt.round + 1;
         self.note(env, format_args!("sees round {}", outcome.attempt.round));
         if self.survives() {
             env.checker.delivered(self.id(), outcome);
         }
-        self.trainer.gives_up = false;
-        self.come_to(outcome.attempt.round + 1, env);
+        self.trainer.loads_before = env.loads.get(&next).copied();
+    }
+
+    /// A restarted script's own load is overridden, unless the job has yet to take a step.
+    fn come_to_start(&mut self, env: &Env) {
+        self.trainer.loads_before = env.loads.get(&0).copied();
+    }
+
+    /// After half the time that a gradient takes.
+    fn make_later(&mut self, next: Move, env: &mut Env) {
+        let at = env.now().max(self.trainer.hung_until) + env.time_to_compute(self.host());
+        self.make_at(at, next, env);
+    }
+
+    fn make_at(&mut self, at: Duration, next: Move, env: &mut Env) {
+        let id = env.new_gradient_id();
+        self.trainer.next = Some((id, next));
+        env.agenda.at(at, Event::Process(self.id(), Input::Computed(id)));
+    }
+
+    pub(super) fn computed(&mut self, id: u64, env: &mut Env) {
+        if let Some((_, next)) = self.trainer.next.take_if(|(due, _)| *due == id) {
+            self.make(next, env);
+        }
+    }
+
+    fn make(&mut self, next: Move, env: &mut Env) {
+        let (now, trainer) = (env.now(), &mut self.trainer);
+        match next {
+            Move::GoOn { .. } if now < trainer.hung_until => {
+                self.make_at(self.trainer.hung_until, next, env);
+            }
+            Move::GoOn { .. } if trainer.wants_to_leave => {
+                trainer.flush_awaited_for.get_or_insert(0);
+                self.call(Goal::Leave { until: now + env.leavers_patience() }, Purpose::Leave, env);
+            }
+            // A member may serve a copy of its model, or be skipped, on its way to the load.
+            Move::GoOn { catches_up } if trainer.loads_before == Some(self.worker.seen().round) => {
+                match catches_up && self.worker.is_caught_up() {
+                    true => self.make(Move::CatchUp, env),
+                    false => self.make_later(Move::Restore, env),
+                }
+            }
+            Move::Restore => {
+                let checkpoint = Checkpoint { codec: vec![7; 8], exact: false };
+                self.call(Goal::Restore(checkpoint), Purpose::Restore, env);
+            }
+            Move::GoOn { catches_up: true } | Move::CatchUp => {
+                self.call(Goal::NextMissed, Purpose::CatchUp, env);
+            }
+            Move::GoOn { .. } => self.make_later(Move::Begin, env),
+            Move::Begin => {
+                let bad = trainer.bad_gradients > 0 || self.worker.consensus().is_faulty();
+                trainer.bad_gradients = trainer.bad_gradients.saturating_sub(1);
+                let (id, round) = (env.new_gradient_id(), self.worker.seen().round);
+                let gradient = Gradient { id, round, bad };
+                _ = self.worker.begin(now);
+                self.worker.supply(1, gradient, now);
+                self.make_later(Move::Finish(gradient), env);
+            }
+            Move::Finish(gradient) => {
+                self.worker.supply(0, gradient, now);
+                self.call(Goal::Finish, Purpose::Finish(gradient), env);
+            }
+        }
+    }
+
+    fn perform(&mut self, task: Task<Toy>, env: &mut Env) -> Performed<Toy> {
+        match task {
+            Task::Transfer { task, seen, codec } => match (&task, codec) {
+                (transfer::Task::Describe, None) => {
+                    Performed::Transfer(transfer::Outcome::Failed("its codec has moved on".into()))
+                }
+                (_, codec) => Performed::Transfer(self.transfer(task, seen, codec, env)),
+            },
+            Task::Decode(_) => Performed::Decoded,
+            Task::Replay(replay) => {
+                env.stats.replays += 1;
+                self.trainer.flush_awaited_for = None;
+                replay.perform(&self.toy)
+            }
+        }
+    }
+
+    fn transfer(
+        &mut self,
+        task: transfer::Task,
+        seen: Position,
+        codec: Option<Bytes>,
+        env: &mut Env,
+    ) -> transfer::Outcome {
+        use transfer::{Outcome, Task};
+        let content =
+            |round: u64, epoch: &[u8]| Bytes::from([&round.to_le_bytes(), epoch].concat());
+        let own = content(seen.round, &self.toy.read().epoch().to_le_bytes());
+        let state = self.trainer.incoming.clone().unwrap_or(own);
+        let read = |id, index| Chunk::new(id, index, state.clone());
+        match task {
+            Task::Describe => {
+                self.trainer.incoming = None;
+                let bytes =
+                    if self.consensus().view().run.is_multiple_of(4) { SLICED_BYTES } else { 1 };
+                let codec = codec.unwrap_or_default();
+                Outcome::Described(Outline::new(seen, Bytes::new(), codec, bytes, true))
+            }
+            Task::Hash(_) => Outcome::Hashed(0),
+            Task::Copy { id, indices, .. } => {
+                Outcome::Copied { id, chunks: indices.into_iter().map(|i| read(id, i)).collect() }
+            }
+            Task::Read { id, index, .. } => Outcome::Read(read(id, index)),
+            Task::Prepare(outline) => {
+                self.trainer.incoming = Some(content(outline.position.round, &outline.codec[..8]));
+                Outcome::Prepared
+            }
+            Task::Write { chunk, .. } => {
+                promise!("agreement", chunk.bytes == state, "a chunk is of another model");
+                Outcome::Written
+            }
+            Task::Finish { outline, .. } => {
+                let position = outline.position;
+                self.note(env, format_args!("loads a model at round {}", position.round));
+                self.toy.write().load_state(position.step, &outline.codec).expect("it is whole");
+                env.checker.loaded(self.id(), position);
+                (self.trainer.incoming, self.trainer.flush_awaited_for) = (None, None);
+                self.unsettled = None;
+                self.come_to_start(env);
+                Outcome::Finished
+            }
+        }
+    }
+
+    /// We took part in a sum. The one under way may miss a request, and the next must carry it.
+    pub(super) fn check_flush_comes(&mut self, was_flush: bool, env: &mut Env) {
+        env.stats.flushes += u64::from(was_flush);
+        let awaited_for = &mut self.trainer.flush_awaited_for;
+        *awaited_for = awaited_for.filter(|_| !was_flush).map(|sums| sums + 1);
+        promise!("flush", *awaited_for <= Some(2), "{:?} waits in vain", self.name);
     }
 
     pub(super) fn obey(&mut self, order: Order, env: &mut Env) {
@@ -216,54 +344,44 @@ impl Process {
                 let is_faulty = env.rng.percent(30);
                 self.trainer.bad_gradients = if is_faulty { NON_FINITE_LIMIT + 1 } else { 1 };
             }
-            Order::Diverge => self.diverges = true,
+            Order::Diverge => self.toy.read().will_diverge.set(true),
             Order::Withdraw => self.trainer.gives_up = self.trainer.gradient().is_some(),
-            Order::Interrupt => self.withdraw(env),
-            Order::Leave => self.wants_to_leave = true,
-            Order::Flush => self.request_flush(),
+            Order::Interrupt => self.interrupt(env),
+            Order::Leave => self.trainer.wants_to_leave = true,
+            Order::Flush => {
+                self.worker.request_flush(None);
+                self.trainer.flush_awaited_for.get_or_insert(0);
+            }
             Order::WriteOff(of) => {
                 env.checker.forfeits(env.hosts[host_of(of)].name);
-                self.worker.propose(Proposal::WriteOff { of });
+                self.worker.write_off_absentee(of);
             }
             Order::Close => self.close(env),
         }
     }
 
-    /// Tells the caller, and the checker, when the protocol says that a gradient has not counted.
-    pub(super) fn settle_doubt(&mut self, env: &mut Env) {
-        if self.worker.in_doubt() || self.is_dead() {
-            return;
+    fn interrupt(&mut self, env: &mut Env) {
+        let is_finish = |(_, purpose, _): &mut (_, _, _)| matches!(purpose, Purpose::Finish(_));
+        match (self.trainer.call.take_if(is_finish), self.trainer.next) {
+            (Some((call, ..)), _) => call.end(&mut self.worker, None, env.now()),
+            // The next `begin` takes back what it has added.
+            (None, Some((_, Move::Finish(_)))) => self.trainer.next = None,
+            _ => return,
         }
-        if let Some(attempt) = self.unsettled.take() {
-            self.note(env, format_args!("is told that round {} did not count", attempt.round));
-            env.checker.disowned(self.name, attempt);
-        }
-        if std::mem::take(&mut self.trainer.gives_up) {
-            env.checker.withdrawn(self.trainer.gradient().expect("it was waiting"));
-            self.withdraw(env);
-        }
-    }
-
-    pub(super) fn withdraw(&mut self, env: &mut Env) {
-        if self.trainer.gradient().is_some() {
-            self.note(env, format_args!("withdraws its gradient"));
-            let sent = self.exchange.as_ref().is_some_and(|exchange| {
-                exchange.has_sent() && self.worker.attempt() == Some(exchange.attempt)
-            });
-            self.worker.withdraw(sent, env.now());
-            self.trainer.gives_up = false;
-            self.compute(env);
-        }
+        self.note(env, format_args!("gives its gradient up"));
+        self.follow_up(env);
+        self.trainer.gives_up = false;
+        self.make(Move::GoOn { catches_up: false }, env);
     }
 
     fn close(&mut self, env: &mut Env) {
-        if !self.worker.is_flushed() {
+        if !self.consensus().is_flushed() {
             env.checker.forfeits(self.name);
         }
-        self.worker.excuse(Reason::Closed, env.now());
+        self.worker.close(env.now());
+        self.worker.advance(env.now());
         self.carry_out(env);
-        self.file = ResidualFile::default();
-        self.save_file(env);
+        self.save_file(ResidualFile::default(), env);
         env.hosts[self.host()].retired = true;
         self.exit();
     }

@@ -79,7 +79,7 @@ impl World {
         let name = self.env.hosts[host].name;
         let members = &self.env.checker.newest_view().members;
         let is_member = members.iter().any(|member| member.worker.name == format!("{name:?}"));
-        let worker = self.processes.get(&host).map(|process| &process.worker);
+        let worker = self.processes.get(&host).map(|process| process.consensus());
         let is_behind = worker
             .filter(|worker| worker.rank().is_some())
             .map(|worker| worker.position().round < worker.view().start.round);

@@ -101,7 +101,7 @@ impl World {
         let Some(process) = self.processes.remove(&host) else { return };
         note!(self.env, "{:?}/{} is dead", self.env.hosts[host].name, process.id().0);
         (self.env.hosts[host].running, self.env.hosts[host].paused) = Default::default();
-        for neighbour in process.worker.neighbours() {
+        for neighbour in process.consensus().neighbours() {
             self.notice_death(neighbour.incarnation, process.id(), Fault::Broken);
         }
         self.after_death(host);
@@ -144,7 +144,7 @@ impl World {
         let stored = self.env.store.look_up().filter(|_| self.env.reaches_store(host));
         let members = stored.map_or(Vec::new(), |view| self.env.answering_members(&view, host));
         match self.env.rng.pick(&members).and_then(|member| self.running(member)) {
-            Some(process) => self.start_in(host, process.worker.view().clone()),
+            Some(process) => self.start_in(host, process.consensus().view().clone()),
             None => self.env.agenda.after(START_AGAIN, Event::Start(host)),
         }
     }
@@ -174,8 +174,7 @@ impl World {
         env.write_view(view.clone());
         env.checker.bootstrapped(&view, &founders);
         for Founder { worker, .. } in founders {
-            let mut process = Process::start(worker, view.clone(), env);
-            process.load_model(view.start, 0, env);
+            let process = Process::start(worker, view.clone(), env);
             self.processes.insert(host_of(process.id()), Box::new(process));
         }
     }

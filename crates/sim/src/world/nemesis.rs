@@ -165,7 +165,7 @@ impl World {
             }
             Harm::Flush => self.tell(victim, Input::Order(Order::Flush)),
             Harm::Rollback => {
-                let rounds = self.processes.values().map(|p| p.worker.position().round);
+                let rounds = self.processes.values().map(|p| p.consensus().position().round);
                 // A round may have committed that no living worker knows of.
                 let latest = rounds.max().unwrap_or(0).max(env.checker.round_count());
                 env.loads.insert(latest + 2);

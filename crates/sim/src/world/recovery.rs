@@ -135,7 +135,7 @@ impl World {
     /// The latest view that a living member has acted on. A worker that is not a member tells
     /// nobody.
     fn known_view(&self) -> &View {
-        let members = self.processes.values().map(|process| &process.worker);
+        let members = self.processes.values().map(|process| process.consensus());
         let known = members.filter(|member| member.rank().is_some()).map(Consensus::view);
         let latest = known.max_by_key(|view| view.ring.number);
         latest.unwrap_or(self.env.checker.newest_view())
@@ -145,11 +145,12 @@ impl World {
     /// been admitted is not a member while nobody is left to tell it so.
     fn is_dead_end(&self, view: &View) -> bool {
         let mut admitted =
-            self.processes.values().filter(|process| process.worker.rank().is_some());
-        let can_be_told = admitted.any(|p| p.worker.view().ring.number + 1 >= view.ring.number);
+            self.processes.values().filter(|process| process.consensus().rank().is_some());
+        let can_be_told =
+            admitted.any(|p| p.consensus().view().ring.number + 1 >= view.ring.number);
         let mut living = view.members.iter().filter_map(|m| self.running(m.worker.incarnation));
-        !living.any(|process| match process.worker.view().ring == view.ring {
-            true => process.catch_up.is_caught_up(&process.worker),
+        !living.any(|process| match process.consensus().view().ring == view.ring {
+            true => process.worker.is_caught_up(),
             false => can_be_told,
         })
     }
@@ -192,7 +193,7 @@ impl World {
     fn living<'a>(&'a self, view: &'a View) -> impl Iterator<Item = &'a Consensus> {
         let running =
             view.members.iter().filter_map(|member| self.running(member.worker.incarnation));
-        running.map(|process| &process.worker)
+        running.map(|process| process.consensus())
     }
 
     fn restart_job(&mut self) {
@@ -250,7 +251,7 @@ impl World {
         let staff = self.staff();
         note!(self.env, "A LASTING FAULT: {fault:?} at hosts {victims:?}");
         let neighbours = |host: usize| {
-            let peers = self.processes[&host].worker.neighbours();
+            let peers = self.processes[&host].consensus().neighbours();
             (host, peers.map(|peer| host_of(peer.incarnation)).collect())
         };
         let neighbours = staff.into_iter().map(neighbours).collect();
@@ -278,7 +279,7 @@ impl World {
 
     pub(super) fn describe(&self) -> String {
         let lines = self.processes.values().map(|process| {
-            let (id, member) = (process.id().0, &process.worker);
+            let (id, member) = (process.id().0, process.consensus());
             let (round, stopped, why) =
                 (member.position().round, member.is_stopped(), member.blocked());
             format!(

@@ -9,8 +9,8 @@ use ringsum_protocol::{Quorum, StragglerWait, Timing};
 use ringsum_secure::Secret;
 use ringsum_store::Coordinator;
 
+use crate::CallerError;
 use crate::config::Config;
-use crate::error::CallerError;
 use crate::log::Log;
 use crate::ring::{Caller, NoState, Ring, SharedState};
 
@@ -78,7 +78,7 @@ fn with_two_workers(test: impl FnOnce(&Ring, &dyn Fn() -> bool)) {
         let (entered, has_entered) = mpsc::channel();
         let node = ours.node.clone();
         thread::spawn(move || {
-            while node.state.lock().worker.view().members.len() == 2 {
+            while node.state.lock().worker.consensus().view().members.len() == 2 {
                 thread::sleep(Duration::from_millis(10));
             }
             // The residual is settled after the view is entered, and must not hold the state either.

@@ -1,10 +1,11 @@
 //! The ways in which a call can fail.
 
 use std::sync::Arc;
+use std::time::Duration;
 
-use ringsum_protocol::Peer;
-
-use crate::engine::Refusal;
+use crate::catch_up::Failure;
+use crate::refusal::Refusal;
+use crate::view::Peer;
 
 /// Whatever went wrong in the caller's own code, such as an interrupt.
 pub type CallerError = Arc<dyn std::error::Error + Send + Sync>;
@@ -43,7 +44,12 @@ pub enum Error {
 }
 
 impl Error {
-    pub(crate) fn name_taken(Peer { name, address, .. }: &Peer) -> Self {
+    pub fn join_timed_out(job: &str, timeout: Duration, why: &str) -> Self {
+        let seconds = timeout.as_secs_f64();
+        Self::Join(format!("could not join job '{job}' within {seconds} s: {why}"))
+    }
+
+    pub fn name_taken(Peer { name, address, .. }: &Peer) -> Self {
         Self::Join(format!(
             "a worker named {name} is already running, at {address}; give each worker its own name"
         ))
@@ -67,5 +73,22 @@ impl Error {
             "the members {what}; suspect a machine's memory, or else this is a bug, so \
              please report it"
         ))
+    }
+}
+
+impl From<Failure> for Error {
+    fn from(failure: Failure) -> Self {
+        match failure {
+            Failure::NameTaken(bearer) => Self::name_taken(&bearer),
+            Failure::MissedCheckpoint => Self::missed_checkpoint(),
+            Failure::JobGone => Self::JobGone,
+            Failure::TooFarBehind { step, why } => Self::TooFarBehind(format!(
+                "this worker cannot catch up, since {why} step {step}; restart it from a recent \
+                 checkpoint, or give join() save_state and load_state, or a longer history"
+            )),
+            Failure::Disputed { round } => {
+                Self::contradiction(format!("hold different results for round {round}"))
+            }
+        }
     }
 }

@@ -1,29 +1,11 @@
-//! What the caller has handed in for one round. It outlives any attempt, so that one can be
-//! retried.
+//! The refusal of a round, for bad input.
 
 use std::fmt;
-use std::sync::Arc;
-use std::time::Instant;
 
-use ringsum_codec::Source;
-use ringsum_protocol::NON_FINITE_LIMIT;
 use serde::{Deserialize, Serialize};
 
-use super::seal::body;
-use crate::net::Frame;
-
-/// One tensor's values, in the caller's own memory.
-pub type Gradient = Arc<dyn Readable>;
-
-pub trait Readable: Send + Sync {
-    fn source(&self) -> Source<'_>;
-}
-
-impl Readable for Vec<f32> {
-    fn source(&self) -> Source<'_> {
-        self[..].into()
-    }
-}
+use crate::frame::Frame;
+use crate::non_finite::NON_FINITE_LIMIT;
 
 /// Why a round is refused. It travels in place of a chunk's values, and ends up in the result, so
 /// that members who agree on the result agree on the refusal. Where several meet, the least goes
@@ -60,8 +42,8 @@ impl Refusal {
         if self.grounds == Grounds::FaultyWorker { NON_FINITE_LIMIT + 1 } else { 1 }
     }
 
-    pub(super) fn in_frame(frame: &Frame) -> Option<Self> {
-        frame.label.refused.then(|| postcard::from_bytes(body(frame)).ok()).flatten()
+    pub(crate) fn in_frame(frame: &Frame) -> Option<Self> {
+        frame.label.refused.then(|| postcard::from_bytes(frame.body()).ok()).flatten()
     }
 }
 
@@ -77,33 +59,5 @@ impl fmt::Display for Refusal {
             "tensor '{tensor}' of {whose} {reason}; the step was refused on every \
              member, and nothing changed"
         )
-    }
-}
-
-pub struct Submission {
-    /// The round whose weights the gradient was computed on. It never counts in another.
-    pub round: u64,
-    /// By tensor. Once `finished`, a missing one is absent.
-    pub gradients: Vec<Option<Gradient>>,
-    /// How many of them there are, and whether that has grown since the protocol was told.
-    pub supplied: usize,
-    pub has_grown: bool,
-    pub refusal: Option<Refusal>,
-    /// When the caller began to wait.
-    pub finished: Option<Instant>,
-    pub attempts: u32,
-}
-
-impl Submission {
-    pub fn new(round: u64, tensors: usize) -> Self {
-        Self {
-            round,
-            gradients: vec![None; tensors],
-            supplied: 0,
-            has_grown: false,
-            refusal: None,
-            finished: None,
-            attempts: 0,
-        }
     }
 }

@@ -3,13 +3,21 @@
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::ops::Range;
-use std::sync::Arc;
 
-use ringsum_codec::Layout;
 use ringsum_plan::{Leaves, Plan, Route, Schedule, Site};
-use ringsum_protocol::{Incarnation, View};
 
-use super::result::isolate;
+/// How a codec cuts a model into blocks, and how long their messages are.
+pub trait Shape {
+    fn tensor_count(&self) -> usize;
+    fn tensors_in(&self, blocks: Range<usize>) -> Range<usize>;
+    /// Their length in a model-shaped buffer.
+    fn values(&self, blocks: Range<usize>) -> usize;
+    /// In bytes. With no extra bits, that is the length of their result.
+    fn message_len(&self, blocks: Range<usize>, extra_bits: i8) -> usize;
+    /// The block of the tensor that sums are divided by, if the job has one.
+    fn divisor_block(&self) -> Option<usize>;
+    fn plan(&self, sites: &[Site<'_>], schedule: Schedule) -> Plan;
+}
 
 #[derive(Clone)]
 pub struct Chunk {
@@ -18,8 +26,9 @@ pub struct Chunk {
     pub tensors: Range<usize>,
     /// Its length in a model-shaped buffer.
     pub values: usize,
-    /// Where its result lies in the whole step's.
-    pub result_bytes: Range<usize>,
+    /// The lengths of our own message, and of the result.
+    pub message_bytes: usize,
+    pub result_bytes: usize,
     /// Where its children are, among those of all chunks.
     pub children: Range<usize>,
     /// The length of each child's message.
@@ -29,20 +38,20 @@ pub struct Chunk {
 }
 
 impl Chunk {
-    fn size(&mut self, layout: &Layout) {
-        let Range { start, end } = self.blocks;
-        self.result_bytes = layout.result_len(0..start)..layout.result_len(0..end);
-        let children = self.route.children.iter();
-        self.child_bytes =
-            children.map(|hop| layout.partial_sum_len(start..end, hop.extra_bits)).collect();
+    /// Of our own message.
+    pub fn extra_bits(&self) -> i8 {
+        self.route.parent.map_or(0, |parent| parent.extra_bits)
+    }
+
+    fn size(&mut self, shape: &dyn Shape) {
+        let len = |extra_bits| shape.message_len(self.blocks.clone(), extra_bits);
+        (self.message_bytes, self.result_bytes) = (len(self.extra_bits()), len(0));
+        self.child_bytes = self.route.children.iter().map(|hop| len(hop.extra_bits)).collect();
     }
 }
 
 #[derive(Clone)]
 pub struct Routing {
-    pub view: Arc<View>,
-    pub rank: usize,
-    pub names: Arc<Vec<String>>,
     pub schedule: Schedule,
     pub warning: Option<String>,
     pub chunks: Vec<Chunk>,
@@ -57,26 +66,20 @@ pub struct Routing {
 }
 
 impl Routing {
+    /// `sites` and `slow` are by rank.
     pub fn new(
-        view: Arc<View>,
+        sites: &[Site<'_>],
+        slow: &[bool],
         rank: usize,
         schedule: Schedule,
-        narrow_first_hops: bool,
-        layout: &Layout,
-        divisor_block: Option<usize>,
+        shape: &dyn Shape,
     ) -> Self {
-        let workers = view.members.iter().map(|member| &member.worker);
-        let sites =
-            Vec::from_iter(workers.map(|w| Site { rack: &w.rack, machine: Some(w.address.ip()) }));
-        let leaves = Leaves::new(&Vec::from_iter(view.members.iter().map(|member| member.slow)));
-        let sites = leaves.of_carriers(&sites);
-        let result_len = |blocks| layout.result_len(blocks);
-        let bits = layout.least_bits();
-        let plan = Plan::new(&sites, schedule, bits, layout.block_count(), &result_len)
-            .with_narrow_first_hops(narrow_first_hops);
+        let leaves = Leaves::new(slow);
+        let plan = shape.plan(&leaves.of_carriers(sites), schedule);
+        let divisor_block = shape.divisor_block();
 
         let mut chunks: Vec<Chunk> = Vec::new();
-        let mut chunks_of = vec![Vec::new(); layout.tensors().len()];
+        let mut chunks_of = vec![Vec::new(); shape.tensor_count()];
         let mut order = Vec::from_iter(leaves.send_order(&plan, rank).into_iter().enumerate());
         order.sort_by_key(|&(_, planned)| planned);
         let parts = leaves.routes(&plan, rank).into_iter().zip(order).flat_map(
@@ -86,16 +89,17 @@ impl Routing {
             },
         );
         for (index, (route, priority, blocks)) in parts.enumerate() {
-            let tensors = layout.tensors_in(blocks.clone());
+            let tensors = shape.tensors_in(blocks.clone());
             chunks_of[tensors.clone()].iter_mut().for_each(|chunks| chunks.push(index));
             let first_child = chunks.last().map_or(0, |last| last.children.end);
             let children = first_child..first_child + route.children.len();
             chunks.push(Chunk {
                 route,
-                values: layout.values(blocks.clone()).len(),
+                values: shape.values(blocks.clone()),
                 blocks,
                 tensors,
-                result_bytes: 0..0,
+                message_bytes: 0,
+                result_bytes: 0,
                 children,
                 child_bytes: Vec::new(),
                 priority,
@@ -108,13 +112,8 @@ impl Routing {
         for (priority, chunk) in order.into_iter().enumerate() {
             chunks[chunk].priority = priority;
         }
-        chunks.iter_mut().for_each(|chunk| chunk.size(layout));
-        let names =
-            Arc::new(view.members.iter().map(|member| member.worker.name.clone()).collect());
+        chunks.iter_mut().for_each(|chunk| chunk.size(shape));
         Self {
-            view,
-            rank,
-            names,
             schedule: plan.schedule(),
             warning: plan.warning(),
             window: plan.window(),
@@ -126,18 +125,10 @@ impl Routing {
     }
 
     /// The same routes, with the longer messages of a step that flushes some tensors.
-    pub fn for_step(self: &Arc<Self>, layout: &Layout) -> Arc<Self> {
-        let mut routing = self.clone();
-        if layout.is_flush() {
-            let routing = Arc::make_mut(&mut routing);
-            routing.chunks.iter_mut().for_each(|chunk| chunk.size(layout));
-            routing.is_flush = true;
-        }
+    pub fn for_flush(&self, shape: &dyn Shape) -> Self {
+        let mut routing = Self { is_flush: true, ..self.clone() };
+        routing.chunks.iter_mut().for_each(|chunk| chunk.size(shape));
         routing
-    }
-
-    pub fn incarnation(&self, rank: usize) -> Incarnation {
-        self.view.members[rank].worker.incarnation
     }
 
     /// The members that we send gradients to.
@@ -153,4 +144,11 @@ impl Routing {
         let routes = self.chunks.iter().map(|chunk| &chunk.route);
         routes.flat_map(|r| r.children.iter().map(|hop| hop.member).chain(r.result_from)).collect()
     }
+}
+
+/// Cuts `blocks` so that `block`, if it is among them, is a range of its own.
+pub fn isolate(blocks: Range<usize>, block: Option<usize>) -> Vec<Range<usize>> {
+    let Some(block) = block.filter(|block| blocks.contains(block)) else { return vec![blocks] };
+    let parts = [blocks.start..block, block..block + 1, block + 1..blocks.end];
+    parts.into_iter().filter(|part| !part.is_empty()).collect()
 }

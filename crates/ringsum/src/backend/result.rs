@@ -6,11 +6,11 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
 use ringsum_codec::{Codec, Measure};
+use ringsum_engine::isolate;
+use ringsum_protocol::Frame;
 
 use super::Outputs;
-use super::seal::body;
 use crate::config::Config;
-use crate::net::Frame;
 
 /// The blocks that a thread takes at a time. Their sums fit any outbox.
 const BLOCKS_AT_ONCE: usize = 1024;
@@ -28,11 +28,6 @@ impl StepResult {
     /// The memory that it holds.
     pub fn footprint(&self) -> usize {
         self.codec_state.len() + self.frames.iter().map(Frame::footprint).sum::<usize>()
-    }
-
-    /// What [`Workspace::save_codec`](super::Workspace::save_codec) gave before the step.
-    pub fn codec_before(&self) -> Vec<u8> {
-        [&self.codec_step.to_le_bytes()[..], &self.codec_state].concat()
     }
 
     /// Uses a codec of its own, since the worker's has moved on.
@@ -96,20 +91,13 @@ pub(super) unsafe fn decode_all(
     codec.measures()
 }
 
-/// Cuts `blocks` so that `block`, if it is among them, is a range of its own.
-pub(super) fn isolate(blocks: Range<usize>, block: Option<usize>) -> Vec<Range<usize>> {
-    let Some(block) = block.filter(|block| blocks.contains(block)) else { return vec![blocks] };
-    let parts = [blocks.start..block, block..block + 1, block + 1..blocks.end];
-    parts.into_iter().filter(|part| !part.is_empty()).collect()
-}
-
 /// Payloads, each with the place where it starts.
 struct Concatenated<'a>(Vec<(usize, &'a [u8])>);
 
 impl<'a> Concatenated<'a> {
     fn new(frames: &'a [Frame]) -> Self {
         let place = |end: &mut usize, frame: &'a Frame| {
-            Some((std::mem::replace(end, *end + body(frame).len()), body(frame)))
+            Some((std::mem::replace(end, *end + frame.body().len()), frame.body()))
         };
         Self(frames.iter().scan(0, place).collect())
     }

@@ -9,5 +9,5 @@ pub fn digest(value: &impl Serialize) -> u64 {
 }
 
 pub fn encode(value: &impl Serialize) -> Vec<u8> {
-    postcard::to_stdvec(value).expect("our types all serialize")
+    postcard::to_extend(value, Vec::with_capacity(32)).expect("our types all serialize")
 }

@@ -10,7 +10,7 @@
 
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 /// During the backward pass, chunks that have had no result for this long leave the window.
 const STALLED_AFTER: Duration = Duration::from_millis(50);
@@ -22,11 +22,11 @@ pub struct Window {
     /// Open chunks that start with us and have yet to, by priority.
     waiting: BinaryHeap<Reverse<(usize, usize)>>,
     /// When the first open chunk last left.
-    slid: Instant,
+    slid: Duration,
 }
 
 impl Window {
-    pub fn new(size: usize, chunks: usize, now: Instant) -> Self {
+    pub fn new(size: usize, chunks: usize, now: Duration) -> Self {
         let (open, waiting) = (VecDeque::with_capacity(chunks), BinaryHeap::with_capacity(chunks));
         Self { size, open, waiting, slid: now }
     }
@@ -35,7 +35,7 @@ impl Window {
         self.open.insert(self.open.partition_point(|&other| other < priority), priority);
     }
 
-    pub fn close(&mut self, priority: usize, now: Instant) {
+    pub fn close(&mut self, priority: usize, now: Duration) {
         if let Ok(place) = self.open.binary_search(&priority) {
             self.open.remove(place);
             if place == 0 {
@@ -62,7 +62,7 @@ impl Window {
 
     /// Another member may have skipped some tensors, and so hold their chunks back until it
     /// finishes. They would fill the window, and end all overlap.
-    pub fn forget_stalled(&mut self, now: Instant) {
+    pub fn forget_stalled(&mut self, now: Duration) {
         if now - self.slid > STALLED_AFTER {
             let next = self.next_priority().unwrap_or(usize::MAX);
             self.open.retain(|&priority| priority >= next);
@@ -90,7 +90,7 @@ mod tests {
 
     #[test]
     fn chunks_start_by_priority_and_each_result_lets_one_more_go() {
-        let now = Instant::now();
+        let now = Duration::ZERO;
         let mut window = Window::new(3, 10, now);
         assert_eq!(offer(&mut window, (0..10).rev()), [0, 1, 2]);
         window.close(1, now);
@@ -99,21 +99,21 @@ mod tests {
 
     #[test]
     fn a_jump_in_priority_does_not_wait_for_the_chunks_in_flight() {
-        let mut window = Window::new(3, 100, Instant::now());
+        let mut window = Window::new(3, 100, Duration::ZERO);
         assert_eq!(offer(&mut window, [10, 11]), [10, 11]);
         assert_eq!(offer(&mut window, [98, 99]), [98]);
     }
 
     #[test]
     fn a_window_full_of_later_chunks_does_not_hold_up_the_one_that_others_wait_for() {
-        let mut window = Window::new(3, 10, Instant::now());
+        let mut window = Window::new(3, 10, Duration::ZERO);
         assert_eq!(offer(&mut window, 5..10), [5, 6, 7]);
         assert_eq!(offer(&mut window, [0]), [0]);
     }
 
     #[test]
     fn chunks_that_another_member_holds_back_give_up_their_room_while_others_still_move() {
-        let began = Instant::now();
+        let began = Duration::ZERO;
         let mut window = Window::new(3, 10, began);
         assert_eq!(offer(&mut window, 0..10), [0, 1, 2]);
         window.close(2, began + STALLED_AFTER);

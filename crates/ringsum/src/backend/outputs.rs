@@ -13,8 +13,8 @@ use std::sync::atomic::Ordering::SeqCst;
 
 use parking_lot::Mutex;
 use ringsum_codec::{Codec, Dtype, Layout, Sink};
+use ringsum_engine::Few;
 
-use super::Few;
 use super::outbox::{Full, Outbox, Piece, Room};
 use crate::floats::Floats;
 

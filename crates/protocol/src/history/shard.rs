@@ -1,15 +1,18 @@
 //! The bytes of history: shards as they are kept and as they travel, and the checks that they are
-//! the very bytes that the ring committed. `ringsum_protocol::History` decides which are kept.
+//! the very bytes that the ring committed. [`History`](super::History) decides which are kept.
 
 use std::sync::Arc;
 
-use ringsum_protocol::{CallError, ResultDigest, RingId, Sharding};
+use ringsum_engine::Pass;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
+use super::Sharding;
+use crate::catch_up::CallError;
 use crate::encoding::digest;
-use crate::engine::{Finished, Refusal, chunk_digest};
-use crate::net::{Frame, Label, Pass, Pool};
+use crate::frame::{Frame, Label, Pool};
+use crate::refusal::Refusal;
+use crate::view::{ResultDigest, RingId};
 
 /// How a round ended, apart from its result's bytes.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -42,7 +45,7 @@ pub fn result_digest(chunks_digest: u64, state_digest: u64) -> u64 {
 
 /// A run of a round's chunks. They are the very frames that carried the result, so keeping them
 /// copies nothing. A refusal has none.
-#[derive(Clone)]
+#[derive(Clone, Debug)]
 pub struct Shard {
     pub round: Round,
     frames: Arc<[Frame]>,
@@ -60,11 +63,17 @@ pub struct WireShard {
 }
 
 impl Shard {
-    pub fn cut(round: &Round, finished: &Finished, sharding: Sharding, number: usize) -> Self {
-        let count = if round.refusal.is_some() { 0 } else { finished.results.len() };
+    /// `digests` are those of the `results`, as they went into the vote.
+    pub(crate) fn cut(
+        round: &Round,
+        (results, digests): (&[Frame], &[u64]),
+        sharding: Sharding,
+        number: usize,
+    ) -> Self {
+        let count = if round.refusal.is_some() { 0 } else { results.len() };
         let chunks = sharding.chunks(number, count);
-        let checksum = checksum(round, finished.chunk_digests[chunks.clone()].iter().copied());
-        Self { round: round.clone(), frames: finished.results[chunks].into(), checksum }
+        let checksum = checksum(round, digests[chunks.clone()].iter().copied());
+        Self { round: round.clone(), frames: results[chunks].into(), checksum }
     }
 
     pub fn to_wire(&self) -> WireShard {
@@ -93,7 +102,7 @@ impl Shard {
             frame
         };
         let frames: Arc<[Frame]> = payloads.into_iter().enumerate().map(frame).collect();
-        if checksum(&round, frames.iter().map(chunk_digest)) != claimed {
+        if checksum(&round, frames.iter().map(Frame::digest)) != claimed {
             return Err(CallError::Corrupt);
         }
         Ok(Self { round, frames, checksum: claimed })
@@ -109,12 +118,12 @@ pub fn verified_result(shards: &[Shard]) -> Option<Vec<Frame>> {
     let round = &shards.first()?.round;
     let frames = Vec::from_iter(shards.iter().flat_map(|shard| shard.frames.iter().cloned()));
     let is_in_order = frames.iter().enumerate().all(|(index, frame)| frame.label.chunk == index);
-    let chunks_digest = frames.iter().map(chunk_digest).fold(0, u64::wrapping_add);
+    let chunks_digest = frames.iter().map(Frame::digest).fold(0, u64::wrapping_add);
     let is_committed = result_digest(chunks_digest, round.state_digest) == round.result.digest;
     (round.refusal.is_some() || (is_in_order && is_committed)).then_some(frames)
 }
 
-impl ringsum_protocol::Shard for Shard {
+impl super::Kept for Shard {
     fn round(&self) -> u64 {
         self.round.number
     }

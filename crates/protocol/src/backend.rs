@@ -1,0 +1,98 @@
+//! The values: gradients, the residual, the codec's state and the sums.
+//!
+//! A [`Worker`](crate::Worker) decides what becomes of them, and sees only compressed bytes and
+//! digests. An attempt is `begin`, an `encode` and a `decode` for each chunk, `seal`, and then
+//! `commit`. One that is aborted needs no call, since the next `begin` discards what it staged.
+
+use std::sync::Arc;
+
+use ringsum_engine::{Chunk, Routing};
+
+use crate::commit_tree::Summary;
+use crate::frame::Frame;
+use crate::residual::{Holdings, Settlement};
+use crate::view::{Attempt, Position};
+
+/// Jobs share it for reading, on any threads, and each writes only its own chunk. So whoever asks
+/// to write first waits for the jobs of the last attempt.
+pub trait Backend {
+    /// One tensor, in the caller's own memory.
+    type Gradient: Clone;
+    /// Where one chunk's sums are to go.
+    type Room;
+    type Sums: Sums;
+
+    /// Starts an attempt at the step that comes next `at` this position, and returns its routing:
+    /// the ring's, unless its messages are longer. `delivers`: the sums go to the caller.
+    fn begin(&mut self, at: Position, routing: &Arc<Routing>, delivers: bool) -> Arc<Routing>;
+    fn has_room(&self) -> bool;
+    /// `None` until the caller has made room.
+    fn reserve(&self, chunk: &Chunk) -> Option<Self::Room>;
+    /// Sums a chunk into `message`, stages what that leaves out, and returns the latter's checksum.
+    fn encode(
+        &self,
+        step: u64,
+        chunk: &Chunk,
+        gradients: &[Option<Self::Gradient>],
+        children: &[Frame],
+        message: &mut [u8],
+    ) -> Result<u64, BadValue>;
+    /// Without a room, only the codec sees the sums.
+    fn decode(&self, step: u64, chunk: &Chunk, result: &[u8], room: Option<Self::Room>);
+    /// Every piece of the residual is staged. Once this returns, it must outlive the process, since
+    /// `attempt` may then commit without our knowledge.
+    fn seal(&self, attempt: Attempt, flushed: bool, checksum: u64);
+    /// Every chunk is decoded. The summary is of this member's values alone.
+    fn measure(&self, step: u64) -> (Self::Sums, Summary);
+    /// Swaps the staged residual in, and moves the codec on. Unless the `sums` were delivered, they
+    /// must keep the `result`. `is_partial`: some member added no gradient.
+    fn commit(&mut self, at: Position, sums: &mut Self::Sums, result: &[Frame], is_partial: bool);
+    /// Delivers the result of a step that was committed without us, and moves the codec on.
+    fn replay(&mut self, at: Position, result: &[Frame], is_partial: bool) -> Self::Sums;
+
+    /// Whether the step at this position leaves every member's residual zero.
+    fn is_flush(&self, at: Position) -> bool;
+    /// Covers all the state that decoding depends on, and the epoch.
+    fn state_digest(&self) -> u64;
+    /// As in [`Position::epoch`], but counting a load that has yet to commit.
+    fn epoch(&self) -> u64;
+    fn set_epoch(&mut self, epoch: u64);
+    /// What a later run can go on from.
+    fn save_codec(&self, step: u64) -> Vec<u8>;
+    /// Makes `step` go on from a saved state.
+    fn load_codec(&mut self, step: u64, state: &[u8]) -> Result<(), String>;
+
+    fn holdings(&self) -> Holdings;
+    /// The norm of the last residual known to have counted in a run other than this, or zero.
+    fn leftover(&mut self, run: u64) -> f64;
+    /// A member also takes its files over from any earlier life.
+    fn settle(&mut self, settlement: Settlement, is_member: bool) -> Result<(), String>;
+    /// `None` if a step staged the residual.
+    fn residual_norm(&self) -> Option<f64>;
+
+    /// The codec's state and the epoch, for another worker of this run.
+    fn save_state(&self, step: u64) -> Vec<u8> {
+        [&self.epoch().to_le_bytes()[..], &self.save_codec(step)].concat()
+    }
+
+    fn load_state(&mut self, step: u64, state: &[u8]) -> Result<(), String> {
+        let (epoch, codec) = state.split_first_chunk().ok_or("the codec's state is cut short")?;
+        self.load_codec(step, codec)?;
+        self.set_epoch(u64::from_le_bytes(*epoch));
+        Ok(())
+    }
+}
+
+/// What a backend has for the caller of one step.
+pub trait Sums: Clone {
+    /// The memory that it holds.
+    fn footprint(&self) -> usize;
+    /// The sums' squared norm, for the status.
+    fn energy(&self) -> f64;
+}
+
+pub struct BadValue {
+    pub tensor: String,
+    /// The sum has grown too large. Otherwise our own gradient holds a NaN or an infinity.
+    pub is_overflow: bool,
+}

@@ -1,0 +1,206 @@
+//! A chunk as it travels: a header, and compressed values or a refusal.
+//!
+//! The connection vouches for the job and the sender, so a frame names neither, and a result can be
+//! passed on as the very bytes that it came in.
+
+use std::collections::HashMap;
+use std::fmt;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use ringsum_engine::{Pass, SEAL};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::roll::Roll;
+use crate::view::RingId;
+
+/// A frame starts with its kind and its payload's length, and then its ring, round, number and restarts.
+const HEADER_BYTES: usize = 5 + LABEL_BYTES;
+pub const LABEL_BYTES: usize = 22;
+
+/// The kind of a frame is this, with flags. Smaller kinds are left to the link.
+const CHUNK: u8 = 4;
+const GATHER: u8 = 1;
+const REFUSED: u8 = 2;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Label {
+    pub ring: RingId,
+    pub round: u64,
+    pub restarts: u16,
+    pub chunk: usize,
+    pub pass: Pass,
+    /// The payload is a refusal, and not values.
+    pub refused: bool,
+}
+
+impl Label {
+    pub fn is_kind(kind: u8) -> bool {
+        kind & !(GATHER | REFUSED) == CHUNK
+    }
+
+    pub fn parse(kind: u8, bytes: [u8; LABEL_BYTES]) -> Self {
+        let word = |index: usize| u32::from_le_bytes(bytes.as_chunks().0[index]);
+        Self {
+            ring: RingId { number: word(0), nonce: word(1) },
+            round: u64::from(word(2)) | u64::from(word(3)) << 32,
+            restarts: u16::from_le_bytes([bytes[20], bytes[21]]),
+            chunk: word(4) as usize,
+            pass: if kind & GATHER == 0 { Pass::Reduce } else { Pass::Gather },
+            refused: kind & REFUSED != 0,
+        }
+    }
+}
+
+/// One chunk's message or result, ready for the wire. Its clones share its bytes.
+#[derive(Clone)]
+pub struct Frame {
+    pub label: Label,
+    buffer: Arc<[u8]>,
+    len: usize,
+    pool: Arc<Pool>,
+}
+
+impl Frame {
+    pub fn wire(&self) -> &[u8] {
+        &self.buffer[..self.len]
+    }
+
+    pub fn payload(&self) -> &[u8] {
+        &self.buffer[HEADER_BYTES..self.len]
+    }
+
+    pub fn payload_mut(&mut self) -> &mut [u8] {
+        &mut self.wire_mut()[HEADER_BYTES..]
+    }
+
+    fn wire_mut(&mut self) -> &mut [u8] {
+        &mut Arc::get_mut(&mut self.buffer).expect("it is written before it is cloned")[..self.len]
+    }
+
+    /// The memory that it holds.
+    pub fn footprint(&self) -> usize {
+        self.buffer.len()
+    }
+
+    /// The roll, which only the seal carries, and the rest of the payload.
+    pub(crate) fn split(&self) -> Option<(Roll, &[u8])> {
+        match self.label.chunk {
+            SEAL => postcard::take_from_bytes(self.payload()).ok(),
+            _ => Some((Roll::default(), self.payload())),
+        }
+    }
+
+    /// The values or the refusal in a frame that has been checked.
+    pub fn body(&self) -> &[u8] {
+        self.split().expect("it was checked when it came").1
+    }
+
+    /// What a chunk's result adds to the digest that members vote on.
+    pub(crate) fn digest(&self) -> u64 {
+        xxh3_64_with_seed(self.wire(), self.label.chunk as u64)
+    }
+}
+
+impl fmt::Debug for Frame {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.label.fmt(f)
+    }
+}
+
+impl Drop for Frame {
+    fn drop(&mut self) {
+        // Clones let go under the lock, so exactly one of them finds that it is the last.
+        let mut free = self.pool.free.lock();
+        let buffer = std::mem::take(&mut self.buffer);
+        if Arc::strong_count(&buffer) == 1 && free.bytes < self.pool.limit_bytes {
+            free.bytes += buffer.len();
+            free.by_size.entry(buffer.len()).or_default().push(buffer);
+        }
+    }
+}
+
+/// Frames' buffers by size, used again from step to step so that a steady step faults in no page.
+pub struct Pool {
+    free: Mutex<Free>,
+    /// A peer chooses the sizes of the frames that it sends, and so could fill any pool.
+    limit_bytes: usize,
+}
+
+#[derive(Default)]
+struct Free {
+    by_size: HashMap<usize, Vec<Arc<[u8]>>>,
+    bytes: usize,
+}
+
+impl Free {
+    fn take(&mut self, size: usize) -> Option<Arc<[u8]>> {
+        self.by_size.get_mut(&size)?.pop().inspect(|_| self.bytes -= size)
+    }
+}
+
+impl Pool {
+    pub fn new(limit_bytes: usize) -> Self {
+        Self { free: Mutex::default(), limit_bytes }
+    }
+
+    /// A frame whose payload is yet to be written.
+    pub fn frame(self: &Arc<Self>, label: Label, payload_bytes: usize) -> Frame {
+        let len = HEADER_BYTES + payload_bytes;
+        let size = len.next_multiple_of(512);
+        let reused = self.free.lock().take(size);
+        let buffer = reused.unwrap_or_else(|| std::iter::repeat_n(0, size).collect());
+        let mut frame = Frame { label, buffer, len, pool: self.clone() };
+
+        let header = frame.wire_mut();
+        let gather = if label.pass == Pass::Gather { GATHER } else { 0 };
+        header[0] = CHUNK | gather | if label.refused { REFUSED } else { 0 };
+        header[1..5].copy_from_slice(&(payload_bytes as u32).to_le_bytes());
+        header[5..9].copy_from_slice(&label.ring.number.to_le_bytes());
+        header[9..13].copy_from_slice(&label.ring.nonce.to_le_bytes());
+        header[13..21].copy_from_slice(&label.round.to_le_bytes());
+        header[21..25].copy_from_slice(&(label.chunk as u32).to_le_bytes());
+        header[25..27].copy_from_slice(&label.restarts.to_le_bytes());
+        frame
+    }
+
+    /// Lets go of the free buffers, since a new ring's chunks have other sizes.
+    pub fn clear(&self) {
+        *self.free.lock() = Free::default();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const LABEL: Label = Label {
+        ring: RingId { number: 0, nonce: 0 },
+        round: 0,
+        restarts: 0,
+        chunk: 0,
+        pass: Pass::Gather,
+        refused: false,
+    };
+
+    #[test]
+    fn a_buffer_is_used_again_only_once_its_last_clone_has_gone() {
+        let pool = Arc::new(Pool::new(usize::MAX));
+        let first = pool.frame(LABEL, 100);
+        let (clone, address) = (first.clone(), first.wire().as_ptr());
+        drop(first);
+        let other = pool.frame(LABEL, 100);
+        assert_ne!(other.wire().as_ptr(), address);
+        drop(clone);
+        assert_eq!(pool.free.lock().bytes, other.footprint());
+        assert_eq!(pool.frame(LABEL, 100).wire().as_ptr(), address);
+    }
+
+    #[test]
+    fn frames_of_ever_new_sizes_do_not_grow_the_pool_without_bound() {
+        let pool = Arc::new(Pool::new(1 << 20));
+        (0..200).for_each(|kibibytes| drop(pool.frame(LABEL, kibibytes << 10)));
+        let held: usize = pool.free.lock().by_size.values().flatten().map(|b| b.len()).sum();
+        assert!((1 << 20..2 << 20).contains(&held));
+    }
+}

@@ -1,0 +1,110 @@
+//! Says when the messages of [`Collectives`] are sent, and when the evicted and the ring are asked.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use super::output::{Outbox, Output};
+use crate::collective::{Collectives, Contribution, Key, Progress};
+use crate::transfer::Unreachable;
+use crate::view::{Incarnation, View};
+
+/// How often we look at what the caller is doing, while a collective is under way.
+const POLL_EVERY: Duration = Duration::from_millis(20);
+/// How often the root calls an evicted worker, while no collective waits for it.
+const CALL_ABSENTEE_EVERY: Duration = Duration::from_millis(200);
+
+/// As [`Message::id`](crate::collective::Message::id) gives it.
+pub type MessageId = (Key, u32, usize, u8);
+
+#[derive(Clone, Copy)]
+enum Calling {
+    At(Duration),
+    /// The next call follows this one's answer after a pause.
+    Since(Duration, Duration),
+}
+
+pub(super) struct Courier {
+    pub machine: Collectives,
+    /// So that retransmissions do not pile up behind a slow link or a frozen worker. With each,
+    /// whether it is a decision.
+    in_flight: BTreeMap<(Incarnation, MessageId), bool>,
+    absentees: BTreeMap<Incarnation, Calling>,
+    /// When we may next ask the members for answers. `None` while we are asking.
+    query_at: Option<Duration>,
+    pub deadline: Option<Duration>,
+}
+
+impl Courier {
+    pub fn new(machine: Collectives) -> Self {
+        let (in_flight, absentees) = Default::default();
+        Self { machine, in_flight, absentees, query_at: Some(Duration::ZERO), deadline: None }
+    }
+
+    /// For a change that may have consequences.
+    pub fn stir(&mut self) -> &mut Collectives {
+        self.deadline = Some(Duration::ZERO);
+        &mut self.machine
+    }
+
+    pub fn is_passing_on_a_decision(&self) -> bool {
+        self.in_flight.values().any(|&is_decision| is_decision)
+    }
+
+    pub fn advance(&mut self, progress: Progress, outbox: &mut Outbox, now: Duration) {
+        for (to, message) in self.machine.poll(progress, now) {
+            let id = (to.incarnation, message.id());
+            if self.in_flight.insert(id, message.is_decision()).is_none() {
+                outbox.push(Output::SendCollective { to, message });
+            }
+        }
+        let keys = self.machine.to_query();
+        if !keys.is_empty() && self.query_at.take_if(|at| *at <= now).is_some() {
+            outbox.push(Output::QueryCollectives(keys));
+        }
+        self.deadline = self.machine.is_active().then_some(now + POLL_EVERY);
+
+        let mut last = std::mem::take(&mut self.absentees);
+        for peer in self.machine.absentees() {
+            let mut calling = last.remove(&peer.incarnation).unwrap_or(Calling::At(now));
+            match calling {
+                Calling::At(at) if at <= now => {
+                    let keys = self.machine.awaited_of(peer.incarnation);
+                    let pause = if keys.is_empty() { CALL_ABSENTEE_EVERY } else { POLL_EVERY };
+                    calling = Calling::Since(now, pause);
+                    outbox.push(Output::CallAbsentee { to: peer.clone(), keys });
+                }
+                Calling::At(at) => self.deadline = Some(self.deadline.map_or(at, |d| d.min(at))),
+                Calling::Since(..) => {}
+            }
+            self.absentees.insert(peer.incarnation, calling);
+        }
+        last.retain(|_, calling| matches!(calling, Calling::Since(..)));
+        self.absentees.append(&mut last);
+    }
+
+    /// `stored` is the store's view, as read after `to` was found to be gone.
+    pub fn sent(&mut self, to: Incarnation, id: MessageId, stored: Option<&View>) {
+        if self.in_flight.remove(&(to, id)) == Some(true) {
+            self.stir();
+        }
+        stored.into_iter().for_each(|stored| self.stir().note_dead(to, stored));
+    }
+
+    pub fn reported(
+        &mut self,
+        from: Incarnation,
+        report: Result<Vec<(Key, Contribution)>, Unreachable>,
+        now: Duration,
+    ) {
+        let Some(&Calling::Since(began, pause)) = self.absentees.get(&from) else { return };
+        self.absentees.insert(from, Calling::At(now + pause));
+        match report {
+            Ok(report) => self.stir().hear_report(from, report),
+            Err(why) => self.stir().miss_report(from, began..now, matches!(why, Unreachable::Gone)),
+        }
+    }
+
+    pub fn queried(&mut self, now: Duration) {
+        self.query_at = Some(now + POLL_EVERY);
+    }
+}

@@ -1,0 +1,308 @@
+//! What a driver may tell a [`Worker`], and ask of it. Each event only goes to its part.
+
+use std::time::Duration;
+
+use ringsum_engine::Routing;
+
+use super::courier::MessageId;
+use super::{Job, Outcome, Rates, Settle, Settled, Worker};
+use crate::backend::Backend;
+use crate::catch_up::{CallError, CallId, CatchUp, Query, Reply};
+use crate::collective::{Collectives, Contribution, Key};
+use crate::consensus::{Consensus, Stored};
+use crate::decide::Proposal;
+use crate::error::Error;
+use crate::frame::Frame;
+use crate::history::shard::Shard;
+use crate::message::Message;
+use crate::refusal::{Grounds, Refusal};
+use crate::reports::Fault;
+use crate::transfer::{Manifest, Request, Response, Transfer, Unreachable};
+use crate::view::{Incarnation, Peer, Position, Reason, View, WriteOff};
+
+/// The links and the store.
+impl<B: Backend> Worker<B> {
+    pub fn receive(&mut self, from: Incarnation, message: Message, now: Duration) {
+        self.consensus.receive(from, message, now);
+    }
+
+    pub fn receive_chunk(&mut self, from: Incarnation, frame: Frame, now: Duration) {
+        self.exchange.receive(&mut self.consensus, from, frame, now);
+    }
+
+    /// It must be told of every link that may have lost a message or a frame.
+    pub fn link_failed(&mut self, peer: Incarnation, fault: Fault, now: Duration) {
+        let consensus = &mut self.consensus;
+        if consensus.is_stopped() || consensus.neighbours().any(|w| w.incarnation == peer) {
+            self.catch_up.lost_touch(peer, fault);
+            consensus.suspect(peer, fault, now);
+        }
+    }
+
+    pub fn inquired(&mut self, rates: Rates, now: Duration) {
+        self.inquiry.inquired(rates, &mut self.outbox, now);
+    }
+
+    pub fn retested(&mut self, rates: Rates, now: Duration) {
+        self.inquiry.retested(rates, &mut self.outbox, now);
+    }
+
+    pub fn store_read(&mut self, result: Result<Stored, String>, now: Duration) {
+        self.consensus.store_read(result, now);
+    }
+
+    pub fn store_swapped(&mut self, result: Result<(), String>, now: Duration) {
+        self.consensus.store_swapped(result, now);
+    }
+
+    pub fn looked_up(&mut self, stored: Option<&View>) {
+        self.catch_up.looked_up(&self.consensus, stored);
+    }
+}
+
+/// Other workers' questions, and their answers to ours.
+impl<B: Backend> Worker<B> {
+    pub fn answer(&mut self, from: &Peer, query: Query, now: Duration) -> Reply<Shard> {
+        self.catch_up.answer(&self.consensus, from, query, now)
+    }
+
+    pub fn replied(&mut self, id: CallId, reply: Result<Reply<Shard>, CallError>, now: Duration) {
+        self.catch_up.reply(&mut self.consensus, id, reply, now);
+        if self.catch_up.next_missed().is_some() {
+            self.outbox.wake();
+        }
+    }
+
+    /// The response, or else the ticket of the output that will bring it.
+    pub fn state_requested(
+        &mut self,
+        from: Peer,
+        request: Request,
+        now: Duration,
+    ) -> Result<Response, u64> {
+        let (Request::Offer { wish, .. }, false) = (request, self.settings.shares_model) else {
+            self.outbox.wake();
+            return Err(self.snapshots.machine.requested(from, request, now));
+        };
+        // In a job that shares no model, a newcomer needs only the codec, and our caller plays no part.
+        let (position, ring) = (self.consensus.position(), self.consensus.view().ring);
+        let can_offer = self.is_caught_up() && position.round >= wish.not_before;
+        Ok(self.backend.try_read().filter(|_| can_offer).map_or(Response::Unready, |backend| {
+            let manifest = Manifest::of_codec(position, backend.save_state(position.step).into());
+            Response::Offer { manifest, ring, relay: None }
+        }))
+    }
+
+    pub fn state_answered(
+        &mut self,
+        asked: (&Peer, Request, u64),
+        answer: Result<Response, Unreachable>,
+        now: Duration,
+    ) {
+        let (machine, context) = self.transfer_in_context(now);
+        machine.answered(asked, answer, &context);
+        self.outbox.wake();
+    }
+
+    /// For a contribution of the caller's, or another worker's message, query or answer.
+    pub fn collectives_mut(&mut self) -> &mut Collectives {
+        self.courier.stir()
+    }
+
+    /// Our part in these collectives, for the root that asks while we are evicted.
+    pub fn report(&self, keys: &[Key]) -> Vec<(Key, Contribution)> {
+        self.courier.machine.report(keys, self.progress())
+    }
+
+    /// If `to` has turned out to be gone, `stored` is the store's view as read after that.
+    pub fn collective_sent(&mut self, to: Incarnation, id: MessageId, stored: Option<&View>) {
+        self.courier.sent(to, id, stored);
+    }
+
+    pub fn absentee_reported(
+        &mut self,
+        from: Incarnation,
+        report: Result<Vec<(Key, Contribution)>, Unreachable>,
+        now: Duration,
+    ) {
+        self.courier.reported(from, report, now);
+    }
+
+    pub fn collectives_queried(&mut self, now: Duration) {
+        self.courier.queried(now);
+    }
+}
+
+/// Work for any thread.
+impl<B: Backend> Worker<B> {
+    pub fn jobs_due(&self) -> usize {
+        usize::from(self.settling.is_due()) + self.exchange.jobs_due(&self.backend)
+    }
+
+    pub fn next_job(&mut self) -> Option<Job<B>> {
+        self.exchange.next_job(&self.consensus, self.delivery.submission.as_ref(), &self.backend)
+    }
+
+    pub fn next_settlement(&mut self) -> Option<Settle> {
+        self.failure.is_none().then(|| self.settling.next(&self.consensus))?
+    }
+
+    pub fn settled(&mut self, Settled { erased, norm }: Settled) {
+        self.settling.done();
+        norm.into_iter().for_each(|norm| self.consensus.set_residual_norm(norm));
+        match erased {
+            Err(error) => self.fail(Error::Failed(format!("cannot keep the residual: {error}"))),
+            Ok(0.0) => {}
+            Ok(norm) => self.write_off_own(norm, "it is from an earlier run"),
+        }
+        self.outbox.wake();
+    }
+}
+
+/// What the caller does without waiting.
+impl<B: Backend> Worker<B> {
+    /// Starts to hand in a gradient. One that was begun and not finished is taken back.
+    pub fn begin(&mut self, now: Duration) -> Result<(), Error> {
+        if let Some(failure) = &self.failure {
+            return Err(failure.clone());
+        }
+        self.withdraw(now);
+        let name = &self.consensus.me().name;
+        // A worker that leaves has no more gradients to spoil a step with.
+        let is_faulty = self.consensus.is_faulty() && !self.consensus.is_leaving();
+        let refusal = is_faulty.then(|| Refusal::of_faulty(name.clone()));
+        self.delivery.begin(self.settings.shape.tensor_count(), refusal);
+        Ok(())
+    }
+
+    /// The tensor is dropped if no gradient has been begun.
+    pub fn supply(&mut self, tensor: usize, gradient: B::Gradient, now: Duration) {
+        if self.delivery.supply(tensor, gradient) {
+            self.exchange.run().into_iter().for_each(|run| run.supply(tensor, now));
+        }
+    }
+
+    /// Makes this round a refusal on every member. `reason` follows "tensor T of worker W".
+    pub fn refuse(&mut self, tensor: String, reason: String) {
+        if let Some(submission) = &mut self.delivery.submission {
+            let worker = self.consensus.me().name.clone();
+            submission.refusal.get_or_insert(Refusal {
+                grounds: Grounds::Input,
+                worker,
+                tensor,
+                reason,
+            });
+        }
+    }
+
+    /// No more tensors are coming for this round.
+    pub(super) fn hand_in(&mut self, now: Duration) {
+        let Some(submission) = &mut self.delivery.submission else { return };
+        submission.finished = Some(now);
+        self.exchange.run().into_iter().for_each(|run| run.seal(now));
+        if submission.round == self.consensus.position().round {
+            self.consensus.hand_in(now);
+        }
+    }
+
+    /// Takes back the gradient, so that we never read it again.
+    pub(super) fn withdraw(&mut self, now: Duration) {
+        let Some(given) = self.delivery.submission.take() else { return };
+        let is_underway = given.attempts > 0 && given.round == self.consensus.position().round;
+        self.consensus.withdraw(is_underway, now);
+        self.advance(now);
+    }
+
+    /// See [`Consensus::request_flush`].
+    pub fn request_flush(&mut self, step: Option<u64>) {
+        self.consensus.request_flush(step);
+    }
+
+    /// Logs and lists a loss that only the caller knows of.
+    pub fn write_off(&mut self, worker: String, norm: f64, why: &str) {
+        self.write_off_at(self.delivery.seen.step, worker, norm, why);
+    }
+
+    /// Gives up on an absentee before `write_off_after`.
+    pub fn write_off_absentee(&mut self, of: Incarnation) {
+        self.consensus.propose(Proposal::WriteOff { of });
+    }
+
+    /// Tells the ring that we are going for good. [`Worker::end`] follows, once that has been sent.
+    pub fn close(&mut self, now: Duration) {
+        self.consensus.excuse(Reason::Closed, now);
+    }
+}
+
+/// Questions.
+impl<B: Backend> Worker<B> {
+    pub fn consensus(&self) -> &Consensus {
+        &self.consensus
+    }
+
+    pub fn catch_up(&self) -> &CatchUp<Shard> {
+        &self.catch_up
+    }
+
+    pub fn transfer(&self) -> &Transfer {
+        &self.snapshots.machine
+    }
+
+    pub fn collectives(&self) -> &Collectives {
+        &self.courier.machine
+    }
+
+    /// `None` while we are not a member.
+    pub fn routing(&self) -> Option<&Routing> {
+        self.exchange.membership.as_ref().map(|membership| &*membership.routing)
+    }
+
+    pub fn failure(&self) -> Option<&Error> {
+        self.failure.as_ref()
+    }
+
+    pub fn write_offs(&self) -> impl Iterator<Item = &WriteOff> {
+        self.watch.write_offs.iter()
+    }
+
+    /// The position of the caller's model.
+    pub fn seen(&self) -> Position {
+        self.delivery.seen
+    }
+
+    /// The rounds that we have committed, and that the caller has yet to be given.
+    pub fn unseen(&self) -> impl Iterator<Item = &Outcome<B>> {
+        self.delivery.next.iter().chain(self.delivery.skipped())
+    }
+
+    /// The furthest that we know the job to have come.
+    pub fn latest(&self) -> Position {
+        self.catch_up.target().max(self.consensus.position())
+    }
+
+    /// The steps that the caller has missed, as far as we know, and any that it is missing now.
+    pub fn behind(&self, now: Duration) -> u64 {
+        self.latest().step.saturating_sub(self.seen().step)
+            + u64::from(self.consensus.is_sitting_out(now))
+    }
+
+    /// Whether we are a member, and have all that the ring has committed.
+    pub fn is_caught_up(&self) -> bool {
+        self.catch_up.is_caught_up(&self.consensus)
+    }
+
+    /// Whether the caller has had every committed round, and the next goes on without it.
+    pub fn is_sitting_out(&self, now: Duration) -> bool {
+        self.seen().round == self.consensus.position().round && self.consensus.is_sitting_out(now)
+    }
+
+    /// Whether the backend holds the residual that the view names.
+    pub fn is_settled(&self) -> bool {
+        self.settling.is_done()
+    }
+
+    /// Others may be waiting for us to pass on the answer to the job's last collective.
+    pub fn is_passing_on_a_decision(&self) -> bool {
+        self.failure.is_none() && self.courier.is_passing_on_a_decision()
+    }
+}

@@ -1,0 +1,339 @@
+//! The attempt under way: which one runs, the frames that come before it, and its result.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::RwLock;
+use ringsum_engine::{Arrival, Due, Few, Routing, Run, SEAL, Shape};
+use ringsum_plan::{Schedule, Site};
+
+use super::delivery::Submission;
+use super::job::{Done, Job, Made, Work};
+use super::output::{Milestone, Outbox, Output};
+use crate::backend::Backend;
+use crate::commit_tree::Summary;
+use crate::consensus::Consensus;
+use crate::encoding::encode;
+use crate::frame::{Frame, Label};
+use crate::history::shard::{Round, result_digest};
+use crate::refusal::Refusal;
+use crate::reports::Fault;
+use crate::roll::Roll;
+use crate::skipping::Role;
+use crate::view::{Attempt, Incarnation, Position, ResultDigest, View};
+
+/// Our place in a ring.
+#[derive(Clone)]
+pub(super) struct Membership {
+    pub view: Arc<View>,
+    pub rank: usize,
+    pub names: Arc<Vec<String>>,
+    pub routing: Arc<Routing>,
+}
+
+impl Membership {
+    pub fn new(view: &Arc<View>, rank: usize, schedule: Schedule, shape: &dyn Shape) -> Self {
+        let workers = || view.members.iter().map(|member| &member.worker);
+        let sites = Vec::from_iter(
+            workers().map(|w| Site { rack: &w.rack, machine: Some(w.address.ip()) }),
+        );
+        let slow = Vec::from_iter(view.members.iter().map(|member| member.slow));
+        Self {
+            view: view.clone(),
+            rank,
+            names: Arc::new(workers().map(|worker| worker.name.clone()).collect()),
+            routing: Arc::new(Routing::new(&sites, &slow, rank, schedule, shape)),
+        }
+    }
+
+    pub fn incarnation(&self, rank: usize) -> Incarnation {
+        self.view.members[rank].worker.incarnation
+    }
+}
+
+struct Running {
+    attempt: Attempt,
+    run: Run<Frame>,
+    /// It goes on without the caller, and has been given all that it will get.
+    abstains: bool,
+    /// Of the pieces of the residual that are staged.
+    checksum: u64,
+    /// By chunk.
+    digests: Vec<u64>,
+    refusal: Option<Refusal>,
+    non_finite: bool,
+}
+
+/// The whole result of an attempt.
+pub(super) struct Ready<B: Backend> {
+    pub at: Position,
+    pub membership: Membership,
+    pub round: Round,
+    pub roll: Roll,
+    /// By chunk.
+    pub results: Vec<Frame>,
+    pub digests: Vec<u64>,
+    pub sums: B::Sums,
+}
+
+pub(super) struct Exchange<B: Backend> {
+    /// `None` while we are not a member.
+    pub membership: Option<Membership>,
+    running: Option<Running>,
+    /// The result that we have voted for.
+    pub ready: Option<Ready<B>>,
+    /// Frames of an attempt that we have yet to start.
+    early: Vec<(Incarnation, Frame)>,
+    early_bytes: usize,
+    early_limit_bytes: usize,
+}
+
+impl<B: Backend> Exchange<B> {
+    pub fn new(gradient_bytes: usize) -> Self {
+        Self {
+            membership: None,
+            running: None,
+            ready: None,
+            early: Vec::new(),
+            early_bytes: 0,
+            // Our children cannot be more than an attempt or two ahead, even in a flush.
+            early_limit_bytes: 4 * gradient_bytes + (16 << 20),
+        }
+    }
+
+    pub fn is_running(&self) -> bool {
+        self.running.is_some()
+    }
+
+    pub fn is_flushing(&self) -> bool {
+        self.running.as_ref().is_some_and(|running| running.run.routing().is_flush)
+    }
+
+    pub fn enter_ring(&mut self, view: &View, membership: Option<Membership>) {
+        (self.membership, self.running, self.ready) = (membership, None, None);
+        self.retain_early(|label| label.ring.number >= view.ring.number);
+    }
+
+    fn retain_early(&mut self, keep: impl Fn(Label) -> bool) {
+        self.early.retain(|(_, frame)| keep(frame.label));
+        self.early_bytes = self.early.iter().map(|(_, frame)| frame.footprint()).sum();
+    }
+
+    pub fn end(&mut self) {
+        (self.running, self.ready) = (None, None);
+        self.early.clear();
+    }
+
+    pub fn drop_if_given_up(&mut self, consensus: &Consensus, outbox: &mut Outbox) {
+        if self.running.take_if(|running| Some(running.attempt) != consensus.attempt()).is_some() {
+            outbox.push(Output::DropChunks);
+        }
+    }
+
+    /// Starts the current attempt, once the caller has begun its round or we abstain.
+    pub fn start(
+        &mut self,
+        consensus: &mut Consensus,
+        submission: Option<&mut Submission<B>>,
+        backend: &RwLock<B>,
+        now: Duration,
+    ) {
+        let (None, None, Some(membership)) = (&self.running, &self.ready, &self.membership) else {
+            return;
+        };
+        let Some(attempt) = consensus.attempt() else { return };
+        let submission = match (consensus.role(), submission) {
+            (Role::Contributes, Some(submission)) if submission.round == attempt.round => {
+                Some(submission)
+            }
+            (Role::Abstains, _) => None,
+            _ => return,
+        };
+        let abstains = submission.is_none();
+        // This also waits for the last attempt's jobs to end.
+        let routing = backend.write().begin(consensus.position(), &membership.routing, !abstains);
+        let (digests, mut run) = (vec![0; routing.chunks.len()], Run::new(routing, now));
+        let mut is_finished = true;
+        if let Some(submission) = submission {
+            submission.attempts += 1;
+            is_finished = submission.finished.is_some();
+            let gradients = submission.gradients.iter().enumerate();
+            gradients.filter(|(_, g)| g.is_some()).for_each(|(tensor, _)| run.supply(tensor, now));
+        }
+        if is_finished {
+            run.seal(now);
+        }
+        let (checksum, refusal, non_finite) = (0, None, false);
+        self.running =
+            Some(Running { attempt, run, abstains, checksum, digests, refusal, non_finite });
+        self.early_bytes = 0;
+        for (from, frame) in std::mem::take(&mut self.early) {
+            self.receive(consensus, from, frame, now);
+        }
+    }
+
+    pub fn run(&mut self) -> Option<&mut Run<Frame>> {
+        self.running.as_mut().map(|running| &mut running.run)
+    }
+
+    pub fn receive(
+        &mut self,
+        consensus: &mut Consensus,
+        from: Incarnation,
+        frame: Frame,
+        now: Duration,
+    ) {
+        let Label { ring, round, restarts, .. } = frame.label;
+        let is_of = |attempt: Attempt| (ring, round) == (attempt.ring, attempt.round);
+        let is_sound = match (&mut self.running, &self.membership) {
+            (Some(Running { attempt, run, .. }), Some(membership))
+                if is_of(*attempt) && restarts == attempt.restarts =>
+            {
+                let is_sender = |rank| membership.incarnation(rank) == from;
+                arrival(&frame, membership.names.len())
+                    .is_some_and(|arrival| run.receive(is_sender, arrival, frame, now).is_ok())
+            }
+            _ if ring.number < consensus.view().ring.number
+                || round < consensus.position().round
+                || consensus.attempt().is_some_and(|at| is_of(at) && restarts < at.restarts) =>
+            {
+                true
+            }
+            _ => {
+                if self.early_bytes >= self.early_limit_bytes {
+                    self.retain_early(|old| {
+                        (old.ring, old.round) != (ring, round) || old.restarts >= restarts
+                    });
+                }
+                let fits = self.early_bytes < self.early_limit_bytes;
+                if fits {
+                    self.early_bytes += frame.footprint();
+                    self.early.push((from, frame));
+                }
+                fits
+            }
+        };
+        if !is_sound {
+            consensus.suspect(from, Fault::Broken, now);
+        }
+    }
+
+    pub fn send(&mut self, outbox: &mut Outbox) {
+        let (Some(running), Some(membership)) = (&mut self.running, &self.membership) else {
+            return;
+        };
+        for (rank, frame) in running.run.outgoing.drain(..) {
+            outbox.push(Output::SendChunk { to: membership.incarnation(rank), frame });
+        }
+    }
+
+    pub fn jobs_due(&self, backend: &RwLock<B>) -> usize {
+        let Some(Running { run, abstains, .. }) = &self.running else { return 0 };
+        run.jobs_due(|| *abstains || backend.read().has_room())
+    }
+
+    pub fn next_job(
+        &mut self,
+        consensus: &Consensus,
+        submission: Option<&Submission<B>>,
+        backend: &RwLock<B>,
+    ) -> Option<Job<B>> {
+        let Running { attempt, run, abstains, .. } = self.running.as_mut()?;
+        // Once all our part has left, the run goes on even if the gradient is taken back.
+        let input = if *abstains || consensus.in_doubt() { None } else { Some(submission?) };
+        let (chunk, due) = run.next_job(|chunk| match abstains {
+            true => Some(None),
+            false => backend.read().reserve(chunk).map(Some),
+        })?;
+        let routing = run.routing().clone();
+        let work = match due {
+            Due::Decode { result, room } => Work::Decode { result, room },
+            Due::Encode { children } => {
+                let tensors = routing.chunks[chunk].tensors.clone();
+                let gradients = Few::from_iter(tensors.map(|t| input?.gradients[t].clone()));
+                let roll = (chunk == SEAL).then(|| {
+                    let own = consensus.roll(
+                        input.is_some_and(Submission::has_gradient) && !consensus.is_leaving(),
+                    );
+                    let mut roll = own.with_state(backend.read().state_digest());
+                    children.iter().filter_map(Frame::split).for_each(|(r, _)| roll.merge(&r));
+                    encode(&roll)
+                });
+                let refusal = input.and_then(|input| input.refusal.clone());
+                Work::Encode { gradients, children, refusal, roll: roll.unwrap_or_default() }
+            }
+        };
+        Some(Job { attempt: *attempt, routing, chunk, work })
+    }
+
+    /// Takes what a job made, unless its attempt has been given up. If that makes us ready, returns
+    /// the values' part of our vote.
+    pub fn complete(
+        &mut self,
+        consensus: &mut Consensus,
+        Done { attempt, chunk, made }: Done,
+        backend: &RwLock<B>,
+        outbox: &mut Outbox,
+        now: Duration,
+    ) -> Option<Summary> {
+        let is_current = consensus.attempt() == Some(attempt);
+        let running = self.running.as_mut().filter(|it| it.attempt == attempt && is_current)?;
+        let mut is_last = false;
+        match made {
+            Made::Message { frame, checksum, non_finite } => {
+                running.non_finite |= non_finite;
+                running.checksum = running.checksum.wrapping_add(checksum);
+                is_last = running.run.encoded(chunk, frame, now);
+            }
+            Made::Sums { digest, refusal } => {
+                running.digests[chunk] = digest;
+                running.refusal = running.refusal.take().into_iter().chain(refusal).min();
+                running.run.decoded(chunk);
+            }
+        }
+        // Nobody can be ready without this message, so the residual is sealed before it leaves.
+        if is_last {
+            let backend = backend.read();
+            backend.seal(attempt, backend.is_flush(consensus.position()), running.checksum);
+            consensus.contributed();
+            outbox.push(Output::Reached(Milestone::Sent, attempt.step));
+        }
+        self.send(outbox);
+        let finished = self.running.take_if(|running| running.run.is_finished())?;
+        Some(self.become_ready(finished, consensus.position(), &*backend.read()))
+    }
+
+    fn become_ready(&mut self, finished: Running, at: Position, backend: &B) -> Summary {
+        let Running { attempt, run, digests, refusal, non_finite, .. } = finished;
+        let membership = self.membership.clone().expect("only a member runs");
+        let results = run.into_results();
+        let (roll, _) = results[SEAL].split().expect("it was checked when it came");
+        let (sums, summary) = backend.measure(at.step);
+        let (state_digest, flushed, epoch) =
+            (backend.state_digest(), backend.is_flush(at), backend.epoch());
+        let result = ResultDigest {
+            digest: result_digest(digests.iter().copied().fold(0, u64::wrapping_add), state_digest),
+            refused: refusal.is_some(),
+            mixed: roll.is_mixed(),
+            asks_flush: roll.asks_flush,
+            flushed,
+            exact: flushed && membership.view.holds_all_residuals(epoch),
+            epoch,
+            restarts: attempt.restarts,
+        };
+        let (number, ring, members) = (at.round, attempt.ring, membership.names.clone());
+        let mut round =
+            Round { number, ring, result, members, skipped: Vec::new(), refusal, state_digest };
+        round.skip(&roll.abstained());
+        self.ready = Some(Ready { at, membership, round, roll, results, digests, sums });
+        Summary { non_finite: non_finite.into(), ..summary }
+    }
+}
+
+/// `None` if the frame's roll or refusal is malformed.
+fn arrival(frame: &Frame, members: usize) -> Option<Arrival> {
+    let Label { chunk, pass, refused, .. } = frame.label;
+    let (_, body) = frame.split().filter(|(roll, _)| roll.fits(members))?;
+    let len = (!refused).then_some(body.len());
+    (!refused || Refusal::in_frame(frame).is_some()).then_some(Arrival { chunk, pass, len })
+}

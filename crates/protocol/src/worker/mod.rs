@@ -1,0 +1,508 @@
+//! One worker, with every decision that it makes and no I/O.
+//!
+//! # The contract with a driver
+//!
+//! 1. Give it events, with the time: messages, frames, answers, and the caller's tensors.
+//! 2. After each batch of them call [`Worker::advance`], and carry out every [`Output`] that
+//!    [`Worker::poll`] gives, in order. Nothing is given before the backend has sealed what it needs.
+//! 3. Call [`Worker::tick`] at [`Worker::deadline`], which is the only timer.
+//! 4. Perform what [`Worker::next_settlement`] and [`Worker::next_job`] give, on any thread and
+//!    with the worker let go. What comes of it is an event.
+//! 5. Make each blocking call of the caller's as a [`Call`].
+//!
+//! # The parts
+//!
+//! Each owns its state, and this file only passes word between them: [`Consensus`], [`CatchUp`],
+//! `exchange` (the attempt under way), `delivery` (the caller's rounds), `settling` (the residual's
+//! version), `snapshots` (state transfer), `courier` (collectives), `inquiry` (a slow link) and
+//! `watch` (the log). `events` is what a driver may tell them and ask.
+
+mod call;
+mod courier;
+mod delivery;
+mod events;
+mod exchange;
+mod inquiry;
+mod job;
+mod output;
+mod settling;
+mod snapshots;
+mod watch;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::RwLock;
+use ringsum_engine::Shape;
+use ringsum_plan::Schedule;
+
+pub use self::call::{Call, Checkpoint, Goal, Performed, Replay, Task, Turn, WaitLimit};
+use self::courier::Courier;
+use self::delivery::Delivery;
+pub use self::delivery::Outcome;
+use self::exchange::{Exchange, Membership, Ready};
+use self::inquiry::Inquiry;
+pub use self::inquiry::Rates;
+pub use self::job::{Done, Job};
+use self::output::Outbox;
+pub use self::output::{Level, Milestone, Output, Record};
+use self::settling::Settling;
+pub use self::settling::{Settle, Settled};
+use self::snapshots::Snapshots;
+use self::watch::Watch;
+use crate::backend::{Backend, Sums};
+use crate::catch_up::{Action, CatchUp, Local};
+use crate::collective::{Collectives, Limits, Progress};
+use crate::commit_tree::{Summary, Vote};
+use crate::consensus::{self, Commit, Consensus, Timing};
+use crate::detector::LinkSample;
+use crate::error::Error;
+use crate::history::History;
+use crate::history::shard::Shard;
+use crate::reports::Fault;
+use crate::skipping::Role;
+use crate::traffic::Traffic;
+use crate::transfer::{Context, Transfer};
+use crate::view::{Peer, Reason, ResidualVersion, RingId, View, WriteOff};
+
+/// Of the answers to collectives that are kept for workers that replay.
+const ANSWERS_KEPT_BYTES: usize = 64 << 20;
+
+pub struct Settings {
+    pub job: String,
+    /// As the launcher numbers its workers.
+    pub launcher_rank: Option<u32>,
+    pub shape: Box<dyn Shape + Send>,
+    /// Of a whole gradient in float32.
+    pub gradient_bytes: usize,
+    pub schedule: Schedule,
+    pub timing: Timing,
+    pub join_timeout: Duration,
+    /// How long a worker may be absent before its residual is written off.
+    pub write_off_after: Duration,
+    /// The caller can save and load its model, so a newcomer is given a copy.
+    pub shares_model: bool,
+    /// The job's first members, too, start from a copy of one member's model.
+    pub same_start: bool,
+}
+
+impl Settings {
+    /// Rank 0 is never skipped or bypassed. Nor is a leader that stands in for it, which takes the
+    /// launcher's names, or it would be replaying by the time that it came to save.
+    fn is_spared(&self, me: &str, leader: Option<&str>) -> bool {
+        let leads = |rank| leader == Some(me) && me == format!("w{rank}");
+        self.launcher_rank.is_some_and(|rank| rank == 0 || leads(rank))
+    }
+}
+
+pub struct Worker<B: Backend> {
+    settings: Settings,
+    /// Shared with the threads that perform jobs. We wait for it only where none can hold it long.
+    backend: Arc<RwLock<B>>,
+    consensus: Consensus,
+    catch_up: CatchUp<Shard>,
+    exchange: Exchange<B>,
+    delivery: Delivery<B>,
+    settling: Settling,
+    snapshots: Snapshots,
+    courier: Courier,
+    inquiry: Inquiry,
+    watch: Watch,
+    outbox: Outbox,
+    ticked: Duration,
+    /// The ring in which we have been found caught up.
+    caught_up_in: Option<RingId>,
+    /// Why we cannot go on. It is never cleared.
+    failure: Option<Error>,
+}
+
+/// What catch-up needs to know of the other parts.
+struct Ourselves<'a, B>(&'a Inquiry, &'a RwLock<B>);
+
+impl<B: Backend> Local for Ourselves<'_, B> {
+    fn is_slow(&self) -> bool {
+        self.0.link.is_slow()
+    }
+
+    fn holds(&self, run: u64) -> Option<Vec<ResidualVersion>> {
+        Some(self.1.try_read()?.holdings().versions(run))
+    }
+}
+
+impl<B: Backend> Worker<B> {
+    /// `view` is as for [`Consensus::new`].
+    pub fn new(
+        me: Peer,
+        view: Arc<View>,
+        settings: Settings,
+        backend: Arc<RwLock<B>>,
+        history: History<Shard>,
+        now: Duration,
+    ) -> Self {
+        let mut consensus = Consensus::new(me.clone(), settings.timing, view.clone(), now);
+        if consensus.rank().is_some() {
+            consensus.caught_up(view.start);
+        }
+        consensus.set_spared(settings.is_spared(&me.name, None));
+        let mut catch_up = CatchUp::new(&consensus, settings.shares_model, history);
+        let founder = consensus.rank().filter(|_| settings.same_start && view.members.len() > 1);
+        let transfer = founder.map_or_else(Transfer::default, |rank| {
+            catch_up.want_snapshot(view.start.round);
+            Transfer::founder(view.clone(), rank, settings.join_timeout, now)
+        });
+        let Timing { step_timeout, heartbeat_timeout, .. } = settings.timing;
+        let limits = Limits { step_timeout, heartbeat_timeout, kept_bytes: ANSWERS_KEPT_BYTES };
+        Self {
+            exchange: Exchange::new(settings.gradient_bytes),
+            delivery: Delivery::new(consensus.position(), settings.gradient_bytes),
+            settling: Settling::default(),
+            snapshots: Snapshots::new(transfer),
+            courier: Courier::new(Collectives::new(me, view, limits)),
+            inquiry: Inquiry::default(),
+            watch: Watch::default(),
+            outbox: Outbox::default(),
+            ticked: now,
+            caught_up_in: None,
+            failure: None,
+            settings,
+            backend,
+            consensus,
+            catch_up,
+        }
+    }
+
+    pub fn poll(&mut self) -> Option<Output> {
+        self.outbox.pop()
+    }
+
+    /// When to [`tick`](Self::tick) next. Any event may bring it forward.
+    pub fn deadline(&self) -> Duration {
+        let usual = self.consensus.next_look().min(self.ticked + self.consensus.tick_interval());
+        let (ours, catch_up) = (self.consensus.deadline(), self.catch_up.deadline());
+        [ours, catch_up, self.snapshots.deadline, self.courier.deadline, self.inquiry.deadline]
+            .into_iter()
+            .flatten()
+            .fold(usual, Duration::min)
+    }
+
+    /// The event of time. `sample` is told whether a flush is under way, and gives one sample for
+    /// each peer that has an open link.
+    pub fn tick(
+        &mut self,
+        sample: impl FnOnce(&Consensus, bool) -> Vec<LinkSample>,
+        now: Duration,
+    ) {
+        let Self { consensus, catch_up, watch, outbox, .. } = self;
+        self.ticked = now;
+        if now >= consensus.next_look() {
+            consensus.look(&sample(consensus, self.exchange.is_flushing()), now);
+        }
+        watch.complain(consensus, self.delivery.submission.is_some(), outbox, now);
+        let goal = (!catch_up.needs_snapshot()).then(|| catch_up.target().step);
+        watch.tell_of_replay(consensus.position().step, goal, outbox, now);
+        // A collective may be waiting for an absentee, and would take it for gone.
+        if consensus.rank() == Some(0) && !self.courier.machine.is_active() {
+            watch.write_off_the_long_absent(consensus, self.settings.write_off_after, now);
+        }
+    }
+
+    /// Lets everything happen that follows from the events so far.
+    pub fn advance(&mut self, now: Duration) {
+        if self.failure.is_none()
+            && let Err(error) = self.try_advance(now)
+        {
+            self.fail(error);
+        }
+    }
+
+    fn try_advance(&mut self, now: Duration) -> Result<(), Error> {
+        let is_awaited = || self.catch_up.trouble().is_some();
+        self.inquiry.advance(&mut self.consensus, is_awaited, &mut self.outbox, now);
+        self.report_on_caller(now);
+        self.advance_consensus(now)?;
+        let had_applicants = self.catch_up.has_applicants();
+        self.advance_catch_up(now)?;
+        if had_applicants {
+            self.advance_consensus(now)?;
+        }
+
+        self.exchange.drop_if_given_up(&self.consensus, &mut self.outbox);
+        if self.settling.is_done() {
+            let submission = self.delivery.submission.as_mut();
+            self.exchange.start(&mut self.consensus, submission, &self.backend, now);
+        }
+        self.exchange.send(&mut self.outbox);
+        if self.courier.deadline.is_some_and(|at| at <= now) {
+            self.courier.advance(self.progress(), &mut self.outbox, now);
+            self.outbox.wake();
+        }
+        self.advance_transfer(now)
+    }
+
+    /// Tells the consensus how far the caller has come, and whether we could go on without it.
+    fn report_on_caller(&mut self, now: Duration) {
+        if let Some(given) = &mut self.delivery.submission
+            && std::mem::take(&mut given.has_grown)
+        {
+            self.consensus.supply(given.round, given.supplied, given.gradients.len(), now);
+        }
+        let has_room = self.delivery.has_room();
+        if !has_room && self.settings.shares_model {
+            self.consensus.run_out_of_room(now);
+        }
+        self.consensus.set_can_abstain(has_room && self.is_caught_up());
+    }
+
+    fn advance_consensus(&mut self, now: Duration) -> Result<(), Error> {
+        use consensus::Output as Asked;
+        self.consensus.tick(now);
+        while let Some(output) = self.consensus.poll() {
+            match output {
+                Asked::Send { to, message } => self.outbox.push(Output::Send { to, message }),
+                Asked::Commit(commit) => self.commit(commit, now),
+                Asked::Ring(view) => self.enter_ring(view, now)?,
+                Asked::Ping => self.outbox.push(Output::Ping),
+                Asked::Silent(peer) => {
+                    self.outbox.push(Output::Disconnect(peer));
+                    self.link_failed(peer, Fault::Silent, now);
+                }
+                Asked::Disconnect(peer) => self.outbox.push(Output::Disconnect(peer)),
+                Asked::ReadStore => self.outbox.push(Output::ReadStore),
+                Asked::SwapStore { version, view } => {
+                    self.outbox.push(Output::SwapStore { version, view });
+                }
+                Asked::Seek(view) => self.catch_up.seek(&self.consensus, &view),
+                Asked::StoreForgot => self.watch.advertise(&mut self.outbox, now),
+                Asked::StaleCopy => {
+                    self.delivery.submission = None;
+                    self.consensus.withdraw(false, now);
+                    self.catch_up.missed_rollback(&self.consensus);
+                }
+                Asked::MissedCheckpoint => return Err(Error::missed_checkpoint()),
+                Asked::Replaced => {
+                    let job = &self.settings.job;
+                    return Err(Error::Failed(format!(
+                        "another run of job '{job}' has taken this one's place in the store"
+                    )));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn advance_catch_up(&mut self, now: Duration) -> Result<(), Error> {
+        self.catch_up.tick(&mut self.consensus, &Ourselves(&self.inquiry, &self.backend), now);
+        while let Some(action) = self.catch_up.poll() {
+            self.outbox.push(match action {
+                Action::Call { id, to, query } => Output::Query { id, to, query },
+                Action::LookUp => Output::LookUp,
+                Action::Warn(line) => Output::Log(Level::Warning, line),
+                Action::Fail(failure) => return Err(failure.into()),
+            });
+        }
+        let ring = self.is_caught_up().then_some(self.consensus.view().ring);
+        if std::mem::replace(&mut self.caught_up_in, ring) != ring && ring.is_some() {
+            self.outbox.push(Output::HangUp);
+        }
+        Ok(())
+    }
+
+    fn advance_transfer(&mut self, now: Duration) -> Result<(), Error> {
+        if self.snapshots.machine.is_idle() && !self.catch_up.needs_snapshot() {
+            self.snapshots.deadline = None;
+            return Ok(());
+        }
+        let (machine, context) = self.transfer_in_context(now);
+        machine.tick(&context);
+        if let Some(at) = machine.progressed().filter(|_| context.wanted.is_some()) {
+            self.consensus.note_loading(at);
+        }
+        self.snapshots.carry_out(&mut self.outbox, now)
+    }
+
+    fn transfer_in_context(&mut self, now: Duration) -> (&mut Transfer, Context<'_>) {
+        let consensus = &self.consensus;
+        let context = Context {
+            me: consensus.me(),
+            view: consensus.view(),
+            position: consensus.position(),
+            is_caught_up: self.catch_up.is_caught_up(consensus),
+            wanted: self.catch_up.snapshot_wanted(consensus),
+            has_voted: self.exchange.ready.is_some() && !consensus.is_stopped(),
+            is_exchanging: self.delivery.has_handed_in() && self.exchange.is_running(),
+            is_blocked: consensus.blocked().is_some(),
+            now,
+        };
+        (&mut self.snapshots.machine, context)
+    }
+
+    /// What the caller is doing, for the collectives.
+    fn progress(&self) -> Progress {
+        let awaits_copy = self.catch_up.needs_snapshot() && !self.snapshots.machine.is_founding();
+        match &self.delivery.submission {
+            _ if self.consensus.is_leaving() || awaits_copy => Progress::Away,
+            Some(given) if given.finished.is_some() => Progress::Awaiting(given.round),
+            Some(given) => Progress::HandingIn(given.round),
+            None => Progress::Before(self.delivery.seen.round),
+        }
+    }
+
+    fn enter_ring(&mut self, view: Arc<View>, now: Duration) -> Result<(), Error> {
+        self.courier.stir().enter(view.clone());
+        let was_listed = self.catch_up.enter_view(&self.consensus, &view);
+        let me = self.consensus.me();
+        check_listing(me, &view, was_listed).map_err(Error::Failed)?;
+
+        let Settings { schedule, shape, .. } = &self.settings;
+        let rank = view.rank_of(me.incarnation);
+        let membership = rank.map(|rank| Membership::new(&view, rank, *schedule, &**shape));
+        let (mut sinks, mut warning) = (Vec::new(), None);
+        if let Some(membership @ Membership { routing, .. }) = &membership {
+            sinks.extend(routing.sinks().into_iter().map(|rank| membership.incarnation(rank)));
+            self.consensus.meet(routing.sinks().into_iter().chain(routing.sources()));
+            warning = routing.warning.as_deref();
+        }
+        self.watch.enter_ring(&view, warning, &mut self.outbox, now);
+        self.settling.enter_ring();
+        self.exchange.enter_ring(&view, membership);
+        self.outbox.push(Output::Ring { view, sinks });
+        self.outbox.wake();
+        Ok(())
+    }
+
+    /// Takes what a job made. `traffic` gives what we have sent since our last vote, if we now vote.
+    pub fn complete(
+        &mut self,
+        done: Done,
+        traffic: impl FnOnce(&Consensus) -> Traffic,
+        now: Duration,
+    ) {
+        let Self { consensus, exchange, outbox, .. } = self;
+        let Some(values) = exchange.complete(consensus, done, &self.backend, outbox, now) else {
+            return;
+        };
+        let counted = self.delivery.submission.as_ref().filter(|given| given.has_gradient());
+        let counted = counted.filter(|_| consensus.role() == Role::Contributes);
+        let wait_s = counted.and_then(|given| given.finished).map(|at| (now - at).as_secs_f32());
+        let summary = Summary {
+            keep_history: self.snapshots.machine.wants_history() || self.catch_up.has_joiner(now),
+            snapshots: self.snapshots.machine.demand(now),
+            shortest_wait_s: wait_s.unwrap_or(f32::INFINITY),
+            longest_wait_s: wait_s.unwrap_or(0.0),
+            total_wait_s: wait_s.unwrap_or(0.0),
+            traffic: traffic(consensus),
+            ..values
+        };
+        let Ready { at, round, roll, .. } = exchange.ready.as_ref().expect("it has just finished");
+        consensus.ready(Vote { result: round.result, summary }, roll, now);
+        outbox.push(Output::Reached(Milestone::Voted, at.step));
+    }
+
+    fn commit(&mut self, commit: Commit, now: Duration) {
+        let Ready { at, membership, round, roll, results, digests, mut sums } =
+            self.exchange.ready.take().expect("only the ready commit");
+        let Membership { view, rank, names, .. } = membership;
+        assert_eq!((round.ring, round.number), (commit.attempt.ring, commit.attempt.round));
+        let (was_late, is_step) = (commit.skipped.contains(&rank), round.refusal.is_none());
+
+        // These come before the codec moves on.
+        let Snapshots { machine: transfer, earlier_codecs, .. } = &mut self.snapshots;
+        if !transfer.is_copy_due() {
+            self.outbox.push(Output::FreeSlice);
+        }
+        earlier_codecs.retain(|&round, _| round >= self.delivery.seen.round);
+        if !transfer.is_idle() {
+            earlier_codecs.insert(at.round, self.backend.read().save_state(at.step).into());
+        }
+        if let Some(summary) = commit.summary {
+            transfer.committed(summary.snapshots, at.round + 1, &view, now);
+        }
+        let codec = (was_late && is_step).then(|| self.backend.read().save_codec(at.step));
+        if is_step {
+            self.backend.write().commit(at, &mut sums, &results, !round.skipped.is_empty());
+        }
+
+        let sharding = self.catch_up.history.sharding();
+        let cut = |number| Shard::cut(&round, (&results, &digests), sharding, number);
+        self.catch_up.history.commit(&commit, (&view, rank), cut, now);
+        let Commit { skipped: late, mut summary, .. } = commit;
+        let gradients = if is_step { round.members.len() } else { 0 };
+        let (step, sum_energy) = (at.step, sums.energy());
+        let record = Record { step, names, late, gradients, sum_energy, summary };
+        self.outbox.push(Output::Committed(record));
+        if let Some(summary) = summary.filter(|summary| !summary.traffic.disturbed)
+            && self.inquiry.link.note_round(&self.consensus, summary.bottleneck(), now)
+        {
+            self.outbox.push(Output::Inquire);
+        }
+
+        // The caller knows only those that counted.
+        if let Some(Summary { last_in, gradients, .. }) = &mut summary {
+            let uncounted = roll.abstained();
+            for named in [last_in, &mut gradients.rank] {
+                *named -= uncounted.partition_point(|rank| rank < named);
+            }
+        }
+        let sums = is_step.then_some(sums);
+        let outcome = Outcome { at, round, sums, summary, attempts: 0, took_part: !was_late };
+        if was_late {
+            self.delivery.keep_skipped(outcome, codec);
+            self.watch.warn_if_always_late(&self.consensus, &mut self.outbox, now);
+        } else {
+            self.delivery.next = Some(outcome);
+        }
+        self.outbox.wake();
+    }
+
+    /// Logs and lists a loss that no view announces. `step` is the first after it.
+    fn write_off_at(&mut self, step: u64, worker: String, norm: f64, why: &str) {
+        let ring = self.consensus.view().ring.number;
+        self.watch.write_off(WriteOff { worker, norm, step, ring }, why, &mut self.outbox);
+    }
+
+    fn write_off_own(&mut self, norm: f64, why: &str) {
+        let step = self.consensus.position().max(self.consensus.view().start).step;
+        self.write_off_at(step, self.consensus.me().name.clone(), norm, why);
+    }
+
+    /// Ends this worker, with [`Output::Failed`].
+    pub fn fail(&mut self, error: Error) {
+        if self.failure.is_none() && !matches!(error, Error::JobGone) {
+            self.outbox.say(Level::Error, error.to_string());
+        }
+        self.end(error);
+        self.outbox.push(Output::Failed);
+    }
+
+    /// Stops for good, and lets go of its memory.
+    pub fn end(&mut self, why: Error) {
+        self.failure.get_or_insert(why);
+        self.exchange.end();
+        self.delivery.submission = None;
+        self.delivery.clear_backlog();
+        self.catch_up.history.clear();
+        self.snapshots.machine.drop_snapshots();
+    }
+}
+
+/// Says why this worker must end, if the view has replaced it, or evicted it for a fault of its own.
+fn check_listing(me: &Peer, view: &View, was_listed: bool) -> Result<(), String> {
+    if let Some((other, _)) = view.find(&me.name).filter(|&(other, _)| was_listed && other != me) {
+        let (name, address) = (&me.name, other.address);
+        return Err(format!(
+            "another worker named {name}, at {address}, has taken this one's place"
+        ));
+    }
+    let why = match view.absentee(&me.name).filter(|a| a.worker == *me).map(|a| a.reason) {
+        Some(Reason::Diverged) => {
+            "this worker computed other bits than the rest of the ring; suspect its memory or \
+             processor, or a load_state_dict that was not made alike on every member"
+        }
+        Some(Reason::NonFinite) => {
+            "this worker is evicted, since its gradients held a NaN or an infinity step after \
+             step, while most workers' did not; check its accelerator and its data, then restart it"
+        }
+        _ => return Ok(()),
+    };
+    Err(why.to_owned())
+}

@@ -1,0 +1,76 @@
+//! Keeps the time of state [`Transfer`], and the codec's states that go with the caller's model.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use super::output::{Level, Outbox, Output};
+use crate::error::Error;
+use crate::transfer::{self, Notice, Progress, TICK, Transfer};
+
+pub(super) struct Snapshots {
+    pub machine: Transfer,
+    /// The codec's state before each commit that the caller has yet to see, while a joiner may ask.
+    pub earlier_codecs: BTreeMap<u64, Bytes>,
+    pub deadline: Option<Duration>,
+}
+
+impl Snapshots {
+    pub fn new(machine: Transfer) -> Self {
+        Self { machine, earlier_codecs: BTreeMap::new(), deadline: None }
+    }
+
+    /// Passes on what a tick has led to.
+    pub fn carry_out(&mut self, outbox: &mut Outbox, now: Duration) -> Result<(), Error> {
+        while let Some(output) = self.machine.poll() {
+            outbox.push(match output {
+                transfer::Output::Ask { to, request, ticket } => {
+                    Output::AskForState { to, request, ticket }
+                }
+                transfer::Output::Respond { ticket, response } => {
+                    Output::RespondWithState { ticket, response }
+                }
+                transfer::Output::Reserve { bytes } => Output::ReserveSlice { bytes },
+                transfer::Output::Notice(notice) => log(notice),
+                transfer::Output::FirstModelLost => {
+                    let line = "the first model has died with its holders, so the job is bootstrapped anew";
+                    outbox.say(Level::Warning, line);
+                    return Err(Error::JobGone);
+                }
+            });
+        }
+        self.deadline = (!self.machine.is_idle()).then_some(now + TICK);
+        Ok(())
+    }
+}
+
+fn log(notice: Notice) -> Output {
+    let (level, line) = match notice {
+        Notice::Progress { step, progress: Progress { done_bytes, total_bytes } } => {
+            let [done, total] = [done_bytes, total_bytes].map(|bytes| bytes as f64 / 1e6);
+            (Level::Info, format!("fetching the model of step {step}: {done:.0} of {total:.0} MB"))
+        }
+        Notice::Corrupt { source } => (
+            Level::Warning,
+            format!(
+                "a part of the model from {source} does not match its digest, and is fetched \
+                 from another; suspect that machine's memory, or this one's"
+            ),
+        ),
+        Notice::StartingOver { members_differ: false } => (
+            Level::Warning,
+            "a part of the model is no longer to be had, so a later copy is fetched".to_owned(),
+        ),
+        Notice::StartingOver { members_differ: true } => (
+            Level::Warning,
+            "the members' states have different headers, so one member must copy all of its \
+             own; keep what differs between workers out of the shared state"
+                .to_owned(),
+        ),
+        Notice::AwaitingHolder { name } => {
+            (Level::Warning, format!("waiting for {name}, which may hold the first model"))
+        }
+    };
+    Output::Log(level, line)
+}

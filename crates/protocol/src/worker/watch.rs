@@ -1,0 +1,189 @@
+//! Tells the log what goes on, and lists the residuals that are written off.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use super::output::{Level, Outbox, Output};
+use crate::consensus::Consensus;
+use crate::decide::Proposal;
+use crate::names::some_of;
+use crate::skipping::Role;
+use crate::view::{Incarnation, Reason, View, WriteOff};
+
+/// A wait that goes on is logged again this often.
+const REMIND_EVERY: Duration = Duration::from_secs(10);
+const WARN_OF_LATENESS_EVERY: Duration = Duration::from_secs(60);
+const ADVERTISE_EVERY: Duration = Duration::from_secs(5);
+const WRITE_OFFS_KEPT: usize = 4096;
+
+#[derive(Default)]
+pub(super) struct Watch {
+    pub write_offs: VecDeque<WriteOff>,
+    last_ring: Option<u32>,
+    absent_since: BTreeMap<Incarnation, Duration>,
+    complained: Option<Duration>,
+    told_of_replay: Option<Duration>,
+    warned_of_lateness: Option<Duration>,
+    advertised: Option<Duration>,
+    warned_of_schedule: bool,
+}
+
+fn is_due(last: &mut Option<Duration>, every: Duration, now: Duration) -> bool {
+    let due = last.is_none_or(|at| now >= at + every);
+    if due {
+        *last = Some(now);
+    }
+    due
+}
+
+impl Watch {
+    /// The store has lost the view.
+    pub fn advertise(&mut self, outbox: &mut Outbox, now: Duration) {
+        if is_due(&mut self.advertised, ADVERTISE_EVERY, now) {
+            outbox.push(Output::Advertise);
+        }
+    }
+
+    /// `has_begun`: the caller has begun to hand in a gradient.
+    pub fn complain(
+        &mut self,
+        consensus: &Consensus,
+        has_begun: bool,
+        outbox: &mut Outbox,
+        now: Duration,
+    ) {
+        let (step, awaited) = (consensus.position().step, consensus.awaited());
+        let silent = consensus.silent();
+        let complaint = match consensus.blocked() {
+            // At the end of a job the others close while we may still be busy, and that is no
+            // trouble.
+            Some(_) if !has_begun => return,
+            Some(blocked) => format!("step {step} cannot go on: {blocked}"),
+            None if !silent.is_empty() => {
+                format!("step {step} is waiting for {}, which has gone silent", some_of(&silent))
+            }
+            None if awaited.is_empty() => return self.complained = None,
+            None => format!("step {step} is waiting for the gradient of {}", some_of(&awaited)),
+        };
+        if is_due(&mut self.complained, REMIND_EVERY, now) {
+            outbox.say(Level::Warning, complaint);
+        }
+    }
+
+    /// `goal` is the step that replay is to bring us to, if it can.
+    pub fn tell_of_replay(
+        &mut self,
+        step: u64,
+        goal: Option<u64>,
+        outbox: &mut Outbox,
+        now: Duration,
+    ) {
+        let Some(goal) = goal.filter(|&goal| step < goal) else {
+            return self.told_of_replay = Some(now);
+        };
+        if is_due(&mut self.told_of_replay, REMIND_EVERY, now) {
+            outbox.say(Level::Info, format!("catching up: at step {step}, and the ring at {goal}"));
+        }
+    }
+
+    /// We have just been skipped.
+    pub fn warn_if_always_late(
+        &mut self,
+        consensus: &Consensus,
+        outbox: &mut Outbox,
+        now: Duration,
+    ) {
+        if consensus.insists()
+            && consensus.role() != Role::Abstains
+            && is_due(&mut self.warned_of_lateness, WARN_OF_LATENESS_EVERY, now)
+        {
+            let line = format!(
+                "this worker keeps being skipped for being late, so step {} waits for it; look at \
+                 its data loader and accelerator, and apply ring.catch_up() before each gradient",
+                consensus.position().step
+            );
+            outbox.say(Level::Warning, line);
+        }
+    }
+
+    pub fn write_off_the_long_absent(
+        &self,
+        consensus: &mut Consensus,
+        after: Duration,
+        now: Duration,
+    ) {
+        for (&of, _) in self.absent_since.iter().filter(|&(_, &since)| now - since >= after) {
+            consensus.propose(Proposal::WriteOff { of });
+        }
+    }
+
+    /// Logs and lists a loss that no view announces.
+    pub fn write_off(&mut self, lost: WriteOff, why: &str, outbox: &mut Outbox) {
+        let WriteOff { worker, norm, .. } = &lost;
+        let owner = if worker == WriteOff::EVERYONE { "all workers" } else { worker };
+        let size = if norm.is_nan() { String::new() } else { format!(", of norm {norm:.3e},") };
+        outbox.say(Level::Warning, format!("the residual of {owner}{size} is written off: {why}"));
+        self.write_offs.push_back(lost);
+    }
+
+    /// Notes a new view, and logs what is new in it.
+    /// `warning` is about its schedule.
+    pub fn enter_ring(
+        &mut self,
+        view: &View,
+        warning: Option<&str>,
+        outbox: &mut Outbox,
+        now: Duration,
+    ) {
+        let last = self.last_ring.replace(view.ring.number);
+        let mut since = std::mem::take(&mut self.absent_since);
+        let mut evicted = Vec::<(Reason, Vec<&str>)>::new();
+        for absentee in &view.absent {
+            let (worker, reason) = (&absentee.worker, absentee.reason);
+            let known = since.remove(&worker.incarnation);
+            self.absent_since.insert(worker.incarnation, known.unwrap_or(now));
+            match evicted.iter_mut().find(|(same, _)| *same == reason) {
+                _ if known.is_some() => {}
+                Some((_, names)) => names.push(&worker.name),
+                None => evicted.push((reason, vec![&worker.name])),
+            }
+        }
+        let (number, members, step) = (view.ring.number, view.members.len(), view.start.step);
+        outbox.say(Level::Info, format!("ring {number} has {members} members from step {step}"));
+        for (reason, names) in evicted.into_iter().filter(|_| last.is_some()) {
+            outbox.say(
+                Level::Warning,
+                format!("{} evicted from step {step}: {reason}", some_of(&names)),
+            );
+        }
+
+        let slow =
+            view.members.iter().filter(|member| member.slow).map(|member| &member.worker.name);
+        if let slow @ [_, ..] = &Vec::from_iter(slow)[..] {
+            let line = "its link is slow, but min_workers needs it, so it stays and relays nothing";
+            outbox.say(Level::Warning, format!("{} holds the ring up: {line}", some_of(slow)));
+        }
+
+        let known_up_to = last.unwrap_or(0);
+        for lost in view.write_offs.iter().filter(|lost| lost.ring > known_up_to) {
+            if last.is_some() || lost.ring == number {
+                let (worker, norm, step) = (&lost.worker, lost.norm, lost.step);
+                let when = match lost.ring {
+                    1 => "since an earlier run left it, and this is a new one".to_owned(),
+                    _ => format!("at step {step}"),
+                };
+                let line =
+                    format!("the residual of {worker}, of norm {norm:.3e}, is written off {when}");
+                outbox.say(Level::Warning, line);
+            }
+            self.write_offs.push_back(lost.clone());
+        }
+        self.write_offs.drain(..self.write_offs.len().saturating_sub(WRITE_OFFS_KEPT));
+
+        if let Some(warning) = warning
+            && !std::mem::replace(&mut self.warned_of_schedule, true)
+        {
+            outbox.say(Level::Warning, warning);
+        }
+    }
+}

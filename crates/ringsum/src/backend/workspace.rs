@@ -1,0 +1,294 @@
+//! The memory that jobs work in. They share it for reading, and each writes only its own chunk.
+
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+
+use ringsum_codec::{Cause, Codec, Encode, Layout, Measure, Message, Sink, Source};
+use ringsum_engine::{Chunk, Few, Routing, Shape};
+use ringsum_plan::{Plan, Schedule, Site};
+use ringsum_protocol::encoding::digest;
+use ringsum_protocol::{
+    Attempt, Backend, BadValue, Frame, Holdings, Position, Settlement, Summary,
+};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::outbox::Room;
+use super::result::{begin, decode_all};
+use super::{Outputs, StepResult};
+use crate::config::Config;
+use crate::residual::Residual;
+use crate::{failpoint, report};
+
+/// What a round takes to keep for each tensor's measures.
+const BYTES_PER_TENSOR: usize = 48;
+
+/// One tensor's values, in the caller's own memory.
+pub type Gradient = Arc<dyn Readable>;
+
+pub trait Readable: Send + Sync {
+    fn source(&self) -> Source<'_>;
+}
+
+impl Readable for Vec<f32> {
+    fn source(&self) -> Source<'_> {
+        self[..].into()
+    }
+}
+
+#[derive(Clone)]
+pub struct Sums {
+    /// Of this worker's own part, by tensor.
+    pub measures: Vec<Measure>,
+    /// Kept if we were late, and in a job with a divisor, whose caller may need it decoded again.
+    pub result: Option<Arc<StepResult>>,
+}
+
+impl ringsum_protocol::Sums for Sums {
+    fn footprint(&self) -> usize {
+        BYTES_PER_TENSOR * self.measures.len() + self.result.as_ref().map_or(0, |r| r.footprint())
+    }
+
+    fn energy(&self) -> f64 {
+        self.measures.iter().map(|measure| measure.sum_energy).sum()
+    }
+}
+
+struct Blocks {
+    layout: Layout,
+    divisor: Option<usize>,
+    narrow_first_hops: bool,
+}
+
+impl Shape for Blocks {
+    fn tensor_count(&self) -> usize {
+        self.layout.tensors().len()
+    }
+
+    fn tensors_in(&self, blocks: Range<usize>) -> Range<usize> {
+        self.layout.tensors_in(blocks)
+    }
+
+    fn values(&self, blocks: Range<usize>) -> usize {
+        self.layout.values(blocks).len()
+    }
+
+    fn message_len(&self, blocks: Range<usize>, extra_bits: i8) -> usize {
+        self.layout.partial_sum_len(blocks, extra_bits)
+    }
+
+    fn divisor_block(&self) -> Option<usize> {
+        self.divisor
+    }
+
+    fn plan(&self, sites: &[Site<'_>], schedule: Schedule) -> Plan {
+        let result_len = |blocks| self.layout.result_len(blocks);
+        Plan::new(sites, schedule, self.layout.least_bits(), self.layout.block_count(), &result_len)
+            .with_narrow_first_hops(self.narrow_first_hops)
+    }
+}
+
+pub struct Workspace {
+    pub codec: Codec,
+    /// Added to a step's number to seed its rotations. It starts as a hash of the job's name, and
+    /// is saved, so that a restored job goes on with the very bits that it would have had.
+    pub step_offset: u64,
+    pub residual: Residual,
+    pub outputs: Arc<Outputs>,
+    narrow_first_hops: bool,
+    /// The attempt under way decodes to the outputs.
+    delivers: bool,
+    /// How many may decode a step that is replayed.
+    pub threads: usize,
+}
+
+impl Workspace {
+    pub fn open(config: &Config) -> io::Result<Self> {
+        let codec = Codec::new(config.tensors.clone(), config.codec.clone(), 0)
+            .with_divisor(config.divisor);
+        let residual = Residual::open(config, &codec)?;
+        let outputs = Arc::new(Outputs::new(codec.layout(), config.divisor)?);
+        let step_offset = xxh3_64(config.job.as_bytes());
+        Ok(Self {
+            codec,
+            step_offset,
+            residual,
+            outputs,
+            narrow_first_hops: config.codec.narrow_first_hops,
+            delivers: false,
+            threads: 1,
+        })
+    }
+
+    /// Of the step under way, or of a usual one before the first.
+    pub fn shape(&self) -> impl Shape + Send + use<> {
+        Blocks {
+            layout: self.codec.layout().clone(),
+            divisor: self.outputs.divisor_block(),
+            narrow_first_hops: self.narrow_first_hops,
+        }
+    }
+
+    fn codec_step(&self, step: u64) -> u64 {
+        step.wrapping_add(self.step_offset)
+    }
+
+    /// The result of the step that the codec is about to commit, if it may have to be decoded later.
+    fn keep(&self, at: Position, result: &[Frame], is_delivered: bool) -> Option<Arc<StepResult>> {
+        (!is_delivered || self.outputs.divisor_block().is_some()).then(|| {
+            Arc::new(StepResult {
+                codec_step: self.codec_step(at.step),
+                is_flush: at.is_flush(),
+                codec_state: self.codec.save_state(),
+                frames: result.to_vec(),
+            })
+        })
+    }
+}
+
+impl Backend for Workspace {
+    type Gradient = Gradient;
+    /// In the outbox, if the caller has one.
+    type Room = Option<Room>;
+    type Sums = Sums;
+
+    fn begin(&mut self, at: Position, routing: &Arc<Routing>, delivers: bool) -> Arc<Routing> {
+        begin(&mut self.codec, at.is_flush());
+        self.residual.begin_staging();
+        self.delivers = delivers;
+        if delivers {
+            self.outputs.begin();
+        }
+        match self.codec.layout().is_flush() {
+            true => Arc::new(routing.for_flush(&self.shape())),
+            false => routing.clone(),
+        }
+    }
+
+    fn has_room(&self) -> bool {
+        !self.outputs.is_full()
+    }
+
+    fn reserve(&self, chunk: &Chunk) -> Option<Self::Room> {
+        self.has_room().then(|| self.outputs.try_reserve(chunk.values).ok())?
+    }
+
+    fn encode(
+        &self,
+        step: u64,
+        chunk: &Chunk,
+        gradients: &[Option<Gradient>],
+        children: &[Frame],
+        message: &mut [u8],
+    ) -> Result<u64, BadValue> {
+        let values = self.codec.layout().values(chunk.blocks.clone());
+        let messages = chunk.route.children.iter().zip(children);
+        let messages = messages
+            .map(|(hop, child)| Message { extra_bits: hop.extra_bits, bytes: child.body() });
+        let gradients = gradients.iter().map(|gradient| gradient.as_deref().map(Readable::source));
+        let encoded = self.codec.encode(Encode {
+            step: self.codec_step(step),
+            blocks: chunk.blocks.clone(),
+            gradients: &Few::from_iter(gradients),
+            children: &Few::from_iter(messages),
+            residual: &self.residual.values(values.clone()),
+            // SAFETY: chunks are disjoint, and a run gives out only one job that encodes this one.
+            staged: unsafe { self.residual.staged().slice_mut(values) },
+            extra_bits: chunk.extra_bits(),
+            message,
+        });
+        encoded.map_err(|bad| BadValue {
+            tensor: self.codec.layout().tensors()[bad.tensor].name.clone(),
+            is_overflow: matches!(bad.cause, Cause::Overflow),
+        })
+    }
+
+    fn decode(&self, step: u64, chunk: &Chunk, result: &[u8], room: Option<Self::Room>) {
+        let (codec, step, blocks) = (&self.codec, self.codec_step(step), chunk.blocks.clone());
+        match room {
+            // SAFETY: chunks are disjoint, a run gives out only one job that decodes this one, and
+            // it gives out no other until the divisor's has ended.
+            Some(room) => unsafe { self.outputs.decode(codec, step, blocks, result, room) },
+            None => codec.decode_into(step, blocks, result, |_, _| Sink::discard()),
+        }
+    }
+
+    fn seal(&self, attempt: Attempt, flushed: bool, checksum: u64) {
+        self.residual.seal_staged(attempt, flushed, checksum);
+        failpoint::reach("staged", attempt.step);
+    }
+
+    fn measure(&self, step: u64) -> (Sums, Summary) {
+        failpoint::reach("ready", step);
+        let measures = self.codec.measures();
+        let summary = report::summarize(&measures, step);
+        (Sums { measures, result: None }, summary)
+    }
+
+    fn commit(&mut self, at: Position, sums: &mut Sums, result: &[Frame], is_partial: bool) {
+        failpoint::reach("decided", at.step);
+        sums.result = self.keep(at, result, self.delivers);
+        self.residual.commit();
+        self.codec.commit(is_partial);
+        failpoint::reach("committed", at.step);
+    }
+
+    fn replay(&mut self, at: Position, frames: &[Frame], is_partial: bool) -> Sums {
+        let (step, result) = (self.codec_step(at.step), self.keep(at, frames, true));
+        begin(&mut self.codec, at.is_flush());
+        // SAFETY: `&mut self` excludes any job.
+        let measures =
+            unsafe { decode_all(&self.codec, step, frames, &self.outputs, self.threads) };
+        self.codec.commit(is_partial);
+        Sums { measures, result }
+    }
+
+    fn is_flush(&self, at: Position) -> bool {
+        let layout = self.codec.layout();
+        at.is_flush() || (0..layout.tensors().len()).all(|tensor| layout.usual_bits(tensor) == 32)
+    }
+
+    fn state_digest(&self) -> u64 {
+        digest(&(self.codec.state_digest(), self.step_offset, self.residual.epoch))
+    }
+
+    fn epoch(&self) -> u64 {
+        self.residual.epoch
+    }
+
+    fn set_epoch(&mut self, epoch: u64) {
+        self.residual.epoch = epoch;
+    }
+
+    fn save_codec(&self, step: u64) -> Vec<u8> {
+        [&self.codec_step(step).to_le_bytes()[..], &self.codec.save_state()].concat()
+    }
+
+    fn load_codec(&mut self, step: u64, state: &[u8]) -> Result<(), String> {
+        let (saved_step, codec) =
+            state.split_first_chunk().ok_or("the codec's state is cut short")?;
+        self.codec.load_state(codec).map_err(|error| error.to_string())?;
+        self.step_offset = u64::from_le_bytes(*saved_step).wrapping_sub(step);
+        Ok(())
+    }
+
+    fn holdings(&self) -> Holdings {
+        self.residual.holdings()
+    }
+
+    fn leftover(&mut self, run: u64) -> f64 {
+        self.residual.leftover(|old| old.run != run)
+    }
+
+    fn settle(&mut self, settlement: Settlement, is_member: bool) -> Result<(), String> {
+        if is_member {
+            self.residual.publish().map_err(|error| error.to_string())?;
+        }
+        self.residual.settle(settlement);
+        Ok(())
+    }
+
+    fn residual_norm(&self) -> Option<f64> {
+        self.residual.norm()
+    }
+}

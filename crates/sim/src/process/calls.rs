@@ -1,0 +1,120 @@
+//! Carries the requests of catch-up and state transfer. Each has a connection of its own, so its
+//! loss breaks no link.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use ringsum_protocol::transfer::{LONGEST_WAIT, Request, Response, Unreachable};
+use ringsum_protocol::{CallError, CallId, Peer, Query, Reply, Shard};
+
+use super::Process;
+use crate::agenda::{Event, Input};
+use crate::env::{Env, host_of};
+use crate::network::Fate;
+
+/// How often a reply with history is lost to a flipped bit, or put off, in a storm.
+const MISHAP_PERCENT: usize = 20;
+
+#[derive(Default)]
+pub struct OpenCalls {
+    queries: BTreeSet<CallId>,
+    tickets: BTreeSet<u64>,
+    serving: BTreeMap<u64, StateCall>,
+}
+
+#[derive(Clone, Debug)]
+pub struct StateCall {
+    from: Peer,
+    to: Peer,
+    request: Request,
+    ticket: u64,
+}
+
+impl Process {
+    fn send_on_call(&mut self, to: &Peer, input: Input, env: &mut Env) {
+        let fate = env.network.carry(self.host(), host_of(to.incarnation), env.now(), &mut env.rng);
+        if let (Fate::Arrives(at) | Fate::ArrivesTwice(_, at), true) = (fate, self.survives()) {
+            env.agenda.at(at, Event::Process(to.incarnation, input));
+        }
+    }
+
+    pub(super) fn query(&mut self, id: CallId, to: &Peer, query: Query, env: &mut Env) {
+        self.calls.queries.insert(id);
+        let fail = |error| Event::Process(self.id(), Input::Reply(id, Err(error)));
+        if env.is_gone(to.incarnation, self.id()) {
+            return env.agenda.after(env.rng.up_to(env.scenario.latency), fail(CallError::Gone));
+        }
+        env.agenda.after(env.scenario.timing.heartbeat_timeout, fail(CallError::Silent));
+        self.send_on_call(to, Input::Query(self.me.clone(), id, query), env);
+    }
+
+    pub(super) fn answer(&mut self, from: &Peer, id: CallId, query: Query, env: &mut Env) {
+        if let Query::Admit { ring, .. } = query
+            && self.consensus().rank().is_some()
+        {
+            self.asked_in = self.asked_in.max(Some(ring));
+        }
+        let reply =
+            match self.worker.answer(from, query, env.now()) {
+                Reply::History { shards, .. }
+                    if !shards.is_empty() && env.has_mishap(MISHAP_PERCENT) =>
+                {
+                    if env.rng.percent(50) { Err(CallError::Corrupt) } else { Ok(Reply::Busy) }
+                }
+                reply => Ok(reply),
+            };
+        env.stats.waits_for_siblings += u64::from(matches!(reply, Ok(Reply::Coming)));
+        self.send_on_call(from, Input::Reply(id, reply), env);
+    }
+
+    pub(super) fn hear_reply(
+        &mut self,
+        id: CallId,
+        reply: Result<Reply<Shard>, CallError>,
+        env: &Env,
+    ) {
+        if self.calls.queries.remove(&id) {
+            self.worker.replied(id, reply, env.now());
+        }
+    }
+
+    pub(super) fn ask_for_state(&mut self, to: Peer, request: Request, ticket: u64, env: &mut Env) {
+        self.calls.tickets.insert(ticket);
+        let call = StateCall { from: self.me.clone(), to: to.clone(), request, ticket };
+        let fail = |why| {
+            Event::Process(self.id(), Input::StateResponse(Box::new((call.clone(), Err(why)))))
+        };
+        if env.is_gone(to.incarnation, self.id()) {
+            return env.agenda.after(env.rng.up_to(env.scenario.latency), fail(Unreachable::Gone));
+        }
+        let timeout = env.scenario.timing.heartbeat_timeout + LONGEST_WAIT;
+        env.agenda.after(timeout, fail(Unreachable::Silent));
+        self.send_on_call(&to, Input::StateRequest(Box::new(call)), env);
+    }
+
+    pub(super) fn take_state_request(&mut self, call: StateCall, env: &mut Env) {
+        match self.worker.state_requested(call.from.clone(), call.request, env.now()) {
+            Ok(response) => self.send_state(call, response, env),
+            Err(ticket) => _ = self.calls.serving.insert(ticket, call),
+        }
+    }
+
+    pub(super) fn respond(&mut self, ticket: u64, response: Response, env: &mut Env) {
+        let call = self.calls.serving.remove(&ticket).expect("it was asked");
+        self.send_state(call, response, env);
+    }
+
+    fn send_state(&mut self, call: StateCall, response: Response, env: &mut Env) {
+        let to = call.from.clone();
+        self.send_on_call(&to, Input::StateResponse(Box::new((call, Ok(response)))), env);
+    }
+
+    pub(super) fn take_state_response(
+        &mut self,
+        (call, answer): (StateCall, Result<Response, Unreachable>),
+        env: &Env,
+    ) {
+        if self.calls.tickets.remove(&call.ticket) {
+            self.worker.state_answered((&call.to, call.request, call.ticket), answer, env.now());
+        }
+    }
+}

@@ -1,0 +1,253 @@
+//! A backend whose values are tokens, and whose codec rounds some of them off at random.
+
+use std::cell::{Cell, RefCell};
+use std::ops::Range;
+use std::rc::Rc;
+use std::sync::Arc;
+
+use ringsum_engine::{Chunk, Routing, Shape};
+use ringsum_plan::{Plan, Schedule, Site};
+use ringsum_protocol::{
+    Attempt, Backend, BadValue, Frame, Holdings, Position, Settlement, Summary,
+};
+
+use crate::residual::ResidualFile;
+use crate::rng::{Rng, mix};
+use crate::tokens::{Contribution, Gradient, Token};
+
+pub const TENSORS: usize = 2;
+/// What the plan takes a block's result to be.
+const BLOCK_BYTES: usize = 3_000;
+/// What the backlog takes a step to be: enough for a hung trainer to fill it with twelve.
+const SUMS_BYTES: usize = (256 << 20) / 12;
+const ROUNDED_OFF_PERCENT: usize = 30;
+
+/// Every message of a run. A frame holds only its index here.
+pub type Messages = Rc<RefCell<Vec<Vec<Token>>>>;
+
+/// A model of so many blocks. Each tensor has half of them, or both share the only one.
+pub struct Blocks(pub usize);
+
+impl Shape for Blocks {
+    fn tensor_count(&self) -> usize {
+        TENSORS
+    }
+
+    fn tensors_in(&self, blocks: Range<usize>) -> Range<usize> {
+        blocks.start * TENSORS / self.0..(blocks.end * TENSORS).div_ceil(self.0)
+    }
+
+    fn values(&self, blocks: Range<usize>) -> usize {
+        blocks.len()
+    }
+
+    fn message_len(&self, _: Range<usize>, _: i8) -> usize {
+        size_of::<usize>()
+    }
+
+    fn divisor_block(&self) -> Option<usize> {
+        None
+    }
+
+    fn plan(&self, sites: &[Site<'_>], schedule: Schedule) -> Plan {
+        let racks = Vec::from_iter(sites.iter().map(|site| site.rack));
+        Plan::new(&racks, schedule, 2, self.0, &|blocks| blocks.len() * BLOCK_BYTES)
+    }
+}
+
+/// Sorted.
+#[derive(Clone, Default)]
+pub struct Sums(pub Rc<[Token]>);
+
+impl ringsum_protocol::Sums for Sums {
+    fn footprint(&self) -> usize {
+        SUMS_BYTES
+    }
+
+    fn energy(&self) -> f64 {
+        0.0
+    }
+}
+
+/// What the world may come to see, if the process lives that long.
+pub enum Effect {
+    Saved(ResidualFile),
+    Sealed(Attempt, Contribution),
+}
+
+pub struct Toy {
+    blocks: usize,
+    messages: Messages,
+    rng: RefCell<Rng>,
+    file: RefCell<ResidualFile>,
+    epoch: u64,
+    /// Of the codec: a hash of every sum since the last checkpoint.
+    state: u64,
+    is_flush: bool,
+    /// To the attempt under way.
+    contribution: RefCell<Contribution>,
+    pub effects: RefCell<Vec<Effect>>,
+    /// Part of a gradient has been encoded since this was last taken.
+    pub has_sent: Cell<bool>,
+    /// Its next vote is to be for other bits.
+    pub will_diverge: Cell<bool>,
+    diverges: Cell<bool>,
+}
+
+impl Toy {
+    pub fn new(blocks: usize, messages: Messages, file: ResidualFile, rng: Rng) -> Self {
+        Self {
+            blocks,
+            messages,
+            rng: rng.into(),
+            file: file.into(),
+            epoch: 0,
+            state: 0,
+            is_flush: false,
+            contribution: RefCell::default(),
+            effects: RefCell::default(),
+            has_sent: false.into(),
+            will_diverge: false.into(),
+            diverges: false.into(),
+        }
+    }
+
+    fn change_file(&self, change: impl FnOnce(&mut ResidualFile)) {
+        change(&mut self.file.borrow_mut());
+        self.effects.borrow_mut().push(Effect::Saved(self.file.borrow().clone()));
+    }
+
+    fn tokens_in(&self, frames: &[Frame]) -> Vec<Token> {
+        let index =
+            |frame: &Frame| usize::from_le_bytes(frame.body().try_into().expect("an index"));
+        let messages = self.messages.borrow();
+        frames.iter().flat_map(|frame| &messages[index(frame)]).copied().collect()
+    }
+}
+
+impl Backend for Toy {
+    type Gradient = Gradient;
+    type Room = ();
+    type Sums = Sums;
+
+    fn begin(&mut self, at: Position, routing: &Arc<Routing>, _: bool) -> Arc<Routing> {
+        self.change_file(ResidualFile::unseal);
+        self.is_flush = at.is_flush();
+        self.contribution.replace(Contribution { epoch: self.epoch, ..Contribution::default() });
+        routing.clone()
+    }
+
+    fn has_room(&self) -> bool {
+        true
+    }
+
+    fn reserve(&self, _: &Chunk) -> Option<()> {
+        Some(())
+    }
+
+    fn encode(
+        &self,
+        _: u64,
+        chunk: &Chunk,
+        gradients: &[Option<Gradient>],
+        children: &[Frame],
+        message: &mut [u8],
+    ) -> Result<u64, BadValue> {
+        let (file, mut ours) = (self.file.borrow(), self.contribution.borrow_mut());
+        let gradient = gradients.iter().flatten().next().copied();
+        ours.gradient = ours.gradient.or(gradient);
+        self.has_sent.set(self.has_sent.get() || gradient.is_some());
+        if gradient.is_some_and(|gradient| gradient.bad) {
+            return Err(BadValue { tensor: String::new(), is_overflow: false });
+        }
+
+        let is_here =
+            |token: &Token| chunk.blocks.contains(&(token.gradient() as usize % self.blocks));
+        let residual = file.current().expect("a member's residual is settled");
+        let is_live = !residual.stamp.version.is_zero(self.epoch);
+        let mut sum =
+            Vec::from_iter(residual.tokens.iter().copied().filter(|t| is_live && is_here(t)));
+        ours.residual_before.extend(&sum);
+        sum.extend(gradient.into_iter().flat_map(Gradient::tokens).filter(is_here));
+        sum.extend(self.tokens_in(children));
+        ours.residual_after.extend(sum.extract_if(.., |token| {
+            let may_stay = !self.is_flush && matches!(token, Token::Crumb(_));
+            may_stay && self.rng.borrow_mut().percent(ROUNDED_OFF_PERCENT)
+        }));
+
+        let mut messages = self.messages.borrow_mut();
+        message.copy_from_slice(&messages.len().to_le_bytes());
+        messages.push(sum);
+        Ok(0)
+    }
+
+    fn decode(&self, _: u64, _: &Chunk, _: &[u8], _: Option<()>) {}
+
+    fn seal(&self, attempt: Attempt, flushed: bool, _: u64) {
+        let ours = self.contribution.take();
+        self.change_file(|file| file.seal(attempt, flushed, ours.residual_after[..].into()));
+        self.effects.borrow_mut().push(Effect::Sealed(attempt, ours));
+    }
+
+    fn measure(&self, _: u64) -> (Sums, Summary) {
+        self.diverges.set(self.will_diverge.take());
+        Default::default()
+    }
+
+    fn commit(&mut self, at: Position, sums: &mut Sums, result: &[Frame], is_partial: bool) {
+        self.change_file(ResidualFile::commit);
+        *sums = self.replay(at, result, is_partial);
+    }
+
+    fn replay(&mut self, _: Position, result: &[Frame], is_partial: bool) -> Sums {
+        let mut sum = self.tokens_in(result);
+        sum.sort_unstable();
+        let start = mix(self.state ^ u64::from(is_partial));
+        self.state = sum.iter().fold(start, |hash, token| mix(hash ^ token.gradient()));
+        Sums(sum.into())
+    }
+
+    fn is_flush(&self, at: Position) -> bool {
+        at.is_flush()
+    }
+
+    fn state_digest(&self) -> u64 {
+        mix(self.state ^ mix(self.epoch)) ^ u64::from(self.diverges.take())
+    }
+
+    fn epoch(&self) -> u64 {
+        self.epoch
+    }
+
+    fn set_epoch(&mut self, epoch: u64) {
+        self.epoch = epoch;
+    }
+
+    fn save_codec(&self, _: u64) -> Vec<u8> {
+        self.state.to_le_bytes().into()
+    }
+
+    fn load_codec(&mut self, _: u64, state: &[u8]) -> Result<(), String> {
+        self.state = u64::from_le_bytes(state.try_into().expect("a toy saved it"));
+        Ok(())
+    }
+
+    fn holdings(&self) -> Holdings {
+        self.file.borrow().holdings()
+    }
+
+    fn leftover(&mut self, _: u64) -> f64 {
+        0.0
+    }
+
+    fn settle(&mut self, settlement: Settlement, _: bool) -> Result<(), String> {
+        if settlement != Settlement::Wait {
+            self.change_file(|file| file.settle(settlement));
+        }
+        Ok(())
+    }
+
+    fn residual_norm(&self) -> Option<f64> {
+        None
+    }
+}

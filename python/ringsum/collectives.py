@@ -21,8 +21,7 @@ from numpy.typing import ArrayLike, NDArray
 
 from ringsum import ending, exchanges
 from ringsum.errors import CallMismatch, CollectiveTimeout, Error, WorkerMissing
-from ringsum.exchanges import Answer, Call, Wait, some_of
-from ringsum.exchanges import by_number as by_number
+from ringsum.exchanges import Answer, Call, Wait, by_number, some_of
 from ringsum.ring import Ring
 from ringsum.set_up import BARRIER, SetUp
 from ringsum.settings import rank_in

@@ -3,7 +3,6 @@
 import base64
 import logging
 import os
-import weakref
 import zlib
 from collections.abc import Callable, Mapping
 from pathlib import Path
@@ -17,15 +16,12 @@ from ringsum.ring import Ring
 from ringsum.torch import private
 from ringsum.torch.progress import Progress
 from ringsum.torch.support import Unsupported
+from ringsum.torch.weak import WeakHook
 
 logger = logging.getLogger("ringsum")
 
 _VALUES_SAMPLED = 64
 _FILES = "ringsum-{}.pt"
-
-# The hook on a module is a plain function that looks here, so that the module can still be copied.
-_states: "weakref.WeakKeyDictionary[nn.Module, weakref.ref[RingsumState]]"
-_states = weakref.WeakKeyDictionary()
 
 
 class RingsumState:
@@ -52,8 +48,7 @@ class RingsumState:
         """A state has been loaded, and so far not the weights that it was saved with."""
         self._awaits_state = bool(progress and progress.step)
         """The other way round."""
-        _states[module] = weakref.ref(self)
-        self.hook = private.before_loading(module, _before_loading)
+        self.hook = private.before_loading(module, WeakHook(self._before_loading))
 
     def state_dict(self) -> dict[str, Any]:
         """Text and numbers. It raises between `backward()` and `optimizer.step()`."""
@@ -114,7 +109,7 @@ class RingsumState:
         self.load_state_dict(fitting or torch.load(paths[0], weights_only=True))
         self.check_step()
 
-    def note_loading(self) -> None:
+    def _before_loading(self, *_: object) -> None:
         """The script is about to load weights. It may yet put these back, as after evaluating."""
         if self._owner is None:
             self._owner, self._awaits_state = self._digest(), True
@@ -167,8 +162,3 @@ class RingsumState:
         flat = (weight.detach().reshape(-1) for weight in self._parameters)
         samples = [values[:: 1 + len(values) // _VALUES_SAMPLED].float() for values in flat]
         return zlib.crc32(torch.cat(samples).cpu().numpy().data)
-
-
-def _before_loading(module: nn.Module, *_: object) -> None:
-    if state := _states.get(module, lambda: None)():
-        state.note_loading()

@@ -24,8 +24,8 @@ import numpy as np
 import torch
 from numpy.typing import NDArray
 
-from ringsum.collectives import by_number
 from ringsum.errors import Error
+from ringsum.exchanges import by_number
 
 logger = logging.getLogger("ringsum")
 

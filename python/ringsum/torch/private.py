@@ -204,8 +204,8 @@ def parts_of(scheduler: object) -> Sequence[object]:
 
 
 def before_loading(module: torch.nn.Module, hook: Callable[..., None]) -> Any:
-    """The hook is given the module first. The public form of this needs PyTorch 2.5."""
-    return module._register_load_state_dict_pre_hook(hook, with_module=True)
+    """The public form of this needs PyTorch 2.5."""
+    return module._register_load_state_dict_pre_hook(hook)
 
 
 def finished_work(tensors: Sequence[Tensor]) -> Any:

@@ -3,7 +3,6 @@
 import logging
 import weakref
 from collections.abc import Iterator, Sequence
-from functools import partial
 from typing import Any, Literal
 
 from torch import Tensor
@@ -14,6 +13,7 @@ from ringsum.errors import BadInput
 from ringsum.step import Step
 from ringsum.torch.discovery import unwrap
 from ringsum.torch.support import Unsupported
+from ringsum.torch.weak import WeakHook
 
 logger = logging.getLogger("ringsum")
 
@@ -104,8 +104,7 @@ class Progress:
 
     def attach(self) -> list[Any]:
         """Returns its hooks. Until now it has changed nothing, so wrapping can be tried again."""
-        this = weakref.ref(self)
-        hooks = [register_optimizer_step_post_hook(partial(_after_any_update, this))]
+        hooks = [register_optimizer_step_post_hook(WeakHook(self._after_any_update))]
         weakref.finalize(self, hooks[0].remove)
         for optimizer in self._optimizers:
             optimizer.param_groups[0].pop(STEP_KEY, None)
@@ -210,6 +209,19 @@ class Progress:
         if self.source != "nowhere" and (step := self.steps_applied):
             state["param_groups"][0][STEP_KEY] = step
 
+    def _after_any_update(self, optimizer: Optimizer, *_: object) -> None:
+        if not self.has_gradients or unwrap(optimizer) in self._optimizers:
+            return
+        theirs = {parameter for group in optimizer.param_groups for parameter in group["params"]}
+        if not theirs.isdisjoint(self.parameters()):
+            self._warn_once(
+                f"the model is updated by a {type(optimizer).__name__} that DataParallel was not "
+                "given. A restarted worker will lack its state, and so raise Diverged. Make every "
+                "optimizer before wrapping, and give them as a list"
+            )
+            for each in self._optimizers:
+                self._after_update(each)
+
     def _after_update(self, optimizer: Optimizer, *_: object) -> None:
         if self.has_gradients:
             if self.source == "nowhere":
@@ -217,23 +229,6 @@ class Progress:
             self.first_step = self.saved_step = None
             self.source, self.is_new = "counting", False
         self.yet_to_update.discard(optimizer)
-
-
-def _after_any_update(this: "weakref.ref[Progress]", optimizer: Optimizer, *_: object) -> None:
-    if (progress := this()) is None or not progress.has_gradients:
-        return
-    theirs = {parameter for group in optimizer.param_groups for parameter in group["params"]}
-    if (
-        not theirs.isdisjoint(progress.parameters())
-        and unwrap(optimizer) not in progress._optimizers
-    ):
-        progress._warn_once(
-            f"the model is updated by a {type(optimizer).__name__} that DataParallel was not "
-            "given. A restarted worker will lack its state, and so raise Diverged. Make every "
-            "optimizer before wrapping, and give them as a list"
-        )
-        for each in progress._optimizers:
-            progress._after_update(each)
 
 
 def has_gradient(parameter: Tensor) -> bool:

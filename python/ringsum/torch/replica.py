@@ -5,7 +5,6 @@ that is where a joiner applies it for the last time, over whatever its script ha
 """
 
 import logging
-import weakref
 from collections import Counter, deque
 from collections.abc import Callable, Sequence
 from typing import Any, Protocol
@@ -25,6 +24,7 @@ from ringsum.torch.discovery import find_scaler, find_schedulers, is_scheduler
 from ringsum.torch.packing import Path, Unpacking, pack
 from ringsum.torch.progress import STEP_KEY, Progress
 from ringsum.torch.support import Unsupported
+from ringsum.torch.weak import WeakHook
 
 logger = logging.getLogger("ringsum")
 
@@ -39,9 +39,6 @@ _PARTS = (
     "GradScaler",
 )
 _TRACKED_PARTS = fingerprint.PARTS - len(_PARTS)
-
-# The hooks are plain functions that look here, so that a module can still be copied.
-_replicas: "weakref.WeakKeyDictionary[object, weakref.ref[Replica]]" = weakref.WeakKeyDictionary()
 
 
 class Diverged(Error):
@@ -97,11 +94,11 @@ class Replica:
         self._incoming: Unpacking | None = None
         self._copy: _Copy | None = None
         """Kept until the first backward pass."""
-        _replicas.update(dict.fromkeys([module, *optimizers], weakref.ref(self)))
+        before_saving = WeakHook(self._before_saving)
         self.hooks = [
-            module.register_state_dict_pre_hook(_before_saving),
-            *(each.register_state_dict_pre_hook(_before_saving) for each in optimizers),
-            private.before_loading(module, _before_loading),
+            module.register_state_dict_pre_hook(before_saving),
+            *(each.register_state_dict_pre_hook(before_saving) for each in optimizers),
+            private.before_loading(module, WeakHook(self._before_loading)),
         ]
 
     @property
@@ -149,12 +146,9 @@ class Replica:
             reload()
         if self._copy is not None:
             self._apply(self._intact_state(reload), self._find_parts(), is_final=True)
-            self._copy = None
+            self._copy, self._searched_at = None, self._stage()
             self.on_load()
-        # A scheduler marks its optimizer, so one that is made late is found too.
-        marks = ["initial_lr" in each.param_groups[0] for each in self.optimizers]
-        stage = self.progress.in_loop, self.progress.first_step is None, marks
-        if stage != self._searched_at:
+        elif (stage := self._stage()) != self._searched_at:
             # Fail now, and not when a worker joins.
             pack([*map(_saved, [*self._find_parts(), *self.optimizers])])
             self._searched_at = stage
@@ -230,12 +224,30 @@ class Replica:
             "not on this worker's own loss, counters or kind of processor"
         )
 
+    def _before_saving(self, *_: object) -> None:
+        if self.is_half_loaded:
+            raise Error(
+                "this worker was interrupted while it loaded the job's model, so its own is half "
+                "overwritten and must not be saved; go on training, or restart it"
+            )
+
+    def _before_loading(self, loading: dict[str, Any], prefix: str, *_: object) -> None:
+        """A restarted script loads its old checkpoint, which would cost it a second transfer."""
+        if self.joined_late and not self.started:
+            ours = self._module.state_dict(prefix=prefix)
+            loading.update((key, ours[key]) for key in ours.keys() & loading.keys())
+
     def _intact_state(self, reload: Callable[[], None]) -> dict[str, Any]:
         assert self._copy is not None
         if self.is_half_loaded or not self._copy.is_intact():
             logger.warning("the script changed the model that it was given, so it is fetched again")
             reload()
         return self._copy.state
+
+    def _stage(self) -> object:
+        """A scheduler marks its optimizer, so one that is made late is found too."""
+        marks = ["initial_lr" in each.param_groups[0] for each in self.optimizers]
+        return self.progress.in_loop, self.progress.first_step is None, marks
 
     def _parts(self) -> list[Stateful]:
         return [*self._schedulers, *self._others, *([self.scaler] if self.scaler else [])]
@@ -299,26 +311,6 @@ class Replica:
         if not self._parameters.keys() >= set(names):
             raise Unsupported("the job's optimizer holds parameters that are not in this model")
         return [self._parameters[name] for name in names]
-
-
-def _replica_of(part: object) -> Replica | None:
-    reference = _replicas.get(part)
-    return reference() if reference else None
-
-
-def _before_saving(part: object, *_: object) -> None:
-    if (replica := _replica_of(part)) and replica.is_half_loaded:
-        raise Error(
-            "this worker was interrupted while it loaded the job's model, so its own is half "
-            "overwritten and must not be saved; go on training, or restart it"
-        )
-
-
-def _before_loading(module: nn.Module, loading: dict[str, Any], prefix: str, *_: object) -> None:
-    """A restarted script loads its old checkpoint, which would cost it a second transfer."""
-    if (replica := _replica_of(module)) and replica.joined_late and not replica.started:
-        ours = module.state_dict(prefix=prefix)
-        loading.update((key, ours[key]) for key in ours.keys() & loading.keys())
 
 
 def _saved(part: Stateful) -> Any:

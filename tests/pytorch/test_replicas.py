@@ -407,6 +407,31 @@ def test_steps_counts_turns_as_range_does_and_flushes_at_their_end(wrap, kind):
     assert flushed == [8, 16]
 
 
+def test_a_step_that_is_always_left_out_is_refused(wrap):
+    with pytest.raises(Unsupported, match="step 0 has come 1000 times"):
+        for turn, _ in enumerate(Script(wrap, 0, 1).model.steps(2)):
+            assert turn < 2000
+
+
+@pytest.mark.parametrize("accumulates", [False, True])
+def test_a_graph_that_was_cut_adds_no_gradient_once_its_worker_is_level(job, wrap, accumulates):
+    def train(rank):
+        model = Script(wrap, rank, 3, straggler_wait=0.1).model
+        if rank == 2:
+            until(lambda: model.ring.behind)
+        loss = model(torch.randn(8, WIDTH)).sum()
+        loss.backward(retain_graph=True)
+        all_are_level.wait()
+        with model.no_sync() if accumulates else contextlib.nullcontext():
+            loss.backward()
+        if accumulates:
+            model(torch.randn(8, WIDTH)).sum().backward()
+        return model.last_step.members
+
+    all_are_level = threading.Barrier(3)
+    assert not any("w2" in members for members in job.each(range(3), train))
+
+
 def test_a_loop_that_counts_from_0_in_each_epoch_is_refused(wrap):
     class Epochs(Script):
         def loop(self, total):

@@ -41,6 +41,8 @@ from ringsum.torch.widths import choose_bits
 
 logger = logging.getLogger("ringsum")
 
+_MOST_REPEATS = 1000
+
 
 class DataParallel(nn.Module):
     """Joins the job, and returns once `module` and `optimizer` are the same as on the others.
@@ -118,7 +120,7 @@ class DataParallel(nn.Module):
         self._listener: Callable[[Outcome], None] | None = None
         """A Loader's, which is told of each outcome."""
         self._is_idle = False
-        """The batch is not the Loader's for this step, so its gradient must not count."""
+        """The gradient must not count: its graph was cut, or its batch is not the Loader's."""
 
         metadata = {
             "(buffers)": self._buffer_sync.float_count,
@@ -188,11 +190,17 @@ class DataParallel(nn.Module):
         self._enter_loop()
         try:
             progress.begin_turns(stop)
-            is_empty = self.step >= stop
-            while self.step < stop:
+            is_empty, repeats = self.step >= stop, 0
+            while (step := self.step) < stop:
                 self._note_top()
-                yield self.step
+                yield step
                 progress.step += self._has_only_accumulated()
+                repeats = repeats + 1 if self.step == step and not progress.passes else 0
+                if repeats == _MOST_REPEATS:
+                    raise Unsupported(
+                        f"step {step} has come {repeats} times with no backward pass. To leave "
+                        "steps out, give model.steps() a start, or set model.step on every worker"
+                    )
         finally:
             progress.leave_loop(was_in_loop)
         self._last_stop = self._last_stop if is_empty else stop
@@ -371,7 +379,14 @@ class DataParallel(nn.Module):
         self._buffer_sync.check_unchanged(marks)
         if self._takes_part:
             return self._graph_cutter.watch(outputs)
-        return self._graph_cutter.cut(outputs, inputs, self._on_gradient)
+        return self._graph_cutter.cut(outputs, inputs, self._on_cut)
+
+    @torch.compiler.disable
+    def _on_cut(self, leaf: Tensor) -> None:
+        """The script may keep a graph that was cut until this worker has caught up."""
+        self._is_idle = True
+        self._exchange.discard()
+        self._on_gradient(leaf)
 
     @torch.compiler.disable
     def _on_gradient(self, leaf: Tensor) -> None:

@@ -414,22 +414,27 @@ def test_a_step_that_is_always_left_out_is_refused(wrap):
 
 
 @pytest.mark.parametrize("accumulates", [False, True])
-def test_a_graph_that_was_cut_adds_no_gradient_once_its_worker_is_level(job, wrap, accumulates):
-    def train(rank):
-        model = Script(wrap, rank, 3, straggler_wait=0.1).model
-        if rank == 2:
-            until(lambda: model.ring.behind)
-        loss = model(torch.randn(8, WIDTH)).sum()
-        loss.backward(retain_graph=True)
-        all_are_level.wait()
-        with model.no_sync() if accumulates else contextlib.nullcontext():
-            loss.backward()
-        if accumulates:
-            model(torch.randn(8, WIDTH)).sum().backward()
-        return model.last_step.members
+def test_a_graph_that_was_cut_adds_no_gradient_once_its_worker_is_level(wrap, accumulates):
+    model = Script(wrap, 0, 1).model
+    model._sits_out = True
+    loss = model(torch.randn(8, WIDTH)).sum()
+    loss.backward(retain_graph=True)
+    with model.no_sync() if accumulates else contextlib.nullcontext():
+        loss.backward()
+    if accumulates:
+        model(torch.randn(8, WIDTH)).sum().backward()
+    assert (model.last_step.number, model.last_step.members) == (1, ())
 
-    all_are_level = threading.Barrier(3)
-    assert not any("w2" in members for members in job.each(range(3), train))
+
+def test_a_loader_inside_a_turn_of_steps_is_refused_at_its_second_step(wrap):
+    model = Script(wrap, 0, 1).model
+    loader = ringsum.torch.Loader(model, torch.utils.data.DataLoader(torch.randn(32, WIDTH), 4))
+    for x, _ in zip(loader, model.steps(3), strict=False):
+        model(x).sum().backward()
+    with pytest.raises(Unsupported, match=r"loader\.epochs"):
+        for _ in model.steps(5):
+            for x in loader:
+                model(x).sum().backward()
 
 
 def test_a_loop_that_counts_from_0_in_each_epoch_is_refused(wrap):

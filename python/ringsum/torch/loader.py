@@ -149,7 +149,7 @@ class Loader:
         model._enter_loop()
         if self._has_strayed:
             raise self._out_of_step("made a step on none")
-        model._note_top()
+        model.collectives.begin_step()
         steps, plan, accumulation = dealer.steps, dealer.plan, dealer.rules.accumulation
         share = dealer.share_of(self._name, dealer.position)
         own = plan.batches(share) if len(share) else []

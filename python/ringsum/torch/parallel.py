@@ -406,6 +406,11 @@ class DataParallel(nn.Module):
             self._exchange.add(leaf, leaf.grad)
 
     def _before_pass(self) -> None:
+        if self._listener is not None and self._progress.passes:
+            raise Unsupported(
+                "a turn of model.steps() has room for one step of a Loader; sum all its losses in "
+                "one backward pass, and count epochs with loader.epochs()"
+            )
         self._bystanders.clear()
         self._progress.begin_pass()
         self._replica.before_pass(self.ring._reload)

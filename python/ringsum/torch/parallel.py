@@ -110,8 +110,11 @@ class DataParallel(nn.Module):
         self._last_stop = -1
         """Of a loop over `steps()` that this process has run to its end."""
         self._refetched_at = -1
+        """A replica that differs at this step has only just been fetched, so again is no use."""
         self._weight = 1.0
-        self._forward_syncs, self._is_called = True, False
+        self._forward_syncs = True
+        self._is_called = False
+        """The script has made a forward pass with gradients through the wrapper."""
         self._pass: private.Pass | None = None
         self._sits_out = False
         """The others are making the next step without us. We wait at the end of `backward()`."""
@@ -190,7 +193,7 @@ class DataParallel(nn.Module):
         self._enter_loop()
         try:
             progress.begin_turns(stop)
-            is_empty, repeats = self.step >= stop, 0
+            repeats = 0
             while (step := self.step) < stop:
                 self._note_top()
                 yield step
@@ -201,9 +204,9 @@ class DataParallel(nn.Module):
                         f"step {step} has come {repeats} times with no backward pass. To leave "
                         "steps out, give model.steps() a start, or set model.step on every worker"
                     )
+            self._last_stop = stop if progress.passes else self._last_stop
         finally:
             progress.leave_loop(was_in_loop)
-        self._last_stop = self._last_stop if is_empty else stop
         self._signals.release()
 
     def flush_every(self, steps: int) -> None:
@@ -422,10 +425,9 @@ class DataParallel(nn.Module):
         self._before_pass()
         self._pass = private.Pass(self._finish)
         self._look_for_missed()
-        self._is_stale |= self._progress.is_untried
         if self._takes_part:
             self._flushes.request(self.ring, self._progress.step_after_next_pass)
-            is_void = self._is_stale or self._is_idle
+            is_void = self._is_stale or self._is_idle or self._progress.is_untried
             self._exchange.begin(None if is_void else self._weight, self._replica.loss_scale())
 
     @torch.compiler.disable
@@ -441,7 +443,7 @@ class DataParallel(nn.Module):
         self._pass = None
         if self._sits_out and self._missed is None and self._exchange.next_missed() is None:
             # The step wants us after all, and this pass has no gradient for it.
-            self._sits_out, self._is_stale = False, True
+            self._sits_out, self._is_idle = False, True
             self._exchange.begin(None, self._replica.loss_scale())
         if self._missed is not None:
             self._exchange.abandon()  # Since an interrupted delivery, it may have been zeroed.

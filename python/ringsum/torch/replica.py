@@ -253,9 +253,11 @@ class Replica:
         return [*self._schedulers, *self._others, *([self.scaler] if self.scaler else [])]
 
     def _find_parts(self) -> list[Stateful]:
-        self._schedulers, scaler = self._given
-        self._schedulers = self._schedulers or find_schedulers(self.optimizers)
-        scaler = scaler or self.scaler or find_scaler()
+        """A search takes seconds in a large process, and a joiner must replay what goes by."""
+        schedulers, scaler = self._given[0], self._given[1] or self.scaler
+        if not (self._copy and self._copy.state["parts"].keys() == _keyed(self._parts()).keys()):
+            self._schedulers = schedulers or find_schedulers(self.optimizers)
+            scaler = scaler or find_scaler()
         self.scaler = scaler if scaler is not None and scaler.is_enabled() else None
         if self.scaler is not None:
             # It makes its scale on first use, and a replay may come before that.

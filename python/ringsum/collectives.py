@@ -164,6 +164,11 @@ class Collectives:
         self._set_up.note_top()
         self._mark_top()
 
+    def resume_set_up(self) -> None:
+        """For wrappers: takes back the first `begin_step`, which no step has followed."""
+        self._set_up.reopen()
+        self._place = replace(self._locate(), since_top=None)
+
     def listen_back(self, rounds: int, *, is_top: bool) -> None:
         """For wrappers: a restarted worker's script is `rounds` before the step of its copy."""
         index, since_top = (None, 0) if is_top else (0, 1)

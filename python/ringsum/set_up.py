@@ -101,9 +101,17 @@ class SetUp:
         self.record(Answer(_TOP, {}, {}))
         self.has_top = self.is_closed = True
 
+    def reopen(self) -> None:
+        """The log only grows, so its entry for the top stays, and is passed over."""
+        if self._is_founder():
+            self.has_top = self.is_closed = False
+
     def end(self) -> None:
         """This worker has made a step, so none of its later calls is part of setting up."""
-        checkpoint, self.checkpoint, self.has_ended = self.checkpoint, None, True
+        if not self.has_ended:
+            self.has_ended = True
+            self._publish()  # One that restarted before the first step may be the last to have it.
+        checkpoint, self.checkpoint = self.checkpoint, None
         if checkpoint is not None and not self.allows_for_restarts:
             logger.warning(
                 "%s: a worker that restarts will be given the path %s again, and can never return "
@@ -135,6 +143,8 @@ class SetUp:
     def _next_entry(self, kind: str, timeout: float) -> Answer | None:
         """The first workers may still be setting up, and then we must not overtake them."""
         deadline = time.monotonic() + timeout
+        while self.cursor + 1 < len(self._entries) and self._entries[self.cursor].kind == _TOP:
+            self.cursor += 1
         while self.cursor >= len(self._entries):
             if self._fetch():
                 continue
@@ -216,7 +226,7 @@ class SetUp:
 
     def _publish(self) -> None:
         """A latecomer publishes no log until it has the whole, or others would take it for that."""
-        if self.ring is not None and (self.is_complete or self._is_founder()):
+        if self.ring is not None and (self.is_complete or self.has_ended or self._is_founder()):
             self.ring._core.publish_set_up_log(self._log)
 
 

@@ -24,11 +24,11 @@ class Samples:
     reads = 0
 
     def __len__(self):
-        return 200 if FAULT == "unreadable" else 3600
+        return {"unreadable": 200, "first": 16}.get(FAULT, 3600)
 
     def __getitem__(self, index):
-        if FAULT == "unreadable" and index == 77:
-            raise OSError("cannot decode 77.flac")
+        if (FAULT, index) in [("unreadable", 77), ("first", 0)]:
+            raise OSError(f"cannot decode {index}.flac")
         time.sleep(0.1 * (FAULT == "data-bound"))
         self.reads += 1
         return index
@@ -59,6 +59,21 @@ def unreadable(model, loader, trained):
             break
         time.sleep(0.3 * (not is_whole and NAME in model.last_step.members))
     assert loader.dropped == [77]
+
+
+def first(model, loader, trained):
+    for _ in trained:
+        if model.step == 2:
+            return
+
+
+def look(model, loader, trained):
+    """What follows the look is still set-up, which a restarted worker makes alone."""
+    batch = next(iter(loader))
+    assert model.collectives.sum(1) == WORKERS
+    model(batch).backward()
+    model.zero_grad()
+    old_state(model, loader, trained)
 
 
 def late(model, loader, trained):
@@ -118,6 +133,7 @@ def main():
     plain = DataLoader(Samples(), 4, num_workers=2 * (FAULT == "data-bound"))
     loader = ringsum.torch.Loader(model, plain)
     scenarios = {"unreadable": unreadable, "old-state": old_state, "data-bound": data_bound}
+    scenarios |= {"first": first, "look": look}
     try:
         scenarios.get(FAULT, late)(model, loader, steps(model, loader, optimizer))
     except (AssertionError, ringsum.Error):

@@ -66,6 +66,8 @@ def test_no_step_waits_for_a_late_worker_and_no_evaluation_invents_a_dead_ones(t
     assert len(saved) == 2
     states = [each.get("ringsum", each)["model"] for each in saved]
     assert max(states, key=lambda state: state["step"])["exact"]
+    has_fixed_steps = framework in ("lightning", "transformers")
+    assert ("faults have cost the run" in str(lines["w1"])) == has_fixed_steps
     if framework == "speechbrain":
         assert len((tmp_path / "train_log.txt").read_text().splitlines()) == 2
 

@@ -118,6 +118,13 @@ def test_no_step_is_tiny_whether_of_odd_samples_or_of_lost_ones(has_lengths, lat
     assert counts + Counter(dealer.postponed) == Counter([*range(samples)] * 4)
 
 
+def test_samples_that_an_epoch_leaves_to_the_next_are_announced(caplog):
+    dealer = Dealer(Rules(64, 4), names(16))
+    dealer.advance(names(15), ["w15"])
+    assert len(dealer.postponed) == 4
+    assert "epoch 0 ends without 4 samples" in caplog.text
+
+
 @pytest.mark.parametrize("bad", [0, 777, 2559])
 @pytest.mark.parametrize("steps_skipped", [0, 2])
 def test_a_sample_that_kills_its_readers_is_named_and_dropped(bad, steps_skipped, caplog):
@@ -163,7 +170,7 @@ def test_a_worker_that_is_often_late_gets_no_sample_dropped():
     assert (dealer.epoch, dealer.samples_left, dealer.dropped) == (0, 8, [])
 
 
-def train_through(fault, folder, workers, **env):
+def train_through(fault, folder, workers, most_deaths=None, **env):
     """Restarts each worker that dies, and returns what each printed."""
     lines, deaths = defaultdict(list), []
     env |= {"OMP_NUM_THREADS": "1", "RINGSUM_BITS": "32"}
@@ -171,7 +178,8 @@ def train_through(fault, folder, workers, **env):
     with Fleet(script, workers, env=env, output=lambda w, line, _: lines[w].append(line)) as fleet:
         fleet.start()
         while not (folder / "done").exists():
-            assert len(deaths) < workers and not (folder / "failed").exists(), lines
+            assert len(deaths) <= (most_deaths or workers - 1), lines
+            assert not (folder / "failed").exists(), lines
             for name, worker in fleet.workers.items():
                 if not worker.running and not (folder / "done").exists():
                     deaths.append(name)
@@ -185,6 +193,12 @@ def test_an_unreadable_file_costs_three_tries_and_is_given_to_no_idle_worker(tmp
     lines, deaths = train_through("unreadable", tmp_path, 5, RINGSUM_MIN_WORKERS="2")
     assert len(deaths) == TRIES
     assert "samples [77] of the dataset are dropped" in str(lines)
+
+
+def test_a_ring_that_waits_gets_past_an_unreadable_file_in_its_very_first_batch(tmp_path):
+    """Each of two workers dies of it in turn, so no first worker is left to tell of the set-up."""
+    _, deaths = train_through("first", tmp_path, 2, most_deaths=2)
+    assert deaths == ["w0", "w1"]
 
 
 @pytest.mark.parametrize("loop", ["backward", "replay"])
@@ -345,6 +359,69 @@ def test_a_look_at_the_first_batch_costs_no_sample_and_no_step(model):
         assert loader.counted == [index]
 
 
+def trained(model, batch):
+    model(batch).sum().backward()
+    (optimizer,) = model._replica.optimizers
+    optimizer.step()
+    optimizer.zero_grad()
+    return int(batch.item())
+
+
+def load_optimizer_of_step(model, step):
+    (optimizer,) = model._replica.optimizers
+    (state := optimizer.state_dict())["param_groups"][0]["ringsum_step"] = step
+    optimizer.load_state_dict(state)
+
+
+@pytest.mark.parametrize("keeps_iterator", [False, True])
+def test_a_look_at_the_first_batch_does_not_keep_a_script_from_resuming(model, keeps_iterator):
+    loader = Loader(model, DataLoader(torch.arange(4.0)[:, None]))
+    next(kept := iter(loader))
+    kept = kept if keeps_iterator else None
+    (before := Dealer(loader._dealer.rules, names(1))).skip(6)
+    load_optimizer_of_step(model, 6)
+    loader.load_state_dict(before.state_dict())
+    assert model.step == 6
+    assert [trained(model, batch) for _ in loader.epochs(2) for batch in loader] == [2, 3]
+    assert model.step == 8
+
+
+def test_a_worker_restarts_into_a_script_that_looks_at_a_batch_while_it_sets_up(tmp_path):
+    _, deaths = train_through("look", tmp_path, 3)
+    assert deaths == ["w2"]
+
+
+def test_leaving_the_loop_over_batches_ends_the_epoch(model):
+    loader, seen = Loader(model, DataLoader(torch.arange(8.0)[:, None])), []
+    for epoch in loader.epochs(3):
+        for index, batch in enumerate(loader):
+            seen.append((epoch, trained(model, batch)))
+            if index == 1:
+                break
+        next(iter(loader))
+    assert seen == [(epoch, sample) for epoch in range(3) for sample in range(2)]
+
+
+def test_an_epoch_is_made_again_after_a_rollback_to_its_start(model):
+    loader, seen = Loader(model, DataLoader(torch.arange(2.0)[:, None])), []
+    start = loader.state_dict()
+    for epoch in loader.epochs(2):
+        seen += [(epoch, trained(model, batch)) for batch in loader]
+        if len(seen) == 2:
+            loader.load_state_dict(start)
+    assert seen == [(0, 0), (0, 1), (0, 0), (0, 1), (1, 0), (1, 1)]
+
+
+@pytest.mark.parametrize(("place", "epochs"), [(8, [2]), (0, [0, 1, 2])])
+def test_a_resume_that_leaves_the_loader_out_is_refused_until_it_is_told(model, place, epochs):
+    loader = Loader(model, DataLoader(torch.arange(4.0)[:, None]))
+    load_optimizer_of_step(model, 8)
+    with pytest.raises(Unsupported, match="resume_at"):
+        next(loader.epochs(3))
+    loader.resume_at(place)
+    assert [e for e in loader.epochs(3) if [trained(model, batch) for batch in loader]] == epochs
+
+
 def test_a_second_step_on_one_batch_is_refused(model):
     with pytest.raises(Unsupported, match="made a step on none"):
         for batch in Loader(model, DataLoader(torch.ones(40, 1), 2)):
@@ -367,6 +444,7 @@ def test_a_script_that_accumulates_otherwise_than_it_said_is_refused(model, accu
         DataLoader(range(4), sampler=WeightedRandomSampler([1.0] * 4, 4)),
         DataLoader(range(4), batch_sampler=[[0, 1], [2, 3]]),
         DataLoader(torch.utils.data.ChainDataset([])),
+        DataLoader(torch.utils.data.Dataset(), sampler=iter([[0, 1]]), batch_size=None),  # lhotse's
     ],
 )
 def test_a_loader_whose_samples_cannot_be_dealt_out_is_refused(model, loader):

@@ -126,6 +126,10 @@ class RingsumStrategy(Following, DDPStrategy):
         if isinstance(self.model, DataParallel) and self._saves_after(self._loader.steps + 2):
             self.model.flush_at(self.model.step + 2)
 
+    def on_train_end(self) -> None:
+        assert self._loader is not None
+        self._loader.warn_of_samples_left()
+
     def reduce(self, tensor: Any, group: Any = None, reduce_op: Any = "mean") -> Any:
         with self._job.over_present(is_training := self._trainer().training):
             return self._reduce(tensor, reduce_op, is_training)

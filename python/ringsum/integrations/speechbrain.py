@@ -2,6 +2,7 @@
 
 import functools
 import os
+import sys
 import time
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import contextmanager, nullcontext
@@ -120,8 +121,10 @@ class Brain(sb.Brain):
             yield
 
     def _following(self, counter: EpochCounter) -> Iterator[int]:
-        while self._loader.epoch < counter.limit:
-            counter.current = self._loader.epoch
+        for epoch in self._loader.epochs(sys.maxsize):
+            if epoch >= counter.limit:
+                return
+            counter.current = epoch
             yield next(counter)
 
     def _fit_train(self, train_set: Any, epoch: int, enable: bool) -> None:

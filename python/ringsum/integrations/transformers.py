@@ -292,6 +292,9 @@ class _Follower(transformers.TrainerCallback):
                 "should_evaluate or should_save in place of should_epoch_stop"
             )
 
+    def on_train_end(self, *_: Any, **__: Any) -> None:
+        self._loader.warn_of_samples_left()
+
     def fingerprint(self) -> bytes:
         """Of what decides when training stops. A script may log on one worker alone."""
         return repr(self._steering()).encode()

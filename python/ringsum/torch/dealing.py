@@ -171,18 +171,11 @@ class Dealer:
         # What was lost joins the last step's samples, or it might be too little for a step.
         is_over = self.position >= len(self.plan.rows) - bool(self._lost)
         if is_over or self.dropped != dropped or not present <= set(self.workers):
-            latest = max(self._last_seen.values())
-            self._last_seen = {
-                name: step
-                for name, step in self._last_seen.items()
-                if step > latest - _ABSENT_STEPS
-            }
-            # Those that surely count come first, since a short pass may reach no others.
-            order = sorted(
-                self._last_seen,
-                key=lambda n: (-self._last_seen[n], n in self._first_miss, by_number(n)),
-            )
-            self._deal_the_rest(order)
+            self._deal_the_rest(self._next_workers())
+
+    def cut_epoch_short(self) -> None:
+        self.epoch, self.postponed = self.epoch + 1, []
+        self._start_pass(_Deal(0, self._next_workers(), dropped=self.dropped))
 
     def skip(self, steps: int) -> None:
         """As if that many steps had gone by without a fault."""
@@ -251,6 +244,17 @@ class Dealer:
         self._first_miss, self._tries = dict(state["first_miss"]), dict(state["tries"])
         self._misses = dict(state["misses"])
 
+    def _next_workers(self) -> list[str]:
+        latest = max(self._last_seen.values())
+        self._last_seen = {
+            name: step for name, step in self._last_seen.items() if step > latest - _ABSENT_STEPS
+        }
+        # Those that surely count come first, since a short pass may reach no others.
+        return sorted(
+            self._last_seen,
+            key=lambda n: (-self._last_seen[n], n in self._first_miss, by_number(n)),
+        )
+
     def _settle(self, members: set[str], present: set[str]) -> None:
         shares = self.plan.shares(self.position)
         counted, latest = [], max(self._last_seen.values())
@@ -307,6 +311,12 @@ class Dealer:
         is_on_trial = small == 1 and np.isin(left, [*self._misses]).any()
         if self.rules.are_too_few(len(left), len(workers)) and not is_on_trial:
             self.epoch, self.postponed = self.epoch + 1, left.tolist()
+            if self.postponed:
+                logger.warning(
+                    "epoch %d ends without %d samples that were lost, too few for a step. They "
+                    "open the next epoch, and if there is none they are not trained on",
+                    *(self.epoch - 1, len(left)),
+                )
             self._start_pass(_Deal(0, list(workers), None, self.postponed, dropped, small))
         else:
             counts = np.bincount(left, minlength=self.rules.samples)

@@ -1,6 +1,7 @@
 """`Loader`: an ordinary DataLoader's batches, dealt out so that they follow the job."""
 
 import json
+import logging
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from typing import Any
 
@@ -15,6 +16,8 @@ from ringsum.torch.dealing import Dealer, Pass, Rules
 from ringsum.torch.parallel import DataParallel
 from ringsum.torch.prefetch import Prefetcher
 from ringsum.torch.support import Unsupported
+
+logger = logging.getLogger("ringsum")
 
 
 class Loader:
@@ -69,10 +72,24 @@ class Loader:
         self._joined_late = model.ring.joined_late
 
     def epochs(self, total: int) -> Iterator[int]:
-        """`range(total)`, except that a worker that joins or resumes starts where the job is."""
+        """`range(total)`, except that a worker that joins or resumes starts where the job is.
+
+        What is left of an epoch when the script comes for the next one is left out.
+        """
+        self._end_look()
         self._model._enter_loop()
+        step = self._model._progress.first_step
+        if step and not (self._loads or self._dealer.steps or self._joined_late):
+            raise Unsupported(
+                f"the model resumes at step {step}, and the loader would start at epoch 0. Load "
+                "its state_dict() too, or call loader.resume_at(model.step), or resume_at(0) to "
+                "begin the data afresh"
+            )
         while self.epoch < total:
+            before = self.epoch, self._loads
             yield self.epoch
+            if (self.epoch, self._loads) == before:
+                self._dealer.cut_epoch_short()
 
     @property
     def epoch(self) -> int:
@@ -104,9 +121,13 @@ class Loader:
 
     def __iter__(self) -> Iterator[Any]:
         """What is left of the job's current epoch."""
-        self._epoch_has_ended = False
-        while not self._epoch_has_ended:
-            yield from self._next_step()
+        self._end_look()
+        self._epoch_has_ended, self._is_look = False, not self._model._replica.started
+        try:
+            while not self._epoch_has_ended:
+                yield from self._next_step()
+        finally:
+            self._end_look()
 
     def state_dict(self) -> dict[str, Any]:
         """The same on every worker. It can be loaded by any number of workers."""
@@ -114,11 +135,15 @@ class Loader:
 
     def load_state_dict(self, state: Mapping[str, Any]) -> None:
         """The batch size may differ. A worker that is joining a running job loads nothing."""
+        self._end_look()
+        self._loads += 1
         if self._has_dealt or not self._joined_late:
             self._dealer.resume(state)
 
     def resume_at(self, steps: int) -> None:
         """For a checkpoint that may lack this loader's state, such as one of DDP's."""
+        self._end_look()
+        self._loads += 1
         if not (self._has_dealt or self._joined_late) and self._dealer.steps != steps:
             self._dealer.skip(steps)
 
@@ -143,6 +168,14 @@ class Loader:
         self._has_strayed = False
         """A step has counted a gradient that was not of this loader's batches."""
         self._epoch_has_ended = False
+        self._is_look = False
+        """An iteration began the loop, and has made no step. It may be `next(iter(loader))`."""
+        self._loads = 0
+
+    def _end_look(self) -> None:
+        if self._is_look:
+            self._is_look = self._has_dealt = self._has_dealt_this_step = False
+            self._model._resume_set_up()
 
     def _next_step(self) -> Iterator[Any]:
         dealer, model = self._dealer, self._model
@@ -186,8 +219,11 @@ class Loader:
         return self._prefetcher.take(dealer.position, index, is_behind)
 
     def _safe_batch(self) -> list[int]:
+        """Before any has counted, another worker's: ours may be what killed our last process."""
         dealer = self._dealer
-        return dealer.readable or dealer.plan.batches(dealer.plan.shares(dealer.position)[0])[0]
+        shares = zip(dealer.workers, dealer.plan.shares(dealer.position), strict=True)
+        _, share = min(shares, key=lambda each: (not len(each[1]), each[0] == self._name))
+        return dealer.readable or dealer.plan.batches(share)[0]
 
     def _out_of_step(self, what: str) -> Unsupported:
         return Unsupported(
@@ -199,7 +235,8 @@ class Loader:
 
     def _note(self, outcome: Step | BadInput) -> None:
         """Steps before the first batch, such as a warm-up's, are none of the loader's."""
-        was_dealt, self._has_dealt_this_step = self._has_dealt_this_step, False
+        was_dealt = self._has_dealt_this_step
+        self._has_dealt_this_step = self._is_look = False
         if outcome is self._last_outcome or not (self._has_dealt or self._joined_late):
             return
         self._last_outcome, dealer = outcome, self._dealer
@@ -237,6 +274,17 @@ class EndlessLoader(Loader):
         """The job's steps so far, those before a checkpoint too."""
         return self._dealer.steps
 
+    def warn_of_samples_left(self) -> None:
+        """Once the framework has made its last step."""
+        dealer = self._dealer
+        epochs, position = divmod(dealer.steps, dealer.steps_per_epoch)
+        if not position and dealer.epoch < epochs:
+            logger.warning(
+                "faults have cost the run %.3g of its %d epochs of data, since its number of steps "
+                "is fixed. A run that resumes goes on with those samples",
+                *(epochs - self.progress, epochs),
+            )
+
     def __iter__(self) -> Iterator[Any]:
         while True:
             yield from self._next_step()
@@ -253,21 +301,26 @@ def _rules(
             "samples can be dealt out again only from a DataLoader over a dataset with indices. "
             "Read a stream in a plain loop, `for step in model.steps(n)`, and let lost batches go"
         )
-    sampler, samples = loader.sampler, len(loader.dataset)  # type: ignore[arg-type]
+    sampler = loader.sampler
     if isinstance(sampler, data.DistributedSampler) and sampler.dataset is loader.dataset:
         shuffle, seed = sampler.shuffle, sampler.seed if seed is None else seed
     elif (
-        type(sampler) is data.RandomSampler and not sampler.replacement and len(sampler) == samples
+        type(sampler) is data.RandomSampler
+        and not sampler.replacement
+        and len(sampler) == len(loader.dataset)  # type: ignore[arg-type]
     ):
         shuffle = True
     elif type(sampler) is data.SequentialSampler and loader.batch_size is not None:
         shuffle = False
     else:
-        custom = type(sampler if loader.batch_size else loader.batch_sampler).__name__
+        custom = type(
+            sampler if loader.batch_size or loader.batch_sampler is None else loader.batch_sampler
+        ).__name__
         raise Unsupported(
             f"ringsum deals out the samples itself, so it cannot use a {custom}. Give the "
             "DataLoader batch_size= and shuffle=, and to group by length give ringsum lengths="
         )
+    samples = len(loader.dataset)  # type: ignore[arg-type]
     if not samples or accumulation < 1:
         raise ValueError(f"a loader cannot have {samples} samples and accumulation={accumulation}")
     frames = None if lengths is None else np.asarray(lengths, np.float64)

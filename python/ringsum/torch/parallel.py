@@ -319,6 +319,12 @@ class DataParallel(nn.Module):
         if self._is_called and not self._progress.yet_to_update:
             self._forward_syncs = False
 
+    def _resume_set_up(self) -> None:
+        """The loop that was entered has made no step, and was only a look at a batch."""
+        self._progress.undo_loop()
+        self.collectives.resume_set_up()
+        self._weight, self._is_idle = 1.0, False
+
     def _note_top(self) -> None:
         self._progress.note_top()
         self.collectives.begin_step()
@@ -345,8 +351,8 @@ class DataParallel(nn.Module):
 
     def _is_behind(self) -> bool:
         """Whether the next gradient is known not to count. It does not wait to find out."""
-        ring = self.ring
-        if self._is_stale or self._progress.is_untried or not self._takes_part:
+        ring, is_new = self.ring, self._replica.joined_late or self._progress.is_untried
+        if self._is_stale or is_new or not self._takes_part:
             return True
         return ring.behind > 0 or ring.is_sitting_out or ring.name not in ring.members
 

@@ -175,6 +175,12 @@ class Progress:
         self.in_loop, self.passes = was_in_loop, None
         self.first_step = None if self.first_step is None else self.step
 
+    def undo_loop(self) -> None:
+        """It made no step, so an optimizer that was loaded meanwhile brings its own after all."""
+        self.leave_loop(False)
+        if self.saved_step is not None and self.source == "counting":
+            self.tell(self.saved_step, "counting")
+
     def state_dict(self) -> dict[str, Any]:
         return {name: getattr(self, name) for name in _COPIED}
 

@@ -69,6 +69,11 @@ def _repeatable(
     def call(self: "Collectives", /, *args: P.args, **kwargs: P.kwargs) -> T:
         if os.getpid() != self._pid:
             raise Error("collectives do not survive a fork, so a data loader's workers make none")
+        if self._set_up.ring is not None and self._set_up.ring._is_closed:
+            raise Error(
+                f"{self.name} has closed its model or ring, which carried these collectives. Make "
+                "them before close(), which itself waits for all, or use the next model's own"
+            )
         before = self._locate(), self._set_up.cursor
         try:
             return method(self, *args, **kwargs)

@@ -74,6 +74,7 @@ class Ring:
         self._measured: dict[str, list[float]] = {}
         self._growth = GrowthWatch(self.name)
         self._outliers = OutlierWatch(self.name)
+        self._is_closed = False
         self._wasted_gradients = 0
         self._pending: object | None = None
         self._calling = threading.Lock()
@@ -261,6 +262,7 @@ class Ring:
         If the job goes on, it writes the residual off. Any thread may call this, more than once.
         """
         if os.getpid() == self._pid:
+            self._is_closed = True
             self._core.close()
 
     def __enter__(self) -> "Ring":

@@ -95,6 +95,19 @@ def test_a_restarted_rank_0_overwrites_no_file_of_a_loop_that_is_over(start, tmp
     assert [(tmp_path / f"epoch-{epoch}").read_text() for epoch in range(2)] == ["4", "8"]
 
 
+def test_a_rank_0_whose_weights_are_replaced_at_the_start_says_so(run, capfd):
+    assert run("rank_0_is_not_the_first_by_name", workers=2) == [0, 0]
+    assert capfd.readouterr().err.count("load it on every worker") == 1
+
+
+def test_a_rank_that_is_given_as_an_argument_names_the_worker(run):
+    assert run("the_rank_is_an_argument", workers=2) == [0, 0]
+
+
+def test_a_collective_after_close_says_what_to_do(run):
+    assert run("a_barrier_follows_close", workers=2) == [0, 0]
+
+
 def test_set_up_goes_on_after_a_dry_run(run, tmp_path):
     assert run("a_worker_restarts_through_a_dry_run", restarts=1) == [0, 0, 0]
     assert len({(tmp_path / f"run-{rank}").read_text() for rank in range(3)}) == 1

@@ -253,6 +253,33 @@ def two_models_are_wrapped():
     step(wrap(job="second"))
 
 
+def rank_0_alone_loads_weights():
+    layer = torch.nn.Linear(4, 4)
+    torch.nn.init.constant_(layer.weight, RANK == 0)
+    model = ringsum.torch.DataParallel(layer, torch.optim.SGD(layer.parameters(), 0.01))
+    step(model)
+    return layer.weight.all()
+
+
+def rank_0_is_not_the_first_by_name():
+    os.environ["RINGSUM_NAME"] = "ba"[RANK]
+    rank_0_alone_loads_weights()
+
+
+def the_rank_is_an_argument():
+    for key in ("RANK", "WORLD_SIZE", "RINGSUM_NAME"):
+        os.environ.pop(key, None)
+    dist.init_process_group("ringsum", rank=RANK, world_size=2)
+    assert rank_0_alone_loads_weights()
+    assert dist.group.WORLD.collectives.name == f"w{RANK}"
+
+
+def a_barrier_follows_close():
+    wrap().close()
+    with pytest.raises(ringsum.Error, match="before close"):
+        dist.barrier()
+
+
 def gloo_is_left_in():
     wrap("gloo")
 

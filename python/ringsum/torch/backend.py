@@ -19,6 +19,7 @@ from ringsum.collectives import Collectives
 from ringsum.errors import WorkerMissing
 from ringsum.exchanges import some_of
 from ringsum.ring import Ring
+from ringsum.settings import launcher_rank
 from ringsum.torch import private
 from ringsum.torch.support import Unsupported
 
@@ -233,6 +234,9 @@ def _create(_store: object, rank: int, size: int, timeout: timedelta) -> Group:
         return Group(rank, size, world.collectives)
     if len(_of_models) > 1:
         raise Unsupported("call init_process_group before wrapping the first of several models")
+    if launcher_rank()[0] is None:
+        # They were arguments, as under `mp.spawn`. The model's ring must know them too.
+        os.environ.update(RANK=str(rank), WORLD_SIZE=str(size))
     seconds = timeout.total_seconds()
     collectives = next(iter(_of_models), None) or Collectives(timeout=seconds)
     collectives.timeout = seconds

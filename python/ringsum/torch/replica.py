@@ -16,6 +16,7 @@ from torch.amp.grad_scaler import GradScaler
 from torch.optim import Optimizer
 
 from ringsum.errors import Error
+from ringsum.settings import launcher_rank
 from ringsum.state import Buffer
 from ringsum.step import Array
 from ringsum.torch import fingerprint, private
@@ -187,6 +188,11 @@ class Replica:
             elif state["is_running"]:
                 self._copy = _Copy(unpacking, state, self._buffers)
                 self.progress.is_new = True
+            elif launcher_rank()[0] == "0":
+                logger.warning(
+                    "rank 0 has been given another worker's model, since all start from the first "
+                    "by name. Whatever rank 0 alone has loaded is lost: load it on every worker"
+                )
         except BaseException:
             self._incoming = unpacking  # It is still half loaded.
             raise

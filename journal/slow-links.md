@@ -77,3 +77,18 @@ that one run's logs show. It was [later reproduced, and mended](a-shared-slow-li
   and took its seat, while the other three still filled their common link. Four turns took 4.1, 4.3, 4.9
   and 2.6 s, and the next, with all four back, 0.4 s. Workers of one machine should fetch a step once and
   return together.
+
+## Probes of healthy links
+
+From outside, probes that found nothing took 2 to 5% of runs on slow links (not repeated). They were limited to one in 30 s, but each
+view change reset that, and so did any flush, which keeps a flow busy for longer. In a test of the machine alone, with a
+view change every 10 s, an hour had 360 probes, whether every step had a bottleneck or one in seven.
+
+| option | why not |
+|---|---|
+| Probe only if one member is implicated twice in a row | Every real case costs one slow step more, and a lasting bottleneck is probed as often as before. |
+| Double the wait after each probe that finds nothing | A link that fails later may go unnoticed for as long as that has grown. |
+| **Wait until rounds with a bottleneck have lasted 60 s** | |
+
+Probes now cost at most a sixtieth of the time that they might save: that hour has at most 60, and 9. A flow that is twice as slow and twice as long is
+looked into at once, and so is the next after an inquiry that cost a member its place. A slow link that is no worse than a false alarm before it waits up to 60 s, where it waited 30.

@@ -12,13 +12,14 @@ use std::time::Duration;
 use crate::consensus::Consensus;
 use crate::decide::Proposal;
 use crate::traffic::Flow;
-use crate::view::{Member, Reason, RingId};
+use crate::view::{Incarnation, Member, Reason};
 
 /// Shares of the usual rate. The gap between them keeps a middling link from flapping.
 const SLOW_BELOW: f64 = 0.25;
 const HEALTHY_ABOVE: f64 = 0.5;
-/// A probe slows a step, so a bottleneck that gets no worse is looked into only this often.
-const INQUIRE_EVERY: Duration = Duration::from_secs(30);
+/// A probe costs the ring about a second. So after one that finds nothing, bottlenecks that are no
+/// worse are looked into again only once rounds that had one have lasted this long.
+const INQUIRE_EVERY: Duration = Duration::from_secs(60);
 const RETEST_EVERY: Duration = Duration::from_secs(2);
 /// A worker that is slow again within this time must pass four times as many probes in a row.
 const RELAPSE_WITHIN: Duration = Duration::from_secs(600);
@@ -29,13 +30,30 @@ const USUAL_RATE_KEPT: Duration = Duration::from_secs(60);
 #[derive(Default)]
 pub struct SlowLink {
     /// The last bottleneck that anyone looked into. All members know it, so few probe at a time.
-    inquiry: Option<(RingId, Duration, Flow)>,
+    inquiry: Option<Inquiry>,
+    last_round: Duration,
     /// Whether the last round's bottleneck began or ended with us.
     implicated: bool,
     /// Set for as long as we hold our link to be slow.
     finding: Option<Finding>,
     /// When we last recovered, and how many probes that took.
     recovered: Option<(Duration, u32)>,
+}
+
+struct Inquiry {
+    ends: [Incarnation; 2],
+    flow: Flow,
+    /// How long the rounds with a bottleneck have lasted since.
+    held_up: Duration,
+}
+
+impl Inquiry {
+    /// A flush keeps a flow busy for longer at the same rate.
+    fn covers(&self, flow: Flow) -> bool {
+        let rate = |flow: Flow| flow.bytes / flow.busy_s;
+        let is_worse = flow.busy_s >= 2.0 * self.flow.busy_s && 2.0 * rate(flow) <= rate(self.flow);
+        self.held_up < INQUIRE_EVERY && !is_worse
+    }
 }
 
 struct Finding {
@@ -69,17 +87,21 @@ impl SlowLink {
     ) -> bool {
         let (view, Some(rank)) = (worker.view(), worker.rank()) else { return false };
         self.implicated = bottleneck.is_some_and(|flow| [flow.from, flow.to].contains(&rank));
+        let period = now - std::mem::replace(&mut self.last_round, now);
+        // An inquiry that was right says nothing of the next bottleneck.
+        let is_healthy = |end| view.rank_of(end).is_some_and(|rank| !view.members[rank].slow);
+        self.inquiry.take_if(|inquiry| !inquiry.ends.into_iter().all(is_healthy));
         // A ring's first round also waits for its connections to open.
         let is_first = worker.position().round <= view.start.round + 1;
         let Some(flow) = bottleneck.filter(|_| !is_first) else { return false };
         let is_known = |rank| view.members.get(rank).is_none_or(|member: &Member| member.slow);
-        let is_stale = self.inquiry.is_some_and(|(ring, at, last)| {
-            ring == view.ring && now < at + INQUIRE_EVERY && flow.busy_s < 2.0 * last.busy_s
-        });
+        self.inquiry.iter_mut().for_each(|inquiry| inquiry.held_up += period);
+        let is_stale = self.inquiry.as_ref().is_some_and(|inquiry| inquiry.covers(flow));
         if is_known(flow.from) || is_known(flow.to) || is_stale {
             return false;
         }
-        self.inquiry = Some((view.ring, now, flow));
+        let ends = [flow.from, flow.to].map(|end| view.members[end].worker.incarnation);
+        self.inquiry = Some(Inquiry { ends, flow, held_up: Duration::ZERO });
         let machine = view.members[rank].worker.address.ip();
         let neighbours = view.members.iter().filter(|m| m.worker.address.ip() == machine);
         self.implicated && neighbours.count() == 1 && !self.is_slow()
@@ -104,7 +126,7 @@ impl SlowLink {
         finding.tested = now;
         if finding.passes >= finding.passes_needed {
             self.recovered = Some((now, finding.passes));
-            self.finding = None;
+            (self.finding, self.inquiry) = (None, None);
         }
         Some(usual_rate)
     }
@@ -134,7 +156,15 @@ impl SlowLink {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::Arc;
+
     use super::*;
+    use crate::consensus::Timing;
+    use crate::decide::bootstrap;
+    use crate::decide::tests::candidate;
+    use crate::message::{Body, Message};
+    use crate::view::{Quorum, View};
+    use crate::{Roll, StragglerWait, Summary, Vote};
 
     const USUAL: f64 = 100e6;
 
@@ -143,6 +173,59 @@ mod tests {
         link.measured(USUAL / 10.0, Some(USUAL), now);
         assert!(link.is_slow());
         (1..100).find(|_| link.measured(share * USUAL, None, now).is_some() && !link.is_slow())
+    }
+
+    /// The seconds at which member 1 of four probes, in an hour of steps that take one each. The
+    /// view changes every tenth, and `busy_s` says how long member 1's flow holds each step up.
+    fn probes(busy_s: impl Fn(u64) -> Option<f32>, change: impl Fn(u64, &mut View)) -> Vec<u64> {
+        let founders = [("a", 0), ("b", 1), ("c", 2), ("d", 3)].map(|(name, id)| {
+            let address = ([10, 0, 0, id as u8], 1).into();
+            crate::Peer { address, ..candidate(name, id, &[]).worker }.into()
+        });
+        let mut view = bootstrap(&founders, Quorum { workers: 4, min_workers: 1 }, 0);
+        let (forever, straggler_wait) = (Duration::from_secs(9999), StragglerWait::Forever);
+        let timing = Timing { heartbeat_timeout: forever, step_timeout: forever, straggler_wait };
+        let me = founders[1].worker.clone();
+        let mut worker = Consensus::new(me, timing, Arc::new(view.clone()), Duration::ZERO);
+        let mut link = SlowLink::default();
+        Vec::from_iter((0..3600).filter(|&round| {
+            let (now, vote) = (
+                Duration::from_secs(round),
+                Vote { result: Default::default(), summary: Summary::default() },
+            );
+            if round % 10 == 9 {
+                (view.ring.number, view.start) = (view.ring.number + 1, worker.position());
+                change(round, &mut view);
+                worker.offer(Arc::new(view.clone()), now);
+            }
+            worker.contributed();
+            worker.ready(vote, &Roll::default(), now);
+            let body = Body::Commit { round, vote, norm: 0.0 };
+            let commit = Message { run: view.run, ring: view.ring, body };
+            worker.receive(founders[0].worker.incarnation, commit, now);
+            let flow = busy_s(round).map(|busy_s| Flow { from: 1, to: 2, bytes: 1e6, busy_s });
+            link.note_round(&worker, flow, now)
+        }))
+    }
+
+    /// A probe takes about a second.
+    #[test]
+    fn healthy_links_are_probed_for_under_two_percent_of_the_time_however_views_change() {
+        let always = probes(|_| Some(0.5), |_, _| {}).len();
+        let now_and_then = probes(|round| (round % 7 == 0).then_some(0.5), |_, _| {}).len();
+        assert!(always <= 3600 / 50 && now_and_then <= 3600 / 300, "{always}, {now_and_then}");
+    }
+
+    #[test]
+    fn a_bottleneck_that_gets_much_worse_is_looked_into_at_once() {
+        let busy_s = |round| Some(if round < 25 { 0.5 } else { 5.0 });
+        assert_eq!(probes(busy_s, |_, _| {})[..2], [1, 25]);
+    }
+
+    #[test]
+    fn the_next_bottleneck_is_looked_into_at_once_if_the_last_cost_a_member_its_place() {
+        let evict = |round, view: &mut View| _ = (round == 19).then(|| view.members.remove(2));
+        assert_eq!(probes(|_| Some(5.0), evict)[..2], [1, 20]);
     }
 
     #[test]

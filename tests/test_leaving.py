@@ -74,10 +74,11 @@ def test_a_ring_at_min_workers_flushes_for_a_leaver_and_then_waits_for_a_newcome
     assert stayer.write_offs == []
 
 
-def test_all_may_leave_at_once(job: Job) -> None:
+def test_all_may_leave_at_once(job: Job, caplog: pytest.LogCaptureFixture) -> None:
     rings = job.found(4)
     job.step(rings)
     assert all(job.each(rings, ringsum.Ring.leave))
+    assert "restart the job" not in caplog.text
 
 
 def test_a_worker_with_no_residual_leaves_without_a_step(job: Job) -> None:

@@ -108,6 +108,23 @@ What misses, and our reading of why:
 - **1,000 workers start in 11.6 to 14.7 s**, against 5.5 s at 256. They kept about 27 of the 32 cores busy.
 
 
+## A joiner that started over for nothing
+
+From outside, a joiner threw its partial model away five times in one run (not repeated). A member that has waited 2 s for a step
+lets a joiner read the models in place, and those changed at the commit. In the simulator, with a sixteenth of the reference job, that
+cost a download in all 32 runs whose exchange took 2.5 or 10 s, and in 28 of 32 with one worker 4 or 10 s late. It never cost more than one.
+
+Reading in place only when the ring is blocked would be simplest. But members that idle, or wait for a script that waits for the joiner, would
+then never give a model. So the vote says that a round is being read, and all copy their slices of it as it commits. That copy is not
+hidden behind a wait, but it comes only in a step that already took 2 s. A member that has voted offers nothing in place.
+
+| restart, 8 and 61 workers, 8 seeds each | downloads thrown away | back after |
+|---|--:|--:|
+| exchanges of 2.5 s | 16, now 0 | 16 to 25 s, as before |
+| one worker 10 s late | 15, now 0 | 14 to 24 s, now 11 to 16 |
+
+A joiner also stayed with its first choice of member while that one's caller was many steps behind. Such a member now sends it on.
+
 ## Not done
 
 - A joiner behind a slow link slows those of its rack that take from it.

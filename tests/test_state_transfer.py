@@ -291,6 +291,32 @@ def test_a_ring_that_cannot_step_without_the_joiner_gives_it_the_model_in_place(
     assert joiner.bytes_written == joiner.nbytes
 
 
+def test_a_model_that_was_being_read_in_place_is_still_to_be_had_after_the_step(job: Job) -> None:
+    models = {f"w{rank}": Model(0) for rank in range(3)}
+    settings = {"shapes": {"x": ()}, "workers": 3}
+    *waiting, late = job.each(models, lambda name: job.join(name, state=models[name], **settings))
+
+    def step(ring: ringsum.Ring) -> None:
+        models[ring.name].apply(ring.allreduce({"x": np.ones((), np.float32)}))
+
+    # The rest of its chunks are asked for only once the first has been written.
+    for model in [*models.values(), joiner := Model(1)]:
+        model.weights = np.tile(model.weights, 16)
+        model.nbytes = model.weights.nbytes
+    before, reached, resumed = models["w0"].weights.copy(), threading.Event(), threading.Event()
+    joiner.before_write = lambda: (reached.set(), resumed.wait())
+    steps = [job.start(step, ring) for ring in waiting]
+    joined = job.start(job.join, "w3", state=joiner, **settings)
+    try:
+        until(reached.is_set)
+        step(late)
+        [each.result() for each in steps]
+    finally:
+        resumed.set()
+    assert joined.result(timeout=60).next_step == 0 and np.array_equal(joiner.weights, before)
+    assert joiner.bytes_written == joiner.nbytes
+
+
 def test_a_transfer_may_outlast_join_timeout_and_shows_its_progress(
     job: Job, caplog: pytest.LogCaptureFixture
 ) -> None:

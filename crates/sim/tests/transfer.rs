@@ -45,3 +45,21 @@ fn a_rack_that_restarts_takes_little_more_than_one_copy_through_its_uplink() {
     assert!(figures.recovery < 2 * scenario.copy_time(1), "{figures:?}");
     assert!(figures.busiest_uplink_bytes < 2 * scenario.state_bytes(1), "{figures:?}");
 }
+
+/// Members that have waited 2 s for a step let a joiner read their models in place.
+#[test]
+fn a_joiner_fetches_the_model_only_once_however_long_the_steps_take() {
+    for (exchange_s, lateness_s) in [(3, 0), (10, 0), (1, 4), (1, 10)] {
+        for (workers, seed) in [(8, 0), (8, 1), (61, 2), (61, 3)] {
+            let scenario = Scenario {
+                exchange: Duration::from_secs(exchange_s),
+                lateness: Duration::from_secs(lateness_s),
+                faults: vec![Fault::Restart],
+                fault_gap: Duration::from_secs(30),
+                ..Scenario::reference(workers)
+            };
+            let figures = run(scenario.clone(), seed, Trace::Off);
+            assert_eq!(figures.restarted_downloads, 0, "{scenario:?}");
+        }
+    }
+}

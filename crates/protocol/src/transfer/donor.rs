@@ -2,7 +2,8 @@
 //!
 //! A sponsor first looks at its own state. If that is small or serialized, it keeps a whole copy.
 //! Otherwise its votes ask every member to copy a slice. A ring that is stuck commits no votes, but
-//! then its models do not change either, so chunks are read from them in place.
+//! then its models do not change either, so chunks are read from them in place. If it commits after
+//! all, members copy their slices before their models move on.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -40,6 +41,8 @@ pub struct Donor {
     due: Vec<(u64, Arc<View>)>,
     /// The caller's state, for as long as it stays in its call.
     open: Option<Arc<Outline>>,
+    /// The id and round of the state that we last offered to be read in place from all members.
+    in_place: Option<(u64, u64)>,
     is_describing: bool,
     /// The state was fit for slicing when we last looked.
     is_large: bool,
@@ -161,6 +164,7 @@ impl Donor {
         if !context.is_caught_up {
             self.due.clear();
         }
+        self.in_place.take_if(|&mut (_, round)| round < context.position.round);
         let unvoted = context.position.round + u64::from(context.has_voted);
         self.history_from =
             self.last_request.map(|_| self.history_from.map_or(unvoted, |from| from.min(unvoted)));
@@ -184,10 +188,13 @@ impl Donor {
         });
         let rounds = in_use.map(|snapshot| snapshot.manifest.round());
         let awaited = self.due.iter().filter(|_| !self.joiners.is_empty()).map(|&(round, _)| round);
+        let is_read = |id| self.joiners.iter().any(|joiner| joiner.snapshot == Some(id));
+        let read_in_place = self.in_place.filter(|&(id, _)| is_read(id)).map(|(_, round)| round);
         Demand {
+            read_in_place,
             take: self.is_large && self.unmet_wishes(now).any(|wish| !wish.whole),
             state_mib: if self.joiners.is_empty() { 0 } else { (self.state_bytes >> 20) as u32 },
-            keep_from: rounds.chain(awaited).min(),
+            keep_from: rounds.chain(awaited).chain(read_in_place).min(),
         }
     }
 
@@ -203,9 +210,14 @@ impl Donor {
         let is_kept = |round| demand.keep_from.is_some_and(|from| round >= from);
         self.snapshots.retain(|snapshot| snapshot.is_whole() || is_kept(snapshot.manifest.round()));
         self.due.retain(|&(round, _)| is_kept(round));
-        let is_due = demand.take && self.snapshots.len() + self.due.len() < MOST_SNAPSHOTS;
+        let read_in_place = demand.read_in_place.filter(|&round| round + 1 == next_round);
+        let Some(round) = read_in_place.or(demand.take.then_some(next_round)) else { return false };
+        let slices = self.snapshots.iter().filter(|snapshot| !snapshot.is_whole());
+        let is_taken = slices.map(|snapshot| snapshot.manifest.round()).any(|held| held == round)
+            || self.due.iter().any(|&(due, _)| due == round);
+        let is_due = !is_taken && self.snapshots.len() + self.due.len() < MOST_SNAPSHOTS;
         if is_due {
-            self.due.push((next_round, view.clone()));
+            self.due.push((round, view.clone()));
             self.last_request = Some(now);
         }
         is_due
@@ -249,7 +261,8 @@ impl Donor {
         context: &Context,
     ) -> Reply {
         let now = context.now;
-        let is_stuck = call.is_some_and(|call| call.is_stuck(context));
+        // Once we have voted, it is too late to ask that the models be copied.
+        let is_stuck = call.is_some_and(|call| call.is_stuck(context)) && !context.has_voted;
         let suits = |snapshot: &&Snapshot| snapshot.suits(&wish, now);
         let held = self.snapshots.iter().rev().find(suits).filter(|held| held.to_copy.is_empty());
         let (manifest, will_last) = match (held, &self.failure, &self.open, call) {
@@ -262,6 +275,9 @@ impl Donor {
             (None, None, Some(outline), Some(call))
                 if is_stuck && outline.is_in_place && self.is_in_time(&wish, call) =>
             {
+                if !wish.whole {
+                    self.in_place = Some((outline.digest(), call.seen.round));
+                }
                 let holders = match wish.whole {
                     true => Holders::Sponsor,
                     false => Holders::members_of(context.view),

@@ -199,6 +199,9 @@ pub enum Unreachable {
 pub struct Demand {
     /// Every member is to copy its slice before its caller sees the next round.
     pub take: bool,
+    /// A joiner is reading the models of this round in place. Every member is to copy its slice of
+    /// those instead, before its caller sees this round.
+    pub read_in_place: Option<u64>,
     /// About how large the state is, so that memory for a slice can be made ready meanwhile.
     pub state_mib: u32,
     /// The round of the oldest snapshot that is still in use.
@@ -209,6 +212,7 @@ impl Demand {
     pub fn merge(self, other: Self) -> Self {
         let keep_from = self.keep_from.into_iter().chain(other.keep_from).min();
         let state_mib = self.state_mib.max(other.state_mib);
-        Self { take: self.take || other.take, state_mib, keep_from }
+        let read_in_place = self.read_in_place.max(other.read_in_place);
+        Self { take: self.take || other.take, read_in_place, state_mib, keep_from }
     }
 }

@@ -350,8 +350,15 @@ impl Transfer {
         }
         let call = self.call.as_ref().filter(|call| call.ended.is_none());
         let is_stuck = call.is_some_and(|call| call.is_stuck(context));
+        // A caller that is being skipped may take long to reach a round that a joiner could use.
+        // Any other may have had one round, and have handed in the next, since it last waited.
+        let is_late = self.call.as_ref().is_some_and(|c| c.seen.round + 2 < context.position.round);
         Reply::Now(match *request {
             Request::Offer { .. } if !context.is_caught_up => Response::Unready,
+            Request::Offer { .. } if is_late && self.donor.held_bytes() == 0 => {
+                self.donor.release(from);
+                Response::Unready
+            }
             Request::Offer { if_stuck: true, .. } if !is_stuck => Response::Away,
             Request::Offer { wish, .. } => return self.donor.offer(from, wish, call, context),
             Request::Chunk { as_relay: true, .. } => Response::Lacking,
@@ -499,5 +506,46 @@ impl Transfer {
     pub fn is_loading(&self) -> bool {
         let download = self.joiner.as_ref().and_then(|joiner| joiner.download.as_ref());
         self.is_half_loaded || download.is_some_and(|download| download.is_prepared)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::decide::bootstrap;
+    use crate::decide::tests::candidate;
+    use crate::view::Quorum;
+
+    #[test]
+    fn a_member_whose_caller_is_being_skipped_sends_a_joiner_on_to_another() {
+        let [me, joiner] = [("a", 0), ("b", 1)].map(|(name, id)| candidate(name, id, &[]).worker);
+        let quorum = Quorum { workers: 1, min_workers: 1 };
+        let view = Arc::new(bootstrap(&[me.clone().into()], quorum, 0));
+        let response_when_behind_by = |rounds: u64| {
+            let at = |round| Position { round, step: round, ..Position::default() };
+            let mut context = Context {
+                me: &me,
+                view: &view,
+                position: at(20),
+                is_caught_up: true,
+                wanted: None,
+                has_voted: false,
+                is_exchanging: false,
+                is_blocked: false,
+                now: Duration::ZERO,
+            };
+            let mut member = Transfer::default();
+            member.next_task(at(20 - rounds), false, &context);
+            let offer = Request::Offer { wish: Wish::default(), if_stuck: false };
+            member.requested(joiner.clone(), offer, context.now);
+            context.now += LONGEST_WAIT;
+            member.tick(&context);
+            member.poll()
+        };
+        let gives_up = |rounds| {
+            let output = response_when_behind_by(rounds);
+            matches!(output, Some(Output::Respond { response: Response::Unready, .. }))
+        };
+        assert_eq!([0, 2, 3, 16].map(gives_up), [false, false, true, true]);
     }
 }

@@ -410,12 +410,12 @@ impl<B: Backend> Worker<B> {
         if !transfer.is_copy_due() {
             self.outbox.push(Output::FreeSlice);
         }
+        if let Some(summary) = commit.summary {
+            transfer.committed(summary.snapshots, at.round + 1, &view, now);
+        }
         earlier_codecs.retain(|&round, _| round >= self.delivery.seen.round);
         if !transfer.is_idle() {
             earlier_codecs.insert(at.round, self.backend.read().save_state(at.step).into());
-        }
-        if let Some(summary) = commit.summary {
-            transfer.committed(summary.snapshots, at.round + 1, &view, now);
         }
         let codec = (was_late && is_step).then(|| self.backend.read().save_codec(at.step));
         if is_step {

@@ -13,6 +13,8 @@ pub struct Scenario {
     pub weight_bytes: u64,
     pub link_bytes_per_s: f64,
     pub compute: Duration,
+    /// How much longer the last worker computes.
+    pub lateness: Duration,
     pub exchange: Duration,
     /// How long the caller takes to describe its state, and to finish loading one.
     pub callback: Duration,
@@ -66,6 +68,7 @@ impl Scenario {
             weight_bytes: 4_800_000_000,
             link_bytes_per_s: 1.25e9,
             compute: Duration::from_millis(1500),
+            lateness: Duration::ZERO,
             exchange: Duration::from_millis(480),
             callback: Duration::from_millis(50),
             is_in_place: true,

@@ -178,8 +178,10 @@ impl World {
                 );
                 worker.leave_call(now);
                 worker.model.seen = worker.position;
-                worker.caller = Caller::Computing(now + self.scenario.compute);
-                self.scenario.compute
+                let Scenario { workers, compute, lateness, .. } = self.scenario;
+                let compute = if host + 1 == workers { compute + lateness } else { compute };
+                worker.caller = Caller::Computing(now + compute);
+                compute
             }
             None => return true,
         };

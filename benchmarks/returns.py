@@ -36,6 +36,8 @@ class Row:
     fault: str
     victims: int = 1
     host_size: int = 1
+    rack_size: int | None = None
+    """Racks are behind uplinks that are oversubscribed 4:1."""
     bits: int = 2
     away: float = 12
     """Seconds for which the fault lasts."""
@@ -51,6 +53,9 @@ ROWS = {
     "eight-of-64": replace(SCALED, workers=64, victims=8),
     "one-of-256": replace(SCALED, workers=256, values=3_000_000, rate=25e6),
     "rack-of-256": replace(SCALED, workers=256, values=3_000_000, rate=25e6, victims=16),
+    "rack-behind-uplink": replace(
+        SCALED, workers=64, rack_size=16, victims=16, fault="cut", away=15
+    ),
     "no-compute": Row(5, 12_000_000, 100e6, 0, 0, fault="cut", away=10),
     "shared-link": SHARED,
     "shared-link-large": replace(SHARED, values=60_000_000, rate=500e6, forward=0.6),
@@ -117,6 +122,8 @@ class Trial:
     def run(self) -> dict[str, Any]:
         row = self.row
         topology = Topology(row.rate, host_size=row.host_size) if row.rate else None
+        if row.rack_size:
+            topology = Topology(row.rate, row.rack_size, oversubscription=4)
         command = [sys.executable, __file__, "--work", json.dumps(asdict(row))]
         with Fleet(command, row.workers, topology=topology, output=self.hear) as fleet:
             fleet.start()

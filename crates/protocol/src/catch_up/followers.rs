@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use crate::consensus::Consensus;
 use crate::decide::{Candidate, Proposal};
-use crate::view::{Incarnation, Peer, RingId, View};
+use crate::view::{Incarnation, Peer, Reason, RingId, View};
 
 /// A follower polls ten times a second. Its siblings stop waiting for one that is this late.
 const SIBLING_KEPT_FOR: Duration = Duration::from_secs(2);
@@ -27,6 +27,20 @@ struct Follower {
     peer: Peer,
     polled: Duration,
     is_joiner: bool,
+}
+
+/// Tells whether a worker reaches some members through the same link or uplink as `me`. One whose
+/// link is slow would hold up all its rack.
+pub fn siblings_of<'a>(me: &'a Peer, view: &'a View) -> impl Fn(&Peer) -> bool + 'a {
+    let members = || view.members.iter().map(|member| &member.worker);
+    let leaves_machine = members().any(|member| member.address.ip() != me.address.ip());
+    let leaves_rack = members().any(|member| member.rack != me.rack);
+    let is_slow = |peer: &Peer| view.absentee(&peer.name).is_some_and(|a| a.reason == Reason::Slow);
+    move |peer| {
+        peer.name != me.name
+            && ((leaves_machine && peer.address.ip() == me.address.ip())
+                || (leaves_rack && peer.rack == me.rack && !is_slow(peer)))
+    }
 }
 
 #[derive(Default)]
@@ -50,13 +64,15 @@ impl Followers {
         let follower = Follower { peer: from.clone(), polled: now, is_joiner };
         self.followers.insert(from.incarnation, follower);
 
-        let is_beside = |peer: &Peer| peer.address.ip() == from.address.ip();
-        if view.members.iter().all(|member| is_beside(&member.worker)) {
-            return Vec::new();
-        }
+        let is_sibling = siblings_of(from, view);
         let recent = self.followers.values().filter(|f| now < f.polled + SIBLING_KEPT_FOR);
-        let siblings = recent.map(|f| &f.peer).filter(|&peer| peer != from && is_beside(peer));
-        siblings.take(MOST_SIBLINGS).cloned().collect()
+        let mut siblings = Vec::from_iter(recent.map(|f| &f.peer).filter(|peer| is_sibling(peer)));
+        // Each takes from the one just before it, so that no link in a rack sends a round twice.
+        siblings.sort_by_key(|peer| {
+            let distance = from.incarnation.0.wrapping_sub(peer.incarnation.0);
+            (peer.address.ip() != from.address.ip(), distance)
+        });
+        siblings.into_iter().take(MOST_SIBLINGS).cloned().collect()
     }
 
     pub fn has_joiner(&self, now: Duration) -> bool {

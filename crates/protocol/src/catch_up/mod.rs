@@ -26,7 +26,7 @@ use std::time::Duration;
 
 use self::admission::Admission;
 use self::calls::Outbox;
-use self::followers::Followers;
+use self::followers::{Followers, siblings_of};
 use self::gap::Gap;
 pub use self::messages::{
     Action, CallError, CallId, Failure, Query, Reply, RingState, Unreplayable,
@@ -373,7 +373,8 @@ impl<S: Kept> CatchUp<S> {
         let end = if worker.rank().is_some() { view.start.round } else { self.target.round };
         let siblings = self.ring.as_ref().map_or(&[][..], |ring| &ring.siblings);
         // Only a poll tells of siblings, who must not all fetch what a new view says they lack.
-        if self.ring.is_some() || self.is_alone || !self.shares_machine(view) {
+        let may_share = || self.shares_machine(view) || self.may_gain_siblings(view);
+        if self.ring.is_some() || self.is_alone || !may_share() {
             let sources = Sources { view, me: &self.me, siblings };
             self.replay.advance(round..end, &sources, &mut self.outbox);
         }
@@ -470,12 +471,11 @@ impl<S: Kept> CatchUp<S> {
         self.replay.reply(id, reply, keep, &mut self.outbox);
     }
 
-    /// Whether another worker of our machine is absent, and may come to catch up behind us.
+    /// Whether another worker of our machine or rack is absent, and may come to catch up behind us.
     fn may_gain_siblings(&self, view: &View) -> bool {
-        let is_beside = |peer: &Peer| peer.address.ip() == self.me.address.ip();
+        let is_sibling = siblings_of(&self.me, view);
         let mut returning = view.absent.iter().filter(|absentee| absentee.reason.may_return());
-        returning.any(|absentee| absentee.worker != self.me && is_beside(&absentee.worker))
-            && !view.members.iter().all(|member| is_beside(&member.worker))
+        returning.any(|absentee| is_sibling(&absentee.worker))
     }
 
     fn hear_ring(&mut self, worker: &Consensus, ring: RingState) {

@@ -1,7 +1,8 @@
 //! Fetches missed rounds, shard by shard, and queues them in order for the caller.
 //!
-//! Workers of one machine share its link, so each asks its *siblings* before any member, and waits
-//! for one that is about to fetch the same shard. The machine then fetches each round once.
+//! Workers of one machine share its link, and those of a rack its uplink. So each asks its *siblings*
+//! before any member, and waits for one that is about to fetch the same shard. Together they then
+//! fetch each round once.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
@@ -151,6 +152,9 @@ impl<S: Kept> Replay<S> {
                     fetch.last_miss = Some(Miss::Forgotten);
                     continue;
                 };
+                // Siblings pass on only whole replies, so long ones would wait at every hop.
+                let is_relayed = self.sharding.count > 1 && !sources.siblings.is_empty();
+                let rounds = if is_relayed { rounds.start..rounds.start + 1 } else { rounds };
                 fetch.call =
                     Some(outbox.call(source.peer.clone(), Query::History { rounds, shard }));
                 open += 1;

@@ -30,7 +30,7 @@ impl Local for Healthy {
 }
 
 struct Job {
-    /// The members, and then the evicted, who share a machine.
+    /// The members, and then the evicted.
     nodes: Vec<(Consensus, CatchUp<Sized>)>,
     members: usize,
     rounds: u64,
@@ -39,7 +39,7 @@ struct Job {
     corrupt: Vec<usize>,
     /// A member that calls do not reach.
     unreachable: Option<usize>,
-    /// How many shards each member has sent.
+    /// How many shards each worker has sent.
     served: BTreeMap<usize, usize>,
     failures: Vec<Failure>,
 }
@@ -49,11 +49,23 @@ fn at(round: u64) -> Position {
 }
 
 impl Job {
-    /// The evicted have missed all the `rounds`.
+    /// The evicted share a machine, and have missed all the `rounds`.
     fn new(members: usize, evicted: usize, rounds: u64) -> Self {
+        Self::placed(members, evicted, rounds, |rank| (rank.min(members), 0))
+    }
+
+    /// `place` gives each worker's machine and rack.
+    fn placed(
+        members: usize,
+        evicted: usize,
+        rounds: u64,
+        place: impl Fn(usize) -> (usize, usize),
+    ) -> Self {
         let mut view = View { start: at(rounds), ..ring(members + evicted) };
         for (rank, member) in view.members.iter_mut().enumerate() {
-            member.worker.address.set_ip(Ipv4Addr::from(rank.min(members) as u32).into());
+            let (machine, rack) = place(rank);
+            member.worker.address.set_ip(Ipv4Addr::from(machine as u32).into());
+            member.worker.rack = format!("r{rack}");
         }
         let peers = Vec::from_iter(view.members.iter().map(|member| member.worker.clone()));
         view.absent.extend(view.members.drain(members..).map(|member| Absentee {
@@ -93,6 +105,10 @@ impl Job {
         false
     }
 
+    fn served_by_members(&self) -> usize {
+        self.served.range(..self.members).map(|(_, shards)| shards).sum()
+    }
+
     fn step(&mut self, index: usize) {
         let (worker, catch_up) = &mut self.nodes[index];
         catch_up.caller_is_here(self.now);
@@ -124,7 +140,7 @@ impl Job {
         let (worker, catch_up) = &mut self.nodes[callee];
         let reply = catch_up.answer(worker, from, query, self.now);
         match &reply {
-            Reply::History { shards, .. } if !shards.is_empty() && callee < self.members => {
+            Reply::History { shards, .. } if !shards.is_empty() => {
                 *self.served.entry(callee).or_default() += shards.len();
                 if self.corrupt.contains(&callee) { Err(CallError::Corrupt) } else { Ok(reply) }
             }
@@ -179,7 +195,16 @@ fn workers_of_one_machine_fetch_each_round_over_its_link_about_once() {
     let (rounds, shards) = (40, Sharding::new(RESULT_BYTES).count);
     let mut job = Job::new(8, 4, rounds as u64);
     assert!(job.run());
-    assert!(job.served.values().sum::<usize>() < rounds * shards * 5 / 4, "{:?}", job.served);
+    assert!(job.served_by_members() < rounds * shards * 5 / 4, "{:?}", job.served);
+}
+
+#[test]
+fn a_rack_fetches_each_round_over_its_uplink_about_once_and_each_link_in_it_sends_as_much() {
+    let (rounds, shards) = (40, Sharding::new(RESULT_BYTES).count);
+    let mut job = Job::placed(32, 16, rounds as u64, |rank| (rank, rank / 16));
+    assert!(job.run());
+    let most = job.served.values().copied().fold(job.served_by_members(), usize::max);
+    assert!(most < rounds * shards * 5 / 4, "{:?}", job.served);
 }
 
 #[test]

@@ -130,7 +130,7 @@ impl<S: Kept> History<S> {
         self.trim(round + 1);
     }
 
-    /// Keeps a shard that we have fetched, for the other workers of our machine.
+    /// Keeps a shard that we have fetched, for the other workers of our machine or rack.
     pub(crate) fn cache(&mut self, number: usize, shard: S) {
         let next_round = shard.round() + 1;
         self.spare.insert(number, shard);

@@ -36,6 +36,22 @@ workers are cut off for 16 steps. Times run from the heal. "Longest" is the long
 A result below 512 kB was always kept by all. With 16 of 64 returning, they were back in 9.8 to 11.1 s before
 and 8.5 to 12.5 s after, in four trials each.
 
+## A rack behind its uplink
+
+In the rehearsal a rack that was cut off for 15 s was out for 38 s (measured from outside). We suspected the back-off, which is zero after a
+first eviction. The cause was that each of its 16 workers fetched every step through an uplink of four links' rate, and so replayed hardly
+faster than the ring stepped. Workers of one machine already shared what they fetched. Now those of a rack do, in a chain, since one that served all
+the others would be slower than the uplink. `make returns ROWS=rack-behind-uplink`, on a machine at load averages of 40 to 85:
+
+| from the heal to a step of all 64 | trials |
+|---|--:|
+| each fetches for itself | 29.5 s |
+| a chain, with replies of up to six steps | 13.4, 12.1 s |
+| **a chain, a step at a time** | 9.6, 12.5 s |
+
+In the machine's own test, members send the rack under 1.25 copies of each step, where they sent 16. A worker that was evicted for its slow link is left out of
+the chain. One whose caller replays slowly does slow those behind it.
+
 ## One worker that never quite gets there
 
 We checked that pacing had not slowed a single worker, and found that it had hardly been able to return at all.

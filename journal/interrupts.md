@@ -63,6 +63,11 @@ A gradient that stands needs nothing more of its caller: the member decodes and 
 change could already commit such a gradient, so callers see nothing new. The restart count grew from 2 bits to 16, and every chunk by 2 bytes.
 Stalls count in its high bits, so that members agree on the greater of two restarts that are set off at once.
 
+Restarts alone still let frequent signals starve a long step, such as a flush: three interrupts made four attempts. So an interrupted call
+only *pauses* its attempt, and leaves a digest of its gradient. A call with the same digest goes on from there, and any other restarts.
+Trusting the arrays' identity would cost nothing, but a script may compute another gradient into them, and the sum would then hold half of each.
+The digest is one pass over the values at the interrupt and one at the next call, which does not overlap its sum with its backward pass.
+
 ## How it is tested, and what that found
 
 Real signals hit such windows by luck. So the tests raise from a profile function at point 0, 1, 2, ... of a

@@ -209,6 +209,29 @@ def test_gradients_that_are_taken_back_need_no_store(
             assert step.number == number and (step.sums["a"] == 3).all()
 
 
+@pytest.mark.parametrize("value", [1, 5], ids=["the same", "overwritten"])
+def test_a_call_that_is_made_again_goes_on_where_it_was_only_if_its_gradient_is_the_same(
+    job: Job, alarm: list[bool], value: int
+) -> None:
+    ring, waiting, late = job.found(3, {"a": (1 << 20,)}, bits=32)
+    ours, theirs = ({"a": np.ones(1 << 20, np.float32)} for _ in range(2))
+    steps = [job.start(waiting.allreduce, theirs)]
+    for _ in range(3):
+        timer = threading.Timer(0.2, os.kill, (os.getpid(), signal.SIGUSR1))
+        with pytest.raises(Interrupt):
+            alarm.append(True)
+            timer.start()
+            ring.allreduce(ours)
+
+    # The late one's part arrives while our gradient must not be read.
+    ours["a"][:] = np.nan
+    steps.append(job.start(late.allreduce, theirs))
+    until(lambda: late.bytes_sent > 1 << 18)
+    ours["a"][:] = value
+    assert (ring.allreduce(ours).sums["a"] == 2 + value).all()
+    assert steps[0].result().report.attempts == (1 if value == 1 else 2)
+
+
 def test_a_checkpoint_is_refused_until_an_interrupted_calls_step_is_applied(job: Job) -> None:
     (ring,) = job.found(1, SHAPES)
     for point in itertools.count():

@@ -33,6 +33,8 @@ pub struct Stats {
     pub write_offs: u64,
     /// Calls that ended with `StepAborted` or `OutcomeUnknown`.
     pub refused_calls: u64,
+    /// Calls that found the attempt paused, with part of an interrupted call's gradient.
+    pub resumable_calls: u64,
     /// Writes to a store that had lost the view, or could not vouch for it.
     pub restorations: u64,
     /// Runs that had to be restarted, since every member that held the latest step was dead.
@@ -68,6 +70,7 @@ impl Stats {
         self.abstentions += other.abstentions;
         self.abstentions_part_way += other.abstentions_part_way;
         self.refused_calls += other.refused_calls;
+        self.resumable_calls += other.resumable_calls;
         self.write_offs += other.write_offs;
         self.restorations += other.restorations;
         self.dead_ends += other.dead_ends;

@@ -219,6 +219,7 @@ impl Call {
         }
         let holds_residual = worker.failure.is_none() && !worker.consensus.is_flushed();
         match (self.goal, error) {
+            (Goal::Finish, Some(Error::Caller(_))) => worker.interrupt(now),
             (Goal::Finish, _) => worker.withdraw(now),
             (Goal::Leave { .. }, Some(error)) if holds_residual => {
                 let why = format!("it left with no flush: {error}");

@@ -35,9 +35,18 @@ pub(super) struct Submission<B: Backend> {
     /// When the caller began to wait.
     pub finished: Option<Duration>,
     pub attempts: u32,
+    /// Of all its values, if the driver has been asked for one.
+    pub digest: Option<u64>,
 }
 
+/// Equal only for submissions that encode to the same messages.
+pub(super) type Identity = (u64, Option<Refusal>);
+
 impl<B: Backend> Submission<B> {
+    pub fn identity(&self) -> Option<Identity> {
+        Some((self.digest?, self.refusal.clone()))
+    }
+
     /// To hand in no tensor is to abstain, unless the job has none.
     pub fn has_gradient(&self) -> bool {
         self.supplied > 0 || self.gradients.is_empty()
@@ -98,6 +107,7 @@ impl<B: Backend> Delivery<B> {
             refusal,
             finished: None,
             attempts: 0,
+            digest: None,
         });
     }
 

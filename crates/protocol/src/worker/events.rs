@@ -17,6 +17,7 @@ use crate::history::shard::Shard;
 use crate::message::Message;
 use crate::refusal::{Grounds, Refusal};
 use crate::reports::Fault;
+use crate::skipping::Role;
 use crate::transfer::{Manifest, Request, Response, Transfer, Unreachable};
 use crate::view::{Incarnation, Peer, Position, Reason, View, WriteOff};
 
@@ -166,7 +167,11 @@ impl<B: Backend> Worker<B> {
         if let Some(failure) = &self.failure {
             return Err(failure.clone());
         }
-        self.withdraw(now);
+        if self.exchange.is_paused() {
+            self.consensus.withdraw(false, now);
+        } else {
+            self.withdraw(now);
+        }
         let name = &self.consensus.me().name;
         // A worker that leaves has no more gradients to spoil a step with.
         let is_faulty = self.consensus.is_faulty() && !self.consensus.is_leaving();
@@ -199,6 +204,11 @@ impl<B: Backend> Worker<B> {
     pub(super) fn hand_in(&mut self, now: Duration) {
         let Some(submission) = &mut self.delivery.submission else { return };
         submission.finished = Some(now);
+        match self.exchange.unpause() {
+            None => {}
+            paused if paused == submission.identity() => submission.attempts += 1,
+            Some(_) => self.consensus.withdraw(true, now),
+        }
         self.exchange.run().into_iter().for_each(|run| run.seal(now));
         if submission.round == self.consensus.position().round {
             self.consensus.hand_in(now);
@@ -207,10 +217,44 @@ impl<B: Backend> Worker<B> {
 
     /// Takes back the gradient, so that we never read it again.
     pub(super) fn withdraw(&mut self, now: Duration) {
-        let Some(given) = self.delivery.submission.take() else { return };
-        let is_underway = given.attempts > 0 && given.round == self.consensus.position().round;
-        self.consensus.withdraw(is_underway, now);
+        let (given, was_paused) =
+            (self.delivery.submission.take(), self.exchange.unpause().is_some());
+        if given.is_some() || was_paused {
+            let round = self.consensus.position().round;
+            let is_underway = given.is_some_and(|it| it.attempts > 0 && it.round == round);
+            self.consensus.withdraw(is_underway || was_paused, now);
+            self.advance(now);
+        }
+    }
+
+    /// Whether the attempt has part of a finished gradient, and has yet to read the rest.
+    fn is_part_way(&self) -> bool {
+        let contributes = self.consensus.role() == Role::Contributes && !self.consensus.in_doubt();
+        contributes && self.exchange.is_running() && self.delivery.has_handed_in()
+    }
+
+    /// As [`Worker::withdraw`], but what has been sent is kept, in case the call is made again.
+    pub(super) fn interrupt(&mut self, now: Duration) {
+        let identity = self.delivery.submission.as_ref().and_then(|given| given.identity());
+        let Some(identity) = identity.filter(|_| self.is_part_way()) else {
+            return self.withdraw(now);
+        };
+        self.exchange.pause(identity);
+        self.delivery.submission = None;
+        self.consensus.withdraw(false, now);
         self.advance(now);
+    }
+
+    /// The gradient's tensors, if their digest could save starting the attempt over. Ask before a
+    /// [`Goal::Finish`](super::Goal::Finish), and before ending one that was interrupted.
+    pub fn to_digest(&self) -> Option<Vec<Option<B::Gradient>>> {
+        let submission = self.delivery.submission.as_ref().filter(|it| it.digest.is_none())?;
+        (self.exchange.is_paused() || self.is_part_way()).then(|| submission.gradients.clone())
+    }
+
+    /// Jobs that are out must end before the interrupted caller is let go, since they will count.
+    pub fn digested(&mut self, digest: u64) {
+        self.delivery.submission.iter_mut().for_each(|given| given.digest = Some(digest));
     }
 
     /// See [`Consensus::request_flush`].

@@ -7,7 +7,7 @@ use parking_lot::RwLock;
 use ringsum_engine::{Arrival, Due, Few, Routing, Run, SEAL, Shape};
 use ringsum_plan::{Schedule, Site};
 
-use super::delivery::Submission;
+use super::delivery::{Identity, Submission};
 use super::job::{Done, Job, Made, Work};
 use super::output::{Milestone, Outbox, Output};
 use crate::backend::Backend;
@@ -56,6 +56,8 @@ struct Running {
     run: Run<Frame>,
     /// It goes on without the caller, and has been given all that it will get.
     abstains: bool,
+    /// It has part of this gradient, whose call was interrupted. It waits to be given the same again.
+    paused: Option<Identity>,
     /// Of the pieces of the residual that are staged.
     checksum: u64,
     /// By chunk.
@@ -103,6 +105,19 @@ impl<B: Backend> Exchange<B> {
 
     pub fn is_running(&self) -> bool {
         self.running.is_some()
+    }
+
+    pub fn is_paused(&self) -> bool {
+        self.running.as_ref().is_some_and(|running| running.paused.is_some())
+    }
+
+    pub fn pause(&mut self, gradient: Identity) {
+        self.running.as_mut().into_iter().for_each(|it| it.paused = Some(gradient.clone()));
+    }
+
+    /// Returns the gradient that it was waiting for. Unless it has that, it must be given up.
+    pub fn unpause(&mut self) -> Option<Identity> {
+        self.running.as_mut()?.paused.take()
     }
 
     pub fn is_flushing(&self) -> bool {
@@ -164,8 +179,16 @@ impl<B: Backend> Exchange<B> {
             run.seal(now);
         }
         let (checksum, refusal, non_finite) = (0, None, false);
-        self.running =
-            Some(Running { attempt, run, abstains, checksum, digests, refusal, non_finite });
+        self.running = Some(Running {
+            attempt,
+            run,
+            abstains,
+            paused: None,
+            checksum,
+            digests,
+            refusal,
+            non_finite,
+        });
         self.early_bytes = 0;
         for (from, frame) in std::mem::take(&mut self.early) {
             self.receive(consensus, from, frame, now);
@@ -238,7 +261,8 @@ impl<B: Backend> Exchange<B> {
         submission: Option<&Submission<B>>,
         backend: &RwLock<B>,
     ) -> Option<Job<B>> {
-        let Running { attempt, run, abstains, .. } = self.running.as_mut()?;
+        let Running { attempt, run, abstains, paused, .. } = self.running.as_mut()?;
+        let submission = submission.filter(|_| paused.is_none());
         // Once all our part has left, the run goes on even if the gradient is taken back.
         let input = if *abstains || consensus.in_doubt() { None } else { Some(submission?) };
         let (chunk, due) = run.next_job(|chunk| match abstains {

@@ -16,6 +16,7 @@ use ringsum_codec::Layout;
 use ringsum_plan::Schedule;
 use ringsum_protocol::{Call, Goal, Outcome, Performed, Task, Turn, Worker, WriteOff};
 use tokio::runtime::Runtime;
+use xxhash_rust::xxh3::Xxh3;
 
 pub use self::snapshot::{Description, NoState, SharedState, Sink};
 pub use self::step::Step;
@@ -158,7 +159,11 @@ impl Ring {
         let (node, mut state) = (&self.node, self.node.state.lock());
         let (now, mut polled) = (node.now(), Instant::now());
         node.inbox.collect(&mut state, now);
-        let mut call = Call::start(goal, &mut state.worker, now);
+        let is_finish = matches!(goal, Goal::Finish);
+        if is_finish {
+            digest_gradient(&mut state);
+        }
+        let mut call = Call::start(goal, &mut state.worker, node.now());
         node.follow_up(&mut state);
         let result = loop {
             let wakes = state.wakes;
@@ -177,9 +182,17 @@ impl Ring {
             }
         };
         let was_at_rest = call.is_at_rest();
+        let is_interrupted = is_finish && matches!(result, Err(Error::Caller(_)));
+        if is_interrupted {
+            digest_gradient(&mut state);
+        }
         call.end(&mut state.worker, result.as_ref().err(), node.now());
         node.follow_up(&mut state);
         drop(state);
+        if is_interrupted {
+            // Waits for any job that is still reading the gradient.
+            drop(node.workspace.write());
+        }
         if was_at_rest {
             caller.state().release();
         }
@@ -253,6 +266,22 @@ fn explain(error: Error) -> Error {
         Error::OutcomeUnknown(why) => Error::OutcomeUnknown(note_shortage(why)),
         other => other,
     }
+}
+
+/// Lets an interrupted call that is made again go on where it was. It takes a pass over the values.
+fn digest_gradient(state: &mut MutexGuard<'_, State>) {
+    let Some(tensors) = state.worker.to_digest() else { return };
+    let digest = MutexGuard::unlocked(state, move || {
+        let mut hasher = Xxh3::new();
+        for (index, tensor) in tensors.iter().enumerate() {
+            let Some(source) = tensor.as_ref().map(|tensor| tensor.source()) else { continue };
+            let label = [index as u32, source.dtype as u32, source.factor.to_bits()];
+            hasher.update(label.map(u32::to_le_bytes).as_flattened());
+            hasher.update(source.bytes);
+        }
+        hasher.digest()
+    });
+    state.worker.digested(digest);
 }
 
 impl Drop for Ring {

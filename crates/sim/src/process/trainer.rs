@@ -4,6 +4,7 @@
 //! and slow callbacks are for the world in `crate::transfer`.
 
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -65,6 +66,8 @@ enum Move {
     /// Hands in its first tensor.
     Begin,
     Finish(Gradient),
+    /// Makes an interrupted call again.
+    Repeat(Gradient),
 }
 
 impl Trainer {
@@ -161,9 +164,7 @@ impl Process {
                 return self.close(env);
             }
             (Purpose::Finish(gradient), Err(Error::OutcomeUnknown(_))) => {
-                _ = self.worker.begin(env.now());
-                self.worker.supply(1, gradient, env.now());
-                return self.make(Move::Finish(gradient), env);
+                return self.make(Move::Repeat(gradient), env);
             }
             (Purpose::Finish(gradient), Err(Error::StepAborted(_))) => {
                 env.checker.withdrawn(gradient)
@@ -258,8 +259,14 @@ impl Process {
                 self.worker.supply(1, gradient, now);
                 self.make_later(Move::Finish(gradient), env);
             }
+            Move::Repeat(gradient) => {
+                _ = self.worker.begin(now);
+                self.worker.supply(1, gradient, now);
+                self.make(Move::Finish(gradient), env);
+            }
             Move::Finish(gradient) => {
                 self.worker.supply(0, gradient, now);
+                env.stats.resumable_calls += u64::from(self.digest(gradient));
                 self.call(Goal::Finish, Purpose::Finish(gradient), env);
             }
         }
@@ -363,7 +370,16 @@ impl Process {
     fn interrupt(&mut self, env: &mut Env) {
         let is_finish = |(_, purpose, _): &mut (_, _, _)| matches!(purpose, Purpose::Finish(_));
         match (self.trainer.call.take_if(is_finish), self.trainer.next) {
-            (Some((call, ..)), _) => call.end(&mut self.worker, None, env.now()),
+            (Some((call, Purpose::Finish(gradient), _)), _) => {
+                self.digest(gradient);
+                let interrupt = Error::Caller(Arc::new(std::fmt::Error));
+                call.end(&mut self.worker, Some(&interrupt), env.now());
+                if !self.trainer.gives_up && gradient.id.is_multiple_of(2) {
+                    self.note(env, format_args!("is interrupted, and will call again"));
+                    self.follow_up(env);
+                    return self.make_later(Move::Repeat(gradient), env);
+                }
+            }
             // The next `begin` takes back what it has added.
             (None, Some((_, Move::Finish(_)))) => self.trainer.next = None,
             _ => return,
@@ -372,6 +388,11 @@ impl Process {
         self.follow_up(env);
         self.trainer.gives_up = false;
         self.make(Move::GoOn { catches_up: false }, env);
+    }
+
+    /// Returns whether the worker wanted a digest.
+    fn digest(&mut self, gradient: Gradient) -> bool {
+        self.worker.to_digest().inspect(|_| self.worker.digested(gradient.id)).is_some()
     }
 
     fn close(&mut self, env: &mut Env) {

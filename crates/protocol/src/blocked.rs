@@ -57,9 +57,10 @@ impl fmt::Display for Blocked {
                  {acks} of {members} members within reach cannot rule out a later one; if the \
                  others are gone for good, restart the job from a checkpoint"
             ),
-            Self::Evicted => {
-                f.write_str("this worker has been evicted, and cannot reach any member of the ring")
-            }
+            Self::Evicted => f.write_str(
+                "this worker has been evicted, and cannot reach any member of the ring; if the \
+                 others have finished, the job is over",
+            ),
             Self::StoreUnreachable(error) => write!(f, "a new ring needs the store: {error}"),
         }
     }

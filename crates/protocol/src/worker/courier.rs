@@ -29,15 +29,21 @@ pub(super) struct Courier {
     /// whether it is a decision.
     in_flight: BTreeMap<(Incarnation, MessageId), bool>,
     absentees: BTreeMap<Incarnation, Calling>,
-    /// When we may next ask the members for answers. `None` while we are asking.
-    query_at: Option<Duration>,
+    /// What we last asked the members about, and when we may ask that again: not while we are asking.
+    asked: (Vec<Key>, Option<Duration>),
     pub deadline: Option<Duration>,
 }
 
 impl Courier {
     pub fn new(machine: Collectives) -> Self {
         let (in_flight, absentees) = Default::default();
-        Self { machine, in_flight, absentees, query_at: Some(Duration::ZERO), deadline: None }
+        Self {
+            machine,
+            in_flight,
+            absentees,
+            asked: (Vec::new(), Some(Duration::ZERO)),
+            deadline: None,
+        }
     }
 
     /// For a change that may have consequences.
@@ -58,7 +64,9 @@ impl Courier {
             }
         }
         let keys = self.machine.to_query();
-        if !keys.is_empty() && self.query_at.take_if(|at| *at <= now).is_some() {
+        let is_new = keys.iter().any(|(key, _)| !self.asked.0.contains(key));
+        if !keys.is_empty() && self.asked.1.take_if(|at| is_new || *at <= now).is_some() {
+            self.asked.0 = keys.iter().map(|&(key, _)| key).collect();
             outbox.push(Output::QueryCollectives(keys));
         }
         self.deadline = self.machine.is_active().then_some(now + POLL_EVERY);
@@ -105,6 +113,36 @@ impl Courier {
     }
 
     pub fn queried(&mut self, now: Duration) {
-        self.query_at = Some(now + POLL_EVERY);
+        self.asked.1 = Some(now + POLL_EVERY);
+        self.stir();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::collective::{Answer, Limits};
+    use crate::decide::bootstrap;
+    use crate::decide::tests::candidate;
+    use crate::view::Quorum;
+
+    #[test]
+    fn a_worker_that_replays_asks_for_each_answer_at_once_and_for_the_same_one_after_a_pause() {
+        let (now, quorum) = (Duration::ZERO, Quorum { workers: 2, min_workers: 1 });
+        let view = bootstrap(&[candidate("a", 0, &[]).worker.into()], quorum, 0).into();
+        let limits = Limits { step_timeout: now, heartbeat_timeout: now, kept_bytes: 1 << 20 };
+        let mut courier =
+            Courier::new(Collectives::new(candidate("b", 1, &[]).worker, view, limits));
+        let asks = |courier: &mut Courier| {
+            let mut outbox = Outbox::default();
+            courier.advance(Progress::Before(0), &mut outbox, now);
+            courier.queried(now);
+            matches!(outbox.pop(), Some(Output::QueryCollectives(_)))
+        };
+        for key in (0..3).map(|index| Key { round: 0, index }) {
+            courier.stir().contribute(key, Vec::new(), Default::default(), now);
+            assert_eq!([asks(&mut courier), asks(&mut courier)], [true, false]);
+            courier.stir().learn(key, Answer::Forgotten);
+        }
     }
 }

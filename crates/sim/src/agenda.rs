@@ -53,6 +53,8 @@ pub enum Input {
 pub enum Order {
     Hang(Duration),
     BadGradient,
+    /// Bad gradients, until it is evicted for them.
+    Poison,
     Diverge,
     /// Takes the gradient back once it is known not to count.
     Withdraw,

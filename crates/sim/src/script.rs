@@ -13,6 +13,7 @@
 //! hang W for 2s                its trainer
 //! leave W                      it waits for its flush for as long as that takes
 //! interrupt W                  its trainer takes its gradient back
+//! poison W                     its gradients are not finite, until it is evicted
 //! suspect W                    all others find that their link to it has broken
 //! write-off W                  it proposes to write off an absent worker
 //! rollback                     every script loads a checkpoint, two rounds from now
@@ -69,6 +70,7 @@ pub(crate) enum Deed {
     Hang(Duration),
     Leave,
     Interrupt,
+    Poison,
     Suspect,
     WriteOff,
 }
@@ -90,6 +92,8 @@ pub enum State {
     /// It has just come to hold a whole result.
     Votes,
     Stopped,
+    /// Its gradients have been bad for so long that its next is to be its last.
+    Faulty,
     /// It has acknowledged a successor that it has yet to enter.
     Acknowledges,
     /// The store has just served it, and the answer is on its way.
@@ -154,6 +158,7 @@ impl Script {
             [who @ .., "caught-up"] => (who, State::CaughtUp),
             [who @ .., "in-doubt"] => (who, State::InDoubt),
             [who @ .., "votes"] => (who, State::Votes),
+            [who @ .., "faulty"] => (who, State::Faulty),
             [who @ .., "stopped"] => (who, State::Stopped),
             [who @ .., "acknowledges"] => (who, State::Acknowledges),
             [who @ .., "served"] => (who, State::Served),
@@ -198,6 +203,7 @@ fn deed(verb: &str, lasts: Option<Duration>) -> Option<Deed> {
         ("hang", Some(time)) => Deed::Hang(time),
         ("leave", None) => Deed::Leave,
         ("interrupt", None) => Deed::Interrupt,
+        ("poison", None) => Deed::Poison,
         ("suspect", None) => Deed::Suspect,
         ("write-off", None) => Deed::WriteOff,
         _ => return None,

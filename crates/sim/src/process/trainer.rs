@@ -284,7 +284,12 @@ impl Process {
             Task::Replay(replay) => {
                 env.stats.replays += 1;
                 self.trainer.flush_awaited_for = None;
-                replay.perform(&self.toy)
+                let performed = replay.perform(&self.toy);
+                if let Performed::Replayed(Ok((_, round, _))) = &performed {
+                    let is_ours = round.result.epoch == self.toy.read().epoch();
+                    promise!("agreement", is_ours, "{:?} replays another model's round", self.name);
+                }
+                performed
             }
         }
     }
@@ -351,6 +356,7 @@ impl Process {
                 let is_faulty = env.rng.percent(30);
                 self.trainer.bad_gradients = if is_faulty { NON_FINITE_LIMIT + 1 } else { 1 };
             }
+            Order::Poison => self.trainer.bad_gradients = NON_FINITE_LIMIT + 1,
             Order::Diverge => self.toy.read().will_diverge.set(true),
             Order::Withdraw => self.trainer.gives_up = self.trainer.gradient().is_some(),
             Order::Interrupt => self.interrupt(env),

@@ -91,6 +91,7 @@ impl World {
             State::Behind => is_behind == Some(true),
             State::CaughtUp => is_behind == Some(false),
             State::InDoubt => worker.is_some_and(|worker| worker.in_doubt()),
+            State::Faulty => worker.is_some_and(|worker| worker.is_faulty()),
             State::Stopped => worker.is_some_and(|worker| worker.is_stopped()),
             State::Acknowledges => worker.is_some_and(|worker| worker.successor().is_some()),
             State::Served | State::Votes => just == Some((host, state)),
@@ -144,6 +145,10 @@ impl World {
             Deed::Interrupt => {
                 self.count(Harm::Withdraw);
                 self.tell(host, Input::Order(Order::Interrupt));
+            }
+            Deed::Poison => {
+                self.count(Harm::BadGradient);
+                self.tell(host, Input::Order(Order::Poison));
             }
             Deed::WriteOff => self.inflict(Harm::WriteOff, host, now..now),
             Deed::Suspect => {

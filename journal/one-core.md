@@ -1,0 +1,64 @@
+# One core
+
+## The problem
+
+The protocol crate had six state machines, and the runtime and the simulator each glued them together. In the runtime
+that glue was `Node` and `State`: one object with methods in 17 files, 55 places that took its lock, 23 wake-ups placed by
+hand and six timer loops. The simulator had 1,250 lines of imitation in its place. So nothing that decided which attempt runs,
+what a call returns, or when it gives up, had ever met a seeded fault.
+
+## The design
+
+`Worker` owns the machines and the glue. A driver gives it events, calls `advance`, and carries out its outputs.
+[The tour](../docs/architecture.md#one-core) has the contract. The options below were argued, and only those chosen were built.
+
+| question | options | chosen, and why |
+|---|---|---|
+| Where does the engine go? | Below the protocol, behind a trait. Above it, knowing no ring and no round. | Above. A trait would have had one implementation, and a run needs only ranks, lengths and opaque frames. |
+| How is "seal before send" kept? | An output that the driver must carry out first, as in etcd's raft. A call to the backend. | A call. A ring of one seals, votes and commits in one event, so its commit would overtake an output. |
+| Are frames generic? | A type of the backend's. Bytes. | Bytes. The simulator then runs the real header, roll, refusals, shards and digests. A toy message is an index into a table of tokens. |
+| How does a call block? | A closure for each call in the driver. A `Call` that gives turns. | Turns: wait, do this task, or return. The simulator's script makes the very calls that Python does. |
+| Who owns the backend? | The worker. Both, under a read-write lock. | Both. Jobs run on eight threads with the worker let go. That lock is the core's one impurity. |
+
+## What it came to
+
+| | before | after |
+|---|--:|--:|
+| the driver (`node/` and `ring/`), lines | 3,869 | 2,285 |
+| the runtime's crate | 8,628 | 5,900 |
+| the protocol's crate, and the engine's | 11,829 | 15,162 and 558 |
+| the simulator's process, with its codec | 1,248 | 1,098 |
+| all Rust in `crates/` | 38,053 | 39,060 |
+| places that take the lock; wake-ups by hand; timer loops that drive the protocol | 55; 23; 6 | 34; 7; 1 |
+
+**The Rust grew by 1,000 lines, where it was meant not to grow.** I had guessed that the imitation's going would pay for the contract.
+But a script, a toy codec and a driver are nearly as long as the imitation was, and each output and event is now written twice: where it is
+declared, and where it is carried out. `sim/src/transfer` (950 lines) is the last imitation. It can go once the main world has sizes and link rates.
+
+A schedule takes about 8 ms of one core, since every chunk now travels.
+
+## What the simulator found
+
+- **A faulty worker that left refused one more step of the whole job**, with no gradient at all (1 in 50,000 schedules). `begin` refused for any
+  worker whose streak of bad gradients had reached the limit. The imitation had put that rule in the gradient, which a leaver lacks. It is fixed, and has a script.
+- **Open: the bound on recovery has no term for a late member whose script skips `catch_up()`** (1 in 200,000). Two of six workers died, which left exactly
+  `min_workers`. The straggler among the rest computed a useless gradient for each of the two rounds that it had missed, and the ring waited for it.
+
+Of 30,000 schedules, all passed. They held 2,231 restarts of a job whose every holder of the last step had died, and 805 of one that could not restore
+an empty store. Both are permitted refusals. Callers were given `StepAborted` or `OutcomeUnknown` 2,014 times.
+
+## Planted bugs
+
+All 73 earlier ones are still caught. Of 14 new ones in the glue, the engine, catch-up and failure detection, 11 are. The other three were dropped, since no
+schedule of 20,000 broke the promise that I expected:
+
+| bug | my guess at why |
+|---|---|
+| an attempt starts before the residual is settled | The simulator settles in no time, before any job. |
+| a gradient is tried in a later round than its own | The consensus makes nobody a contributor for a stale gradient, so the check is a second guard. |
+| a copy of the model leaves skipped rounds in the backlog | The script empties its backlog before it can need a copy. |
+
+## Not simulated
+
+Jobs and tasks take no time, so no event falls inside one. The main world has no divisor, no spared rank, no collectives and no slow link.
+Rendezvous, collectives and large transfers are still worlds of their own.

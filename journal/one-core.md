@@ -37,6 +37,15 @@ declared, and where it is carried out. `sim/src/transfer` (950 lines) is the las
 
 A schedule takes about 8 ms of one core, since every chunk now travels.
 
+The healthy step, in turn with the commit before, on one 32-core EPYC: the median of three runs, and their range.
+
+| | before | after |
+|---|--:|--:|
+| 256 workers, 100 Mbit/s, 12e6 values, blocking | 1,314 ms (1,221 to 1,425) | 1,298 ms (1,285 to 1,441) |
+| 64 workers on 4 cores, 1e6 values | 125 ms (125 to 148) | 132 ms (126 to 132) |
+
+I had hoped that fewer timers would make it faster, and saw no gain. The runs vary by far more than the 3% that was allowed, so they do not rule out such a loss.
+
 ## What the simulator found
 
 - **A faulty worker that left refused one more step of the whole job**, with no gradient at all (1 in 50,000 schedules). `begin` refused for any

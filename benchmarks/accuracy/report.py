@@ -1,9 +1,7 @@
 """Turns a study's results into a Markdown table and a plot."""
 
 import math
-from itertools import groupby
 from pathlib import Path
-from typing import Any
 
 import numpy as np
 
@@ -17,62 +15,44 @@ class Report:
         self.results = results
 
     def gap(self, row: Row) -> tuple[float, float]:
-        """The final loss in percent above the reference's, and the standard error of that."""
-        gaps = 100 * (self._losses(row.runs()) / self._losses(row.references()) - 1)
+        """The final score in percent above the reference's, and the standard error of that."""
+        gaps = 100 * (self._scores(row.runs()) / self._scores(row.references()) - 1)
         return gaps.mean(), gaps.std(ddof=1) / len(gaps) ** 0.5 if len(gaps) > 1 else math.nan
 
     def passes(self, row: Row) -> bool:
         return self.gap(row)[0] <= self.study.gate_percent
 
     def table(self) -> str:
-        header = ["", "values", "seeds", "compression", "float32's loss", "gap"]
+        header = ["", "values", "seeds", "compression", "float32", "gap"]
         lines = [header, ["---", *["---:"] * (len(header) - 1)]]
         for row in self.study.rows:
             compression = np.mean([self._result(run).compression for run in row.runs()])
-            reference, (gap, error) = self._losses(row.references()).mean(), self.gap(row)
+            reference, (gap, error) = self._scores(row.references()).mean(), self.gap(row)
             cells = [f"{self._values(row) / 1e6:.2g}e6", f"{len(row.seeds)}", f"{compression:.1f}x"]
             lines.append([row.label, *cells, f"{reference:.4f}", f"{gap:+.2f}% ± {error:.2f}"])
         return "\n".join(f"| {' | '.join(line)} |" for line in lines)
 
     def plot(self, path: Path) -> None:
-        """Against size if every label has several sizes, and otherwise one line for each row."""
         # Imported here, so that a machine that only trains needs no matplotlib.
         from matplotlib.figure import Figure
 
-        series = [list(rows) for _, rows in groupby(self.study.rows, lambda row: row.label)]
-        is_by_size = all(len(rows) > 1 for rows in series)
-        height = 4 if is_by_size else 1.5 + len(self.study.rows) / 4
+        height = 1.5 + len(self.study.rows) / 4
         figure = Figure(figsize=(7.5, height), layout="constrained")
         axes = figure.subplots()
         axes.set_title(self.study.title)
-        if is_by_size:
-            self._plot_by_size(axes, series)
-        else:
-            self._plot_rows(axes)
-        figure.savefig(path, dpi=110)
-
-    def _plot_by_size(self, axes: Any, series: list[list[Row]]) -> None:
-        axes.axhspan(0, self.study.gate_percent, color="0.92")
-        for rows in series:
-            gaps, errors = zip(*map(self.gap, rows), strict=True)
-            sizes = [*map(self._values, rows)]
-            axes.errorbar(sizes, gaps, errors, marker="o", capsize=3, label=rows[0].label)
-        axes.set(xscale="log", xlabel="parameters", ylabel="% above float32 (grey: the gate)")
-        axes.legend()
-
-    def _plot_rows(self, axes: Any) -> None:
         axes.axvspan(0, self.study.gate_percent, color="0.92")
         rows = self.study.rows[::-1]
         gaps, errors = zip(*map(self.gap, rows), strict=True)
         axes.errorbar(gaps, range(len(rows)), xerr=errors, fmt="o", capsize=3)
         axes.set_yticks(range(len(rows)), [row.label.replace("`", "") for row in rows])
         axes.set(xlabel="% above float32 (grey: the gate)")
+        figure.savefig(path, dpi=110)
 
     def _values(self, row: Row) -> int:
         return self._result(row.runs()[0]).values
 
-    def _losses(self, runs: list[Run]) -> np.ndarray:
-        return np.array([self._result(run).loss for run in runs])
+    def _scores(self, runs: list[Run]) -> np.ndarray:
+        return np.array([self._result(run).score for run in runs])
 
     def _result(self, run: Run) -> Result:
         return next(result for result in self.results if result.run == run)

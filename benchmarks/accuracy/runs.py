@@ -1,6 +1,5 @@
 """One training run: its description, how to carry it out, and the file that keeps results."""
 
-import fnmatch
 import json
 import time
 from concurrent.futures import Executor, ThreadPoolExecutor
@@ -40,8 +39,7 @@ class Run:
     workers: int = 256
     method: str = "ringsum"
     settings: dict[str, Any] = field(default_factory=dict)
-    """For `ringsum.join`, or for `Diloco`. `matrix_bits` is for each of the hidden matrices, and
-    `tensor_bits` takes patterns, such as `*.bias`."""
+    """For `ringsum.join`, or for `Diloco`. `matrix_bits` is for each of the hidden matrices."""
     late: dict[str, Any] = field(default_factory=dict)
     """For `LateWorkers`, if any are."""
     interrupted_by: str = ""
@@ -69,6 +67,11 @@ class Result:
     @property
     def loss(self) -> float:
         return self.curve[-1][1]
+
+    @property
+    def score(self) -> float:
+        """What it is judged by."""
+        return self.loss if self.error_rate is None else self.error_rate
 
 
 def execute(run: Run, threads: int) -> Result:
@@ -130,8 +133,6 @@ def _settings(run: Run, shapes: model.Shapes) -> dict[str, Any]:
     widths = {}
     if bits := settings.pop("matrix_bits", None):
         widths = dict.fromkeys(model.hidden_matrices(shapes), bits)
-    for pattern, bits in settings.get("tensor_bits", {}).items():
-        widths |= dict.fromkeys(fnmatch.filter(shapes, pattern), bits)
     return settings | {"tensor_bits": widths}
 
 

@@ -4,14 +4,22 @@ from collections.abc import Iterable
 from dataclasses import dataclass, replace
 from typing import Any
 
-from ringsum.widths import MUON_BITS
+from ringsum.widths import MUON_BITS, RELATIVE_STEP_BITS
 
 from .runs import Run
 
 # The defaults and the learning rates were chosen on seeds below 100.
 FIRST_FRESH_SEED = 101
 TEXTBOOK = {"scale": "least-error", "feedback": 1, "row_column_scales": False}
-OPTIMIZER_NAMES = {"adamw": "AdamW", "muon": "Muon", "sgd": "SGD"}
+OPTIMIZER_NAMES = {
+    "adamw": "AdamW",
+    "muon": "Muon",
+    "sgd": "SGD",
+    "lion": "Lion",
+    "adafactor": "Adafactor",
+    "scaled": "ScaledAdam",
+}
+BITS = {"muon": MUON_BITS, "adafactor": RELATIVE_STEP_BITS, "scaled": RELATIVE_STEP_BITS}
 
 
 @dataclass(frozen=True)
@@ -30,7 +38,10 @@ class Row:
     @property
     def is_gated(self) -> bool:
         """Whether it runs ringsum as `DataParallel` would set it up."""
-        return self.run.method == "ringsum" and self.run.settings == _defaults(self.run.optimizer)
+        has_defaults = self.run.settings == _defaults(self.run.optimizer)
+        return (
+            self.run.method == "ringsum" and has_defaults and self.run.rate == self.reference.rate
+        )
 
 
 @dataclass(frozen=True)
@@ -47,30 +58,63 @@ class Study:
 
 
 def _defaults(optimizer: str) -> dict[str, Any]:
-    return {"bits": MUON_BITS} if optimizer == "muon" else {}
+    return {"bits": BITS[optimizer]} if optimizer in BITS else {}
 
 
 def case(task: str, optimizer: str, rate: float, **changes: Any) -> Run:
     network = "convolutional" if optimizer == "sgd" else "transformer"
+    network = "conformer" if task == "spoken" else network
     settings = _defaults(optimizer)
     return Run(task, network, optimizer=optimizer, rate=rate, settings=settings, **changes)
 
 
-def cases(rates: Iterable[float], **changes: Any) -> list[Run]:
-    """Each rate is the best for float32, on a grid with steps of 1.5 to 2."""
-    kinds = [(task, name) for name in ("adamw", "muon") for task in ("speech", "text")]
-    kinds.append(("speech", "sgd"))
-    return [case(*kind, rate, **changes) for kind, rate in zip(kinds, rates, strict=True)]
+def tuned(task: str, optimizer: str, rate: float, warm_up: float, **changes: Any) -> Run:
+    """One pass over the data, at the best rate and warm-up for float32: see the study `rates`."""
+    return case(task, optimizer, rate, warm_up=warm_up, **changes)
 
 
-SMALL = cases([0.012, 0.018, 0.018, 0.018, 0.4])
-LARGE_BATCH = cases([0.04, 0.018, 0.027, 0.027, 0.8], batch=2048)
-MEDIUM = cases([0.003, 0.002, 0.007, 0.003, 0.2], width=256, workers=32)
-LARGEST = [
-    case("text", optimizer, rate, width=512, layers=6, steps=600, workers=32)
-    for optimizer, rate in (("adamw", 0.0008), ("muon", 0.002))
+SMALL = [
+    tuned("long-speech", "adamw", 0.032, 0.6),
+    tuned("long-text", "adamw", 0.08, 0.6),
+    tuned("long-speech", "sgd", 1.6, 0.6),
 ]
-SMALL_ADAMW, MEDIUM_ADAMW = SMALL[:2], MEDIUM[:2]
+WIDE = [
+    tuned("long-speech", "adamw", 0.008, 0.6, width=256),
+    tuned("long-text", "adamw", 0.008, 0.6, width=256),
+    tuned("long-speech", "sgd", 0.8, 0.6, width=256),
+]
+LARGE_BATCH = [
+    tuned("long-text", "adamw", 0.032, 0.6, width=128, batch=2048),
+    tuned("long-text", "sgd", 2.4, 0.6, batch=2048),
+]
+OTHER_OPTIMIZERS = [
+    tuned(*recipe, width=256, workers=32)
+    for recipe in [
+        ("long-speech", "lion", 0.002, 0.6),
+        ("long-text", "lion", 0.001, 0.6),
+        ("long-speech", "adafactor", 0.06, 0.03),
+        ("long-text", "adafactor", 0.06, 0.3),
+        ("long-speech", "scaled", 0.12, 0.03),
+        ("long-text", "scaled", 0.12, 0.3),
+        ("long-speech", "muon", 0.006, 0.03),
+        ("long-text", "muon", 0.006, 0.1),
+    ]
+]
+RECOGNIZER, LONGEST, LARGEST, SCALED_RECOGNIZER = (
+    tuned("spoken", *recipe, width=width, layers=layers, steps=steps, batch=32, workers=32)
+    for recipe, width, layers, steps in [
+        (("adamw", 0.008, 0.4), 96, 4, 2048),
+        (("adamw", 0.008, 0.1), 64, 3, 10240),
+        (("adamw", 0.002, 0.4), 384, 6, 768),
+        (("scaled", 0.06, 0.1), 96, 4, 2048),
+    ]
+)
+
+# Several passes over less data, with a short warm-up. Only the rate was tuned.
+BRIEF = [case("speech", "adamw", 0.012), case("text", "adamw", 0.018)]
+BRIEF_LARGE_BATCH = case("text", "adamw", 0.018, batch=2048)
+BRIEF_MUON = case("text", "muon", 0.003, width=256, workers=32)
+BRIEF_LARGEST_MUON = case("text", "muon", 0.002, width=512, layers=6, steps=600, workers=32)
 
 
 def rows(runs: Iterable[Run], seeds: int, label: str = "", **changes: Any) -> list[Row]:
@@ -78,7 +122,8 @@ def rows(runs: Iterable[Run], seeds: int, label: str = "", **changes: Any) -> li
     fresh = tuple(range(FIRST_FRESH_SEED, FIRST_FRESH_SEED + seeds))
 
     def row(run: Run) -> Row:
-        name = f"{OPTIMIZER_NAMES[run.optimizer]}, {run.task}{label and ', '}{label}"
+        task = run.task.removeprefix("long-")
+        name = f"{OPTIMIZER_NAMES[run.optimizer]}, {task}{label and ', '}{label}"
         return Row(name, replace(run, **changes), run.in_float32(), fresh)
 
     return [*map(row, runs)]
@@ -103,11 +148,22 @@ def diloco(run: Run, workers: int, rate: float, outer_momentum: float) -> list[R
     return rows([run], 3, label, method="diloco", settings=settings, workers=workers, rate=rate)
 
 
+def faster(each: list[Row], factor: float) -> list[Row]:
+    """At a higher rate than float32's, to make up for what the error adds to Adam's divisor."""
+    return [
+        replace(
+            row,
+            label=f"{row.label}, {factor:g}x the rate",
+            run=replace(row.run, rate=round(factor * row.run.rate, 5)),
+        )
+        for row in each
+    ]
+
+
 def at_rates(run: Run) -> list[Row]:
-    run = run.in_float32()
-    label = f"{run.optimizer}, {run.task}, width {run.width}, batch {run.batch}, rate"
-    rates = [round(run.rate * factor, 5) for factor in (0.5, 0.7, 1.4, 2)]
-    return [Row(f"{label} {rate}", replace(run, rate=rate), run, (0, 1)) for rate in rates]
+    [row] = rows([run], 1, f"width {run.width}, batch {run.batch}")
+    row = replace(row, run=row.reference, seeds=(0,))
+    return faster([row], 0.5) + faster([row], 2)
 
 
 def by_name(*lists: list[Row]) -> list[Row]:
@@ -117,13 +173,9 @@ def by_name(*lists: list[Row]) -> list[Row]:
 
 SHORT_ADAMW = case("speech", "adamw", 0.012, workers=64, batch=64, steps=150)
 SHORT_MUON = case("text", "muon", 0.01, workers=8, width=128, steps=60)
-NARROW_QKV = {"tensor_bits": {"*.qkv.weight": 1}}
-SMALL_TENSORS = ["*.bias", "*norm.weight", "positions", "input.weight"]
-BEST_AT_25X = {
-    "schedule": "direct",
-    "bits": 1,
-    "tensor_bits": dict.fromkeys(SMALL_TENSORS, 4) | {"output.weight": 2},
-}
+AT_24X = {"settings": {"compression": 24}}
+AT_2_BITS = {"settings": {"bits": 2}}
+INTERRUPTIONS = ("flushes", "resumes")
 ABLATIONS = {"scale": "least-error", "row_column_scales": False, "turns": False}
 
 STUDIES = {
@@ -131,74 +183,100 @@ STUDIES = {
         "The accuracy gate",
         by_name(
             rows(SMALL, 10, "8 workers", workers=8),
-            rows(SMALL, 10, "16 workers", workers=16),
-            rows(SMALL, 10, "256 workers"),
-            rows(LARGE_BATCH[:3], 8, "256 workers, 8x the batch"),
-            rows(LARGE_BATCH[3:4], 12, "256 workers, 8x the batch"),
-            rows(LARGE_BATCH[4:], 20, "256 workers, 8x the batch"),
-            rows(MEDIUM, 6, "32 workers, 4x the width"),
+            rows(SMALL, 10),
+            rows(WIDE, 5, "4x the width"),
+            rows(LARGE_BATCH, 6, "8x the batch"),
         ),
+        gate_percent=0.3,
     ),
-    "size": Study(
-        "The gap against the model's size",
+    "interruptions": Study(
+        "Flushes, and resumes without one",
         by_name(
-            rows(SMALL[:4], 10, workers=32),
-            rows(MEDIUM[:4], 6),
-            rows(LARGEST, 3),
+            *(rows(SMALL[:2], 10, f"ten {by}", interrupted_by=by) for by in INTERRUPTIONS),
+            *(
+                rows(WIDE[:2], 6, f"4x the width, ten {by}", interrupted_by=by, workers=32)
+                for by in INTERRUPTIONS
+            ),
         ),
+        gate_percent=0.3,
+    ),
+    "optimizers": Study(
+        "Other optimizers, at the widths that they are given", rows(OTHER_OPTIMIZERS, 6)
+    ),
+    "24x": Study(
+        "compression=24",
+        by_name(
+            rows(SMALL[:2], 10, **AT_24X),
+            faster(rows(SMALL[:2], 10, **AT_24X), 1.5),
+            rows(WIDE[:2], 5, "4x the width", **AT_24X),
+            rows(WIDE[:2], 6, "4x the width, 32 workers", workers=32, **AT_24X),
+            faster(rows(WIDE[:2], 6, "4x the width, 32 workers", workers=32, **AT_24X), 1.5),
+            rows(LARGE_BATCH[:1], 6, "8x the batch", **AT_24X),
+        ),
+        gate_percent=0.5,
+    ),
+    "recognizer": Study(
+        "A Conformer's phone error rate",
+        [
+            *rows([RECOGNIZER], 16),
+            *rows([RECOGNIZER], 16, "`bits=2`", **AT_2_BITS),
+            *(
+                row
+                for by in INTERRUPTIONS
+                for row in rows([RECOGNIZER], 8, f"ten {by}", interrupted_by=by)
+            ),
+            *rows([RECOGNIZER], 8, "24x", **AT_24X),
+            *faster(rows([RECOGNIZER], 8, "24x", **AT_24X), 1.5),
+            *rows([SCALED_RECOGNIZER], 8),
+            *rows([LONGEST], 4, "10,240 steps"),
+            *rows([LONGEST], 4, "10,240 steps, 24x", **AT_24X),
+            *rows([LARGEST], 6, "768 steps"),
+            *faster(rows([LARGEST], 3, "768 steps"), 1.25),
+            *rows([LARGEST], 3, "768 steps, `bits=2`", **AT_2_BITS),
+            *rows([LARGEST], 3, "768 steps, 24x", **AT_24X),
+        ],
+        gate_percent=1.0,
     ),
     "muon": Study(
         "Widths for Muon",
         [
-            *ring([MEDIUM[3]], 6, "2 bits", matrix_bits=2),
-            *ring([LARGEST[1]], 3, "2 bits", matrix_bits=2),
-            *ring([MEDIUM[3]], 6, "3 bits", bits=3),
-            *ring([MEDIUM[3]], 6, "4 bits for its matrices, 2 for the rest", matrix_bits=4),
-            *rows([MEDIUM[3]], 6, "4 bits"),
-            *rows([LARGEST[1]], 3, "4 bits"),
-            *fewer_steps([MEDIUM[3]], 6),
+            *ring([BRIEF_MUON], 6, "2 bits", bits=2),
+            *ring([BRIEF_LARGEST_MUON], 3, "2 bits", bits=2),
+            *ring([BRIEF_MUON], 6, "3 bits", bits=3),
+            *ring(
+                [BRIEF_MUON], 6, "4 bits for its matrices, 2 for the rest", bits=2, matrix_bits=4
+            ),
+            *rows([BRIEF_MUON], 6, "4 bits"),
+            *rows([BRIEF_LARGEST_MUON], 3, "4 bits"),
+            *fewer_steps([BRIEF_MUON], 6),
         ],
     ),
     "comparison": Study(
         "Ways to sum 256 workers' gradients",
         by_name(
-            rows(SMALL_ADAMW, 10, "the defaults"),
-            fewer_steps(SMALL_ADAMW, 10),
-            rows(SMALL_ADAMW, 10, "float16", method="float16"),
-            rows(SMALL_ADAMW, 3, "PowerSGD", method="powersgd"),
-            ring(SMALL_ADAMW, 3, "`flat`, textbook feedback", schedule="flat", tuning=TEXTBOOK),
+            ring(BRIEF, 10, "`bits=2`", bits=2),
+            fewer_steps(BRIEF, 10),
+            rows(BRIEF, 10, "float16", method="float16"),
+            rows(BRIEF, 3, "PowerSGD", method="powersgd"),
+            ring(BRIEF, 3, "`flat`, textbook feedback", bits=2, schedule="flat", tuning=TEXTBOOK),
         ),
     ),
     "diloco": Study(
         "DiLoCo at the same bytes",
         [
-            *diloco(SMALL[1], 8, 0.008, 0.25),
-            *diloco(SMALL[1], 32, 0.008, 0.25),
-            *diloco(SMALL[1], 256, 0.008, 0.25),
-            *diloco(LARGE_BATCH[1], 8, 0.008, 0.25),
-            *diloco(LARGE_BATCH[1], 256, 0.008, 0.25),
+            *diloco(BRIEF[1], 8, 0.008, 0.25),
+            *diloco(BRIEF[1], 32, 0.008, 0.25),
+            *diloco(BRIEF[1], 256, 0.008, 0.25),
+            *diloco(BRIEF_LARGE_BATCH, 8, 0.008, 0.25),
+            *diloco(BRIEF_LARGE_BATCH, 256, 0.008, 0.25),
         ],
-    ),
-    "fewer-bits": Study(
-        "More compression than the defaults",
-        by_name(
-            ring(SMALL_ADAMW, 10, "`direct`, 2 bits", schedule="direct"),
-            ring(SMALL_ADAMW, 10, "`direct`, `qkv` at 1 bit", schedule="direct", **NARROW_QKV),
-            ring(MEDIUM_ADAMW, 6, "`qkv` at 1 bit", **NARROW_QKV),
-            ring(LARGEST[:1], 3, "`qkv` at 1 bit", **NARROW_QKV),
-            ring(SMALL_ADAMW, 10, "`direct`, 1 bit", schedule="direct", bits=1),
-            ring(MEDIUM_ADAMW, 6, "`direct`, 1 bit", schedule="direct", bits=1),
-            ring(LARGEST[:1], 3, "`direct`, 1 bit", schedule="direct", bits=1),
-            ring(MEDIUM_ADAMW, 6, "the same, with more at the ends", **BEST_AT_25X),
-            ring(LARGEST[:1], 3, "the same, with more at the ends", **BEST_AT_25X),
-        ),
     ),
     "late": Study(
         "Late workers in every step",
         by_name(
-            rows(SMALL_ADAMW, 3),
+            rows(BRIEF, 3, **AT_2_BITS),
             *(
-                rows(SMALL_ADAMW, 3, f"2% late by {cause}, {policy}", late=late)
+                rows(BRIEF, 3, f"2% late by {cause}, {policy}", late=late, **AT_2_BITS)
                 for cause in ("chance", "rare data")
                 for policy in ("drop", "carry")
                 for late in [{"cause": cause, "policy": policy}]
@@ -206,16 +284,29 @@ STUDIES = {
         ),
     ),
     "ablation": Study(
-        "The defaults, with one setting changed",
+        "2 bits, with one setting changed",
         by_name(
-            rows(SMALL_ADAMW, 6),
-            *(ring(SMALL_ADAMW, 6, f"`{k}` = {v}", tuning={k: v}) for k, v in ABLATIONS.items()),
-            *(ring(SMALL_ADAMW, 6, f"`feedback` = {f}", tuning={"feedback": f}) for f in (0, 1)),
+            rows(BRIEF, 6, **AT_2_BITS),
+            *(ring(BRIEF, 6, f"`{k}` = {v}", bits=2, tuning={k: v}) for k, v in ABLATIONS.items()),
+            *(ring(BRIEF, 6, f"`feedback` = {f}", bits=2, tuning={"feedback": f}) for f in (0, 1)),
         ),
     ),
     "rates": Study(
         "Learning rates for float32",
-        [row for run in (*SMALL, *LARGE_BATCH, *MEDIUM, *LARGEST) for row in at_rates(run)],
+        [
+            row
+            for run in (
+                *SMALL,
+                *WIDE,
+                *LARGE_BATCH,
+                *OTHER_OPTIMIZERS,
+                RECOGNIZER,
+                LONGEST,
+                LARGEST,
+                SCALED_RECOGNIZER,
+            )
+            for row in at_rates(run)
+        ],
     ),
     "short": Study(
         "Short runs",

@@ -312,9 +312,9 @@ STUDIES = {
         "Short runs",
         [
             *rows([SHORT_ADAMW], 1),
-            *ring([SHORT_ADAMW], 1, "textbook", schedule="flat", tuning=TEXTBOOK),
+            *ring([SHORT_ADAMW], 1, "textbook", bits=2, schedule="flat", tuning=TEXTBOOK),
             *rows([SHORT_MUON], 1),
-            *ring([SHORT_MUON], 1, "2 bits"),
+            *ring([SHORT_MUON], 1, "2 bits", bits=2),
         ],
         # One seed, and a loss that still falls steeply, call for a wider gate.
         gate_percent=2.0,

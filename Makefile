@@ -60,7 +60,7 @@ speech: everything
 # BLAS gets one thread because the benchmark has its own.
 accuracy: STUDY ?= gate
 accuracy: everything
-	scripts/install-debian $(SPEECH_PACKAGES)
+	scripts/install-debian $(SPEECH_PACKAGES) espeak-ng
 	OPENBLAS_NUM_THREADS=1 $(PYTHON) -m benchmarks.accuracy $(STUDY) \
 		build/accuracy/$$(git describe --always --dirty)/results.jsonl $(if $(SEEDS),--seeds $(SEEDS))
 

@@ -185,7 +185,10 @@ STUDIES = {
             rows(SMALL, 10, "8 workers", workers=8),
             rows(SMALL, 10),
             rows(WIDE, 5, "4x the width"),
-            rows(LARGE_BATCH, 6, "8x the batch"),
+            rows(LARGE_BATCH[:1], 6, "8x the batch"),
+            rows(LARGE_BATCH[1:], 16, "8x the batch"),
+            rows(LARGE_BATCH[1:], 16, "8x the batch, `bits=2`", **AT_2_BITS),
+            rows(SMALL[:1], 10, "`bits=2`", **AT_2_BITS),
         ),
         gate_percent=0.3,
     ),
@@ -193,6 +196,7 @@ STUDIES = {
         "Flushes, and resumes without one",
         by_name(
             *(rows(SMALL[:2], 10, f"ten {by}", interrupted_by=by) for by in INTERRUPTIONS),
+            rows(SMALL[:1], 10, "ten resumes, `bits=2`", interrupted_by="resumes", **AT_2_BITS),
             *(
                 rows(WIDE[:2], 6, f"4x the width, ten {by}", interrupted_by=by, workers=32)
                 for by in INTERRUPTIONS
@@ -219,6 +223,10 @@ STUDIES = {
         "A Conformer's phone error rate",
         [
             *rows([RECOGNIZER], 16),
+            *faster(rows([RECOGNIZER], 16), 1.25),
+            *faster(rows([RECOGNIZER], 12), 1.5),
+            *faster(rows([RECOGNIZER], 12, "float32", method="float32", workers=8), 1.25),
+            *rows([RECOGNIZER], 12, "`bits=3`", settings={"bits": 3}),
             *rows([RECOGNIZER], 16, "`bits=2`", **AT_2_BITS),
             *(
                 row
@@ -228,11 +236,12 @@ STUDIES = {
             *rows([RECOGNIZER], 8, "24x", **AT_24X),
             *faster(rows([RECOGNIZER], 8, "24x", **AT_24X), 1.5),
             *rows([SCALED_RECOGNIZER], 8),
-            *rows([LONGEST], 4, "10,240 steps"),
+            *rows([LONGEST], 8, "10,240 steps"),
             *rows([LONGEST], 4, "10,240 steps, 24x", **AT_24X),
             *rows([LARGEST], 6, "768 steps"),
             *faster(rows([LARGEST], 3, "768 steps"), 1.25),
             *rows([LARGEST], 3, "768 steps, `bits=2`", **AT_2_BITS),
+            *rows([LARGEST], 3, "768 steps, `bits=3`", settings={"bits": 3}),
             *rows([LARGEST], 3, "768 steps, 24x", **AT_24X),
         ],
         gate_percent=1.0,

@@ -1,6 +1,6 @@
 # Fewer bits are not free
 
-The defaults give 14.2x at 256 workers, and the aim was 16x. We tried three ways there, with AdamW and
+The defaults gave 14.2x at 256 workers, and the aim was 16x, which [came later](reaching-16x.md). We tried three ways there, with AdamW and
 through the real library. Gaps are percent above float32's loss, on speech and on text; standard errors
 are 0.05 or less unless given. Unless a row says otherwise it is 2e6 values, 32 workers and six seeds.
 

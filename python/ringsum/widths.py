@@ -9,7 +9,7 @@ WIDTHS = (1, 2, 3, 4, 5, 6, 7, 8, 32)
 """Bits a value. 32 means no compression."""
 
 DEFAULT_COMPRESSION = 16
-"""Passes with AdamW, Lion, and SGD with momentum."""
+"""For AdamW, Lion, and SGD with momentum."""
 
 MOST_COMPRESSION = 25
 

@@ -44,7 +44,11 @@ With accumulation outside `no_sync()`, or a GAN's two optimizers, a copy may com
 accumulated over turns never ended. Refusing both was smaller, but they are ordinary. A count of turns beside `model.step` would have to be saved with it, and scripts would
 mix the two up. So inside that loop `model.step` itself counts turns.
 
-An optimizer is given no gradients after a dry run. That also saves a warm-up that is undone its second copy.
+An optimizer is given no gradients after a dry run. That also saves a second copy after a warm-up that the script undoes.
+
+An overflow is handed to the script as infinite gradients. With optimizers that take turns, nobody cleared those of the other one, and one overflow stopped all
+training in silence. Giving them only to the culprit's optimizer fails where two step together, since a `GradScaler` raises on one that has no gradient. So all get
+them, and all but the culprit lose them at the next pass.
 
 ## Where the step is saved
 

@@ -3,6 +3,7 @@
 import collections
 import contextlib
 import copy
+import itertools
 import threading
 
 import pytest
@@ -437,14 +438,17 @@ def test_a_loader_inside_a_turn_of_steps_is_refused_at_its_second_step(wrap):
                 model(x).sum().backward()
 
 
-def test_a_loop_that_counts_from_0_in_each_epoch_is_refused(wrap):
+@pytest.mark.parametrize("batches", [2, 3, 4])
+def test_a_loop_that_counts_from_0_in_each_epoch_is_refused_or_warned_of(wrap, batches, caplog):
     class Epochs(Script):
         def loop(self, total):
-            for _ in range(2):
-                yield from self.model.steps(total)
+            for _ in range(3):
+                yield from itertools.islice(self.model.steps(total), batches)
 
-    with pytest.raises(Unsupported, match="the step to stop at"):
+    refusal = pytest.raises(Unsupported, match="the step to stop at")
+    with refusal if batches >= 3 else contextlib.nullcontext():
         Epochs(wrap, 0, 1).run(3)
+    assert ("the step to stop at" in caplog.text) == (batches < 3)
 
 
 @pytest.mark.parametrize("kind", [DryRun, WarmUpThatIsUndone])

@@ -107,8 +107,8 @@ class DataParallel(nn.Module):
         self._graph_cutter = private.GraphCutter()
         self._guard, self._flushes, self._bystanders = Guard(self._summed), Flushes(), Bystanders()
 
-        self._last_stop = -1
-        """Of a loop over `steps()` that this process has run to its end."""
+        self._first_stop = -1
+        """Of a loop over `steps()` that has run from step 0 to its end."""
         self._refetched_at = -1
         """A replica that differs at this step has only just been fetched, so again is no use."""
         self._weight = 1.0
@@ -191,9 +191,9 @@ class DataParallel(nn.Module):
                 return
         was_in_loop = progress.in_loop
         self._enter_loop()
+        start, repeats = self.step, 0
         try:
             progress.begin_turns(stop)
-            repeats = 0
             while (step := self.step) < stop:
                 self._note_top()
                 yield step
@@ -204,8 +204,8 @@ class DataParallel(nn.Module):
                         f"step {step} has come {repeats} times with no backward pass. To leave "
                         "steps out, give model.steps() a start, or set model.step on every worker"
                     )
-            self._last_stop = stop if progress.passes else self._last_stop
         finally:
+            self._first_stop = stop if start == 0 < stop <= self.step else self._first_stop
             progress.leave_loop(was_in_loop)
         self._signals.release()
 
@@ -294,11 +294,14 @@ class DataParallel(nn.Module):
             self._replica.enter_loop(self.ring._reload)
 
     def _check_empty_loop(self, stop: int) -> None:
-        if stop <= self._last_stop:
-            raise Unsupported(
-                f"model.steps({stop}) has nothing to do, since it goes on from where the last loop "
-                f"ended, at {self.step}. Give it the step to stop at, as (epoch + 1) * {stop}"
-            )
+        why = (
+            f"model.steps({stop}) has nothing to do, since it goes on from where the last loop "
+            f"ended, at {self.step}. Give it the step to stop at, as (epoch + 1) * {stop}"
+        )
+        if stop <= self._first_stop:
+            raise Unsupported(why)
+        if self._replica.started:  # Several loops may have shared one stop on purpose.
+            self._progress.warn_once(why)
         is_saver = self.ring._rank == 0 and not self._progress.uses_leader
         if is_saver and self._replica.joined_late and self.step > stop:
             raise Unsupported(

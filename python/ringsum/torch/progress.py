@@ -138,7 +138,7 @@ class Progress:
 
     def begin_pass(self) -> None:
         if self.yet_to_update and self.first_step is None and not self.in_loop:
-            self._warn_once(
+            self.warn_once(
                 "a backward pass comes before every optimizer has applied the last. A restarted "
                 "worker cannot find its place among such passes, unless the loop around them is "
                 "over model.steps(), or it is model.step that tells them apart"
@@ -194,7 +194,7 @@ class Progress:
     def _counts_after_a_pass(self) -> tuple[int, int | None]:
         return self.step + (not self.passes), None if self.passes is None else self.passes + 1
 
-    def _warn_once(self, warning: str) -> None:
+    def warn_once(self, warning: str) -> None:
         if warning not in self._warnings:
             self._warnings.add(warning)
             logger.warning(warning)
@@ -220,7 +220,7 @@ class Progress:
             return
         theirs = {parameter for group in optimizer.param_groups for parameter in group["params"]}
         if not theirs.isdisjoint(self.parameters()):
-            self._warn_once(
+            self.warn_once(
                 f"the model is updated by a {type(optimizer).__name__} that DataParallel was not "
                 "given. A restarted worker will lack its state, and so raise Diverged. Make every "
                 "optimizer before wrapping, and give them as a list"

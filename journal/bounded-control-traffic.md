@@ -33,3 +33,19 @@ their new view only by speaking to one of them.
 
 One run of 320 workers on 4 Mbit/s links, handing in over 12 s, on four busy cores: nobody was evicted, and an inner member of the
 tree sent 70 and 82 kB in those steps, heartbeats and gradients included. The full 600 (`make uneven ROWS=spread-out`) have not been run.
+
+## Gossip as a partition heals
+
+From outside, 97 workers on 7 cores that had been split three ways were slow to resume, evicted healthy members near the root, and sent
+megabytes each (not repeated). `crates/protocol/tests/partitions.rs` has the same ring without sockets, and its links mend over one second. Every
+link across the split leaves a suspicion, so reports grow to about 3 kB. Each one that is withdrawn is news, and news went out every 7 ms.
+Batches are now spaced by the size of the reports, so the few entries of an ordinary fault are as quick as before.
+
+| longest pause | messages | MB in all | from the busiest member | new view, from the heal |
+|---|--:|--:|--:|--:|
+| 7 ms, as before | 46,915 | 129 | 5.5 | 1.11 s |
+| **50 ms** | 14,465 | 33 | 1.4 | 1.35 s |
+| 100 ms | 12,531 | 27 | 1.1 | 1.87 s |
+
+Sending each neighbour only what it lacks would save more bytes, but no wake-up. It was not built. Whether this ends the evictions on
+scarce cores has not been measured.

@@ -14,6 +14,10 @@ use crate::commit_tree;
 const FAN_OUT: usize = 4;
 /// All are told again this often even without news, in case a link has mended.
 const REPEAT: Duration = Duration::from_secs(1);
+/// Reports swell when many links fail, and are sent whole. Batches then slow down to this rate.
+const BYTES_PER_SECOND: f64 = 40e3;
+/// News must still cross the ring well within a writer's head start.
+const LONGEST_PAUSE: Duration = Duration::from_millis(50);
 
 #[derive(Clone, Debug)]
 pub struct Gossip {
@@ -32,9 +36,17 @@ impl Gossip {
         Self { me, members, has_news: true, last_told: me, untold: 0, last_batch: None }
     }
 
-    /// The neighbours to tell now. Batches are further apart in a large ring.
-    pub fn recipients(&mut self, neighbours: &BTreeSet<usize>, now: Duration) -> BTreeSet<usize> {
+    /// The neighbours to tell now. Batches are further apart in a large ring, and when the reports
+    /// have many `bytes`.
+    pub fn recipients(
+        &mut self,
+        neighbours: &BTreeSet<usize>,
+        bytes: usize,
+        now: Duration,
+    ) -> BTreeSet<usize> {
         let batch = Duration::from_micros(5_000 + 25 * self.members as u64);
+        let batch =
+            batch.max(Duration::from_secs_f64(bytes as f64 / BYTES_PER_SECOND).min(LONGEST_PAUSE));
         let pause = if self.has_news || self.untold > 0 { batch } else { REPEAT };
         let mut told = BTreeSet::new();
         if self.last_batch.is_some_and(|at| now < at + pause) {
@@ -63,7 +75,7 @@ mod tests {
     #[test]
     fn news_reaches_the_tree_at_once_and_every_neighbour_a_few_at_a_time() {
         let (mut gossip, neighbours) = (Gossip::new(500, 1000), BTreeSet::from_iter(0..40));
-        let batch = |n| gossip.recipients(&neighbours, Duration::from_millis(40) * n);
+        let batch = |n| gossip.recipients(&neighbours, 0, Duration::from_millis(40) * n);
         let batches = Vec::from_iter((0..20).map(batch));
 
         assert!(batches[0].contains(&commit_tree::parent(500).unwrap()));

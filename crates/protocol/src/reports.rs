@@ -95,6 +95,11 @@ impl Reports {
         self.excused.len() + self.norms.len() + usize::from(self.wanted)
     }
 
+    /// About how many bytes its lists take. The rest is a few bits for each member.
+    pub fn listed_bytes(&self) -> usize {
+        4 * self.suspicions.len() + 12 * self.norms.len()
+    }
+
     /// Whether it names only ranks in a ring of this size.
     pub fn fits(&self, members: usize) -> bool {
         let marks = [&self.proposers, &self.gone, &self.overdue, &self.lapsed, &self.hearing];

@@ -45,6 +45,11 @@ impl Suspicions {
         grew
     }
 
+    /// Those that were withdrawn too.
+    pub fn len(&self) -> usize {
+        self.0.len()
+    }
+
     pub fn stands(&self, suspicion: Suspicion) -> bool {
         self.0.get(&suspicion).is_some_and(|count| count % 2 == 1)
     }

@@ -145,9 +145,9 @@ missed their bugs until they were retimed. So each has a planted bug that it mus
 Four old seeds have no script, since random schedules catch their bugs early: a view that takes effect unacknowledged, rivals
 that share a name, newcomers that replace a silent majority, and acknowledgements across a gap. Seed 154,718 was the checker's own mistake.
 
-One draft found a slow recovery, which is still there. A returning worker fetches a copy from the only member that has committed a
-step, and that member dies. The survivor is below `min_workers`, and a step behind, and answers `Away`. The worker waits out `AWAY_FOR`,
-30 s, before it starts over and lets the ring go on.
+One draft found a slow recovery, since mended. A returning worker fetches a copy from the only member that has committed a
+step, and that member dies. The survivor is below `min_workers`, and a step behind, and answered `Away`. The worker waited out `AWAY_FOR`,
+30 s, before it started over and let the ring go on.
 
 ## Planted bugs
 

@@ -328,8 +328,10 @@ impl Donor {
             }
         }
         let is_due = self.due.iter().any(|&(due, _)| due == round);
-        // The commit that makes it due may still be on its way to us.
-        let may_come = is_due || (context.is_caught_up && context.position.round <= round);
+        // The commit that makes it due may still be on its way to us, unless our ring is blocked.
+        let is_ahead = context.position.round < round && !context.is_blocked;
+        let may_come =
+            is_due || (context.is_caught_up && (is_ahead || context.position.round == round));
         let Some(call) = call.filter(|call| call.seen.round == round && context.is_caught_up)
         else {
             return Reply::Now(match (differs, may_come) {

@@ -516,36 +516,44 @@ mod tests {
     use crate::decide::tests::candidate;
     use crate::view::Quorum;
 
-    #[test]
-    fn a_member_whose_caller_is_being_skipped_sends_a_joiner_on_to_another() {
+    /// A member at round 20, whose caller was last in a call `behind` rounds earlier.
+    fn response(request: Request, behind: u64, is_blocked: bool) -> Response {
         let [me, joiner] = [("a", 0), ("b", 1)].map(|(name, id)| candidate(name, id, &[]).worker);
         let quorum = Quorum { workers: 1, min_workers: 1 };
         let view = Arc::new(bootstrap(&[me.clone().into()], quorum, 0));
-        let response_when_behind_by = |rounds: u64| {
-            let at = |round| Position { round, step: round, ..Position::default() };
-            let mut context = Context {
-                me: &me,
-                view: &view,
-                position: at(20),
-                is_caught_up: true,
-                wanted: None,
-                has_voted: false,
-                is_exchanging: false,
-                is_blocked: false,
-                now: Duration::ZERO,
-            };
-            let mut member = Transfer::default();
-            member.next_task(at(20 - rounds), false, &context);
-            let offer = Request::Offer { wish: Wish::default(), if_stuck: false };
-            member.requested(joiner.clone(), offer, context.now);
-            context.now += LONGEST_WAIT;
-            member.tick(&context);
-            member.poll()
+        let at = |round| Position { round, step: round, ..Position::default() };
+        let mut context = Context {
+            me: &me,
+            view: &view,
+            position: at(20),
+            is_caught_up: true,
+            wanted: None,
+            has_voted: false,
+            is_exchanging: false,
+            is_blocked,
+            now: Duration::ZERO,
         };
-        let gives_up = |rounds| {
-            let output = response_when_behind_by(rounds);
-            matches!(output, Some(Output::Respond { response: Response::Unready, .. }))
-        };
+        let mut member = Transfer::default();
+        member.next_task(at(20 - behind), false, &context);
+        member.requested(joiner, request, context.now);
+        context.now += LONGEST_WAIT;
+        member.tick(&context);
+        let Some(Output::Respond { response, .. }) = member.poll() else { panic!("no response") };
+        response
+    }
+
+    #[test]
+    fn a_member_whose_caller_is_being_skipped_sends_a_joiner_on_to_another() {
+        let offer = Request::Offer { wish: Wish::default(), if_stuck: false };
+        let gives_up = |behind| matches!(response(offer, behind, false), Response::Unready);
         assert_eq!([0, 2, 3, 16].map(gives_up), [false, false, true, true]);
+    }
+
+    /// The only member that committed that round has died, and the ring needs the joiner to go on.
+    #[test]
+    fn a_blocked_member_does_not_keep_a_joiner_waiting_for_a_round_that_it_cannot_reach() {
+        let chunk = Request::Chunk { id: 1, round: 21, index: 0, as_relay: false };
+        assert!(matches!(response(chunk, 0, false), Response::Away));
+        assert!(matches!(response(chunk, 0, true), Response::Lacking));
     }
 }

@@ -69,7 +69,10 @@ impl Ring {
             self.workers[to].receive(Incarnation(from as u64), message, self.now);
             woken[to] = true;
         }
-        for ((from, to), _) in Vec::from_iter(self.dials.extract_if(.., |_, at| *at <= self.now)) {
+        let dials = std::mem::take(&mut self.dials).into_iter();
+        let ended: BTreeMap<_, _>;
+        (ended, self.dials) = dials.partition(|&(_, at)| at <= self.now);
+        for (from, to) in ended.into_keys() {
             if self.is_cut(from, to) {
                 self.workers[from].suspect(Incarnation(to as u64), Fault::Silent, self.now);
             }

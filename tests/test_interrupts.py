@@ -1,5 +1,6 @@
 """Whatever a signal handler raises, and wherever in a call, the call can be made again."""
 
+import concurrent.futures
 import gc
 import itertools
 import os
@@ -230,6 +231,27 @@ def test_a_call_that_is_made_again_goes_on_where_it_was_only_if_its_gradient_is_
     ours["a"][:] = value
     assert (ring.allreduce(ours).sums["a"] == 2 + value).all()
     assert steps[0].result().report.attempts == (1 if value == 1 else 2)
+
+
+def test_a_mean_waits_for_a_worker_whose_interrupted_gradient_counted(
+    job: Job, alarm: list[bool]
+) -> None:
+    rings = job.found(3, SHAPES, bits=32)
+    groups = {ring.name: ringsum.Collectives(ring) for ring in rings}
+
+    def step_and_average(ring: ringsum.Ring) -> float:
+        ring.allreduce(filled(1))
+        return groups[ring.name].mean(10.0 ** rings.index(ring)).item()
+
+    for ring in rings:
+        timer = threading.Timer(0.05, os.kill, (os.getpid(), signal.SIGUSR1))
+        with pytest.raises(Interrupt):
+            alarm.append(True)
+            timer.start()
+            ring.allreduce(filled(1))
+        others = [job.start(step_and_average, other) for other in rings if other is not ring]
+        assert not concurrent.futures.wait(others, timeout=1).done
+        assert [step_and_average(ring), *(other.result() for other in others)] == [37] * 3
 
 
 def test_a_checkpoint_is_refused_until_an_interrupted_calls_step_is_applied(job: Job) -> None:

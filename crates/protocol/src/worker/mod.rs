@@ -339,8 +339,12 @@ impl<B: Backend> Worker<B> {
     /// What the caller is doing, for the collectives.
     fn progress(&self) -> Progress {
         let awaits_copy = self.catch_up.needs_snapshot() && !self.snapshots.machine.is_founding();
+        // All of its gradient has left, so it may count although its call was interrupted.
+        let stands = (self.consensus.in_doubt() && self.consensus.role() == Role::Contributes)
+            || self.delivery.next.as_ref().is_some_and(|next| next.took_part);
         match &self.delivery.submission {
             _ if self.consensus.is_leaving() || awaits_copy => Progress::Away,
+            _ if stands => Progress::Awaiting(self.delivery.seen.round),
             Some(given) if given.finished.is_some() => Progress::Awaiting(given.round),
             Some(given) => Progress::HandingIn(given.round),
             None => Progress::Before(self.delivery.seen.round),

@@ -150,6 +150,28 @@ def test_a_sample_that_kills_its_readers_is_named_and_dropped(bad, steps_skipped
     assert {counts[sample] for sample in range(2560) if sample not in dealer.dropped} == {3}
 
 
+@pytest.mark.parametrize(("workers", "batch"), [(3, 6), (3, 16), (5, 16), (8, 6), (32, 16)])
+@pytest.mark.parametrize("shuffle", [False, True])
+def test_a_bad_sample_takes_no_good_one_with_it(workers, batch, shuffle):
+    for bad in range(0, 4 * workers * batch, workers * batch // 3):
+        rules, died_at = Rules(4 * workers * batch, batch, shuffle=shuffle), {}
+        dealer, deaths = Dealer(rules, names(workers)), 0
+        while dealer.epoch < 5:
+            # A worker that has just restarted reads nothing.
+            back = {name for name, step in died_at.items() if dealer.steps == step + 3}
+            alive = set(names(workers)) - died_at.keys()
+            died_at = {name: step for name, step in died_at.items() if name not in back}
+            readers = {name for name in alive if bad in dealer.share_of(name, dealer.position)}
+            # It is dropped at the next death, or the next two if a postponed copy goes with it.
+            assert not readers or deaths <= MISSES
+            deaths += len(readers)
+            # With no majority left, the ring waits for them to restart.
+            awaited = readers if 2 * len(alive - readers | back) <= workers else set()
+            died_at |= dict.fromkeys(readers - awaited, dealer.steps)
+            dealer.advance(alive - readers, awaited | back)
+        assert dealer.dropped == [bad]
+
+
 @pytest.mark.parametrize("batch", [4, 8, 20])
 def test_a_sample_is_dropped_too_if_the_ring_waits_for_each_reader_to_restart(batch):
     """The reader is then never seen to have gone. It only has no gradient for that step."""

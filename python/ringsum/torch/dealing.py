@@ -72,10 +72,9 @@ class Rules:
 class Pass:
     """Some samples, cut into steps, and each step into a share for every worker."""
 
-    def __init__(
-        self, rules: Rules, samples: Indices, workers: int, seed: Sequence[int], usual_share: int
-    ) -> None:
-        self._rules, self._workers, self._usual_share = rules, workers, usual_share
+    def __init__(self, rules: Rules, samples: Indices, deal: "_Deal", seed: Sequence[int]) -> None:
+        workers = len(deal.workers)
+        self._rules, self._workers, self._deal = rules, workers, deal
         if rules.lengths is None:
             size = workers * rules.share
             self.rows = _cut(rules, samples, range(size, len(samples), size), workers)
@@ -87,7 +86,11 @@ class Pass:
         row, rules = self.rows[step], self._rules
         if rules.lengths is not None:
             return _balance(row, rules.lengths, self._workers)
-        busy = min(self._workers, -(-len(row) // self._usual_share))
+        # Few samples make a few full batches, unless a bad one is to be told from its neighbours.
+        # Some layers refuse a batch of one sample, so that is the last resort.
+        suspects = self._deal.suspects if step == 0 else []
+        apart = max(min(len(suspects), len(row) // 2), self._deal.on_trial if suspects else 0)
+        busy = min(self._workers, max(apart, -(-len(row) // rules.share)))
         return [row[place::busy] if place < busy else row[:0] for place in range(self._workers)]
 
     def batches(self, share: Indices) -> list[list[int]]:
@@ -111,8 +114,10 @@ class _Deal:
     extra: list[int] = dataclasses.field(default_factory=list)
     """Samples that an earlier epoch still owes. They come first."""
     dropped: list[int] = dataclasses.field(default_factory=list)
-    small_share: int | None = None
-    """Few samples make a few full batches, unless a bad one is to be told from its neighbours."""
+    suspects: list[int] = dataclasses.field(default_factory=list)
+    """Samples that a worker has gone with. They come first of all, so each goes to another."""
+    on_trial: int = 0
+    """How many of those, from the first, are near to being dropped."""
 
 
 class Dealer:
@@ -271,17 +276,24 @@ class Dealer:
                     self._miss(name, again.astype(np.int64).tolist())
         if counted:
             self.readable = self.plan.batches(counted[0])[0]
-        if counted and (self._tries or self._misses):
-            for sample in np.concatenate(counted).tolist():
-                self._tries.pop(sample, None)
-                self._misses.pop(sample, None)
+        if counted and (self._tries or self._misses or self._first_miss):
+            read = set(np.concatenate(counted).tolist())
+            for counts in (self._tries, self._misses):
+                for sample in read.intersection(counts):
+                    del counts[sample]
+            for name, missed in self._first_miss.items():
+                self._first_miss[name] = [sample for sample in missed if sample not in read]
         # A worker that is dying may be skipped for some steps first. One that is only late returns.
         for name in sorted(self._first_miss.keys() - present):
             self._blame(name, self._first_miss.pop(name))
         self._last_seen |= dict.fromkeys(present, self.steps)
 
     def _blame(self, worker: str, samples: Sequence[int]) -> None:
-        self._drop(_count(self._tries, samples, TRIES), f"{TRIES} workers, lastly {worker}, went")
+        """A last try that two samples shared does not say which is bad, and counts for neither."""
+        on_trial = {sample for sample in samples if self._tries.get(sample) == TRIES - 1}
+        blamed = set(samples) - on_trial if len(on_trial) > 1 else set(samples)
+        what = f"{TRIES} workers, lastly {worker}, went"
+        self._drop(_count(self._tries, sorted(blamed), TRIES), what)
 
     def _miss(self, worker: str, samples: Sequence[int]) -> None:
         what = f"{MISSES} workers, lastly {worker}, gave no gradient"
@@ -303,12 +315,13 @@ class Dealer:
             parts += [shares[place] for place in places]
         left, dropped = np.concatenate(parts), self.dropped
         left = left[~np.isin(left, dropped)]
-        # Some layers refuse a batch of one sample, so that is the last resort.
-        small = min(2, self.rules.share) if TRIES - 1 in self._tries.values() else None
-        if any(MISSES // 2 <= misses < MISSES for misses in self._misses.values()):
-            small = 1
+        missed = {sample for sample, misses in self._misses.items() if misses >= MISSES // 2}
+        trial = missed | {sample for sample, tries in self._tries.items() if tries == TRIES - 1}
+        known = left[np.isin(left, [*missed, *self._tries])].tolist()
+        suspects = sorted(set(known), key=lambda sample: (sample not in trial, sample))
+        order = suspects, len(trial.intersection(suspects))
         # Postponed, such a sample would be in the next epoch twice, and cost two workers at once.
-        is_on_trial = small == 1 and np.isin(left, [*self._misses]).any()
+        is_on_trial = not missed.isdisjoint(suspects)
         if self.rules.are_too_few(len(left), len(workers)) and not is_on_trial:
             self.epoch, self.postponed = self.epoch + 1, left.tolist()
             if self.postponed:
@@ -317,13 +330,13 @@ class Dealer:
                     "open the next epoch, and if there is none they are not trained on",
                     *(self.epoch - 1, len(left)),
                 )
-            self._start_pass(_Deal(0, list(workers), None, self.postponed, dropped, small))
+            self._start_pass(_Deal(0, list(workers), None, self.postponed, dropped, *order))
         else:
             counts = np.bincount(left, minlength=self.rules.samples)
             bits = base64.b64encode(zlib.compress(np.packbits(counts > 0).tobytes())).decode()
             twice = np.flatnonzero(counts > 1)
             extra = np.repeat(twice, counts[twice] - 1).tolist()
-            self._start_pass(_Deal(self._deal.number + 1, list(workers), bits, extra, [], small))
+            self._start_pass(_Deal(self._deal.number + 1, list(workers), bits, extra, [], *order))
 
     def _start_pass(self, deal: _Deal) -> None:
         rules, workers = self.rules, len(deal.workers)
@@ -341,12 +354,18 @@ class Dealer:
         )
         if not len(order):
             raise Error("every sample of the dataset has been dropped as unreadable")
+        if deal.suspects:
+            # One that is owed twice comes last too, and so does not kill two workers at once.
+            is_suspect = np.isin(order, deal.suspects)
+            suspects, counts = np.unique(order[is_suspect], return_counts=True)
+            again = np.repeat(suspects, counts - 1)
+            order = np.concatenate([deal.suspects, order[~is_suspect], again])
         full = workers * rules.batch_size
         if deal.left is None and rules.drop_last and len(order) >= full:
             order = order[: len(order) // full * full]
         self._deal = deal
         seed = (rules.seed, self.epoch, deal.number)
-        self.plan = Pass(rules, order, workers, seed, deal.small_share or rules.share)
+        self.plan = Pass(rules, order, deal, seed)
         self.position = 0
         """The next step, within the pass."""
         self.samples_left = len(order)

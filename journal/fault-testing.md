@@ -466,3 +466,34 @@ Judged by another reviewer, who had written none of them. A verdict with no figu
 - It takes any subset of the callers for an `AVG`, even with no fault. Held to the step's members, seeds 0 to 47 still passed.
 - A thawed worker counts as gone until it is next in a step, where the rule calls it behind. So a barrier that opened on it would pass.
 - A worker that comes back to a job that is over may fail with any error of ringsum's, and its script counts as passed. There were 56 in 1,000.
+
+## Three changes to the tests of the Loader and the integrations
+
+Judged by a reviewer who had written none of them, and who then changed the dealer. So the new oracle wants a second reader in its turn.
+
+| commit | change | verdict |
+|---|---|---|
+| `7e3e2e2` | the dealer's random test excuses dropped samples | **Laxer than it had to be, and the system was wrong too; both mended.** See below. |
+| `9175b6c` | with rank 0 dead, Accelerate and Fabric exit 70, not 0 | **Right, and stricter.** The script never uses the leader, so the design demands a failure. It did not go far enough: under the other three, any checkpoint on the way excused rank 0. Now only one after the last step does, with a test of its own. |
+| `2e63ff3` | `all_gather_object` became `gather_objects` | **As strict** about the Loader: every worker must still get the same answer in each step. The old call needed a made-up value for a dead rank, and now raises by design. The test no longer goes through that part of the backend. |
+
+**The old oracle cannot stand.** It demanded that no sample is ever dropped. A bad file must cost a bounded number of tries, and a killed reader cannot say why it died,
+so three readers in a row that go by chance look the same. But the new oracle counted a sample's lost readers over the whole run, and not since it last counted; let one
+departure drop a whole batch; never looked at a dropped sample's counts; and stopped checking `samples_left` after the first drop. It now does none of these, with the same workload and
+seeds, and the dealer of that commit's design fails it at seed 40.
+
+**The dealer dropped more than it had to:** all that shared the last try, and it blamed samples that had counted since the worker missed them.
+
+| | before | after |
+|---|--:|--:|
+| one bad file, 300 jobs of 3 to 32 workers: jobs that lost a good sample with it | 31 | 4 |
+| the same: jobs that needed more than 3 deaths, and the most | 54, 5 | 60, 12 |
+| no bad file, the random test's faults, 2,000 seeds: runs that dropped a sample | 68 | 62 |
+| the same: samples dropped | 130 | 93 |
+
+The bad-file jobs' model lets the whole of a small ring die at once, which no ring survives. That explains the one lost sample that we traced. Not counting a last try in a step where some other worker also went
+gave 53 runs for 63, too little for one more rule. More tries where deaths are common was rejected on paper: ten bad files are themselves such deaths, and would cost about 120 workers in place of 30.
+So at one departure in twenty workers a step, 3% of runs still lose a good sample for good, by name, in the log.
+
+`test_a_bad_sample_takes_no_good_one_with_it` changed twice while it was written. Its first model had that flaw. And it allowed 13 deaths, where a sample that is
+owed twice kills two workers in the step that drops it, so it now allows 12 before that step.

@@ -50,26 +50,34 @@ def test_a_dealer_counts_each_sample_once_whatever_is_lost_and_whenever_it_is_co
             counts[dealer.epoch].update(share.tolist())
         # The ring is `present`, so a member that misses a step is skipped, and has not gone.
         names_counted = {dealer.workers[place] for place in counted}
-        for name in dealer.workers:
-            missed[name] |= set(dealer.share_of(name, dealer.position).tolist())
-        for name in [*missed]:
-            if name in names_counted or name not in present:
-                samples_missed = missed.pop(name)
-                gone_with.update(samples_missed if name not in present else ())
+        shares = {n: set(dealer.share_of(n, dealer.position).tolist()) for n in dealer.workers}
+        readable = set().union(*(shares[name] for name in names_counted))
+        for name in {*missed, *shares}:
+            missed[name] = (missed[name] or shares.get(name, set())) - readable
+        for sample in readable:
+            del gone_with[sample]
+        last_shares = [missed.pop(name) for name in [*missed] if name not in present]
+        gone_with.update(sample for share in last_shares for sample in share)
+        for name in names_counted:
+            del missed[name]
         dealer.advance(names_counted, set(present) - names_counted)
-        dropped.update(dealer.dropped)
-        assert all(gone_with[sample] >= TRIES for sample in dropped)
+        # Only what cannot be told from a bad file is dropped, and no more than one for a worker.
+        newly_dropped, dropped = set(dealer.dropped) - dropped, set(dealer.dropped)
+        assert all(len(newly_dropped & share) <= 1 for share in last_shares)
+        for sample in newly_dropped:
+            assert gone_with[sample] >= TRIES
+            for later in range(epoch, 3):
+                owed[later][sample] = counts[epoch][sample] if later == epoch else 0
         if dealer.epoch != epoch:
             assert len(dealer.postponed) < len(dealer.workers) * rules.share / 8
             owed[epoch].subtract(dealer.postponed)
             owed[epoch + 1].update(dealer.postponed)
-        if dealer.epoch < 2 and not dropped:
+        if dealer.epoch < 2:
             assert dealer.samples_left == (owed[dealer.epoch] - counts[dealer.epoch]).total()
         if rng.random() < 0.2:
             state = json.loads(json.dumps(dealer.state_dict()))
             (dealer := Dealer(rules, names(3))).load_state_dict(state)
-    for sample in set(range(samples)) - dropped:
-        assert [each[sample] for each in counts] == [each[sample] for each in owed[:2]]
+    assert counts == owed[:2]
 
 
 def test_without_faults_a_worker_gets_the_batches_of_a_distributed_sampler():

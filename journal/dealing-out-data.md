@@ -95,3 +95,14 @@ within a seed have a standard deviation of 0.3%, which is the size of the old ga
 Chance is the likeliest cause. Dealing again is 0.13% better than not, which five pairs cannot tell from zero. These runs also
 spread more than the old ones did (1.625 to 1.646, against 1.633 to 1.636), and we do not know why: the clips drawn and the
 codec's defaults have both changed since.
+
+## Habits of scripts
+
+Found by trying ordinary scripts, with no fault.
+
+| habit | what happened | now | rejected |
+|---|---|---|---|
+| `break` from the batches | `epochs(4)` gave 16 epochs | The epoch ends when the script asks for the next. | Ending it at the `break`: a preemption breaks and then saves, and must resume inside the epoch. |
+| `next(iter(loader))`, then a resume | the step stayed 0 | An iteration that made no step is taken back. | Entering the loop only at the first backward pass: a dry run could not be told from training. |
+| a resume without the loader | four more epochs for one | refused | Going on from `model.step`: a fine-tuning that keeps its optimizer would train for no epoch. |
+| the last epoch postpones samples | silence | a warning | A tiny last step, which is the noisiest one at the place where nothing can mend it. |

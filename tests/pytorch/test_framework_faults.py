@@ -120,6 +120,26 @@ def test_trainer_says_what_to_do_about_huge_logits_and_an_epoch_that_is_cut_shor
     run(1, "trainer_refusals.py", tmp_path)
 
 
+def test_a_recipe_skips_a_nan_and_sees_its_checkpoints_whole_on_every_worker(tmp_path):
+    run(2, "speechbrain_habits.py", tmp_path)
+
+
+def test_a_rank_0_that_missed_the_last_step_still_makes_trainers_last_save(tmp_path):
+    with job_of("trainer_without_rank_0.py", tmp_path, "paused") as (workers, _):
+        while not (tmp_path / "trained").exists():
+            assert workers["w1"].running
+            time.sleep(0.05)
+        workers["w0"].resume()
+        wait_until_ended(*workers.values())
+        assert [worker.wait() for worker in workers.values()] == [0, 0, 0]
+    assert (tmp_path / "final").exists()
+
+
+@pytest.mark.parametrize("framework", ["fabric", "lightning"])
+def test_lightning_lets_rank_0_prepare_the_data_first(tmp_path, framework):
+    run(2, "lightning_preparing.py", framework, tmp_path)
+
+
 def test_saving_accelerates_state_on_rank_0_alone_is_refused(tmp_path):
     with job_of("framework_restarts.py", "accelerate", tmp_path, "alone") as (workers, lines):
         wait_until_ended(workers["w0"])

@@ -16,7 +16,7 @@ from loader_training import EPOCHS, SAMPLES
 from ringsum.lab import Fleet
 from ringsum.torch import DataParallel, Loader, Unsupported
 from ringsum.torch.dealing import MISSES, TRIES, Dealer, Rules
-from torch.utils.data import DataLoader, DistributedSampler, WeightedRandomSampler
+from torch.utils.data import DataLoader, DistributedSampler, Subset, WeightedRandomSampler
 
 
 def names(count):
@@ -468,9 +468,21 @@ def test_a_script_that_accumulates_otherwise_than_it_said_is_refused(model, accu
             model(batch).sum().backward()
 
 
+class Repeating(DistributedSampler):
+    def __iter__(self):
+        return iter([0, 0, 1, 1])
+
+
+class Augmenting(DataLoader):
+    def __iter__(self):
+        return (-batch for batch in super().__iter__())
+
+
 @pytest.mark.parametrize(
     "loader",
     [
+        DataLoader(four := range(4), sampler=Repeating(four, 1, 0)),
+        Augmenting(range(4)),
         DataLoader(range(4), sampler=WeightedRandomSampler([1.0] * 4, 4)),
         DataLoader(range(4), batch_sampler=[[0, 1], [2, 3]]),
         DataLoader(torch.utils.data.ChainDataset([])),
@@ -482,7 +494,11 @@ def test_a_loader_whose_samples_cannot_be_dealt_out_is_refused(model, loader):
         Loader(model, loader)
 
 
-def test_workers_whose_datasets_differ_are_refused_before_they_train(job):
+@pytest.mark.parametrize("what", ["samples", "subset"])
+def test_workers_whose_datasets_differ_are_refused_before_they_train(job, what):
+    def dataset(rank):
+        return range(8 + rank) if what == "samples" else Subset(range(8), range(rank, 8, 2))
+
     place = {"coordinator": job.coordinator.url, "state_dir": job.state_dir, "workers": 2}
 
     def wrap(rank):
@@ -490,6 +506,6 @@ def test_workers_whose_datasets_differ_are_refused_before_they_train(job):
         return DataParallel(module, torch.optim.SGD(module.parameters()), name=f"w{rank}", **place)
 
     models = job.each(range(2), wrap)
-    errors = job.errors(range(2), lambda rank: Loader(models[rank], DataLoader(range(8 + rank))))
-    assert all("differ in {'samples'" in str(error) for error in errors)
+    errors = job.errors(range(2), lambda rank: Loader(models[rank], DataLoader(dataset(rank))))
+    assert all(f"differ in {{'{what}'" in str(error) for error in errors)
     job.each(models, DataParallel.close)

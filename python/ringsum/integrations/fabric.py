@@ -2,7 +2,7 @@
 
 import os
 from contextlib import AbstractContextManager, nullcontext
-from functools import cached_property
+from functools import cached_property, partial
 from typing import Any
 
 import torch
@@ -10,6 +10,7 @@ import torch.distributed as dist
 from lightning.fabric.plugins.environments import TorchElasticEnvironment
 from lightning.fabric.strategies import DDPStrategy
 from lightning.fabric.strategies.strategy import _BackwardSyncControl
+from lightning.fabric.utilities.distributed import _InfiniteBarrier
 from torch import nn
 from torch.optim import Optimizer
 
@@ -20,6 +21,7 @@ from ringsum.torch.private import rank_and_size
 check_version("lightning")
 
 STATE_KEY = "ringsum"
+_PREPARATION_SECONDS = 7 * 24 * 3600.0
 
 
 class Environment(TorchElasticEnvironment):
@@ -61,7 +63,14 @@ class Following:
         return {"num_replicas": self.world_size, "rank": self.global_rank % self.world_size}
 
     def setup_environment(self) -> None:
-        _ = self._job
+        wait = partial(self._job.collectives.barrier, _PREPARATION_SECONDS)
+
+        def enter(barrier: Any) -> Any:
+            """Lightning's own makes a Gloo group, for `prepare_data` and `rank_zero_first`."""
+            barrier.barrier = wait
+            return barrier
+
+        _InfiniteBarrier.__enter__ = enter
         super().setup_environment()  # type: ignore[misc]
 
     def reduce_boolean_decision(self, decision: bool, all: bool = True) -> bool:

@@ -108,11 +108,13 @@ class Job:
         return writes
 
     def writes_unasked(self) -> bool:
-        """With no call to the others, since a script may save the model on rank 0 alone."""
-        step = self.model.last_step if self.model is not None else None
-        has_rank_0 = step is not None and "w0" in (*step.members, *step.skipped)
-        writer = "w0" if has_rank_0 else self.collectives._leader()
-        if writes := writer == self.collectives.name and not self.joined_late:
+        """With no call to the others, since a script may save the model on rank 0 alone.
+
+        So that rank writes whenever it comes here. If it missed the last step, the leader does too.
+        """
+        is_leader = self.collectives._leader() == self.collectives.name
+        has_trained = self.model is not None and self.model._progress.last_outcome is not None
+        if writes := (is_leader or dist.get_rank() == 0) and (has_trained or not self.joined_late):
             self.collectives.note_saved()
         return writes
 

@@ -1,6 +1,7 @@
 """SpeechBrain: derive the recipe's class from this `Brain`, and drop its `ddp_init_group`."""
 
 import functools
+import logging
 import os
 import sys
 import time
@@ -21,11 +22,14 @@ from speechbrain.utils.epoch_loop import EpochCounter
 from speechbrain.utils.train_logger import TrainLogger
 from torch.utils.data import DataLoader
 
+from ringsum.errors import BadInput
 from ringsum.integrations.job import Job, check_version, start_backend_early
 from ringsum.torch import Loader, Unsupported
 
 check_version("speechbrain")
 start_backend_early()  # Recipes prepare their data with run_on_main, before they make a Brain.
+
+logger = logging.getLogger("ringsum")
 
 
 class Brain(sb.Brain):
@@ -98,6 +102,8 @@ class Brain(sb.Brain):
                 return model.call(forward, batch, stage)
 
         self.compute_forward: Any = compute_forward
+        if self.skip_nonfinite_grads:
+            self.fit_batch: Any = functools.partial(self._skipping_nonfinite, self.fit_batch)
         self._job.loader = self._loader = Loader(
             model,
             self._plain_loader,
@@ -119,6 +125,13 @@ class Brain(sb.Brain):
     def no_sync(self, use: bool = True) -> Iterator[None]:
         with self._job.model.no_sync() if use and self._job.model is not None else nullcontext():
             yield
+
+    def _skipping_nonfinite(self, fit_batch: Callable[[Any], Any], batch: Any) -> Any:
+        try:
+            return fit_batch(batch)
+        except BadInput as error:
+            logger.warning("a step is skipped: %s", error)
+            return torch.tensor(torch.nan)
 
     def _following(self, counter: EpochCounter) -> Iterator[int]:
         for epoch in self._loader.epochs(sys.maxsize):
@@ -156,14 +169,17 @@ class Brain(sb.Brain):
         """SpeechBrain has rank 0 write, and sends the others what it did, so needs it alive."""
         if ddp_prevent_block():
             return method(*args, **kwargs)  # The script has chosen the worker.
-        if not self._job.writes(is_model=name == "save_checkpoint"):
-            return None
-        rank, os.environ["RANK"] = os.environ["RANK"], "0"
-        try:
-            with MainProcessContext():
-                return method(*args, **kwargs)
-        finally:
-            os.environ["RANK"] = rank
+        result = None
+        if self._job.writes(is_model=name == "save_checkpoint"):
+            rank, os.environ["RANK"] = os.environ["RANK"], "0"
+            try:
+                with MainProcessContext():
+                    result = method(*args, **kwargs)
+            finally:
+                os.environ["RANK"] = rank
+        with self._job.over_present():
+            self._job.collectives.barrier()  # The recipe may go on to read the checkpoints.
+        return result
 
 
 @checkpoints.register_checkpoint_hooks

@@ -2,6 +2,7 @@
 
 import json
 import logging
+import zlib
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from typing import Any
 
@@ -157,7 +158,7 @@ class Loader:
     ) -> None:
         rules = _rules(loader, accumulation, lengths, seed)
         self._name = collectives.name
-        self._dealer = Dealer(rules, _agree(collectives, rules))
+        self._dealer = Dealer(rules, _agree(collectives, rules, loader.dataset))
         self.dataset, self.batch_size = loader.dataset, rules.batch_size
         self.samples: list[int] = []
         self.counted: list[int] = []
@@ -301,8 +302,14 @@ def _rules(
             "samples can be dealt out again only from a DataLoader over a dataset with indices. "
             "Read a stream in a plain loop, `for step in model.steps(n)`, and let lost batches go"
         )
-    sampler = loader.sampler
-    if isinstance(sampler, data.DistributedSampler) and sampler.dataset is loader.dataset:
+    if type(loader).__iter__ is not data.DataLoader.__iter__:
+        raise Unsupported(
+            f"ringsum loads the batches itself, so {type(loader).__name__}.__iter__ would never "
+            "run. Give a plain DataLoader, and do that work in its collate_fn or in transform="
+        )
+    sampler: Any = loader.sampler
+    is_distributed = type(sampler).__iter__ is data.DistributedSampler.__iter__
+    if is_distributed and sampler.dataset is loader.dataset:
         shuffle, seed = sampler.shuffle, sampler.seed if seed is None else seed
     elif (
         type(sampler) is data.RandomSampler
@@ -331,9 +338,10 @@ def _rules(
     return Rules(samples, loader.batch_size, accumulation, shuffle, drop_last, seed or 0, frames)
 
 
-def _agree(collectives: Collectives, rules: Rules) -> list[str]:
+def _agree(collectives: Collectives, rules: Rules, dataset: object) -> list[str]:
     """The job's first workers, once they are seen to have the same rules as we have."""
-    ours = rules.summary
+    indices = dataset.indices if isinstance(dataset, data.Subset) else ()
+    ours = rules.summary | {"subset": zlib.crc32(np.asarray(indices, np.int64).tobytes())}
     gathered = collectives.gather_bytes(json.dumps(ours).encode(), "Loader")
     for name, theirs in zip(gathered, map(json.loads, gathered.values()), strict=True):
         if differing := {key: (ours[key], theirs[key]) for key in ours if ours[key] != theirs[key]}:

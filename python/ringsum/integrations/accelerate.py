@@ -4,6 +4,11 @@ import logging
 from collections.abc import Mapping, Sequence
 from typing import Any
 
+from ringsum.integrations.job import check_version
+
+check_version("accelerate")
+
+# ruff: noqa: E402
 import accelerate
 import torch
 from accelerate.data_loader import DataLoaderDispatcher
@@ -12,10 +17,8 @@ from accelerate.utils import DistributedType, concatenate, recursively_apply, se
 from torch.optim import Optimizer
 from torch.utils.data import DataLoader
 
-from ringsum.integrations.job import Job, check_version, overriding, portable
+from ringsum.integrations.job import Job, overriding, portable
 from ringsum.torch import DataParallel, Loader, Unsupported
-
-check_version("accelerate")
 
 logger = logging.getLogger("ringsum")
 

@@ -5,6 +5,11 @@ from contextlib import AbstractContextManager, nullcontext
 from functools import cached_property, partial
 from typing import Any
 
+from ringsum.integrations.job import check_version
+
+check_version("lightning")
+
+# ruff: noqa: E402
 import torch
 import torch.distributed as dist
 from lightning.fabric.plugins.environments import TorchElasticEnvironment
@@ -14,11 +19,9 @@ from lightning.fabric.utilities.distributed import _InfiniteBarrier
 from torch import nn
 from torch.optim import Optimizer
 
-from ringsum.integrations.job import OPERATIONS, Job, check_version, overriding
+from ringsum.integrations.job import OPERATIONS, Job, overriding
 from ringsum.torch import DataParallel, Unsupported, backend
 from ringsum.torch.private import rank_and_size
-
-check_version("lightning")
 
 STATE_KEY = "ringsum"
 _PREPARATION_SECONDS = 7 * 24 * 3600.0

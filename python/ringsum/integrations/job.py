@@ -2,6 +2,7 @@
 
 import logging
 import os
+import re
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import AbstractContextManager, contextmanager, nullcontext
 from importlib import metadata
@@ -197,11 +198,14 @@ def start_backend_early() -> None:
 
 
 def check_version(package: str) -> None:
-    if not (version := metadata.version(package)).startswith(TESTED[package] + "."):
-        logger.warning(
-            "ringsum is tested with %s %s, and this is %s; `pip install 'ringsum[%s]'` gets that",
-            *(package, TESTED[package], version, package),
-        )
+    """Call it before importing the package, which in another release may lack what we import."""
+    version, tested = metadata.version(package), TESTED[package]
+    ours, theirs = ([*map(int, re.findall(r"\d+", each)[:2])] for each in (tested, version))
+    advice = f"ringsum is tested with {tested}, and `pip install 'ringsum[{package}]'` gets that"
+    if theirs < ours or theirs[0] != ours[0]:
+        raise Unsupported(f"{package} {version} is not supported: {advice}")
+    if theirs != ours:
+        logger.warning("%s %s may not work: %s", package, version, advice)
 
 
 @contextmanager

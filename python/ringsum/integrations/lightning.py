@@ -9,6 +9,11 @@ from dataclasses import fields
 from pathlib import Path
 from typing import Any
 
+from ringsum.integrations.job import check_version
+
+check_version("lightning")
+
+# ruff: noqa: E402
 import lightning.pytorch as pl
 import torch
 from lightning.fabric.utilities.optimizer import _optimizers_to_device

@@ -10,6 +10,11 @@ from contextlib import contextmanager, nullcontext
 from pathlib import Path
 from typing import Any
 
+from ringsum.integrations.job import check_version
+
+check_version("speechbrain")
+
+# ruff: noqa: E402
 import speechbrain as sb
 import torch
 from speechbrain.dataio.batch import PaddedBatch
@@ -23,10 +28,9 @@ from speechbrain.utils.train_logger import TrainLogger
 from torch.utils.data import DataLoader
 
 from ringsum.errors import BadInput
-from ringsum.integrations.job import Job, check_version, start_backend_early
+from ringsum.integrations.job import Job, start_backend_early
 from ringsum.torch import Loader, Unsupported
 
-check_version("speechbrain")
 start_backend_early()  # Recipes prepare their data with run_on_main, before they make a Brain.
 
 logger = logging.getLogger("ringsum")

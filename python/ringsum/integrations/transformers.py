@@ -9,6 +9,11 @@ from contextlib import AbstractContextManager, ExitStack
 from pathlib import Path
 from typing import Any
 
+from ringsum.integrations.job import check_version
+
+check_version("transformers")
+
+# ruff: noqa: E402
 import torch
 import transformers
 import transformers.trainer as hugging_face
@@ -20,12 +25,11 @@ from transformers.trainer_callback import ExportableState
 
 from ringsum.exchanges import TooLarge
 from ringsum.integrations.accelerate import Gathering, check_accelerator
-from ringsum.integrations.job import Job, check_version, overriding, start_backend_early
+from ringsum.integrations.job import Job, overriding, start_backend_early
 from ringsum.torch import Unsupported
 from ringsum.torch.loader import EndlessLoader
 from ringsum.torch.prefetch import loading_settings
 
-check_version("transformers")
 start_backend_early()  # Scripts make their TrainingArguments first.
 
 logger = logging.getLogger("ringsum")

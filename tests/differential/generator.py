@@ -108,7 +108,7 @@ def generate(seed: int) -> Case:
             first.steps = steps // 2
         launches.append(second)
     for number, launch in enumerate(launches):
-        launch.faults += _faults(script, launch, stream(f"faults {number}"), stream(f"to {number}"))
+        launch.faults += _faults(script, launch, stream(f"faults {number}"))
     return Case(seed, has, script, launches)
 
 
@@ -144,7 +144,7 @@ def _places(script: str) -> list[str]:
     return re.findall(r'probe\.at\("(.*?)"', script)
 
 
-def _faults(script: str, launch: Launch, dice: random.Random, spread: random.Random) -> list[Fault]:
+def _faults(script: str, launch: Launch, dice: random.Random) -> list[Fault]:
     """A majority is never lost for good, since no job could go on then."""
     faults, spare = [], (launch.workers - 1) // 2
     for _ in range(dice.choice([0, 1, 1, 1, 2, 2, 3])):
@@ -159,8 +159,6 @@ def _faults(script: str, launch: Launch, dice: random.Random, spread: random.Ran
         last_steps = dice.random() < 0.2
         step = launch.steps - dice.choice([1, 2]) if last_steps else dice.randrange(launch.steps)
         place = dice.choice([p for p in _places(script) if p != "set-up" or kind == "late"])
-        if place in ("end", "exit") and spread.random() < 0.5:  # The end is short.
-            place = spread.choice(["top", "backward", "within", "update"])
         if place in ("set-up", "end", "exit"):
             step = 0
         delay = dice.choice([0, dice.uniform(0, 0.02)]) if kind != "late" else 0

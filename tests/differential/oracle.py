@@ -111,7 +111,9 @@ class Oracle:
             needed = self.ranks - self._gone(calls[0].t, answer.t)
             if verb != "AVG" and (behind := needed - came):
                 raise Wrong(f"left-out: {where} went on without {sorted(behind)}, not gone")
-            if not self._is_answer(answer.value, calls, set() if verb == "AVG" else needed):
+            if verb == "AVG" and step in self.steps:
+                needed &= set(self.steps[step].members or ())
+            if not self._is_answer(answer.value, calls, needed):
                 given = {call.rank: call.given for call in calls}
                 raise Wrong(f"answer: {where} gave w{answer.rank} {answer.value}, from {given}")
             if "timeout" in self.case.features and step is not None and verb != "AVG":

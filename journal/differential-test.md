@@ -15,7 +15,7 @@ sees. `reference.py` then runs **the same text** on ideal workers in plain PyTor
 | who counted in a step | All agree. In a ring that waits, only the gone are missing. |
 | each gradient | the ideal members' average, to 1e-5 |
 | weights, buffers, optimizer, rates, scaler, frozen layers, evaluations, files | the ideal worker's, bit for bit and in the same order |
-| a collective's answer | It is made from calls that had begun, and but for `AVG` from those of all who were not gone. |
+| a collective's answer | It is made from calls that had begun, and from those of all who were not gone. An `AVG` needs only those that counted in its step. |
 | the samples that were dealt | Each readable one counts once in an epoch, across a resume too. |
 | an error or an exit code | The rule gives grounds for it, and it names the worker. Nobody exits 0 unless the final model was written. |
 
@@ -63,8 +63,9 @@ On `1ce5fb1`, with those of seeds 0 to 499 that need no leader and no `steps(sta
 - An idle ideal worker made up its ignored batch, which moves buffers. It now takes the recorded one.
 - One script clamped scaled gradients, which hides an overflow under DDP too. That pair of features is no longer drawn.
 - A bad file was first allowed 6 deaths, a guess. It is now allowed the 13 of [data.md](../docs/data.md).
-- Over a quarter of the faults struck after the loop. The first 1,000 scripts had 109 refusals, all warranted, and 86 of those were a rank 0
-  or leader that did not finish. Half of those faults were moved into the loop.
+- Over a quarter of the faults strike after the loop. The first 1,000 scripts had 109 refusals, against a limit of 100. All were warranted, and 86 were a rank 0
+  or leader that did not finish. Half of those faults were then moved into the loop, which [weakened the test](fault-testing.md#the-mends-the-straggler-and-the-differential-test), and they were put back.
+- Any subset of an `AVG`'s callers used to pass.
 
 ## Results
 
@@ -72,10 +73,10 @@ Seeds 0 to 999, 12 at a time, on 32 cores that other tests kept at load averages
 
 | at | passed | refused | failed | took |
 |---|--:|--:|--:|--:|
-| `385c2dd`, before the faults were moved | 882 | 109 | 9 | 655 s |
-| `99a72c1` | 907 | 85 | **8** | 475 s |
+| `385c2dd` | 882 | **109** | 9 | 655 s |
+| `99a72c1`, with half of the faults after the loop moved into it | 907 | 85 | **8** | 475 s |
 
-Of the 85 refusals, 62 were a rank 0 or leader that did not finish, 15 a gather and 7 a broadcast without a worker, and 1 a timeout.
+**The first row misses the limit of 100 refusals.** It has today's faults, and the second does not. Of the 85 refusals, 62 were a rank 0 or leader that did not finish, 15 a gather and 7 a broadcast without a worker, and 1 a timeout.
 In 56 of the 907, a restarted or thawed worker came back to a job that was over, and failed. We count those as passed, since the job's result was saved.
 
 The 8 failures were open when this was written:

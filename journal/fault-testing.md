@@ -460,10 +460,10 @@ Judged by another reviewer, who had written none of them. A verdict with no figu
 | `bda34d2`, `1cb7a53`, `58391ff` | the leaver's flush, the skipped leaver, a rank 0 | Stricter: they only add. |
 | `28d45bc` | a straggler in a tenth of the schedules that skip | As strict: no check or bound changed, and it adds a case. Its draw changes what every seed means. A script passes if a quarter of its 200 seeds reach its marks, though none may break a promise. |
 | `683f5c2` | `bits=2` in four tests | As strict for 2 bits, and the default has limits of its own at 256 workers. **But the test of overflow at 1,000 workers no longer runs at the default.** By hand, nothing overflows there, and the lopsided error is 1.02 to 1.06, where 2 bits are held to 1. |
-| `b635dcf` | half of the faults after the loop move into it | **Weaker, and made after the limit had failed.** In 1,000 scripts, faults after the loop fell from 553 to 296, and kills of rank 0 there from 69 to 37. That is where a job can exit 0 unsaved. The figure to hold against the limit of 100 refusals is 109, which misses it. |
+| `b635dcf` | half of the faults after the loop move into it | **Weaker, and made after the limit had failed; reverted.** In 1,000 scripts, faults after the loop fell from 553 to 296, and kills of rank 0 there from 69 to 37. That is where a job can exit 0 unsaved. The figure to hold against the limit of 100 refusals is 109, which misses it. |
 | `325c826` | the differential oracle | New, and strict on values, order, files and exits. It is looser than the rule in three places, below. |
 
-- It takes any subset of the callers for an `AVG`, even with no fault. Held to the step's members, seeds 0 to 47 still passed.
+- It takes any subset of the callers for an `AVG`, even with no fault. Mended: it now needs the step's members, and seeds 0 to 47 passed.
 - A thawed worker counts as gone until it is next in a step, where the rule calls it behind. So a barrier that opened on it would pass.
 - A worker that comes back to a job that is over may fail with any error of ringsum's, and its script counts as passed. There were 56 in 1,000.
 

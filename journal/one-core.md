@@ -71,3 +71,33 @@ schedule of 20,000 broke the promise that I expected:
 
 Jobs and tasks take no time, so no event falls inside one. The main world has no divisor, no spared rank, no collectives and no slow link.
 Rendezvous, collectives and large transfers are still worlds of their own.
+
+## A fresh reader
+
+Someone who knew distributed systems, and not this project, was given only the tour and the code. Nothing was built or run.
+
+**A gradient.** `_on_gradient`, `Exchange.add`, the bridge, `Pending.add`, the binding, `Ring::add`, `Inbox`, `Worker::supply`, `next_job`, `Job::perform`,
+`Workspace::encode`, the codec, `Worker::complete`, the link, `receive_chunk`, `Workspace::decode`, `Consensus::ready`, `announce`, `Worker::commit`, `Call::turn`,
+`_deliver`, `set_gradients`. The tour now has this way, with its files.
+
+**A killed worker.** Its link breaks, and `on_end`, `link_failed` and `suspect` stop the ring. A second dial finds it gone. `tick_stopped` gossips the reports. Then come
+`store_read`, `next_view`, the swap, a second read, `acknowledge`, `check_acks`, `enter`, `enter_ring`, the settlement, `Exchange::start`, and a healthy commit.
+
+| change | where |
+|---|---|
+| a second eviction within a minute doubles the wait | `backoff.rs` alone. It nearly does: the waits are 0, 1, 3, 7 and 15 s. Doubling needs a first wait above zero. |
+| votes carry free memory, and the status shows the least | `commit_tree.rs`, `Worker::complete` and its three callers, `node/metrics.rs` (from `memory::free_bytes`), `status.rs`, and `watch/status.py` with its displays |
+| a GPU decodes the results | `workspace.rs`, `outputs.rs`, `result.rs` and `outbox.rs` in the backend; the bindings; `torch/device.py` and `cuda.py`; a kernel with the bits and tallies of the codec's `decode.rs`. Not the protocol. |
+
+| stumble | mended |
+|---|---|
+| The gradient's table named few functions, and half of its paths had no crate. It lacked the bridge, the bindings, `events.rs`, the codec's decoding and the way back to `.grad`. | It has ten hops, each with its directory. |
+| Detection pointed at `detector/`, which plays no part when a killed process closes its links. Finding `Fault::Gone` took grep. | The three faults are named. |
+| The view change ended before the next attempt. `succession.rs` has only the rule for acknowledging. | A sixth stage, and the right file. |
+| The tour led to none of `backoff.rs`, `Summary` and the status. `Backend` looked like a plug, but the runtime names `Workspace`. | Each change has a pointer. |
+| *Job*, *seal*, *epoch*, *ring* and *backend* had two meanings or more. *Frame*, *position*, *divisor* and a *settled* residual had none. | The tour says which is which. |
+| The tour and `lib.rs` gave a ring one attempt at a round, but it can restart one. The diagram used the store only in a view change, but two members keep reading it. | Both are corrected. |
+| First comments: `workspace.rs` did not say that it is the backend. `worker/mod.rs` and `events.rs` claimed only to pass things on. `compute.rs` hid that other threads do jobs. | All four are corrected. |
+
+Left as they are, since renaming is a change of code: the two `Exchange`s, the several `Outbox`es, and the second meanings above.
+Every path in the documents, the README and CONTRIBUTING.md exists, apart from the outputs of commands.

@@ -2,8 +2,8 @@
 //! Start at [`Worker`], which owns the rest.
 //!
 //! A job is a sequence of *rounds*. Each ends, on every member alike, as a committed sum (a *step*)
-//! or as a refusal of bad input. A ring makes one *attempt* at a round: an attempt that fails ends
-//! the ring, and the next ring tries the round again.
+//! or as a refusal of bad input. An *attempt* is one try at a round. A fault ends the ring, and the
+//! next ring tries again. If a gradient stalls or is taken back part way, the same ring does.
 //!
 //! - [`rendezvous`]: finding the job, or bootstrapping it.
 //! - `commit_tree`: a healthy round. Votes go up a tree, and the commit comes down.

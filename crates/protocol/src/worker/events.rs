@@ -1,4 +1,5 @@
-//! What a driver may tell a [`Worker`], and ask of it. Each event only goes to its part.
+//! What a driver may tell a [`Worker`], and ask of it. Most events only go to their part. The rules
+//! for beginning a gradient, handing it in and taking it back are here.
 
 use std::time::Duration;
 

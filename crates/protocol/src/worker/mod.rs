@@ -12,10 +12,11 @@
 //!
 //! # The parts
 //!
-//! Each owns its state, and this file only passes word between them: [`Consensus`], [`CatchUp`],
-//! `exchange` (the attempt under way), `delivery` (the caller's rounds), `settling` (the residual's
-//! version), `snapshots` (state transfer), `courier` (collectives), `inquiry` (a slow link) and
-//! `watch` (the log). `events` is what a driver may tell them and ask.
+//! This file makes the vote, acts on each commit and each new view, and passes word between the
+//! parts. Each of those owns its state: [`Consensus`], [`CatchUp`], `exchange` (the attempt under
+//! way), `delivery` (the caller's rounds), `settling` (the residual's version), `snapshots` (state
+//! transfer), `courier` (collectives), `inquiry` (a slow link) and `watch` (the log). `events` is
+//! what a driver may tell them and ask.
 
 mod call;
 mod courier;

@@ -1,4 +1,6 @@
-//! The memory that jobs work in. They share it for reading, and each writes only its own chunk.
+//! The runtime's [`Backend`]: the codec, the residual and the outputs.
+//!
+//! Jobs share it for reading, and each writes only its own chunk.
 
 use std::io;
 use std::ops::Range;

@@ -1,4 +1,6 @@
 //! The threads that encode and decode, and that settle the residual when the ring changes.
+//!
+//! A network thread does light jobs too. A small model has no compute thread at all.
 
 use std::num::NonZero;
 use std::time::{Duration, Instant};

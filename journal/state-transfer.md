@@ -55,6 +55,11 @@ The difference is within the noise. A low socket priority does the same job wher
 lone donor of a serialized state, where a joiner would take over half of the link: at 16 workers the others then lost
 0.31 s to one restart and 0.26 s to four. We did not measure that case without it.
 
+Donors' sockets also had that low priority, until a fault run in which every step was a flush on 50 Mbit/s. A joiner then took 63 s to fetch 2 MB, and
+was not back in 120 s. A band that is served only when the others are empty has no bound, where holding chunks back has, so the priority went.
+With such flushes and no other fault, a restarted worker was admitted after 15 and 18 s with it, and 8 and 9 s without. We did not see the 63 s again
+with either. What a restart now costs the others was not measured again: the rows for "first in, first out" are the nearest.
+
 ## PyTorch
 
 A restarted script wraps its model, and only then makes its scheduler and loads its old checkpoint. We used to keep

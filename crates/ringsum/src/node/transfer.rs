@@ -10,8 +10,7 @@ use std::time::{Duration, Instant};
 
 use ringsum_protocol::transfer::{LONGEST_WAIT, Progress, Request, Response, Unreachable};
 use ringsum_protocol::{Incarnation, Peer};
-use ringsum_secure::{Stream, read_value, socket_of, write_value};
-use socket2::SockRef;
+use ringsum_secure::{Stream, read_value, write_value};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::sync::oneshot;
 use tokio::time::timeout;
@@ -30,8 +29,6 @@ const CHUNK_LIMIT_BYTES: usize = 2 << 20;
 const KEPT_FOR: Duration = Duration::from_secs(10);
 /// It also gives up a response after this long, which bounds the memory that a frozen joiner pins.
 const LONGEST_RESPONSE: Duration = Duration::from_secs(300);
-/// `TC_PRIO_BULK`: where a host's queue has bands, a step's chunks pass ours.
-const BULK_PRIORITY: u32 = 2;
 
 #[derive(Default)]
 pub struct TransferLines {
@@ -113,8 +110,6 @@ impl Node {
 
     /// Ends when the other worker has gone.
     pub(super) async fn serve_state(&self, from: Peer, stream: Stream) -> Option<()> {
-        // This only tunes, so a refusal is no error.
-        _ = SockRef::from(socket_of(&stream)).set_priority(BULK_PRIORITY);
         let mut line = self.as_background(stream);
         loop {
             let request = read_value(&mut line, REQUEST_LIMIT_BYTES);

@@ -86,7 +86,7 @@ The 8 failures were open when this was written:
 | 12, 413, 555, 686, 992 | After a step with no members, each replica keeps the buffers that its own ignored batch made. Fixed since, and none of the five failed in one run: a worker that has no fresh copy now broadcasts its own. |
 | 499 | A good sample is dropped with the bad one, since the last try still dealt two. Fixed since: such a try no longer counts. |
 | 939 | A bad file in a launch's first batch kills its reader without end. Fixed since: a restarted worker reads none of its own samples for its first step. |
-| 302 | A restarted worker waited 16 steps for its copy, while another member was replaying at the pace of its data. |
+| 302 | A restarted worker waited 16 steps for its copy, while another member was replaying at the pace of its data. Such a member now sends a joiner on to another, but this seed was not traced or run again. |
 
 ## What it leaves out
 

@@ -497,3 +497,13 @@ So at one departure in twenty workers a step, 3% of runs still lose a good sampl
 
 `test_a_bad_sample_takes_no_good_one_with_it` changed twice while it was written. Its first model had that flaw. And it allowed 13 deaths, where a sample that is
 owed twice kills two workers in the step that drops it, so it now allows 12 before that step.
+
+## The same campaign, before and after interrupts stopped changing the ring
+
+At `dd53e56`, 13 of 24 labs broke a promise. In 10, a worker that loaded a checkpoint while it replayed dated the write-off by the job's step, and not
+by its own. In 7, a recovery was late, at up to 10.7 s, since each interrupted call stopped the ring and a flush started over
+([the mend](interrupts.md#taking-the-gradient-back)). Two were mistakes of the checker and the lab. With the same seed at `e056889`, 3 did:
+[the docs](../docs/faults.md) list them.
+
+The two late recoveries look like the checker's mistake. In those labs a flush that no fault disturbed took a median of 2.6 and 4.2 s, and 2.6 s in
+the labs of that size without signals. The bound is to include one step, but the checker measures that on the steps before the fault. We left it as it is.

@@ -24,7 +24,7 @@ class Samples:
     reads = 0
 
     def __len__(self):
-        return {"unreadable": 200, "first": 16}.get(FAULT, 3600)
+        return {"unreadable": 200, "first": 16, "stages": 12}.get(FAULT, 3600)
 
     def __getitem__(self, index):
         if (FAULT, index) in [("unreadable", 77), ("first", 0)]:
@@ -74,6 +74,17 @@ def look(model, loader, trained):
     model(batch).backward()
     model.zero_grad()
     old_state(model, loader, trained)
+
+
+def stages(model, loader, trained):
+    for _ in loader.epochs(1):
+        next(trained)
+    if NAME == "w0":
+        (FOLDER / "stage 1").write_text(str(loader.epoch))
+    for _ in trained:
+        if NAME == "w0" and model.step > 3:
+            os.kill(os.getpid(), signal.SIGKILL)
+        time.sleep(0.1)
 
 
 def late(model, loader, trained):
@@ -133,7 +144,7 @@ def main():
     plain = DataLoader(Samples(), 4, num_workers=2 * (FAULT == "data-bound"))
     loader = ringsum.torch.Loader(model, plain)
     scenarios = {"unreadable": unreadable, "old-state": old_state, "data-bound": data_bound}
-    scenarios |= {"first": first, "look": look}
+    scenarios |= {"first": first, "look": look, "stages": stages}
     try:
         scenarios.get(FAULT, late)(model, loader, steps(model, loader, optimizer))
     except (AssertionError, ringsum.Error):

@@ -452,6 +452,25 @@ def test_a_resume_that_leaves_the_loader_out_is_refused_until_it_is_told(model, 
     assert [e for e in loader.epochs(3) if [trained(model, batch) for batch in loader]] == epochs
 
 
+def test_a_second_stage_must_count_its_epochs_on_from_the_first(model):
+    loader = Loader(model, DataLoader(torch.ones(2, 1)))
+    for total in (2, 3):
+        assert [trained(model, batch) for _ in loader.epochs(total) for batch in loader]
+    with pytest.raises(Unsupported, match="nothing to do"):
+        next(loader.epochs(2), None)
+
+
+def test_a_restarted_rank_0_does_not_repeat_the_save_after_an_earlier_stage(tmp_path):
+    with Fleet(command("loader_faults.py", "stages", tmp_path), 3) as fleet:
+        fleet.start()
+        w0 = fleet.workers["w0"]
+        w0.wait()
+        w0.start()
+        assert w0.wait() != 0
+    assert (tmp_path / "stage 1").read_text() == "1"
+    assert (tmp_path / "failed").exists()
+
+
 def test_a_second_step_on_one_batch_is_refused(model):
     with pytest.raises(Unsupported, match="made a step on none"):
         for batch in Loader(model, DataLoader(torch.ones(40, 1), 2)):

@@ -86,11 +86,14 @@ class Loader:
                 "its state_dict() too, or call loader.resume_at(model.step), or resume_at(0) to "
                 "begin the data afresh"
             )
+        if (first := self.epoch) >= total:
+            self._check_empty_loop(total)
         while self.epoch < total:
             before = self.epoch, self._loads
             yield self.epoch
             if (self.epoch, self._loads) == before:
                 self._dealer.cut_epoch_short()
+        self._first_total = self._first_total if first else total
 
     @property
     def epoch(self) -> int:
@@ -172,6 +175,22 @@ class Loader:
         self._is_look = False
         """An iteration began the loop, and has made no step. It may be `next(iter(loader))`."""
         self._loads = 0
+        self._first_total: int = 0
+        """Of a loop over `epochs()` that this process has run from epoch 0 to its end."""
+
+    def _check_empty_loop(self, total: int) -> None:
+        model = self._model
+        if 0 < total <= self._first_total:
+            raise Unsupported(
+                f"epochs({total}) has nothing to do, since it goes on from where the last loop "
+                f"ended, at {self.epoch}. Give it the epoch to stop at, as {self.epoch} + {total}"
+            )
+        if model._replica.joined_late and model.ring._rank == 0 and not model._progress.uses_leader:
+            raise Unsupported(
+                f"rank 0 has restarted in epoch {self.epoch}, and would repeat what follows "
+                f"epochs({total}), such as a save, with later weights. Leave out the loops that "
+                "end before loader.epoch, or save under `if model.is_leader:`"
+            )
 
     def _end_look(self) -> None:
         if self._is_look:

@@ -46,6 +46,8 @@ class Loader:
 
     _transform: Callable[[Any], Any] | None = None
     flush_epochs = False
+    _first_total = 0
+    """Of a loop over `epochs()` that this process has run from epoch 0 to its end."""
 
     def __init__(
         self,
@@ -175,8 +177,6 @@ class Loader:
         self._is_look = False
         """An iteration began the loop, and has made no step. It may be `next(iter(loader))`."""
         self._loads = 0
-        self._first_total: int = 0
-        """Of a loop over `epochs()` that this process has run from epoch 0 to its end."""
 
     def _check_empty_loop(self, total: int) -> None:
         model = self._model

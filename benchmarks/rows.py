@@ -124,6 +124,13 @@ ROWS = {
             Target("seconds exposed at 256", figure("256", "median_seconds"), at_most=0.1),
         ],
     ),
+    "micro-batches": Row(
+        "16 workers, 1.5 s of compute, of which the last backward pass is 0.25 s",
+        {
+            backend: f"{AT_16} --forward 1.25 --backward 0.25 --compression 16 --backend {backend}"
+            for backend in ["ringsum", "torch"]
+        },
+    ),
     "torch-loopback": torch_row("2 workers on loopback", "-n 2 --values 1.2e9", 1.04),
     "torch-10gbit": torch_row("4 workers, 10 Gbit/s", FULL_SIZE, 1.04),
     "torch-device": torch_row("a simulated device", "-n 2 --values 1.2e9 --device simulated", 1.07),

@@ -34,6 +34,15 @@ def test_the_command_names_what_limits_the_reference_job(options: str, limit: st
     assert f"limited by  {limit} (" in output
 
 
+def test_only_the_last_micro_batch_hides_any_of_the_sum() -> None:
+    command = [sys.executable, "-m", "ringsum", "plan", "--json", "--backward=1.0"]
+    command += ["-n256", "--values=1.2e9", "--rate=10gbit"]
+    one = json.loads(subprocess.check_output(command))
+    four = json.loads(subprocess.check_output([*command, "--micro-batches=4"]))
+    assert one["exposed_seconds"] < 0.1
+    assert four["exposed_seconds"] == pytest.approx(one["seconds"] - 0.25)
+
+
 def test_a_measured_slowness_scales_every_cost_of_the_cpu() -> None:
     cores = ",".join(map(str, sorted(os.sched_getaffinity(0))[:2]))
     command = ["taskset", "-c", cores, sys.executable, "-m", "ringsum", "plan", "--json"]

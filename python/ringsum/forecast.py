@@ -59,7 +59,7 @@ class Forecast:
         return self.limits[self.limited_by] + self.latency
 
     def exposed(self, backward: float) -> float:
-        """What is left after a backward pass of this length, if its tensors come evenly."""
+        """What is left after a last backward pass of this length, if tensors come evenly."""
         return max(self.seconds - backward, self.latency)
 
 

@@ -27,7 +27,12 @@ def plan(
         bool, typer.Option("--measure", help="Find --slowness by keeping this machine busy.")
     ] = False,
     round_trip_ms: Annotated[float, typer.Option(min=0)] = FleetSpec.round_trip * 1e3,
-    backward: Annotated[float, typer.Option(min=0, help="Seconds that the sum can overlap.")] = 0,
+    backward: Annotated[
+        float, typer.Option(min=0, help="Seconds of all a step's backward passes together.")
+    ] = 0,
+    micro_batches: Annotated[
+        int, typer.Option(min=1, help="In a step. The sum overlaps only the last backward pass.")
+    ] = 1,
     bits: Annotated[int | None, typer.Option(help="By default as for compression=16.")] = None,
     schedule: str = FleetSpec.schedule,
     state_bytes: options.StateBytes = None,
@@ -58,7 +63,8 @@ def plan(
         step = forecast(fleet)
     except ValueError as error:
         raise typer.BadParameter(str(error)) from None
-    cost, exposed = step.cost, step.exposed(backward)
+    last_backward = backward / micro_batches
+    cost, exposed = step.cost, step.exposed(last_backward)
     memory = sizing.memory(values, workers, bits=bits, state=state_bytes)
     if as_json:
         figures = {"seconds": step.seconds, "exposed_seconds": exposed, "floor_seconds": step.floor}
@@ -73,7 +79,7 @@ def plan(
         "schedule": f"{cost.schedule}: {cost.compression:.1f}x compression, {cost.hops} hops",
         "blocking call": f"{step.seconds:.3g} s, {step.seconds / step.floor:.2f}x the wire floor",
         "limited by": f"{step.limited_by} ({limits})",
-        "exposed": f"{exposed:.3g} s, after {backward:g} s of backward pass",
+        "exposed": f"{exposed:.3g} s, after a last backward pass of {last_backward:.3g} s",
         "a float32 ring": f"{step.floor * 32 / bits:.3g} s at best",
         "CPU": f"{step.core_seconds:.2g} core-seconds a step, at a slowness of {slowness:.2f}",
         "each worker": f"{cost.sockets} connections, and "

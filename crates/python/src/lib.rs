@@ -1,6 +1,7 @@
 //! `ringsum._core`: the bindings, and nothing else. The Python package checks arguments first.
 
 mod arrays;
+mod bus;
 mod caller;
 mod config;
 mod coordinator;
@@ -23,6 +24,8 @@ fn _core(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add("VERSION", ringsum::VERSION)?;
     module.add("SHORTEST_SECRET", ringsum_secure::SHORTEST_SECRET)?;
     module.add_function(wrap_pyfunction!(simd_level, module)?)?;
+    module.add_function(wrap_pyfunction!(bus::bus_copy, module)?)?;
+    module.add_function(wrap_pyfunction!(bus::bus_poison, module)?)?;
     module.add_function(wrap_pyfunction!(digest::digest, module)?)?;
     module.add_function(wrap_pyfunction!(exit::set_exit_code, module)?)?;
     module.add_function(wrap_pyfunction!(plan::plan_cost, module)?)?;

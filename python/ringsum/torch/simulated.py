@@ -6,28 +6,21 @@ threads of their own, and their targets hold NaNs from the moment that they are 
 reads a target too early, or queues an upload over memory that is still needed, gets a NaN.
 """
 
-import ctypes
 import os
 import time
 import weakref
 from collections.abc import Callable, Sequence
-from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from queue import SimpleQueue
 
 import torch
 from torch import Tensor
 
+from ringsum import _core
 from ringsum.torch import background
 from ringsum.torch.device import Device, Event
 
 VARIABLE = "RINGSUM_SIMULATED_DEVICE"
-
-# One core cannot copy as fast as a bus.
-_LANES = 4
-_SLICE_BYTES = 2 << 20
-# Poisoning every value would take as long as the copy. This still hits each large chunk.
-_POISON_EVERY = 1 << 16
 
 
 class SimulatedDevice(Device):
@@ -51,7 +44,8 @@ class SimulatedDevice(Device):
         return _Past()
 
     def empty(self, shape: torch.Size, dtype: torch.dtype) -> Tensor:
-        return _poison(torch.empty(shape, dtype=dtype, device="cpu"))
+        _poison([memory := torch.empty(shape, dtype=dtype, device="cpu")])
+        return memory
 
     def pin(self, memory: Tensor) -> None:
         self._pinned.add(memory.data_ptr())
@@ -82,12 +76,10 @@ class _CopyEngine:
         self._queue: SimpleQueue[Callable[[], None] | None] = SimpleQueue()
         weakref.finalize(self, self._queue.put, None)
         background.start(partial(_run_in_order, self._queue))
-        self._lanes = ThreadPoolExecutor(_LANES - 1, "simulated-lane")
         self._busy_until = 0.0
 
     def queue(self, copies: Sequence[tuple[Tensor, Tensor]], after: Sequence[Event]) -> Event:
-        for _, target in copies:
-            _poison(target)
+        _poison([target for _, target in copies])
         done = background.Completion()
         self._queue.put(partial(done.run, partial(self._copy, copies, after, time.monotonic())))
         return done
@@ -100,12 +92,7 @@ class _CopyEngine:
         _sleep_until(queued + self._latency)
         seconds = sum(source.nbytes for source, _ in copies) / self._rate
         self._busy_until = max(self._busy_until, queued + self._latency) + seconds
-
-        ours, *rest = _by_lane(copies)
-        others = [self._lanes.submit(_move, slices) for slices in rest if slices]
-        _move(ours)
-        for other in others:
-            other.result()
+        _core.bus_copy([(to.data_ptr(), source.data_ptr(), to.nbytes) for source, to in copies])
         _sleep_until(self._busy_until)
 
 
@@ -115,28 +102,8 @@ def _run_in_order(queue: "SimpleQueue[Callable[[], None] | None]") -> None:
         del work  # Or it would keep its tensors, and the engine, alive.
 
 
-def _by_lane(copies: Sequence[tuple[Tensor, Tensor]]) -> list[list[tuple[int, int, int]]]:
-    """The target's address picks the lane, so that copies to the same bytes keep their order."""
-    lanes: list[list[tuple[int, int, int]]] = [[] for _ in range(_LANES)]
-    for source, target in copies:
-        start, end = target.data_ptr(), target.data_ptr() + source.nbytes
-        for stripe in range(start // _SLICE_BYTES, -(-end // _SLICE_BYTES)):
-            first, last = max(start, stripe * _SLICE_BYTES), min(end, (stripe + 1) * _SLICE_BYTES)
-            lanes[stripe % _LANES].append((first, source.data_ptr() + first - start, last - first))
-    return lanes
-
-
-def _move(slices: Sequence[tuple[int, int, int]]) -> None:
-    for target, source, size in slices:
-        ctypes.memmove(target, source, size)
-
-
-def _poison(tensor: Tensor) -> Tensor:
-    """Without PyTorch's operators, each of which would hand the GIL to another thread."""
-    size = tensor.element_size()
-    for at in range(tensor.data_ptr(), tensor.data_ptr() + tensor.nbytes, _POISON_EVERY * size):
-        (ctypes.c_int32 if size == 4 else ctypes.c_int16).from_address(at).value = -1
-    return tensor
+def _poison(targets: Sequence[Tensor]) -> None:
+    _core.bus_poison([(each.data_ptr(), each.nbytes, each.element_size()) for each in targets])
 
 
 def _sleep_until(moment: float) -> None:

@@ -132,8 +132,9 @@ impl Codec {
             _ = sum.set(bytemuck::pod_read_unaligned(&message[..size_of::<f32>()]));
         }
         let (context, job) = (self.context(step), Decode { blocks, message });
+        let sheet = &mut self.tallies.sheet();
         with_standard_floats(|| {
-            decode::decode(self.level, context, &self.measures, &self.tallies, job, sinks)
+            decode::decode(self.level, context, &self.measures, sheet, job, sinks)
         });
     }
 

@@ -10,7 +10,7 @@ use crate::measure::{Measure, Measures};
 use crate::simd::{self, Kernel, LANES, Level, Vector, inlined, rarely};
 use crate::sink::Sink;
 use crate::spikes::Energies;
-use crate::tally::{MatrixTally, Shape, Tallies};
+use crate::tally::{MatrixTally, Shape, Sheet};
 use crate::vectors::{Aligned, store, zeros};
 use crate::weights::Weigher;
 use crate::{message, plain};
@@ -25,11 +25,11 @@ pub fn decode<'a>(
     level: Level,
     context: Context<'_>,
     measures: &Measures,
-    tallies: &Tallies,
+    sheet: &mut Sheet,
     job: Decode<'_>,
     mut sinks: impl FnMut(usize, Range<usize>) -> Sink<'a>,
 ) {
-    let (mut offset, mut sheet) = (Offset::default(), tallies.sheet());
+    let mut offset = Offset::default();
     for run in context.layout.runs(job.blocks) {
         let message = &job.message[offset.bytes_of(&run, 0)];
         let sink = sinks(run.tensor, run.values());
@@ -46,7 +46,6 @@ pub fn decode<'a>(
                     _ => simd::run(level, Compressed::<16>(delivery)),
                 };
                 measures.add_energies(run.tensor, energies);
-                tallies.collect(&mut sheet, &run);
                 sum_energy
             }
         };

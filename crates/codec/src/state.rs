@@ -66,7 +66,7 @@ impl SharedState {
     ) {
         for (tensor, (matrix, watch)) in self.matrices.iter_mut().zip(&mut self.watches).enumerate()
         {
-            if let (Some(matrix), Some(tally)) = (matrix, tallies.total(tensor)) {
+            if let (Some(matrix), Some(tally)) = (matrix, tallies.merged(tensor)) {
                 matrix.follow(tally, settings.scales_rate);
             }
             let (energies, flush_bits) = (measures.energies(tensor), layout.flush_bits(tensor));
@@ -79,13 +79,14 @@ impl SharedState {
     }
 
     pub fn save(&self) -> Vec<u8> {
-        let mut bytes = Vec::with_capacity(self.saved_len());
+        let mut bytes = Vec::new();
         self.write(|piece| bytes.extend_from_slice(piece));
         bytes
     }
 
     pub fn loaded(&self, mut bytes: &[u8]) -> Result<Self, StateError> {
-        let expected = self.saved_len();
+        let mut expected = 0;
+        self.write(|piece| expected += piece.len());
         if bytes.len() != expected {
             return Err(StateError::Length { found: bytes.len(), expected });
         }
@@ -103,12 +104,6 @@ impl SharedState {
         }
         loaded.update_digest();
         Ok(loaded)
-    }
-
-    fn saved_len(&self) -> usize {
-        let mut len = 0;
-        self.write(|piece| len += piece.len());
-        len
     }
 
     fn write(&self, mut write: impl FnMut(&[u8])) {

@@ -3,11 +3,10 @@
 //! Threads decode blocks in any order, and float addition depends on order. So each block's
 //! contribution is rounded to an integer first, and the totals are the same on every member.
 
-use std::mem::take;
 use std::ops::Range;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
-use crate::layout::{BLOCK_LEN, Run};
+use crate::layout::BLOCK_LEN;
 use crate::matrix::{Dimensions, Segment, Segments};
 use crate::random::Key;
 use crate::simd::{LANES, Vector};
@@ -149,23 +148,13 @@ impl MatrixTally {
         self.rows[row] = self.rows[row].saturating_add(units as u64);
     }
 
-    /// Moves what `other` has tallied of this run, which must be all that it holds, into this one.
-    fn take(&mut self, other: &mut Self, run: &Run) {
-        self.peak_energy = self.peak_energy.max(take(&mut other.peak_energy));
-        let (values, width) = (run.values(), self.columns().len());
-        if !self.rows.is_empty() {
-            let rows = values.start / width..values.end.div_ceil(width);
-            for (row, other) in self.rows[rows.clone()].iter_mut().zip(&mut other.rows[rows]) {
-                *row = row.saturating_add(take(other));
-            }
+    fn absorb(&mut self, other: &Self) {
+        self.peak_energy = self.peak_energy.max(other.peak_energy);
+        for (row, other) in self.rows.iter_mut().zip(&other.rows) {
+            *row = row.saturating_add(*other);
         }
-        let first = values.start % width;
-        let end = first + values.len().min(width);
-        for part in [first..end.min(width) + LANES, 0..end.saturating_sub(width) + LANES] {
-            let others = &mut other.columns[part.clone()];
-            for (column, other) in self.columns[part].iter_mut().zip(others) {
-                *column = column.wrapping_add(take(other));
-            }
+        for (column, other) in self.columns.iter_mut().zip(&other.columns) {
+            *column = column.wrapping_add(*other);
         }
     }
 
@@ -199,46 +188,35 @@ fn add_rounded<V: Vector>(totals: &mut [f32; LANES], parts: V) {
 /// One thread's tallies, by tensor.
 pub type Sheet = Vec<Option<MatrixTally>>;
 
-pub struct Tallies {
-    /// Each thread tallies on a sheet of its own: an atomic add would wait for its streaming stores.
-    sheets: [Mutex<Sheet>; SHEETS],
-    /// By tensor. Each run is moved here while it is in the cache, and not when all wait for the commit.
-    totals: Vec<Option<Mutex<MatrixTally>>>,
-}
+/// Each thread tallies on a sheet of its own: an atomic add would wait for its streaming stores.
+pub struct Tallies([Mutex<Sheet>; SHEETS]);
 
 impl Tallies {
     pub fn new(dimensions: &[Option<Dimensions>]) -> Self {
-        let empty = || dimensions.iter().map(|matrix| matrix.map(MatrixTally::new));
-        Self {
-            sheets: std::array::from_fn(|_| Mutex::new(empty().collect())),
-            totals: empty().map(|tally| tally.map(Mutex::new)).collect(),
-        }
+        let sheet = || dimensions.iter().map(|matrix| matrix.map(MatrixTally::new)).collect();
+        Self(std::array::from_fn(|_| Mutex::new(sheet())))
     }
 
-    /// The first free sheet, so that few are touched. It is empty, and must be left so.
+    /// The first free sheet, so that few are touched.
     pub fn sheet(&self) -> MutexGuard<'_, Sheet> {
-        let free = self.sheets.iter().find_map(|sheet| sheet.try_lock().ok());
-        free.unwrap_or_else(|| self.sheets[0].lock().unwrap_or_else(PoisonError::into_inner))
-    }
-
-    /// Empties the sheet of the run that has just been decoded.
-    pub fn collect(&self, sheet: &mut Sheet, run: &Run) {
-        if let (Some(total), Some(tally)) = (&self.totals[run.tensor], &mut sheet[run.tensor])
-            && !tally.is_empty()
-        {
-            total.lock().unwrap_or_else(PoisonError::into_inner).take(tally, run);
-        }
+        let free = self.0.iter().find_map(|sheet| sheet.try_lock().ok());
+        free.unwrap_or_else(|| self.0[0].lock().unwrap_or_else(PoisonError::into_inner))
     }
 
     /// The total for a tensor, unless its sums were all zero.
-    pub fn total(&mut self, tensor: usize) -> Option<&MatrixTally> {
-        let total = self.totals[tensor].as_mut()?.get_mut().unwrap_or_else(PoisonError::into_inner);
-        Some(&*total).filter(|total| !total.is_empty())
+    pub fn merged(&mut self, tensor: usize) -> Option<&MatrixTally> {
+        let tallies = self.sheets().filter_map(|sheet| sheet[tensor].as_mut());
+        let mut tallies = tallies.filter(|tally| !tally.is_empty());
+        let total = tallies.next()?;
+        tallies.for_each(|tally| total.absorb(tally));
+        Some(total)
     }
 
     pub fn clear(&mut self) {
-        for total in self.totals.iter_mut().flatten() {
-            total.get_mut().unwrap_or_else(PoisonError::into_inner).clear();
-        }
+        self.sheets().flatten().flatten().for_each(MatrixTally::clear);
+    }
+
+    fn sheets(&mut self) -> impl Iterator<Item = &mut Sheet> {
+        self.0.iter_mut().map(|sheet| sheet.get_mut().unwrap_or_else(PoisonError::into_inner))
     }
 }

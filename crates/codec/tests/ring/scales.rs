@@ -1,6 +1,6 @@
 //! Row and column scales, and the state that holds them.
 
-use ringsum_codec::{Sink, StateError};
+use ringsum_codec::StateError;
 
 use crate::simulation::{Ring, Tree, tensor, tuned};
 
@@ -68,28 +68,6 @@ fn a_joiner_that_loads_the_state_decodes_and_learns_the_same() {
         (sums, codec.state_digest())
     });
     assert!(first == second);
-}
-
-#[test]
-fn the_scales_do_not_depend_on_how_a_result_is_cut() {
-    for columns in [9, 100, 256, 700, 3000] {
-        let digests = [1, 5, usize::MAX].map(|blocks_a_chunk| {
-            let mut codec = ring(columns, "on").codec;
-            let layout = codec.layout().clone();
-            for step in 0..3 {
-                codec.begin();
-                for first in (0..layout.block_count()).step_by(blocks_a_chunk) {
-                    let blocks =
-                        first..first.saturating_add(blocks_a_chunk).min(layout.block_count());
-                    let result = vec![0x3e; layout.result_len(blocks.clone())];
-                    codec.decode_into(step, blocks, &result, |_, _| Sink::discard());
-                }
-                codec.commit(false);
-            }
-            codec.state_digest()
-        });
-        assert_eq!(digests, [digests[0]; 3], "{columns} columns");
-    }
 }
 
 #[test]

@@ -1,0 +1,37 @@
+# Where a healthy PyTorch step waits
+
+At 1.2e9 values a step exposed 0.1 s on the CPU and about 1 s through the simulated device. We had blamed the memory's bandwidth.
+[The benchmarks](../docs/benchmarks.md#through-pytorch) have the runs. All are from a 32-core EPYC with AVX2, whose host was often busy.
+
+## The timeline
+
+The ring keeps up. **The backward pass itself ends late**, since its thread is slowed. In ms after the pass should have ended, over two steps of two workers:
+
+| before these changes | the last `add` | the commit | `backward()` returns |
+|---|--:|--:|--:|
+| 2 workers | 79 to 103 | 97 to 138 | 102 to 145 |
+| the simulated device | 813 to 879 | 940 to 1,001 | 946 to 1,005 |
+| 4 workers, 10 Gbit/s | 128 to 159 | 168 to 214 | 174 to 219 |
+
+The script alone exposes 30 ms. With timers around them, the 363 hooks took 45 ms in one run and 82 in a disturbed one, nearly all of it CPU time.
+They take 25 on a newer EPYC with a smaller model. We suppose that each finds its caches cold. A real device computes meanwhile, and the benchmark's sleep does not.
+
+## Options
+
+| | measured | |
+|---|---|---|
+| the simulated bus copies in Rust, with no GIL and with streaming stores | 1,096 ms to 331 | **kept** |
+| "Total the row and column tallies as each run is decoded, and not at the commit" | vote to commit at the root: 9 and 9 ms, against 10 and 14; 3 ms either way at 3e8 values | removed: no clear gain |
+| the ring's threads in `SCHED_BATCH` | hooks are no longer preempted, but 120 ms against 95 to 132 | not kept |
+| prefetching 6 blocks ahead, not at all, or with other hints | encode of 2e8 values on 8 threads: 90 to 96 ms, against 92 and 95 | not kept |
+
+The first **mends the simulation, and makes no real device faster**. The old bus ran eight Python threads beside autograd's, and read every line
+before writing it. A real one does neither. We changed both at once, so we do not know each one's share. It costs 80 lines of Rust, some unsafe.
+The uploader's Python, which a real device needs too, is still measured: 0.1 s of CPU a step.
+
+## What is left
+
+- **CPU did not fall.** Of 4.8 s, encode is 3.2 and decode 1.0. They move 16 bytes a value, and on 8 threads prefetching makes no difference.
+  Reaching 55% of `3c3dbe4`'s needs a quarter less, and we found no way to that with the same bits.
+- **Four workers take 6% more CPU than at `1ce5fb1`** in these runs, though 3% less in one earlier pair. They write to sockets a quarter more often. We did not find the cause.
+- **A period of 1.04x leaves 61 ms**, and hooks and the commit take about that with an idle ring. Not tried: a hook in native code, and announcing a commit before the root folds its scales.

@@ -486,8 +486,12 @@ impl<S: Kept> CatchUp<S> {
         let members = &worker.view().members;
         let is_joining =
             members.iter().any(|m| m.worker.name == self.me.name && m.worker != self.me);
-        if is_joining && ring.blocked.is_some() && round < ring.position.round {
-            self.want_snapshot(ring.position.round);
+        if is_joining && ring.blocked.is_some() {
+            // Whoever told us of a later round may have died with the only model of it.
+            self.useless_before = self.useless_before.min(ring.position.round);
+            if round < ring.position.round {
+                self.want_snapshot(ring.position.round);
+            }
         }
         self.target = self.target.max(ring.position);
         self.gap.observe(round + self.replay.rounds_ready()..self.target.round, self.outbox.now);

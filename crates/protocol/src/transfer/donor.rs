@@ -261,6 +261,11 @@ impl Donor {
         context: &Context,
     ) -> Reply {
         let now = context.now;
+        // Another member may have committed the round that we cannot, while our ring is blocked.
+        if context.is_blocked && context.position.round < wish.not_before {
+            self.release(to);
+            return Reply::Now(Response::Lacking);
+        }
         // Once we have voted, it is too late to ask that the models be copied.
         let is_stuck = call.is_some_and(|call| call.is_stuck(context)) && !context.has_voted;
         let suits = |snapshot: &&Snapshot| snapshot.suits(&wish, now);

@@ -113,6 +113,9 @@ class Oracle:
                 raise Wrong(f"left-out: {where} went on without {sorted(behind)}, not gone")
             if verb == "AVG" and step in self.steps:
                 needed &= set(self.steps[step].members or ())
+                due = calls[0].t + SHORT_TIMEOUT
+                if "timeout" in self.case.features and answer.t >= due:
+                    needed &= {call.rank for call in calls if call.t < due}
             if not self._is_answer(answer.value, calls, needed):
                 given = {call.rank: call.given for call in calls}
                 raise Wrong(f"answer: {where} gave w{answer.rank} {answer.value}, from {given}")

@@ -36,6 +36,9 @@ enum Command {
         schedules: u64,
         #[arg(long, default_value_t = 0)]
         first_seed: u64,
+        /// Draw only states as large as the reference job's, or larger.
+        #[arg(long)]
+        large: bool,
         #[arg(long, value_enum, default_value_t = Trace::Off)]
         trace: Trace,
     },
@@ -57,14 +60,19 @@ fn main() -> ExitCode {
             for Failure { seed, message } in &failures {
                 println!("seed {seed}: {}", message.lines().next().unwrap_or_default());
             }
-            println!("{} passed, {} failed", stats.schedules, failures.len());
+            println!(
+                "{}, {} failed",
+                passed(stats.schedules, stats.refused_schedules),
+                failures.len()
+            );
             ExitCode::from(u8::from(!failures.is_empty()))
         }
-        Command::Transfer { schedules, first_seed, trace } => {
-            until_one_fails(first_seed, schedules, |seed| transfer::simulate(seed, trace))
+        Command::Transfer { schedules, first_seed, large, trace } => {
+            let simulate = if large { transfer::simulate_large } else { transfer::simulate };
+            until_one_fails(first_seed, schedules, |seed| simulate(seed, trace).restarted_jobs > 0)
         }
         Command::Rendezvous { schedules, first_seed } => {
-            until_one_fails(first_seed, schedules, rendezvous::simulate)
+            until_one_fails(first_seed, schedules, |seed| rendezvous::simulate(seed).refusals > 0)
         }
         Command::Replay { seed, trace, script } => {
             ExitCode::from(u8::from(simulate(seed, script.as_ref(), trace).is_err()))
@@ -76,17 +84,29 @@ fn read_script(path: &str) -> Result<Script, String> {
     std::fs::read_to_string(path).map_err(|error| error.to_string())?.parse()
 }
 
-fn until_one_fails<T>(
+/// `run` returns whether the schedule had a refusal.
+fn until_one_fails(
     first_seed: u64,
     schedules: u64,
-    run: impl Fn(u64) -> T + RefUnwindSafe,
+    run: impl Fn(u64) -> bool + RefUnwindSafe,
 ) -> ExitCode {
-    let mut seeds = first_seed..first_seed + schedules;
-    if let Some(Failure { seed, message }) = seeds.find_map(|seed| catch(seed, || run(seed)).err())
-    {
-        println!("seed {seed}: {message}");
-        return ExitCode::FAILURE;
+    let mut refused = 0;
+    for seed in first_seed..first_seed + schedules {
+        match catch(seed, || run(seed)) {
+            Ok(was_refused) => refused += u64::from(was_refused),
+            Err(Failure { seed, message }) => {
+                println!(
+                    "seed {seed}: {message}\n{}, 1 failed",
+                    passed(seed - first_seed, refused)
+                );
+                return ExitCode::FAILURE;
+            }
+        }
     }
-    println!("{schedules} passed");
+    println!("{}", passed(schedules, refused));
     ExitCode::SUCCESS
+}
+
+fn passed(schedules: u64, refused: u64) -> String {
+    format!("{schedules} passed ({refused} of them with a permitted refusal)")
 }

@@ -37,10 +37,12 @@ pub struct Stats {
     pub resumable_calls: u64,
     /// Writes to a store that had lost the view, or could not vouch for it.
     pub restorations: u64,
-    /// Runs that had to be restarted, since every member that held the latest step was dead.
+    /// Restarts of the job, since every member that held the latest step was dead.
     pub dead_ends: u64,
-    /// Runs that had to be restarted, since the survivors could not restore an empty store.
+    /// Restarts of the job, since the survivors could not restore an empty store.
     pub refused_restorations: u64,
+    /// Schedules with a restart of either kind: a permitted refusal.
+    pub refused_schedules: u64,
     /// From the end of the last fault to a step of all workers.
     pub slowest_healing: Duration,
     /// From a fault that lasts to the next step of those that it spares.
@@ -75,6 +77,7 @@ impl Stats {
         self.restorations += other.restorations;
         self.dead_ends += other.dead_ends;
         self.refused_restorations += other.refused_restorations;
+        self.refused_schedules += other.refused_schedules;
         self.slowest_healing = self.slowest_healing.max(other.slowest_healing);
         self.slowest_recovery = self.slowest_recovery.max(other.slowest_recovery);
     }

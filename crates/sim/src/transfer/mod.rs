@@ -1,4 +1,4 @@
-//! Runs the production [`Transfer`] with states, links and callbacks up to the reference job's.
+//! Runs the production [`Transfer`] with states, links and callbacks up to and beyond the reference job's.
 //!
 //! At that size a transfer is thousands of messages over many steps, so the ring around it is only a
 //! model: it commits once all members have handed in, and drops those that die or stay silent.
@@ -80,6 +80,11 @@ struct World {
 /// Panics if a promise is broken.
 pub fn simulate(seed: u64, trace: Trace) -> Figures {
     run(Scenario::draw(&mut Rng::new(seed)), seed, trace)
+}
+
+/// The same at the reference job's size and beyond, which takes far longer.
+pub fn simulate_large(seed: u64, trace: Trace) -> Figures {
+    run(Scenario::draw_large(&mut Rng::new(seed)), seed, trace)
 }
 
 pub fn run(scenario: Scenario, seed: u64, trace: Trace) -> Figures {

@@ -103,6 +103,18 @@ impl Scenario {
         }
     }
 
+    /// Up to four times the reference job's state, on 1 to 100 Gbit/s, with callbacks of up to a minute.
+    pub fn draw_large(rng: &mut Rng) -> Self {
+        let small = Self::draw(rng);
+        let reference = Self::reference(small.workers);
+        Self {
+            weight_bytes: reference.weight_bytes * rng.within(1..=4) as u64,
+            link_bytes_per_s: reference.link_bytes_per_s * rng.one_of([0.1, 1.0, 2.5, 10.0]),
+            callback: rng.any_scale_up_to(Duration::from_secs(60)),
+            ..small
+        }
+    }
+
     pub fn state_bytes(&self, round: u64) -> u64 {
         if round == 0 { self.weight_bytes } else { 3 * self.weight_bytes }
     }

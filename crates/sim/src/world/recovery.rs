@@ -198,6 +198,7 @@ impl World {
 
     fn restart_job(&mut self) {
         note!(self.env, "THE JOB IS RESTARTED\n{}", self.describe());
+        self.env.stats.refused_schedules = 1;
         self.bootstrap();
         self.act = Act::Healing(self.watch());
     }

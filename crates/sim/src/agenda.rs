@@ -58,8 +58,10 @@ pub enum Order {
     Diverge,
     /// Takes the gradient back once it is known not to count.
     Withdraw,
-    /// Takes it back at once.
+    /// Takes it back at once, or makes the same call again later.
     Interrupt,
+    /// Takes it back at once.
+    TakeBack,
     Close,
     Leave,
     Flush,

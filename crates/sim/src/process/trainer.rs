@@ -131,7 +131,7 @@ impl Process {
             && !(self.consensus().in_doubt() || self.is_dead())
         {
             env.checker.withdrawn(gradient);
-            self.interrupt(env);
+            self.interrupt(false, env);
             self.attend(env);
         }
     }
@@ -359,7 +359,8 @@ impl Process {
             Order::Poison => self.trainer.bad_gradients = NON_FINITE_LIMIT + 1,
             Order::Diverge => self.toy.read().will_diverge.set(true),
             Order::Withdraw => self.trainer.gives_up = self.trainer.gradient().is_some(),
-            Order::Interrupt => self.interrupt(env),
+            Order::Interrupt => self.interrupt(true, env),
+            Order::TakeBack => self.interrupt(false, env),
             Order::Leave => self.trainer.wants_to_leave = true,
             Order::Flush => {
                 self.worker.request_flush(None);
@@ -373,14 +374,14 @@ impl Process {
         }
     }
 
-    fn interrupt(&mut self, env: &mut Env) {
+    fn interrupt(&mut self, may_repeat: bool, env: &mut Env) {
         let is_finish = |(_, purpose, _): &mut (_, _, _)| matches!(purpose, Purpose::Finish(_));
         match (self.trainer.call.take_if(is_finish), self.trainer.next) {
             (Some((call, Purpose::Finish(gradient), _)), _) => {
                 self.digest(gradient);
                 let interrupt = Error::Caller(Arc::new(std::fmt::Error));
                 call.end(&mut self.worker, Some(&interrupt), env.now());
-                if !self.trainer.gives_up && gradient.id.is_multiple_of(2) {
+                if may_repeat && !self.trainer.gives_up && gradient.id.is_multiple_of(2) {
                     self.note(env, format_args!("is interrupted, and will call again"));
                     self.follow_up(env);
                     return self.make_later(Move::Repeat(gradient), env);

@@ -144,7 +144,7 @@ impl World {
             Deed::Leave => self.inflict(Harm::Leave, host, now..now),
             Deed::Interrupt => {
                 self.count(Harm::Withdraw);
-                self.tell(host, Input::Order(Order::Interrupt));
+                self.tell(host, Input::Order(Order::TakeBack));
             }
             Deed::Poison => {
                 self.count(Harm::BadGradient);

@@ -32,7 +32,8 @@ def finish(ring: Ring, round: int, leader: str, uses_leader: bool, wait: Wait) -
         raise Unfinished(f"{ring.name} cannot tell whether the job finished: {error}") from None
     except Error:
         return  # It has left or failed, or the job has long gone on without it.
-    if answer.that_are("passed"):
+    passed = answer.that_are("passed")
+    if len(passed) >= max(len(answer.parts), ring._min_workers):
         return  # The job goes on.
     if late := answer.that_are("late", "behind"):
         logger.warning(
@@ -51,6 +52,11 @@ def finish(ring: Ring, round: int, leader: str, uses_leader: bool, wait: Wait) -
         who, advice = "rank 0", ". To survive that, save under `if model.is_leader:`"
     else:
         return
+    if saver in passed:
+        advice += (
+            ". It is still training. If it has restarted and counts from 0, loop over "
+            "model.steps(). If this worker was meant to end early, call leave()"
+        )
     raise Unfinished(
         f"{ring.name}: {who} did not finish, so whatever it was to save at the end is missing. "
         f"Resume from the last checkpoint{advice}",
@@ -62,6 +68,10 @@ def finish_at_exit(ring: Ring, finish: Callable[[], None]) -> None:
     """Only a worker with a rank is a process of its own. Threads would wait for one another."""
     if ring._rank is not None:
         _unfinished[ring] = finish
+
+
+def forget(ring: Ring) -> None:
+    _unfinished.pop(ring, None)
 
 
 def has_a_worker() -> bool:

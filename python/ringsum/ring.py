@@ -55,7 +55,7 @@ class Ring:
         own_bits: dict[str, int],
     ) -> None:
         self.name = settings.name
-        self._rank = settings.rank
+        self._rank, self._min_workers = settings.rank, settings.min_workers
         self.bits = settings.bits
         self.tensor_bits = {name: own_bits.get(name, self.bits) for name in shapes}
         """The width of each tensor's sum, whether it was given or chosen."""

@@ -143,7 +143,8 @@ class Group(dist.ProcessGroup):
         op = dist.ReduceOp.SUM if opts is None else opts.reduceOp.op
         if op not in _COMBINE or tensor.layout != torch.strided:
             raise Unsupported(f"the ringsum backend cannot reduce {tensor.layout} tensors by {op}")
-        kind = f"{op.name.lower()} of {tensor.dtype}{list(tensor.shape)}"
+        verb = "mean" if op == dist.ReduceOp.AVG else op.name.lower()
+        kind = f"{verb} of {tensor.dtype}{list(tensor.shape)}"
         with self.collectives.over_present() if op == dist.ReduceOp.AVG else nullcontext():
             gathered = self.collectives.gather_bytes(_bytes(tensor), kind).values()
         parts = [_like(tensor, data) for data in gathered]

@@ -78,6 +78,18 @@ def a_nan_reaches_every_rank_as_under_ddp_and_the_job_goes_on(module):
     assert gradients(model, 1).isfinite().all()
 
 
+def a_rank_that_has_run_out_of_data_counts_as_join_says(module):
+    for divides in (True, False):
+        seen = []
+        for is_hooked in (False, True):
+            model = DistributedDataParallel(copy.deepcopy(module))
+            if is_hooked:
+                model.register_comm_hook(HookState(model, job=f"join-{divides}", bits=32), ddp_hook)
+            with model.join(divide_by_initial_world_size=divides):
+                seen.append([gradients(model, step) for step in range(2 + dist.get_rank())])
+        torch.testing.assert_close(*seen)
+
+
 def going_on_without_a_rank_is_refused(module):
     with pytest.raises(Unsupported, match="every rank"):
         HookState(DistributedDataParallel(module), min_workers=1)
@@ -93,5 +105,6 @@ if __name__ == "__main__":
     a_resumed_run_continues_bit_for_bit(layers)
     the_residual_of_a_parameter_that_nobody_used_waits(layers)
     a_nan_reaches_every_rank_as_under_ddp_and_the_job_goes_on(layers)
+    a_rank_that_has_run_out_of_data_counts_as_join_says(layers)
     going_on_without_a_rank_is_refused(layers)
     dist.destroy_process_group()

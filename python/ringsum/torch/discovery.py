@@ -9,6 +9,7 @@ import threading
 from collections.abc import Sequence
 from typing import Any
 
+from torch import nn
 from torch.amp.grad_scaler import GradScaler
 from torch.optim import Optimizer
 from torch.optim.lr_scheduler import LRScheduler
@@ -38,8 +39,13 @@ def unwrap(optimizer: Any) -> Any:
 
 def is_scheduler(thing: object) -> bool:
     """Those of icefall, timm and fairseq do not derive from PyTorch's."""
-    kinds = type(thing).__mro__
-    return any("Scheduler" in kind.__name__ for kind in kinds) and hasattr(thing, "state_dict")
+    kind, held = type(thing), getattr(thing, "__dict__", {})
+    if not hasattr(kind, "state_dict") or issubclass(kind, Optimizer | nn.Module):
+        return False
+    # A trainer may look the same, except that it holds the model too.
+    steers = "optimizer" in held and not any(isinstance(x, nn.Module) for x in held.values())
+    is_named = any("Scheduler" in each.__name__ for each in kind.__mro__)
+    return is_named or (steers and hasattr(kind, "step") and hasattr(kind, "load_state_dict"))
 
 
 def find_schedulers(optimizers: Sequence[Optimizer]) -> list[Any]:

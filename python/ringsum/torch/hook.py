@@ -17,6 +17,7 @@ from torch.optim import Optimizer
 from torch.optim.optimizer import register_optimizer_step_post_hook
 
 from ringsum.step import Step
+from ringsum.torch import private
 from ringsum.torch.checkpoint import RingsumState
 from ringsum.torch.discovery import find_scaler, unwrap
 from ringsum.torch.exchange import Exchange
@@ -71,7 +72,7 @@ class HookState:
             widths = widths_of(parameters, settings, self._exchange.ring.bits)
             weakref.finalize(self, watch_optimizers(widths).remove)
         self._allows_unused = model.find_unused_parameters or model.static_graph
-        self._given_scaler = scaler
+        self._model, self._given_scaler = weakref.ref(model), scaler
         self._loss_scale = 1.0
         self._results: dict[int, Tensor] = {}
         """By bucket: the memory for its averages, where they cannot overwrite its gradients."""
@@ -101,7 +102,7 @@ class HookState:
             self._buckets = []
             self._loss_scale = 1.0 if self._scaler is None else self._scaler.get_scale()
             self.ringsum_state.check_weights()
-            self._exchange.begin(1.0, self._loss_scale)
+            self._exchange.begin(private.weight_in_join(self._model()), self._loss_scale)
         buffer, parameters = bucket.buffer(), bucket.parameters()
         if buffer.is_sparse:  # It has the bucket to itself.
             result = buffer

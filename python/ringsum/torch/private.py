@@ -297,6 +297,11 @@ def is_inside_ddp() -> bool:
     return any(frame.f_code is DistributedDataParallel.__init__.__code__ for frame in frames)
 
 
+def weight_in_join(model: DistributedDataParallel | None) -> float:
+    """Under `join()`, a rank that has run out of data calls the hook outside a backward pass."""
+    return float(is_running() or getattr(model, "_divide_by_initial_world_size", True))
+
+
 def _enclosing(function: str) -> FrameType | None:
     frame: FrameType | None = sys._getframe()
     for _ in range(_FRAMES_SEARCHED):

@@ -28,6 +28,8 @@ SUFFIX = "-set-up"
 BARRIER = "barrier"
 BUFFERS = "a step's buffers"
 """Their broadcast belongs to a step, which a restarted worker's dry run does not make."""
+START = "check of the first model"
+"""Only the first workers make it."""
 _TOP = "step"
 """The last entry of a log, if the script marks the top of its loop."""
 _LOG_BYTES = 1 << 26
@@ -78,7 +80,8 @@ class SetUp:
 
     def record(self, answer: Answer) -> None:
         """A call that is made again, after an exception, finds its entry already there."""
-        if self.is_closed or not self._is_founder() or BUFFERS in answer.kind:
+        is_for_restarts = BUFFERS not in answer.kind and answer.kind != START
+        if self.is_closed or not self._is_founder() or not is_for_restarts:
             return
         if self.cursor == len(self._entries):
             entry = pickle.dumps(answer)

@@ -188,13 +188,13 @@ class Cyclic(Script):
 
 
 class SchedulerOfItsOwn(Script):
-    class Scheduler(Tally):
+    class Noam(Tally):
         def step(self):
             self.count += 1
             self.optimizer.param_groups[0]["lr"] = 0.01 / self.count
 
     def set_up(self):
-        self.schedule = self.Scheduler()
+        self.schedule = self.Noam()
         self.schedule.optimizer = self.optimizer
 
 
@@ -600,15 +600,17 @@ def test_buffers_are_alike_after_a_step_that_could_not_carry_them(job, wrap, fau
     assert_identical([own[0], *taken])
 
 
-@pytest.mark.parametrize("way", ["set", "loaded", "left"])
-def test_a_buffer_that_is_set_after_wrapping_is_warned_of(wrap, way, caplog):
-    model = wrap(module := Tables(3), torch.optim.SGD(module.parameters()))
-    if way == "set":
-        module.table.data[0] = 1
-    elif way == "loaded":
-        module.load_state_dict(module.state_dict() | {"table": torch.ones(3)})
-    model(torch.ones(WIDTH))
-    assert ("set it before wrapping" in caplog.text) == (way == "set")
+@pytest.mark.parametrize("when", [0, 2])
+@pytest.mark.parametrize("setters", [[0], [0, 1]])
+def test_a_buffer_that_rank_0_alone_sets_is_refused_in_that_step(job, wrap, setters, when):
+    def train(rank):
+        model = wrap(module := Tables(3), torch.optim.SGD(module.parameters()), rank, 2)
+        for step in model.steps(when + 1):
+            module.table.data[0] += step == when and rank in setters
+            model(torch.ones(WIDTH)).sum().backward()
+
+    first, second = job.errors(range(2), train)
+    assert first is None and ("set it alike" in str(second) if setters == [0] else second is None)
 
 
 def test_tracked_objects_start_as_one_workers(job, wrap):

@@ -95,9 +95,17 @@ def test_a_restarted_rank_0_overwrites_no_file_of_a_loop_that_is_over(start, tmp
     assert [(tmp_path / f"epoch-{epoch}").read_text() for epoch in range(2)] == ["4", "8"]
 
 
-def test_a_rank_0_whose_weights_are_replaced_at_the_start_says_so(run, capfd):
-    assert run("rank_0_is_not_the_first_by_name", workers=2) == [0, 0]
-    assert capfd.readouterr().err.count("load it on every worker") == 1
+def test_the_others_fail_at_the_end_if_a_restarted_rank_0_still_counts_on(start, capfd):
+    with start("rank_0_restarts_and_counts_from_0") as fleet:
+        (first := fleet.workers["w0"]).wait()
+        first.start()
+        assert [fleet.workers[name].wait() for name in ("w1", "w2")] == [70, 70]
+    assert "loop over model.steps()" in capfd.readouterr().err
+
+
+@pytest.mark.parametrize("script", ["rank_0_is_not_the_first_by_name", "two_models_are_wrapped"])
+def test_all_workers_refuse_to_wrap(run, script):
+    assert run(script, workers=2) == [0, 0]
 
 
 def test_a_rank_that_is_given_as_an_argument_names_the_worker(run):
@@ -118,7 +126,6 @@ def test_set_up_goes_on_after_a_dry_run(run, tmp_path):
     [
         ("the_checkpoint_is_broadcast", "ringsum.torch.joined_late()"),
         ("the_checkpoint_is_broadcast_and_loaded_only_at_first", None),
-        ("two_models_are_wrapped", "nn.ModuleDict"),
         ("gloo_is_left_in", 'init_process_group("ringsum")'),
     ],
 )

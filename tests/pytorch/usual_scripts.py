@@ -233,6 +233,16 @@ def rank_0_restarts_in_a_later_epoch():
             (FOLDER / f"epoch-{epoch}").write_text(str(model.step))
 
 
+def rank_0_restarts_and_counts_from_0():
+    model = wrap(min_workers=3)
+    for number in range(6):
+        if RANK == 0 and number == 3:
+            die_once()
+        step(model)
+    if RANK == 0:
+        FINAL.touch()
+
+
 def the_checkpoint_is_broadcast():
     dist.init_process_group("ringsum")
     dist.broadcast_object_list([Path(__file__) if RANK == 0 else None])
@@ -248,9 +258,9 @@ def the_checkpoint_is_broadcast_and_loaded_only_at_first():
 
 def two_models_are_wrapped():
     step(wrap())
-    with pytest.raises(ringsum.torch.Unsupported, match="ModuleDict"):
-        wrap()
-    step(wrap(job="second"))
+    for settings in ({}, {"job": "second"}):
+        with pytest.raises(ringsum.torch.Unsupported, match="ModuleDict"):
+            wrap(**settings)
 
 
 def rank_0_alone_loads_weights():
@@ -263,7 +273,10 @@ def rank_0_alone_loads_weights():
 
 def rank_0_is_not_the_first_by_name():
     os.environ["RINGSUM_NAME"] = "ba"[RANK]
-    rank_0_alone_loads_weights()
+    with pytest.raises(ringsum.torch.Unsupported, match="default names"):
+        rank_0_alone_loads_weights()
+    torch.manual_seed(0)
+    step(wrap(backend=None, job="seeded"))
 
 
 def the_rank_is_an_argument():

@@ -43,7 +43,7 @@ class Buffers:
         for name in sorted(buffers, key=lambda name: (name not in saved, buffers[name].numel())):
             path, _, attribute = name.rpartition(".")
             layer, buffer = module.get_submodule(path), buffers[name]
-            if name in named or getattr(layer, "track_running_stats", False):
+            if name in named or _has_statistics(layer):
                 self._shared[name] = (layer, attribute)
                 named.discard(name)
             elif private.is_plain(buffer) and buffer.is_contiguous() and buffer.nbytes <= room:
@@ -54,26 +54,26 @@ class Buffers:
         if named:
             raise Unsupported(f"shared_buffers names what the model lacks: {sorted(named)}")
         self._sizes = {name: buffers[name].nbytes for name in self._shared}
-        self.float_count = 1 + -(-(len(self._sizes) + sum(self._sizes.values())) // 3)
-        """The first counts the senders. Then a byte for each buffer says whether it is there."""
+        self.float_count = 2 + -(-(len(self._sizes) + sum(self._sizes.values())) // 3)
+        """The count of senders, a digest, a byte for each buffer if it is there, and the rest."""
         self._last_counted: Sequence[str] = ()
-        self._first_digests: list[int] = []
+        self._at_forward: list[torch.Tensor] | None = None
 
-    def note_start(self) -> None:
-        """Every worker has been given the same."""
-        self._first_digests = self._digests()
+    def note_forward(self) -> None:
+        """DDP broadcasts them before a step's first forward pass. They must be alike already."""
+        if self._at_forward is None:
+            self._at_forward = [
+                checksum(buffer)
+                for name, buffer in self.shared().items()
+                # No gradient depends on running statistics.
+                if name not in self._caches and not _has_statistics(self._shared[name][0])
+            ]
 
-    def check_start(self, has_loaded: bool) -> None:
-        """Before the first forward pass, where DDP would broadcast them."""
-        before, self._first_digests = self._first_digests, []
-        if before and not has_loaded and before != self._digests():
-            logger.warning(
-                "a buffer has been set since the model was wrapped. Unlike DDP, ringsum shares "
-                "buffers only after a step, so set it before wrapping, or on every worker"
-            )
-
-    def _digests(self) -> list[int]:
-        return [zlib.crc32(bytes_of(b).cpu().clone().numpy().data) for b in self.shared().values()]
+    def _digest(self) -> int:
+        if not (sums := self._at_forward):
+            return 0
+        joined = torch.stack([each.to(sums[0].device) for each in sums])
+        return zlib.crc32(joined.cpu().numpy().data) >> 8
 
     def marks(self) -> dict[str, tuple[int, int]]:
         """Differs once a buffer that is not shared has been written to or replaced."""
@@ -109,8 +109,9 @@ class Buffers:
                 f"buffers {resized} have changed their size since the model was wrapped; run one "
                 "forward pass before that, or give them persistent=False to keep them local"
             )
-        raw, start = np.zeros(3 * self.float_count, np.uint8), 3 + len(self._sizes)
-        raw[0], raw[3:start] = 1, [name in tensors for name in self._sizes]
+        raw, start = np.zeros(3 * self.float_count, np.uint8), 6 + len(self._sizes)
+        raw[0], raw[3:6] = 1, [*self._digest().to_bytes(3, "little")]
+        raw[6:start] = [name in tensors for name in self._sizes]
         if tensors:
             device = next(iter(tensors.values())).device
             parts = [bytes_of(buffer).to(device) for buffer in tensors.values()]
@@ -124,8 +125,16 @@ class Buffers:
         self._last_counted = members or self._last_counted
         if not self._shared:
             return
+        digest, self._at_forward = self._digest(), None
         if isinstance(outcome, Step) and outcome.sums["(buffers)"][0] == 1:
             sums = outcome.sums["(buffers)"]
+            if collectives.name in members and digest and sums[1] not in (0, digest):
+                raise Unsupported(
+                    "between two steps the script gave a buffer other values here than on the "
+                    "first worker. Unlike DDP, ringsum shares buffers after a step and not before "
+                    "a forward pass, so set it alike on all, or broadcast it. If they may differ "
+                    "for a step, give check_replicas=False"
+                )
         else:
             # A copy has the buffers of after a forward pass, which its worker may have made again.
             is_fit = collectives.name in members if members else not is_stale
@@ -138,7 +147,7 @@ class Buffers:
             sums = np.frombuffer(sent, np.float32)
         if not (tensors := self.shared()):
             return
-        raw = sums[1:].astype("<u4").view(np.uint8).reshape(-1, 4)[:, :3].ravel()
+        raw = sums[2:].astype("<u4").view(np.uint8).reshape(-1, 4)[:, :3].ravel()
         sizes = dict(compress(self._sizes.items(), raw))
         joined = torch.from_numpy(raw[len(self._sizes) :][: sum(sizes.values())])
         parts = joined.to(next(iter(tensors.values())).device).split([*sizes.values()])
@@ -151,6 +160,10 @@ class Buffers:
     def shared(self) -> dict[str, torch.Tensor]:
         """Those that have their first size."""
         return {k: v for k, v in _tensors(self._shared).items() if v.nbytes == self._sizes[k]}
+
+
+def _has_statistics(layer: nn.Module) -> bool:
+    return getattr(layer, "track_running_stats", False)
 
 
 def _tensors(places: dict[str, tuple[nn.Module, str]]) -> dict[str, torch.Tensor]:

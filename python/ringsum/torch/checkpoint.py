@@ -118,11 +118,6 @@ class RingsumState:
         """The weights are now the job's."""
         self._owner, self._awaits_weights, self._awaits_state = None, False, False
 
-    @property
-    def has_loaded(self) -> bool:
-        """Whether the script has loaded a checkpoint since the last step."""
-        return self._owner is not None
-
     def has_other_weights(self) -> bool:
         """Whether the script has loaded weights, and has neither put these back nor trained on."""
         return self._owner is not None and self._owner != self._digest()

@@ -19,6 +19,8 @@ from torch.optim import Optimizer
 
 from ringsum import ending
 from ringsum.errors import BadInput
+from ringsum.set_up import START
+from ringsum.settings import rank_in
 from ringsum.step import Array, Step
 from ringsum.torch import backend, fingerprint, private
 from ringsum.torch.buffers import Buffers
@@ -90,7 +92,7 @@ class DataParallel(nn.Module):
         self._summed = list(parameters.values())
         if taken := settings.keys() & {"state", "save_state", "load_state", "same_start"}:
             raise Unsupported(f"DataParallel sets {sorted(taken)} itself; add state with also=")
-        check_only_model(settings)
+        check_only_model()
         check_layers(module)
         check_parameters(parameters)
         check_optimizers(optimizers, set(self._summed))
@@ -134,10 +136,10 @@ class DataParallel(nn.Module):
         self._exchange = Exchange(module, parameters, metadata, quorum_timeout, settings)
         self.ring = self._exchange.ring
         try:
-            self._buffer_sync.note_start()
             self._signals = SignalHold()
             self.ringsum_state = RingsumState(self.ring, module, self._progress, self._is_mid_step)
             self.collectives = backend.collectives_for(self.ring, quorum_timeout)
+            self._check_start()
             self._hooks = [
                 self.ringsum_state.hook,
                 *self._replica.hooks,
@@ -147,6 +149,7 @@ class DataParallel(nn.Module):
                 *(each.register_step_post_hook(self._after_update) for each in optimizers),
             ]
         except BaseException:
+            ending.forget(self.ring)
             self.ring._detach()  # Or the traceback would keep its name from a second try.
             raise
 
@@ -288,6 +291,20 @@ class DataParallel(nn.Module):
     def __getstate__(self) -> NoReturn:
         raise Unsupported("a worker cannot be copied or pickled; use its .module or state_dict()")
 
+    def _check_start(self) -> None:
+        """Under DDP all start from rank 0's model, and here from the first worker's by name."""
+        ring = self.ring
+        if ring._rank is None or not self.collectives._set_up._is_founder():
+            return
+        is_lost = ring._rank == 0 and self._replica.was_replaced
+        if None in map(rank_in, ring.members):
+            is_lost = any(self.collectives.gather_bytes(bytes(is_lost), START).values())
+        if is_lost:
+            raise Unsupported(
+                "all start from the model of the first worker by name, and rank 0's is another. "
+                "Leave the workers their default names, or seed and load the same on every worker"
+            )
+
     def _enter_loop(self) -> None:
         if not self._progress.in_loop:
             self.ringsum_state.check_step()
@@ -373,8 +390,8 @@ class DataParallel(nn.Module):
             self._signals.release()
             if self._replica.is_half_loaded:
                 self.ring._reload()
-            has_loaded = self.ringsum_state.has_loaded or self.ring.next_step > 0
-            self._buffer_sync.check_start(has_loaded)
+            if self._replica.is_checked and (torch.is_grad_enabled() or self.module.training):
+                self._buffer_sync.note_forward()
         if torch.is_grad_enabled() and not private.is_running():
             self._pass = None
             self._forward_syncs, self._is_called = self.require_backward_grad_sync, True

@@ -16,7 +16,6 @@ from torch.amp.grad_scaler import GradScaler
 from torch.optim import Optimizer
 
 from ringsum.errors import Error
-from ringsum.settings import launcher_rank
 from ringsum.state import Buffer
 from ringsum.step import Array
 from ringsum.torch import fingerprint, private
@@ -83,6 +82,8 @@ class Replica:
         self.optimizers = optimizers
         self.scaler = scaler
         """None, once a pass has begun, unless it is enabled."""
+        self.was_replaced = False
+        """It differed from that of the first worker by name, when the job began."""
         self._module, self._buffers, self._others = module, buffers, list(others)
         self._parameters = dict(module.named_parameters())
         self._names = {parameter: name for name, parameter in self._parameters.items()}
@@ -91,7 +92,7 @@ class Replica:
         self._given = schedulers, scaler
         self._schedulers = schedulers
         self._searched_at: object = None
-        self._is_checked = is_checked
+        self.is_checked = is_checked
         self._incoming: Unpacking | None = None
         self._copy: _Copy | None = None
         """Kept until the first backward pass."""
@@ -188,17 +189,14 @@ class Replica:
             elif state["is_running"]:
                 self._copy = _Copy(unpacking, state, self._buffers)
                 self.progress.is_new = True
-            elif launcher_rank()[0] == "0":
-                logger.warning(
-                    "rank 0 has been given another worker's model, since all start from the first "
-                    "by name. Whatever rank 0 alone has loaded is lost: load it on every worker"
-                )
+            else:
+                self.was_replaced = True
         except BaseException:
             self._incoming = unpacking  # It is still half loaded.
             raise
 
     def fingerprint(self) -> Array:
-        if not self._is_checked:
+        if not self.is_checked:
             return np.zeros(fingerprint.FLOAT_COUNT, np.float32)
         step, tracked = self.progress.step, self._others
         weights = fingerprint.some(self._weights, step)

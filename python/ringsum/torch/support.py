@@ -1,6 +1,5 @@
 """What cannot be trained correctly, and so is refused."""
 
-import logging
 from collections.abc import Mapping, Sequence
 
 import torch
@@ -10,8 +9,6 @@ from torch.optim import LBFGS, Optimizer
 
 from ringsum import ending
 from ringsum.errors import Error
-
-logger = logging.getLogger("ringsum")
 
 _DTYPES = (torch.float32, torch.bfloat16, torch.float16)
 
@@ -44,17 +41,12 @@ def check_parameters(parameters: Mapping[str, nn.Parameter]) -> torch.device:
     return device
 
 
-def check_only_model(settings: Mapping[str, object]) -> None:
-    if "name" in settings or not ending.has_a_worker():
-        return
-    advice = "put models that train together in one nn.ModuleDict, or close() the first"
-    if "job" not in settings:
-        raise Unsupported(f"this process has wrapped another model already; {advice}")
-    logger.warning(
-        "this process has wrapped another model already. A restarted worker would join the two at "
-        "different steps, and each would then wait for the other for ever; %s",
-        advice,
-    )
+def check_only_model() -> None:
+    if ending.has_a_worker():
+        raise Unsupported(
+            "this process has wrapped another model already, and a restart would join the two at "
+            "different steps; put them in one nn.ModuleDict, or close() the first"
+        )
 
 
 def check_layers(module: nn.Module) -> None:

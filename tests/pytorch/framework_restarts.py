@@ -18,6 +18,7 @@ NAME, PERIOD, KILL_STEP = os.environ.get("RINGSUM_NAME"), 5, 12
 def goes_on(model):
     """Called after each step. The job's members decide, so all workers stop together."""
     if (NAME, model.step) == ("w0", KILL_STEP):
+        Path("killed").write_text(str(time.time()))
         os.kill(os.getpid(), signal.SIGKILL)
     members = model.last_step.members
     if model.step > KILL_STEP and "w0" not in members:
@@ -58,7 +59,8 @@ def with_transformers():
 
     class Model(torch.nn.Linear):
         def forward(self, x):
-            return {"loss": super().forward(x).square().mean()}
+            loss = super().forward(x).square().mean()
+            return {"loss": loss - loss.detach() + trainer.model_wrapped.step}
 
     class Faults(TrainerCallback):
         def on_step_end(self, args, state, control, **_):
@@ -69,14 +71,14 @@ def with_transformers():
     )
     samples = [{"x": torch.ones(64)}] * 2400
     trainer = Trainer(Model(64, 64), arguments, train_dataset=samples, callbacks=[Faults()])
-    trainer.train()
+    Path(f"loss-{NAME}").write_text(str(trainer.train().training_loss))
     Path("steps").write_text(str(trainer.state.global_step))
 
 
 def with_lightning():
     """With no sanity check, Lightning sets validation up only when it first comes to it."""
     import lightning
-    from lightning.pytorch.callbacks import EMAWeightAveraging
+    from lightning.pytorch.callbacks import EMAWeightAveraging, Timer
     from lightning.pytorch.loggers import CSVLogger
     from ringsum.integrations.lightning import RingsumStrategy
 
@@ -110,11 +112,17 @@ def with_lightning():
             return torch.optim.AdamW(self.parameters())
 
     options = {"check_val_every_n_epoch": 2, "num_sanity_val_steps": 0, "max_epochs": -1}
-    options["callbacks"] = [counting := Counting(), EMAWeightAveraging(decay=0.98)]
+    options["callbacks"] = [
+        counting := Counting(),
+        EMAWeightAveraging(decay=0.98),
+        timer := Timer(),
+    ]
     options |= {"logger": CSVLogger(".", flush_logs_every_n_steps=1), "log_every_n_steps": 1}
     trainer = lightning.Trainer(strategy=RingsumStrategy(), enable_progress_bar=False, **options)
     trainer.fit(module := Module(), *[DataLoader(torch.ones(3 * PERIOD, 64))] * 2)
     torch.save((module.state_dict(), counting.batches), f"{NAME}.pt")
+    began = time.time() - time.monotonic() + timer.end_time() - timer.time_elapsed()
+    Path(f"began-{NAME}").write_text(str(began))
     Path("steps").write_text(str(trainer.global_step))
 
 

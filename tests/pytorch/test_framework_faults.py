@@ -99,6 +99,7 @@ def test_a_restarted_rank_0_of_lightning_validates_and_has_the_callbacks_state(t
     (ours, batches), (theirs, _) = (torch.load(tmp_path / f"{name}.pt") for name in ("w0", "w1"))
     assert_identical([ours, theirs])
     assert batches == steps
+    assert float((tmp_path / "began-w0").read_text()) < float((tmp_path / "killed").read_text())
     assert [path.name for path in (tmp_path / "lightning_logs").iterdir()] == ["version_0"]
     with (tmp_path / "lightning_logs/version_0/metrics.csv").open() as table:
         logged = [int(row["step"]) for row in csv.DictReader(table)]
@@ -140,6 +141,11 @@ def test_lightning_lets_rank_0_prepare_the_data_first(tmp_path, framework):
     run(2, "lightning_preparing.py", framework, tmp_path)
 
 
+@pytest.mark.parametrize("framework", ["accelerate", "lightning"])
+def test_an_epoch_ends_where_the_framework_says(framework):
+    run(2, "framework_epochs.py", framework)
+
+
 def test_saving_accelerates_state_on_rank_0_alone_is_refused(tmp_path):
     with job_of("framework_restarts.py", "accelerate", tmp_path, "alone") as (workers, lines):
         wait_until_ended(workers["w0"])
@@ -150,4 +156,6 @@ def test_trainers_history_outlives_rank_0_and_its_checkpoints_are_exact(tmp_path
     steps = train_through_a_restart("transformers", tmp_path)
     state = json.loads((tmp_path / f"checkpoint-{steps}/trainer_state.json").read_text())
     assert [entry["step"] for entry in state["log_history"]] == [*range(2, steps + 1, 2)]
+    # Each step's loss is its number.
+    assert float((tmp_path / "loss-w0").read_text()) == pytest.approx((steps - 1) / 2, abs=0.2)
     assert torch.load(tmp_path / f"checkpoint-{PERIOD}/ringsum.pt")["model"]["exact"]

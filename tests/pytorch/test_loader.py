@@ -16,7 +16,13 @@ from loader_training import EPOCHS, SAMPLES
 from ringsum.lab import Fleet
 from ringsum.torch import DataParallel, Loader, Unsupported
 from ringsum.torch.dealing import MISSES, TRIES, Dealer, Rules
-from torch.utils.data import DataLoader, DistributedSampler, Subset, WeightedRandomSampler
+from torch.utils.data import (
+    DataLoader,
+    DistributedSampler,
+    Subset,
+    TensorDataset,
+    WeightedRandomSampler,
+)
 
 
 def names(count):
@@ -421,6 +427,14 @@ def test_a_worker_restarts_into_a_script_that_looks_at_a_batch_while_it_sets_up(
     assert deaths == ["w2"]
 
 
+def test_the_last_epoch_leaves_no_sample_to_a_next(model):
+    loader = Loader(model, DataLoader(torch.ones(64, 1), 4))
+    dealer = loader._dealer = Dealer(Rules(64, 4), names(16))
+    next(loader.epochs(1))
+    dealer.advance(names(15), ["w15"])
+    assert (dealer.epoch, dealer.samples_left) == (0, 4)
+
+
 def test_leaving_the_loop_over_batches_ends_the_epoch(model):
     loader, seen = Loader(model, DataLoader(torch.arange(8.0)[:, None])), []
     for epoch in loader.epochs(3):
@@ -513,11 +527,26 @@ def test_a_loader_whose_samples_cannot_be_dealt_out_is_refused(model, loader):
         Loader(model, loader)
 
 
-@pytest.mark.parametrize("what", ["samples", "subset"])
-def test_workers_whose_datasets_differ_are_refused_before_they_train(job, what):
-    def dataset(rank):
-        return range(8 + rank) if what == "samples" else Subset(range(8), range(rank, 8, 2))
+class Clips(torch.utils.data.Dataset):
+    def __init__(self, rank, numbers):
+        self.rank, self.clips = rank, [{"path": Path(f"{number}.wav")} for number in numbers]
 
+    def __len__(self):
+        return len(self.clips)
+
+
+@pytest.mark.parametrize(
+    ("dataset", "what"),
+    [
+        (lambda rank: range(8 + rank), "differ in {'samples'"),
+        (lambda rank: Subset(range(8), range(rank, 8, 2)), "differ in {'subset'"),
+        (lambda rank: Clips(0, range(rank, 80, 2)), "had a shard"),
+        (lambda rank: Clips(0, range(4)) + Clips(0, range(rank, 80, 2)), "had a shard"),
+        (lambda rank: TensorDataset(torch.arange(80).view(40, 2)[rank::2]), "had a shard"),
+        (lambda rank: Clips(rank, range(40)), None),
+    ],
+)
+def test_workers_whose_datasets_differ_are_refused_before_they_train(job, dataset, what):
     place = {"coordinator": job.coordinator.url, "state_dir": job.state_dir, "workers": 2}
 
     def wrap(rank):
@@ -526,5 +555,5 @@ def test_workers_whose_datasets_differ_are_refused_before_they_train(job, what):
 
     models = job.each(range(2), wrap)
     errors = job.errors(range(2), lambda rank: Loader(models[rank], DataLoader(dataset(rank))))
-    assert all(f"differ in {{'{what}'" in str(error) for error in errors)
+    assert all(what in str(error) if what else error is None for error in errors)
     job.each(models, DataParallel.close)

@@ -1,7 +1,7 @@
 """Accelerate: import `Accelerator` from here, and loop over `train_loader.epochs(n)`."""
 
 import logging
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from typing import Any
 
 from ringsum.integrations.job import check_version
@@ -12,7 +12,7 @@ check_version("accelerate")
 import accelerate
 import torch
 from accelerate.data_loader import DataLoaderDispatcher
-from accelerate.state import PartialState
+from accelerate.state import GradientState, PartialState
 from accelerate.utils import DistributedType, concatenate, recursively_apply, send_to_device
 from torch.optim import Optimizer
 from torch.utils.data import DataLoader
@@ -81,6 +81,29 @@ class Gathering(accelerate.Accelerator):
         return send_to_device(concatenate(parts), self.device)
 
 
+class _Loader(Loader):
+    """It is `gradient_state`'s loader while it runs, as Accelerate's own are."""
+
+    _batches, remainder = 0, -1
+
+    @property
+    def end_of_dataloader(self) -> bool:
+        """Until a step is made this is a forecast: if it loses a batch, another step follows."""
+        if not self._has_dealt_this_step:
+            return self._epoch_has_ended
+        return self._batches % self._dealer.rules.accumulation == 0 and (
+            self._dealer.has_steps_left(1)
+        )
+
+    def __iter__(self) -> Iterator[Any]:
+        (state := GradientState())._add_dataloader(self)
+        try:
+            for self._batches, batch in enumerate(super().__iter__(), 1):
+                yield batch
+        finally:
+            state._remove_dataloader(self)
+
+
 class Accelerator(Gathering):
     """`prepare` takes the model, its optimizers and the training loader in one call.
 
@@ -126,13 +149,14 @@ class Accelerator(Gathering):
 
         model = self._job.wrap(module, optimizers, scaler=self.scaler)
         moves = self.device_placement if placement[id(loader)] is None else placement[id(loader)]
-        self._job.loader = Loader(
+        self._job.loader = _Loader(
             model,
             loader,
             accumulation=self.gradient_accumulation_steps,
             lengths=self._lengths,
             seed=self.dataloader_config.data_seed,
             transform=self._to_device if moves else None,
+            is_whole=True,  # Accelerate's own would shard whatever it was given.
         )
         prepared |= {id(trained[0]): model, id(loader): self._job.loader}
         return tuple(prepared[id(each)] for each in args)

@@ -3,6 +3,7 @@
 import csv
 import logging
 import sys
+import time
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import contextmanager, nullcontext
 from dataclasses import fields
@@ -89,6 +90,8 @@ class RingsumStrategy(Following, DDPStrategy):
             self.model.track(_Callbacks(trainer))
             trainer.fit_loop.setup_data()  # Or the sanity check would run first.
             if self._loader is not None:
+                steps = int(trainer.num_training_batches) // trainer.accumulate_grad_batches
+                self._loader.limit(max(1, steps))
                 self._loader.follow(self.model)
             # Lightning broadcasts before every batch whether rank 0 was told to stop. All would
             # wait for the latest worker there, and end when that rank is restarted.
@@ -116,6 +119,11 @@ class RingsumStrategy(Following, DDPStrategy):
             raise Unsupported("make limit_train_batches a multiple of accumulate_grad_batches")
         # A joiner starts at the first batch of a step, and would repeat a validation inside it.
         trainer.val_check_batch += -trainer.val_check_batch % trainer.accumulate_grad_batches
+        for timer in (each for each in trainer.callbacks if isinstance(each, Timer)):
+            # A restarted worker is told when the first workers began.
+            began = self._job.collectives.broadcast_object(time.time() - timer.time_elapsed())
+            if self._job.joined_late:
+                timer._offset += time.time() - began - timer.time_elapsed()
         if trainer.enable_validation:
             # It makes collectives, which a restarted worker would otherwise make alone, and later.
             trainer.validating = True

@@ -72,6 +72,7 @@ class Brain(sb.Brain):
                 "stop early, lower its limit in on_stage_end, by a metric summed over workers"
             )
         self._epochs, self._plain_loader = epoch_counter, train_set
+        self._is_whole = not isinstance(train_set, DataLoader)  # SpeechBrain would shard it.
         super().fit(self._following(epoch_counter), train_set, *args, **kwargs)
 
     def make_dataloader(
@@ -114,6 +115,7 @@ class Brain(sb.Brain):
             accumulation=self.grad_accumulation_factor,
             lengths=self._lengths,
             flush_epochs=self.checkpointer is not None,
+            is_whole=self._is_whole,
         )
         if self.checkpointer is not None:
             model.flush_every(self._checkpoint_period())

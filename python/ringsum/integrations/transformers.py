@@ -35,6 +35,7 @@ start_backend_early()  # Scripts make their TrainingArguments first.
 logger = logging.getLogger("ringsum")
 
 _COPIED = ("best_metric", "best_global_step", "total_flos", "num_input_tokens_seen")
+_LOSSES = ("_total_loss_scalar", "_globalstep_last_logged", "_initial_global_step")
 
 
 class Trainer(transformers.Trainer):
@@ -47,6 +48,7 @@ class Trainer(transformers.Trainer):
     """
 
     current_flos: float
+    _tr_loss: torch.Tensor
 
     def __init__(
         self,
@@ -64,7 +66,7 @@ class Trainer(transformers.Trainer):
         self.accelerator.dataloader_config.dispatch_batches = False  # It would need rank 0 alive.
         self._lengths = lengths
         self._loader: EndlessLoader | None = None
-        self._unsummed_tokens = 0
+        self._unsummed_tokens = self._unlogged_steps = 0
 
     def train(self, resume_from_checkpoint: Any = None, *args: Any, **kwargs: Any) -> Any:
         if self._job.joined_late:
@@ -97,6 +99,7 @@ class Trainer(transformers.Trainer):
             accumulation=args.gradient_accumulation_steps,
             lengths=lengths,
             seed=args.seed if args.data_seed is None else args.data_seed,
+            is_whole=True,  # Trainer's own would shard whatever it was given.
         )
         return self._loader
 
@@ -188,19 +191,26 @@ class Trainer(transformers.Trainer):
     def _maybe_log_save_evaluate(self, *args: Any, **kwargs: Any) -> None:
         history, collectives = self.state.log_history, self._job.collectives
         before, logs = len(history), self.control.should_log or self.control.should_evaluate
-        steps = self.state.global_step - self._globalstep_last_logged
-
-        def mean_loss(total: torch.Tensor, _mode: object) -> torch.Tensor:
-            """A worker that has restarted has made fewer steps. This product is exact."""
-            mean = self._job.reduce(total / steps, "mean", is_training=True)
-            return mean.double().mul(steps)
-
-        with overriding(hugging_face, nested_gather=mean_loss):
+        with overriding(hugging_face, nested_gather=self._loss_since_logging):
             super()._maybe_log_save_evaluate(*args, **kwargs)
         if logs:
             # Timings differ, and a joiner takes a part of the job's state from every worker.
             with collectives.over_present():
                 history[before:] = collectives.broadcast_object(history[before:])
+
+    def _loss_since_logging(self, own: torch.Tensor, _mode: object = None) -> torch.Tensor:
+        """Summed over the job's steps, of which a worker that has restarted has made fewer."""
+        with self._job.over_present():
+            total, made = self._job.collectives.sum([own.item(), self._unlogged_steps])
+        steps, self._unlogged_steps = self.state.global_step - self._globalstep_last_logged, 0
+        return torch.tensor(total / max(made, 1) * steps)
+
+    def _finalize_training(self, *args: Any, **kwargs: Any) -> Any:
+        """As under DDP, the steps since the last log count with this worker's own loss."""
+        has_all = self._unlogged_steps == self.state.global_step - self._globalstep_last_logged
+        total = self._loss_since_logging(self._tr_loss)
+        self._tr_loss = self._tr_loss if has_all else total
+        return super()._finalize_training(*args, **kwargs)
 
     def _save_checkpoint(self, model: Any, trial: Any) -> None:
         with self._writing(writes := self._job.writes()), self._job.over_present():
@@ -270,7 +280,7 @@ class _Follower(transformers.TrainerCallback):
         self._trainer, self._loader = trainer, loader
 
     def on_train_begin(self, args: Any, state: TrainerState, control: Any, **_: Any) -> None:
-        self._follow(state, self._loader.steps - state.global_step)
+        self._follow(state)
         model = self._trainer._job.model
         assert model is not None
         epoch = self._loader.steps_per_epoch
@@ -283,7 +293,8 @@ class _Follower(transformers.TrainerCallback):
     def on_step_end(
         self, args: Any, state: TrainerState, control: TrainerControl, **_: Any
     ) -> None:
-        self._follow(state, self._loader.steps - state.global_step)
+        self._follow(state)
+        self._trainer._unlogged_steps += 1
         control.should_epoch_stop |= state.global_step % self._loader.steps_per_epoch == 0
         self._trainer._sum_tokens()
 
@@ -305,7 +316,8 @@ class _Follower(transformers.TrainerCallback):
 
     def state_dict(self) -> dict[str, Any]:
         history = json.dumps(self._trainer.state.log_history, default=str)
-        return self._steering() | {"history": history}
+        losses = {key: getattr(self._trainer, key, 0) for key in _LOSSES}
+        return self._steering() | {"history": history, "losses": losses}
 
     def _steering(self) -> dict[str, Any]:
         state = {key: getattr(self._trainer.state, key) for key in _COPIED}
@@ -315,6 +327,8 @@ class _Follower(transformers.TrainerCallback):
     def load_state_dict(self, saved: Mapping[str, Any]) -> None:
         state = self._trainer.state
         state.log_history[:] = json.loads(saved["history"])
+        for name, value in saved["losses"].items():
+            setattr(self._trainer, name, value)
         for name, value in saved["state"].items():
             setattr(state, name, value)
         if state.best_global_step:
@@ -326,12 +340,9 @@ class _Follower(transformers.TrainerCallback):
             for name, value in attributes.items():
                 setattr(callback, name, value)
 
-    def _follow(self, state: TrainerState, missed: int) -> None:
-        state.global_step += missed
+    def _follow(self, state: TrainerState) -> None:
+        state.global_step = self._loader.steps
         state.epoch = state.global_step / self._loader.steps_per_epoch
-        # The logged loss is a mean over the steps that this worker has made.
-        self._trainer._globalstep_last_logged += missed
-        self._trainer._initial_global_step += missed
 
     def _stateful_callbacks(self) -> list[Any]:
         return [

@@ -143,6 +143,9 @@ class Dealer:
         self._start_pass(_Deal(0, self._founders))
         self.steps_per_epoch = len(self.plan.rows)
         """If the first workers all count in every step."""
+        self.last_epoch: int | None = None
+        """It has no other to leave samples to."""
+        self._is_limited = False
 
     @property
     def workers(self) -> list[str]:
@@ -152,10 +155,14 @@ class Dealer:
     def dropped(self) -> list[int]:
         return sorted(sample for sample, tries in self._tries.items() if tries >= TRIES)
 
-    @property
-    def has_two_steps_left(self) -> bool:
-        """In this epoch, if nothing more is lost."""
-        return self.position == len(self.plan.rows) - 2 and not self._lost
+    def has_steps_left(self, steps: int) -> bool:
+        """Just so many in this epoch, if nothing more is lost."""
+        return self.position == len(self.plan.rows) - steps and not self._lost
+
+    def limit(self, steps: int) -> None:
+        """Ends every epoch after so many steps, if it has more."""
+        if steps < self.steps_per_epoch:
+            self.steps_per_epoch, self._is_limited = steps, True
 
     def share_of(self, worker: str, position: int) -> Indices:
         if worker not in self.workers:
@@ -175,7 +182,9 @@ class Dealer:
         self.position += 1
         # What was lost joins the last step's samples, or it might be too little for a step.
         is_over = self.position >= len(self.plan.rows) - bool(self._lost)
-        if is_over or self.dropped != dropped or not present <= set(self.workers):
+        if self._is_limited and self.steps % self.steps_per_epoch == 0:
+            self.cut_epoch_short()
+        elif is_over or self.dropped != dropped or not present <= set(self.workers):
             self._deal_the_rest(self._next_workers())
 
     def cut_epoch_short(self) -> None:
@@ -322,7 +331,8 @@ class Dealer:
         order = suspects, len(trial.intersection(suspects))
         # Postponed, such a sample would be in the next epoch twice, and cost two workers at once.
         is_on_trial = not missed.isdisjoint(suspects)
-        if self.rules.are_too_few(len(left), len(workers)) and not is_on_trial:
+        may_wait = not is_on_trial and self.epoch != self.last_epoch
+        if not len(left) or (may_wait and self.rules.are_too_few(len(left), len(workers))):
             self.epoch, self.postponed = self.epoch + 1, left.tolist()
             if self.postponed:
                 logger.warning(

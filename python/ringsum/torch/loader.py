@@ -13,6 +13,7 @@ from torch.utils import data
 from ringsum.collectives import Collectives
 from ringsum.errors import BadInput
 from ringsum.step import Step
+from ringsum.torch import shards
 from ringsum.torch.dealing import Dealer, Pass, Rules
 from ringsum.torch.parallel import DataParallel
 from ringsum.torch.prefetch import Prefetcher
@@ -38,6 +39,8 @@ class Loader:
         seed: For shuffling, and the same on every worker. By default a DistributedSampler's, or 0.
         transform: Is applied to each batch in this process, such as `fabric.to_device`.
         flush_epochs: Flush at each epoch's last step, so that a checkpoint made there is exact.
+        is_whole: The dataset is no shard, even if its paths or rows differ between workers. A
+            DistributedSampler says so too.
 
     Attributes:
         samples: The indices in the batch that was yielded last. Empty if it is to be ignored.
@@ -59,11 +62,12 @@ class Loader:
         seed: int | None = None,
         transform: Callable[[Any], Any] | None = None,
         flush_epochs: bool = False,
+        is_whole: bool = False,
     ) -> None:
         wrapper = next((m for m in model.modules() if isinstance(m, DataParallel)), None)
         if wrapper is None:
             raise Unsupported("a Loader follows a ringsum.torch.DataParallel; wrap the model first")
-        self._plan(wrapper.collectives, loader, accumulation, lengths, seed)
+        self._plan(wrapper.collectives, loader, accumulation, lengths, seed, is_whole)
         self._transform, self.flush_epochs = transform, flush_epochs
         self.follow(wrapper)
 
@@ -90,6 +94,7 @@ class Loader:
             )
         if (first := self.epoch) >= total:
             self._check_empty_loop(total)
+        self._dealer.last_epoch = total - 1
         while self.epoch < total:
             before = self.epoch, self._loads
             yield self.epoch
@@ -160,10 +165,13 @@ class Loader:
         accumulation: int,
         lengths: Sequence[float] | None,
         seed: int | None,
+        is_whole: bool,
     ) -> None:
         rules = _rules(loader, accumulation, lengths, seed)
         self._name = collectives.name
-        self._dealer = Dealer(rules, _agree(collectives, rules, loader.dataset))
+        is_whole = is_whole or isinstance(loader.sampler, data.DistributedSampler)
+        digest = 0 if is_whole else shards.digest(loader.dataset)
+        self._dealer = Dealer(rules, _agree(collectives, rules, loader.dataset, digest))
         self.dataset, self.batch_size = loader.dataset, rules.batch_size
         self.samples: list[int] = []
         self.counted: list[int] = []
@@ -208,7 +216,7 @@ class Loader:
         own = plan.batches(share) if len(share) else []
         self._has_dealt = self._has_dealt_this_step = True
         model.weigh(sum(map(len, own)) / dealer.rules.share)
-        if self.flush_epochs and dealer.has_two_steps_left:
+        if self.flush_epochs and dealer.has_steps_left(2):
             model.flush_at(model.step + 2)
         for index in range(accumulation):
             if dealer.plan is plan and dealer.steps != steps:
@@ -286,13 +294,18 @@ class EndlessLoader(Loader):
         accumulation: int = 1,
         lengths: Sequence[float] | None = None,
         seed: int | None = None,
+        is_whole: bool = False,
     ) -> None:
-        self._plan(collectives, loader, accumulation, lengths, seed)
+        self._plan(collectives, loader, accumulation, lengths, seed, is_whole)
 
     @property
     def steps(self) -> int:
         """The job's steps so far, those before a checkpoint too."""
         return self._dealer.steps
+
+    def limit(self, steps: int) -> None:
+        """The framework takes only the first so many steps of each epoch."""
+        self._dealer.limit(steps)
 
     def warn_of_samples_left(self) -> None:
         """Once the framework has made its last step."""
@@ -357,15 +370,22 @@ def _rules(
     return Rules(samples, loader.batch_size, accumulation, shuffle, drop_last, seed or 0, frames)
 
 
-def _agree(collectives: Collectives, rules: Rules, dataset: object) -> list[str]:
+def _agree(collectives: Collectives, rules: Rules, dataset: object, digest: int) -> list[str]:
     """The job's first workers, once they are seen to have the same rules as we have."""
     indices = dataset.indices if isinstance(dataset, data.Subset) else ()
     ours = rules.summary | {"subset": zlib.crc32(np.asarray(indices, np.int64).tobytes())}
-    gathered = collectives.gather_bytes(json.dumps(ours).encode(), "Loader")
+    gathered = collectives.gather_bytes(json.dumps(ours | {"rows": digest}).encode(), "Loader")
     for name, theirs in zip(gathered, map(json.loads, gathered.values()), strict=True):
         if differing := {key: (ours[key], theirs[key]) for key in ours if ours[key] != theirs[key]}:
             raise Unsupported(
                 f"the loaders of {collectives.name} and {name} differ in {differing}. Every worker "
                 "must give the whole dataset, with the same settings"
+            )
+        # A restart may have unpacked the same files in another place.
+        if digest != theirs["rows"] and not collectives._set_up.is_complete:
+            raise Unsupported(
+                f"{collectives.name} and {name} have other samples, as if each had a shard, of "
+                "which most would then never be read. Give every worker the whole dataset. If it "
+                "has, as under another path, give is_whole=True or a DistributedSampler"
             )
     return list(gathered)

@@ -199,9 +199,19 @@ def test_a_sample_is_dropped_too_if_the_ring_waits_for_each_reader_to_restart(ba
     assert dealer.dropped == [77]
 
 
+def test_one_chance_death_drops_no_sample_that_had_shared_its_other_tries():
+    dealer = Dealer(Rules(12, 4, shuffle=False), names(3))
+    for bad in ({0}, {0}, {0, 3, 6, 9}):
+        shares = {name: dealer.share_of(name, dealer.position) for name in names(3)}
+        members = [name for name, share in shares.items() if bad.isdisjoint(share)]
+        dealer.advance(members)
+        dealer.resume(dealer.state_dict())  # All are back at once.
+    assert set(dealer.dropped) <= {0}
+
+
 def test_a_worker_that_is_often_late_gets_no_sample_dropped():
     dealer = Dealer(Rules(8, 4), names(2))
-    for _ in range(4 * TRIES):
+    for _ in range(MISSES):
         dealer.advance([], names(2))
     assert (dealer.epoch, dealer.samples_left, dealer.dropped) == (0, 8, [])
 
@@ -225,7 +235,7 @@ def train_through(fault, folder, workers, most_deaths=None, **env):
     return lines, deaths
 
 
-def test_an_unreadable_file_costs_three_tries_and_is_given_to_no_idle_worker(tmp_path):
+def test_an_unreadable_file_costs_four_tries_and_is_given_to_no_idle_worker(tmp_path):
     lines, deaths = train_through("unreadable", tmp_path, 5, RINGSUM_MIN_WORKERS="2")
     assert len(deaths) == TRIES
     assert "samples [77] of the dataset are dropped" in str(lines)

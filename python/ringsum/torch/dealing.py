@@ -35,8 +35,10 @@ Indices = NDArray[np.int64]
 _ABSENT_STEPS = 4
 _SMALLEST_STEP = 1 / 8
 """Of a full one. The noise in a gradient grows as its samples get fewer."""
-TRIES = 3
+TRIES = 4
 """A sample is dropped when so many workers in a row have gone while they had it."""
+_SHARED_TRIES = 2
+"""A bad sample's neighbours share its first tries. One chance death more must not drop them."""
 MISSES = 12
 """Or when it has been dealt out again so often in vain. A ring that waits for a worker to restart
 never shows that it has gone."""
@@ -298,8 +300,8 @@ class Dealer:
         self._last_seen |= dict.fromkeys(present, self.steps)
 
     def _blame(self, worker: str, samples: Sequence[int]) -> None:
-        """A last try that two samples shared does not say which is bad, and counts for neither."""
-        on_trial = {sample for sample in samples if self._tries.get(sample) == TRIES - 1}
+        """A later try that two samples shared does not say which is bad, and counts for neither."""
+        on_trial = {sample for sample in samples if self._tries.get(sample, 0) >= _SHARED_TRIES}
         blamed = set(samples) - on_trial if len(on_trial) > 1 else set(samples)
         what = f"{TRIES} workers, lastly {worker}, went"
         self._drop(_count(self._tries, sorted(blamed), TRIES), what)
@@ -325,7 +327,7 @@ class Dealer:
         left, dropped = np.concatenate(parts), self.dropped
         left = left[~np.isin(left, dropped)]
         missed = {sample for sample, misses in self._misses.items() if misses >= MISSES // 2}
-        trial = missed | {sample for sample, tries in self._tries.items() if tries == TRIES - 1}
+        trial = missed | {sample for sample, tries in self._tries.items() if tries >= _SHARED_TRIES}
         known = left[np.isin(left, [*missed, *self._tries])].tolist()
         suspects = sorted(set(known), key=lambda sample: (sample not in trial, sample))
         order = suspects, len(trial.intersection(suspects))

@@ -170,11 +170,14 @@ impl Donor {
             self.last_request.map(|_| self.history_from.map_or(unvoted, |from| from.min(unvoted)));
     }
 
+    fn has_room(&self) -> bool {
+        self.snapshots.len() + self.due.len() < MOST_SNAPSHOTS
+    }
+
     /// The wishes that nothing held or due will meet, if there is room for another snapshot.
     fn unmet_wishes(&self, now: Duration) -> impl Iterator<Item = Wish> {
-        let has_room = self.snapshots.len() + self.due.len() < MOST_SNAPSHOTS;
         self.joiners.iter().filter_map(|joiner| joiner.wish).filter(move |wish| {
-            has_room
+            self.has_room()
                 && self.failure.is_none()
                 && !self.snapshots.iter().any(|snapshot| snapshot.suits(wish, now))
                 && (wish.whole || self.due.iter().all(|&(round, _)| round < wish.not_before))
@@ -193,6 +196,7 @@ impl Donor {
         Demand {
             read_in_place,
             take: self.is_large && self.unmet_wishes(now).any(|wish| !wish.whole),
+            is_full: !self.has_room(),
             state_mib: if self.joiners.is_empty() { 0 } else { (self.state_bytes >> 20) as u32 },
             keep_from: rounds.chain(awaited).chain(read_in_place).min(),
         }
@@ -211,11 +215,12 @@ impl Donor {
         self.snapshots.retain(|snapshot| snapshot.is_whole() || is_kept(snapshot.manifest.round()));
         self.due.retain(|&(round, _)| is_kept(round));
         let read_in_place = demand.read_in_place.filter(|&round| round + 1 == next_round);
-        let Some(round) = read_in_place.or(demand.take.then_some(next_round)) else { return false };
+        let taken = (demand.take && !demand.is_full).then_some(next_round);
+        let Some(round) = read_in_place.or(taken) else { return false };
         let slices = self.snapshots.iter().filter(|snapshot| !snapshot.is_whole());
         let is_taken = slices.map(|snapshot| snapshot.manifest.round()).any(|held| held == round)
             || self.due.iter().any(|&(due, _)| due == round);
-        let is_due = !is_taken && self.snapshots.len() + self.due.len() < MOST_SNAPSHOTS;
+        let is_due = !is_taken && self.has_room();
         if is_due {
             self.due.push((round, view.clone()));
             self.last_request = Some(now);
@@ -291,11 +296,12 @@ impl Donor {
             }
             _ => (None, false),
         };
-        // It goes to the end of the line.
-        self.release(to);
+        // It goes to the end of the line, unless it is already in line for this snapshot. Those
+        // behind it then take from it, so it must not take from them.
+        let snapshot = manifest.as_ref().map(|manifest| manifest.id);
+        self.joiners.retain(|joiner| joiner.peer != *to || joiner.snapshot == snapshot);
         let joiner = self.joiner(to, now);
-        joiner.wish = Some(wish).filter(|_| !will_last);
-        joiner.snapshot = manifest.as_ref().map(|manifest| manifest.id);
+        (joiner.wish, joiner.snapshot) = (Some(wish).filter(|_| !will_last), snapshot);
         let Some(manifest) = manifest else {
             return Reply::Later(if call.is_some() { Response::NotYet } else { Response::Away });
         };

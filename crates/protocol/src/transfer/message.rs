@@ -199,6 +199,8 @@ pub enum Unreachable {
 pub struct Demand {
     /// Every member is to copy its slice before its caller sees the next round.
     pub take: bool,
+    /// Some member has no room for that, so nobody does. A new sponsor cannot tell from its own.
+    pub is_full: bool,
     /// A joiner is reading the models of this round in place. Every member is to copy its slice of
     /// those instead, before its caller sees this round.
     pub read_in_place: Option<u64>,
@@ -213,6 +215,7 @@ impl Demand {
         let keep_from = self.keep_from.into_iter().chain(other.keep_from).min();
         let state_mib = self.state_mib.max(other.state_mib);
         let read_in_place = self.read_in_place.max(other.read_in_place);
-        Self { take: self.take || other.take, read_in_place, state_mib, keep_from }
+        let (take, is_full) = (self.take || other.take, self.is_full || other.is_full);
+        Self { take, is_full, read_in_place, state_mib, keep_from }
     }
 }

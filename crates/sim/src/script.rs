@@ -14,6 +14,7 @@
 //! leave W                      it waits for its flush for as long as that takes
 //! interrupt W                  its trainer takes its gradient back
 //! poison W                     its gradients are not finite, until it is evicted
+//! corrupt W                    all the history that it sends from now on fails its digest
 //! suspect W                    all others find that their link to it has broken
 //! write-off W                  it proposes to write off an absent worker
 //! rollback                     every script loads a checkpoint, two rounds from now
@@ -71,6 +72,7 @@ pub(crate) enum Deed {
     Leave,
     Interrupt,
     Poison,
+    Corrupt,
     Suspect,
     WriteOff,
 }
@@ -204,6 +206,7 @@ fn deed(verb: &str, lasts: Option<Duration>) -> Option<Deed> {
         ("leave", None) => Deed::Leave,
         ("interrupt", None) => Deed::Interrupt,
         ("poison", None) => Deed::Poison,
+        ("corrupt", None) => Deed::Corrupt,
         ("suspect", None) => Deed::Suspect,
         ("write-off", None) => Deed::WriteOff,
         _ => return None,

@@ -41,6 +41,7 @@ pub struct Host {
     pub old_file: ResidualFile,
     /// No supervisor restarts its worker.
     pub retired: bool,
+    pub corrupts_history: bool,
 }
 
 /// Points in the protocol that a fault may lie in wait for.
@@ -116,6 +117,7 @@ impl Env {
             file: ResidualFile::default(),
             old_file: ResidualFile::default(),
             retired: false,
+            corrupts_history: false,
         });
         self.hosts.len() - 1
     }

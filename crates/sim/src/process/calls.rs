@@ -53,15 +53,14 @@ impl Process {
         {
             self.asked_in = self.asked_in.max(Some(ring));
         }
-        let reply =
-            match self.worker.answer(from, query, env.now()) {
-                Reply::History { shards, .. }
-                    if !shards.is_empty() && env.has_mishap(MISHAP_PERCENT) =>
-                {
-                    if env.rng.percent(50) { Err(CallError::Corrupt) } else { Ok(Reply::Busy) }
-                }
-                reply => Ok(reply),
-            };
+        let mut reply = Ok(self.worker.answer(from, query, env.now()));
+        if matches!(&reply, Ok(Reply::History { shards, .. }) if !shards.is_empty()) {
+            if env.hosts[self.host()].corrupts_history {
+                reply = Err(CallError::Corrupt);
+            } else if env.has_mishap(MISHAP_PERCENT) {
+                reply = if env.rng.percent(50) { Err(CallError::Corrupt) } else { Ok(Reply::Busy) };
+            }
+        }
         env.stats.waits_for_siblings += u64::from(matches!(reply, Ok(Reply::Coming)));
         self.send_on_call(from, Input::Reply(id, reply), env);
     }

@@ -150,6 +150,7 @@ impl World {
                 self.count(Harm::BadGradient);
                 self.tell(host, Input::Order(Order::Poison));
             }
+            Deed::Corrupt => self.env.hosts[host].corrupts_history = true,
             Deed::WriteOff => self.inflict(Harm::WriteOff, host, now..now),
             Deed::Suspect => {
                 self.count(Harm::FalseSuspicion);

@@ -27,6 +27,8 @@ pub enum Event {
     /// The fault of this number is due, unless something has already set it off.
     Strike(usize),
     Inspect,
+    /// A bound runs out between two inspections.
+    Deadline,
 }
 
 #[derive(Debug)]

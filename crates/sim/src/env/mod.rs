@@ -69,6 +69,8 @@ pub struct Env {
     /// Who has yet to learn that its connection to whom has lost a message.
     pub breaking: BTreeSet<(Incarnation, Incarnation)>,
     pub store_calls_hang_until: Duration,
+    /// When a caller was first given the latest round.
+    pub last_round_seen: Duration,
     /// The rounds before which the script loads a checkpoint.
     pub loads: BTreeSet<u64>,
     gradients: u64,
@@ -97,6 +99,7 @@ impl Env {
             votes: 0,
             breaking: BTreeSet::new(),
             store_calls_hang_until: Duration::ZERO,
+            last_round_seen: Duration::ZERO,
             loads: BTreeSet::new(),
             gradients: 0,
             messages: Messages::default(),

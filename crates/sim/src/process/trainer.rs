@@ -197,7 +197,11 @@ impl Process {
         let next = outcome.attempt.round + 1;
         self.note(env, format_args!("sees round {}", outcome.attempt.round));
         if self.survives() {
+            let known = env.checker.round_count();
             env.checker.delivered(self.id(), outcome);
+            if env.checker.round_count() > known {
+                env.last_round_seen = env.now();
+            }
         }
         self.trainer.loads_before = env.loads.get(&next).copied();
     }

@@ -6,6 +6,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use ringsum_protocol::StragglerWait;
+
 use crate::scenario::Scenario;
 
 /// Covers the timers of a view change. Its messages are counted apart.
@@ -17,6 +19,7 @@ const PROBING: Duration = Duration::from_millis(500);
 /// A watch group misses a member after six times the jitter, and at least this long.
 const LEAST_OVERDUE: Duration = Duration::from_millis(250);
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(50);
+const AUTO_WAIT: Duration = Duration::from_millis(200);
 const WRITER_HEAD_START: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -35,6 +38,21 @@ pub enum Lasting {
 /// Each member's neighbours, by host.
 pub type Neighbours = BTreeMap<usize, BTreeSet<usize>>;
 
+/// A gradient, and then twice round a flat ring, and up and down the tree of votes.
+pub fn step_bound(members: usize, scenario: &Scenario) -> Duration {
+    scenario.compute + scenario.latency * (2 * members as u32 + 4)
+}
+
+/// A step that skips a trainer which stalls part way waits for it first, and then starts over.
+pub fn stalled_step_bound(members: usize, scenario: &Scenario) -> Duration {
+    let step = step_bound(members, scenario);
+    match scenario.timing.straggler_wait {
+        StragglerWait::Forever => step,
+        StragglerWait::Auto => 2 * step + AUTO_WAIT,
+        StragglerWait::After(wait) => 2 * step + wait,
+    }
+}
+
 /// From a fault to the first step of a new ring, or to the second step of one that needs no change.
 pub fn recovery_bound(
     fault: Lasting,
@@ -44,8 +62,7 @@ pub fn recovery_bound(
 ) -> Duration {
     let (timing, trip) = (scenario.timing, scenario.latency);
     let timeout = timing.heartbeat_timeout;
-    // Twice round a flat ring, and up and down the tree of votes.
-    let step = scenario.compute + trip * (2 * neighbours.len() as u32 + 4);
+    let step = step_bound(neighbours.len(), scenario);
     let view_change = VIEW_CHANGE_TIMERS + trip * VIEW_CHANGE_TRIPS;
     let silence = timeout + timeout / 5;
     let survivors = neighbours.len() - victims.len();

@@ -68,6 +68,7 @@ impl World {
                 Event::Found => world.bootstrap(),
                 Event::Strike(number) => world.strike(number),
                 Event::Inspect => world.inspect(),
+                Event::Deadline => world.judge(),
             }
             world.follow_script(just);
         }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use ringsum_protocol::{Consensus, Member, RingId, StragglerWait, View};
 
 use super::World;
-use super::bound::{Lasting, recovery_bound};
+use super::bound::{Lasting, recovery_bound, stalled_step_bound, step_bound};
 use crate::agenda::{Event, Input, Order};
 use crate::checker::promise;
 use crate::env::host_of;
@@ -45,6 +45,10 @@ impl World {
     pub(super) fn inspect(&mut self) {
         self.env.agenda.after(INSPECT_EVERY, Event::Inspect);
         self.env.network.forget_healed_partitions(self.env.now());
+        self.judge();
+    }
+
+    pub(super) fn judge(&mut self) {
         match self.act {
             Act::Faults if self.faults_are_over() => self.begin_healing(),
             Act::Healing(watch) => self.inspect_healing(watch),
@@ -258,23 +262,33 @@ impl World {
         let neighbours = staff.into_iter().map(neighbours).collect();
         let bound = recovery_bound(fault, victims, &neighbours, &self.env.scenario);
         self.act = Act::LastingFault(fault, self.watch(), bound);
-        self.env.agenda.after(bound, Event::Inspect);
     }
 
     fn inspect_recovery(&mut self, fault: Lasting, watch: Watch, bound: Duration) {
         let waited = self.env.now() - watch.since;
-        let ring = self.env.checker.last_sum().map(|(sum, _)| sum.ring);
         if self.has_stepped(watch) {
             self.env.stats.slowest_recovery = self.env.stats.slowest_recovery.max(waited);
-            self.act = Act::Over;
-        } else {
-            let bound = if ring == watch.ring { bound } else { bound + SECOND_STEP_BOUND };
-            promise!(
-                "recovery",
-                waited < bound,
-                "no step {bound:?} after {fault:?}\n{}",
-                self.describe()
-            );
+            return self.act = Act::Over;
+        }
+        let (sum, view) = self.env.checker.last_sum().expect("it has healed");
+        let step = step_bound(view.members.len(), &self.env.scenario);
+        let bound = match fault {
+            _ if Some(sum.ring) != watch.ring => bound + SECOND_STEP_BOUND,
+            // Those that were waiting for the step under way hang only from its end.
+            Lasting::Hang if sum.step + 1 == watch.step => {
+                let longest = stalled_step_bound(view.members.len(), &self.env.scenario);
+                bound - step + longest.min(self.env.last_round_seen - watch.since)
+            }
+            _ => bound,
+        };
+        promise!(
+            "recovery",
+            waited < bound,
+            "no step {bound:?} after {fault:?}\n{}",
+            self.describe()
+        );
+        if bound - waited < INSPECT_EVERY {
+            self.env.agenda.at(watch.since + bound, Event::Deadline);
         }
     }
 

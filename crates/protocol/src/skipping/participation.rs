@@ -7,6 +7,7 @@
 //!
 //! A member that keeps being skipped *insists*: it ignores the cutoff, and the ring waits for it.
 //! That lasts while its caller is about as slow as it has been, so that a hang still costs little.
+//! It does not insist in a ring's first round, which would add its lateness to the time to recover.
 
 use std::time::Duration;
 
@@ -67,6 +68,8 @@ struct ThisRound {
     is_stalled: bool,
     /// We were admitted just now, so our caller has had no time to compute.
     is_first: bool,
+    /// A view has begun in it.
+    opens_view: bool,
     needs_all: bool,
     /// How long after the others our caller was given the last round, since it had to be decoded.
     grace: Duration,
@@ -83,6 +86,7 @@ struct Rest {
 impl Participation {
     pub fn enter_view(&mut self, was_outside: bool, now: Duration) {
         (self.role, self.rests, self.cut_off_at) = (Role::Undecided, false, None);
+        self.round.opens_view = true;
         if was_outside {
             (self.round.is_first, self.round.began_at, self.active_at) = (true, now, now);
             (self.rest, self.is_overdue) = (None, false);
@@ -91,8 +95,9 @@ impl Participation {
 
     /// The round that we were in has ended without us.
     pub fn catch_up(&mut self) {
-        let ThisRound { began_at, is_first, needs_all, .. } = self.round;
-        self.round = ThisRound { began_at, is_first, needs_all, ..ThisRound::default() };
+        let ThisRound { began_at, is_first, opens_view, needs_all, .. } = self.round;
+        self.round =
+            ThisRound { began_at, is_first, opens_view, needs_all, ..ThisRound::default() };
         self.backlog = 0;
     }
 
@@ -193,7 +198,7 @@ impl Participation {
     /// Whether the ring must wait for us in this round, since we have been skipped too often.
     pub fn insists(&self) -> bool {
         let is_starved = self.rest.is_none() && self.skipped_in_a_row >= MOST_SKIPPED_IN_A_ROW;
-        is_starved || self.is_overdue
+        (is_starved || self.is_overdue) && !self.round.opens_view
     }
 
     /// When we may abstain, if all else says that we should `at` this time.

@@ -43,6 +43,8 @@ pub struct Stats {
     pub refused_restorations: u64,
     /// Schedules with a restart of either kind: a permitted refusal.
     pub refused_schedules: u64,
+    /// Schedules whose recovery was within its bound only by the term for stale gradients.
+    pub waits_for_stale_gradients: u64,
     /// From the end of the last fault to a step of all workers.
     pub slowest_healing: Duration,
     /// From a fault that lasts to the next step of those that it spares.
@@ -78,6 +80,7 @@ impl Stats {
         self.dead_ends += other.dead_ends;
         self.refused_restorations += other.refused_restorations;
         self.refused_schedules += other.refused_schedules;
+        self.waits_for_stale_gradients += other.waits_for_stale_gradients;
         self.slowest_healing = self.slowest_healing.max(other.slowest_healing);
         self.slowest_recovery = self.slowest_recovery.max(other.slowest_recovery);
     }

@@ -34,6 +34,8 @@ pub struct Trainer {
     /// What it does once its time outside any call is over. An id tells that from earlier ones.
     next: Option<(u64, Move)>,
     hung_until: Duration,
+    /// When it last handed in a gradient for a round that was over.
+    stale_until: Duration,
     /// How many of its next gradients are not finite.
     bad_gradients: u32,
     /// It takes its gradient back as soon as it is told that this is safe.
@@ -223,6 +225,14 @@ impl Process {
         env.agenda.at(at, Event::Process(self.id(), Input::Computed(id)));
     }
 
+    /// The last moment so far at which it was computing a gradient for a round that was over.
+    pub fn stale_until(&self, now: Duration) -> Duration {
+        let computes = matches!(self.trainer.next, Some((_, Move::Begin | Move::Finish(_))));
+        let is_stale = self.worker.seen().round < self.consensus().position().round;
+        let is_hung = now < self.trainer.hung_until;
+        if computes && is_stale && !is_hung { now } else { self.trainer.stale_until }
+    }
+
     pub(super) fn computed(&mut self, id: u64, env: &mut Env) {
         if let Some((_, next)) = self.trainer.next.take_if(|(due, _)| *due == id) {
             self.make(next, env);
@@ -269,6 +279,9 @@ impl Process {
                 self.make(Move::Finish(gradient), env);
             }
             Move::Finish(gradient) => {
+                if gradient.round < self.worker.consensus().position().round {
+                    trainer.stale_until = now;
+                }
                 self.worker.supply(0, gradient, now);
                 env.stats.resumable_calls += u64::from(self.digest(gradient));
                 self.call(Goal::Finish, Purpose::Finish(gradient), env);

@@ -281,6 +281,10 @@ impl World {
             }
             _ => bound,
         };
+        let is_overdue = waited >= bound;
+        let bound =
+            bound.max((self.stale_gradients_done(watch) + step).saturating_sub(watch.since));
+        self.env.stats.waits_for_stale_gradients |= u64::from(is_overdue);
         promise!(
             "recovery",
             waited < bound,
@@ -290,6 +294,17 @@ impl World {
         if bound - waited < INSPECT_EVERY {
             self.env.agenda.at(watch.since + bound, Event::Deadline);
         }
+    }
+
+    /// When `min_workers` of a new ring's trainers had finished the gradients that they computed for
+    /// rounds which were over. Only a fresh one may count, and nothing can interrupt a trainer.
+    fn stale_gradients_done(&self, watch: Watch) -> Duration {
+        let view = self.env.checker.newest_view();
+        let members = view.members.iter().filter_map(|m| self.running(m.worker.incarnation));
+        let mut done = Vec::from_iter(members.map(|process| process.stale_until(self.env.now())));
+        done.sort_unstable();
+        let last_needed = done.get(view.quorum.min_workers - 1);
+        last_needed.filter(|_| Some(view.ring) != watch.ring).copied().unwrap_or_default()
     }
 
     pub(super) fn describe(&self) -> String {

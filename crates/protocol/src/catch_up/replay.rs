@@ -197,9 +197,10 @@ impl<S: Kept> Replay<S> {
             Ok(Reply::History { shards, .. }) if are_first_of(&shards, &wanted) => {
                 shards.iter().for_each(|fetched| keep(shard, fetched));
                 fetch.fetched.extend(shards);
-                // Whoever lacked the first of these rounds may hold the rest.
-                fetch.sources.clear();
-                fetch.last_miss = None;
+                // It is asked for the rest too, which spares a call to each sibling for each round.
+                // If it lacks them, those before it may not, so this pass proves nothing.
+                fetch.sources.push_front(source);
+                (fetch.miss, fetch.last_miss) = (Miss::Early, None);
                 return self.collect();
             }
             Ok(Reply::Coming) if source.is_sibling => {

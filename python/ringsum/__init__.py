@@ -7,6 +7,8 @@
 Every member gets the same bits, or none gets any. Start at `join`.
 """
 
+import os
+
 from ringsum._core import VERSION, simd_level
 from ringsum.collectives import Collectives
 from ringsum.coordinator import Coordinator
@@ -54,3 +56,8 @@ __all__ = [
     "join",
     "simd_level",
 ]
+
+if "RINGSUM_DRILL" in os.environ:
+    from ringsum.drill import probe
+
+    probe.install()

@@ -8,7 +8,7 @@ from typing import Annotated
 import typer
 
 from ringsum import _core
-from ringsum.cli import bench, check, compare, coordinator, doctor, lab, plan, run, status
+from ringsum.cli import bench, check, compare, coordinator, doctor, drill, lab, plan, run, status
 from ringsum.errors import Error
 
 # Options after the first word of a worker's command belong to that command.
@@ -21,6 +21,7 @@ app = typer.Typer(
     pretty_exceptions_enable=False,
 )
 app.command(context_settings=_TAKES_A_COMMAND)(run.run)
+app.command(context_settings=_TAKES_A_COMMAND)(drill.drill)
 app.command(context_settings=_TAKES_A_COMMAND)(lab.lab)
 app.command(context_settings=_TAKES_A_COMMAND)(compare.compare)
 app.command()(coordinator.coordinator)

@@ -1,0 +1,32 @@
+# The drill: hold a new process against those that stayed
+
+ringsum cannot see a script's own counters, or what it does to files. Most such faults raise nothing: a restarted rank 0 writes
+`step-5.pt` a second time, or trains with the dropout rate of step 0. The drill has to find them, although any fault changes who counts in a step, and so every later weight and loss.
+
+| option | against |
+|---|---|
+| compare a faulty run's weights and files with an undisturbed run's | They differ by right, and a `Loader` makes more steps. Any tolerance either hides a lost average or cries wolf. |
+| replace the gradients with a function of the step, so that two runs are equal | The script would no longer train, and its best loss, plateaus and early stopping would not behave as they do. |
+| only look at exit codes and `Diverged` | It finds what production would have said aloud, and nothing else. |
+| **read the script's variables, and compare within one run** | It needs rules for what is state and what is a temporary. |
+
+Only the last was built. Replicas are equal bit for bit, so whatever is alike on all workers of the undisturbed run must be alike after a restart, with no
+tolerance. What only rank 0 keeps must be what its last process had. A resume is matched to the step with the same weights in the run that was preempted.
+
+## Choices
+
+- **Faults come from inside the worker**, just before it hands in a gradient. So they land on a known step, even in a script whose whole loop takes half a second. A kill
+  after the commit would cost the leader that step's save, and blame the script for it.
+- **The others slow down while a worker is away.** They cannot stop, since a copy of the model is given out inside a step.
+- **The library has one hook**: `import ringsum` installs the probe if `RINGSUM_DRILL` is set. The probe wraps a few methods, and hears of files through an audit hook.
+- **Files are judged by the line that writes them**, since their names may hold a loss or a step that differs by right.
+- **Each run starts in an empty folder.** A mirror of links would let `torch.save` write through to a real checkpoint.
+- **A variable that only reaches `print` is a note.** Nearly every script has a running mean for its log, and a drill that fails all of them would not be read.
+
+## Wrong guesses
+
+- An average on rank 0 that a restart reloads from the last checkpoint was first let pass. It has lost every update since, and a test showed the miss.
+- Whether a second model is in `eval()` mode counted as state, and failed a sound script. Now only the trained model's mode does.
+- Lightning raises from its own handler when SIGTERM comes to workers a step apart. A preemption's errors now count only if the script has a handler itself.
+
+It came to 1,250 lines, against an aim of 700.

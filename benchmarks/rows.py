@@ -127,7 +127,7 @@ ROWS = {
     "micro-batches": Row(
         "16 workers, 1.5 s of compute, of which the last backward pass is 0.25 s",
         {
-            backend: f"{AT_16} --forward 1.25 --backward 0.25 --compression 16 --backend {backend}"
+            backend: f"{AT_16} --forward 1.25 --backward 0.25 --backend {backend}"
             for backend in ["ringsum", "torch"]
         },
     ),

@@ -49,9 +49,11 @@ def bench(
         Device,
         typer.Option(help="The model's, for `torch`. The simulated one copies 12 GB/s each way."),
     ] = BenchJob.device,
-    bits: Annotated[int, typer.Option(help="1 to 8, or 32 for none.")] = BenchJob.bits,
     compression: Annotated[
-        float | None, typer.Option(help="In place of --bits. A job's default is 16.")
+        float, typer.Option(help="As a job's. The wire floor is a float32 ring's time over this.")
+    ] = BenchJob.compression,
+    bits: Annotated[
+        int | None, typer.Option(help="In place of --compression: 1 to 8, or 32 for none.")
     ] = None,
     schedule: Annotated[
         str, typer.Option(help="auto, flat, nested or direct.")

@@ -161,7 +161,8 @@ class BareTcp(Summer):
 
     def __init__(self, job: BenchJob, rank: int, gradients: Gradients, port: socket.socket) -> None:
         super().__init__(job, rank, gradients, port)
-        self._step_bytes = round(job.float32_ring_bytes / (job.tcp_compression or 32 / job.bits))
+        compression = job.tcp_compression or job.floor_compression
+        self._step_bytes = round(job.float32_ring_bytes / compression)
         self._sent = 0
         self._outgoing = memoryview(bytes(_TCP_BUFFER_BYTES))
         self._incoming = bytearray(_TCP_BUFFER_BYTES)

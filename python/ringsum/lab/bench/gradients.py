@@ -45,9 +45,10 @@ class Gradients:
             self._row_scales[name] = scales.astype(np.float32)
 
     def refresh(self) -> None:
-        with ThreadPoolExecutor(1 + self.flat.size // _VALUES_A_THREAD) as threads:
-            seeds = self._random.integers(1 << 62, size=len(self.tensors)).tolist()
-            list(threads.map(self._draw, self.tensors, seeds))
+        seeds = self._random.integers(1 << 62, size=len(self.tensors)).tolist()
+        count = 1 + self.flat.size // _VALUES_A_THREAD
+        with ThreadPoolExecutor(count) as threads:
+            list((threads.map if count > 1 else map)(self._draw, self.tensors, seeds))
 
     def _draw(self, name: str, seed: int) -> None:
         tensor, scales = self.tensors[name], self._row_scales[name]

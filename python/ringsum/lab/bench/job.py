@@ -4,6 +4,8 @@ from dataclasses import dataclass
 from enum import Enum
 from typing import Any
 
+from ringsum.widths import DEFAULT_COMPRESSION
+
 SIMULATED_BUS_BYTES_PER_S = 12e9
 """Each way, as PCIe 3 with 16 lanes gives."""
 
@@ -55,9 +57,9 @@ class BenchJob:
     dtype: Dtype = Dtype.FLOAT32
     device: Device = Device.CPU
     """These two are the model's, where there is one."""
-    bits: int = 2
-    compression: float | None = None
-    """Chooses the widths in place of `bits`, which then only sets the wire floor."""
+    bits: int | None = None
+    compression: float = DEFAULT_COMPRESSION
+    """Chooses the widths unless `bits` is given, as in any job."""
     schedule: str = "auto"
     threads: int | None = None
     steps: int = 10
@@ -66,7 +68,7 @@ class BenchJob:
     backward: float = 0.0
     """Seconds of pretended compute. Tensors are handed in all through the backward pass."""
     tcp_compression: float | None = None
-    """The bare TCP ring moves a float32 ring's bytes over this. By default, 32 / bits."""
+    """The bare TCP ring moves a float32 ring's bytes over this. By default, as the floor does."""
     flush: bool = False
     """Every step but the first is a flush."""
     traced: bool = False
@@ -76,7 +78,7 @@ class BenchJob:
     def ring_settings(self) -> dict[str, Any]:
         # A step that left someone out would be another, smaller benchmark.
         workers = {"workers": self.workers, "min_workers": self.workers}
-        width = {"compression": self.compression} if self.compression else {"bits": self.bits}
+        width = {"compression": self.compression} if self.bits is None else {"bits": self.bits}
         return {**workers, **width, "schedule": self.schedule, "threads": self.threads}
 
     @property
@@ -84,5 +86,10 @@ class BenchJob:
         """What each worker of an uncompressed ring sends in a step."""
         return 2 * (self.workers - 1) / self.workers * 4 * self.values
 
+    @property
+    def floor_compression(self) -> float:
+        """The wire floor is a float32 ring's time over this: 2 bits a value, by default."""
+        return 1 if self.flush else 32 / self.bits if self.bits else self.compression
+
     def floor_seconds(self, rate: float) -> float:
-        return self.float32_ring_bytes * 8 * (1 if self.flush else self.bits / 32) / rate
+        return self.float32_ring_bytes * 8 / self.floor_compression / rate

@@ -31,7 +31,7 @@ class Result:
     """The fastest of the slowest 1% of the steps."""
     worst_seconds: float
     floor_multiple: float | None
-    """The median over the wire floor at the job's bits, whatever the backend."""
+    """The median over the wire floor at the job's width, whatever the backend."""
     algbw_gbytes: float
     busbw_gbytes: float
     compression: float | None

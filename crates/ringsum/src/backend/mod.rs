@@ -1,5 +1,6 @@
 //! The values, for the protocol's `Backend`: the CPU codec, the residual's files and the sums.
 
+mod deferred;
 mod outbox;
 mod outputs;
 mod result;

@@ -15,6 +15,7 @@ use ringsum_protocol::{
 };
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::deferred::DeferredCodec;
 use super::outbox::Room;
 use super::result::{begin, decode_all};
 use super::{Outputs, StepResult};
@@ -91,7 +92,7 @@ impl Shape for Blocks {
 }
 
 pub struct Workspace {
-    pub codec: Codec,
+    pub codec: DeferredCodec,
     /// Added to a step's number to seed its rotations. It starts as a hash of the job's name, and
     /// is saved, so that a restored job goes on with the very bits that it would have had.
     pub step_offset: u64,
@@ -112,7 +113,7 @@ impl Workspace {
         let outputs = Arc::new(Outputs::new(codec.layout(), config.divisor)?);
         let step_offset = xxh3_64(config.job.as_bytes());
         Ok(Self {
-            codec,
+            codec: DeferredCodec::new(codec),
             step_offset,
             residual,
             outputs,

@@ -138,6 +138,11 @@ impl Node {
             Output::Committed(record) => {
                 self.timeline.mark(Activity::Commit);
                 state.recent_steps.note(record, self.now());
+                // While the caller computes. A small model's codec is not worth a thread's waking.
+                if self.compute_threads > 1 {
+                    let workspace = self.workspace.clone();
+                    self.runtime.spawn_blocking(move || _ = workspace.read().codec.force());
+                }
             }
             Output::Reached(Milestone::Sent, step) => self.die_soon_at("sent", step),
             Output::Reached(Milestone::Voted, step) => {

@@ -21,6 +21,7 @@ pub use connect::{ConnectError, connect};
 pub use fork::close_on_fork;
 pub use listener::{BindError, Listener};
 pub use secret::{SHORTEST_SECRET, SIGNATURE_LEN, Secret, random};
+pub use tcp::resend_soon;
 pub use value::{read_value, write_value};
 
 /// An authenticated, encrypted connection with `TCP_NODELAY` set. See also [`socket_of`].

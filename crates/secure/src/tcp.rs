@@ -5,7 +5,7 @@
 
 use std::io;
 use std::net::SocketAddr;
-use std::os::fd::AsRawFd;
+use std::os::fd::{AsRawFd, RawFd};
 use std::time::Duration;
 
 use linux_raw_sys::net::TCP_RTO_MIN_US;
@@ -15,6 +15,7 @@ use tokio::time::{sleep, timeout};
 /// The first that the kernel takes. It refuses less than two of its ticks, of 1 to 10 ms each.
 /// TCP adds the measured round trip, so a long path is no worse off.
 const LEAST_RETRANSMISSION_TIMEOUTS_US: [libc::c_int; 2] = [5_000, 20_000];
+const LINUX_RETRANSMISSION_TIMEOUT_US: libc::c_int = 200_000;
 const FIRST_HEDGE_AFTER: Duration = Duration::from_millis(50);
 const LAST_HEDGE_AFTER: Duration = Duration::from_millis(400);
 
@@ -40,16 +41,24 @@ pub async fn connect(address: SocketAddr) -> io::Result<TcpStream> {
     Ok(socket)
 }
 
-/// Before Linux 6.15 the timeout can be set only for a whole host, which `ringsum doctor` asks for.
 pub fn tune(socket: &TcpStream) -> io::Result<()> {
+    resend_soon(socket.as_raw_fd(), true);
+    socket.set_nodelay(true)
+}
+
+/// Sets the least retransmission timeout: ours, or else Linux's. Before Linux 6.15 it can be set only
+/// for a whole host, which `ringsum doctor` asks for.
+pub fn resend_soon(socket: RawFd, is_soon: bool) {
     let set_least_timeout = |micros: &libc::c_int| {
         let (option, value) = (TCP_RTO_MIN_US as libc::c_int, std::ptr::from_ref(micros).cast());
         let len = size_of_val(micros) as libc::socklen_t;
-        // SAFETY: the socket is open, and the kernel only reads `len` bytes at `value`.
-        unsafe { libc::setsockopt(socket.as_raw_fd(), libc::IPPROTO_TCP, option, value, len) == 0 }
+        // SAFETY: the kernel only reads `len` bytes at `value`.
+        unsafe { libc::setsockopt(socket, libc::IPPROTO_TCP, option, value, len) == 0 }
     };
-    _ = LEAST_RETRANSMISSION_TIMEOUTS_US.iter().any(set_least_timeout);
-    socket.set_nodelay(true)
+    _ = match is_soon {
+        true => LEAST_RETRANSMISSION_TIMEOUTS_US.iter().any(set_least_timeout),
+        false => set_least_timeout(&LINUX_RETRANSMISSION_TIMEOUT_US),
+    };
 }
 
 #[cfg(test)]

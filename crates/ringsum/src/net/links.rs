@@ -23,11 +23,16 @@ const LINGER: Duration = Duration::from_secs(5);
 const DIAL_IS_STALE_AFTER: Duration = Duration::from_millis(300);
 /// Reading round trips costs system calls, and they seldom matter to a shorter silence.
 const READ_ROUND_TRIPS_AFTER: Duration = Duration::from_millis(400);
+/// A lost packet is remembered for one to two of these.
+const LOSS_EPOCH: Duration = Duration::from_secs(60);
 
 struct Watched {
     link: Arc<Link>,
     task: AbortHandle,
     used: Instant,
+    /// The packets that it had lost when the last epoch began, and when this one did.
+    lost_before: [u32; 2],
+    resends_soon: bool,
 }
 
 impl Drop for Watched {
@@ -42,6 +47,7 @@ pub struct Links<L> {
     /// Those that we send chunks to in this ring.
     sinks: HashSet<Incarnation>,
     pub tail_probe: Arc<TailProbe>,
+    loss_epoch: Instant,
     identity: Identity,
     listener: Weak<L>,
     runtime: Handle,
@@ -50,7 +56,7 @@ pub struct Links<L> {
 impl<L: Listen> Links<L> {
     pub fn new(identity: Identity, listener: Weak<L>, runtime: Handle) -> Self {
         let (peers, sinks, tail_probe) = Default::default();
-        Self { peers, sinks, tail_probe, identity, listener, runtime }
+        Self { peers, sinks, tail_probe, loss_epoch: Instant::now(), identity, listener, runtime }
     }
 
     pub fn accept(&mut self, peer: Incarnation, stream: Stream) {
@@ -87,7 +93,8 @@ impl<L: Listen> Links<L> {
             };
             listener.on_end(&carried, fault);
         });
-        let watched = Watched { link, task: task.abort_handle(), used: Instant::now() };
+        let (task, used) = (task.abort_handle(), Instant::now());
+        let watched = Watched { link, task, used, lost_before: [0; 2], resends_soon: true };
         self.peers.entry(peer).or_default().push(watched);
     }
 
@@ -163,10 +170,27 @@ impl<L: Listen> Links<L> {
         });
     }
 
-    /// Probes cost a busy machine many wake-ups, so they wait until the network has lost something.
-    pub fn probe_if_lossy(&self) {
-        let mut links = self.peers.values().flatten();
-        self.tail_probe.enable(links.any(|watched| watched.link.meter.has_lost_packets()));
+    /// Probes and a short retransmission timeout are only for a network that has lately lost
+    /// something. Linux restarts slow start after a pause as long as that timeout, which would be
+    /// after most chunks.
+    pub fn adapt_to_losses(&mut self) {
+        let (is_new_epoch, mut is_lossy) = (self.loss_epoch.elapsed() > LOSS_EPOCH, false);
+        for Watched { link, lost_before: [older, newer], .. } in self.peers.values_mut().flatten() {
+            let lost = link.meter.lost_packets();
+            is_lossy |= lost > *older;
+            if is_new_epoch {
+                (*older, *newer) = (*newer, lost);
+            }
+        }
+        if is_new_epoch {
+            self.loss_epoch = Instant::now();
+        }
+        self.tail_probe.enable(is_lossy);
+        for Watched { link, resends_soon, .. } in self.peers.values_mut().flatten() {
+            if link.is_open() && std::mem::replace(resends_soon, is_lossy) != is_lossy {
+                link.meter.resend_soon(is_lossy);
+            }
+        }
     }
 
     /// One for each peer that has an open link. A flush fills queues at once, and so may delay

@@ -45,10 +45,14 @@ impl Meter {
         self.0.lock().and_then(|(socket, _)| read(socket)).is_some_and(|i| i.tcpi_unacked > 0)
     }
 
-    /// Whether it has ever resent a packet that the peer did not then report as a duplicate.
-    pub fn has_lost_packets(&self) -> bool {
+    /// Those that it has resent, and that the peer did not then report as duplicates.
+    pub fn lost_packets(&self) -> u32 {
         let info = self.0.lock().and_then(|(socket, _)| read(socket));
-        info.is_some_and(|info| info.tcpi_total_retrans > info.tcpi_dsack_dups)
+        info.map_or(0, |info| info.tcpi_total_retrans.saturating_sub(info.tcpi_dsack_dups))
+    }
+
+    pub fn resend_soon(&self, is_soon: bool) {
+        self.0.lock().inspect(|(socket, _)| ringsum_secure::resend_soon(*socket, is_soon));
     }
 
     /// The longest round trip that TCP expects. Only acknowledgements move it, so a partition does

@@ -60,7 +60,7 @@ impl Node {
             Output::DropChunks => links.drop_chunks(),
             Output::Ping => {
                 links.ping(|peer| consensus.neighbours().any(|w| w.incarnation == peer));
-                links.probe_if_lossy();
+                links.adapt_to_losses();
             }
             Output::Disconnect(peer) => links.disconnect(peer),
             Output::Ring { sinks, .. } => {

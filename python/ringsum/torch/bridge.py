@@ -3,7 +3,7 @@
 from abc import ABC, abstractmethod
 from collections import defaultdict
 from collections.abc import Callable
-from typing import Any
+from typing import Any, Protocol
 from weakref import WeakValueDictionary
 
 import torch
@@ -18,6 +18,15 @@ Arrival = Callable[[NDArray[Any]], None]
 
 # One may be `.grad`, into which autograd accumulates, while the ring writes the other.
 _BUFFERS_KEPT = 2
+
+
+class Event(Protocol):
+    def synchronize(self) -> None: ...
+
+
+class Past:
+    def synchronize(self) -> None:
+        """It has happened."""
 
 
 class Bridge(ABC):
@@ -38,8 +47,12 @@ class Bridge(ABC):
     def expect_in(self, name: str, average: Tensor) -> None:
         """As `expect`, in contiguous memory that the caller provides."""
 
+    def mark(self) -> Event:
+        """Happens when what the calling thread has queued so far has been computed."""
+        return Past()
+
     @abstractmethod
-    def send(self, name: str, gradient: Tensor, arrive: Arrival) -> None:
+    def send(self, name: str, gradient: Tensor, computed: Event, arrive: Arrival) -> None:
         """Has `arrive` called with the gradient in host memory, at the latest during `flush`."""
 
     @abstractmethod
@@ -85,7 +98,7 @@ class HostBridge(Bridge):
         self._averages[name] = average
         self._outputs.write_to(name, as_array(average))
 
-    def send(self, name: str, gradient: Tensor, arrive: Arrival) -> None:
+    def send(self, name: str, gradient: Tensor, computed: Event, arrive: Arrival) -> None:
         arrive(as_array(gradient.contiguous()))
 
     def flush(self) -> None:

@@ -7,7 +7,8 @@ from typing import Any
 import torch
 from torch import Tensor
 
-from ringsum.torch.device import Device, Event
+from ringsum.torch.bridge import Event
+from ringsum.torch.device import Device
 
 
 class CudaDevice(Device):

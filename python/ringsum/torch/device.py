@@ -12,24 +12,20 @@ from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, field
 from functools import partial
 from queue import SimpleQueue
-from typing import NamedTuple, Protocol
+from typing import NamedTuple
 
 import torch
 from torch import Tensor
 
 from ringsum.outputs import Outputs, Piece
 from ringsum.torch import background
-from ringsum.torch.bridge import Arrival, Bridge
+from ringsum.torch.bridge import Arrival, Bridge, Event
 from ringsum.torch.memory import NUMPY_DTYPES, allocate, as_array
 from ringsum.torch.private import count_users
 
 # Enough that the uploader's own delays do not stop the decoding, and for any one chunk.
 _LEAST_OUTBOX_BYTES, _MOST_OUTBOX_BYTES = 4 << 20, 128 << 20
 _OUTBOX_SHARE = 1 / 32
-
-
-class Event(Protocol):
-    def synchronize(self) -> None: ...
 
 
 class Device(ABC):
@@ -114,16 +110,19 @@ class DeviceBridge(Bridge):
         self._expect(name, _Average(parameter.shape, dtype, parameter, parameter.grad))
 
     def expect_in(self, name: str, average: Tensor) -> None:
-        self._device.follow_stream()
-        after = [self._device.mark()]
+        after = [self.mark()]
         self._expect(name, _Average(average.shape, average.dtype, tensor=average, after=after))
 
-    def send(self, name: str, gradient: Tensor, arrive: Arrival) -> None:
+    def mark(self) -> Event:
+        self._device.follow_stream()
+        return self._device.mark()
+
+    def send(self, name: str, gradient: Tensor, computed: Event, arrive: Arrival) -> None:
         assert self._uploader is not None and self._courier is not None
         staged = self._staged.get(name)
         if staged is None or staged.dtype != gradient.dtype:
             staged = self._staged[name] = self._pinned(gradient.shape, gradient.dtype)
-        downloaded = self._device.download(gradient, staged, self._device.mark())
+        downloaded = self._device.download(gradient, staged, computed)
         self._uploader.averages[name].after.append(downloaded)
         self._courier.downloads.put(_Download(gradient, staged, downloaded, arrive))
 

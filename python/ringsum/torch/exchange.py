@@ -15,7 +15,7 @@ from ringsum.joining import join
 from ringsum.ring import Pending
 from ringsum.step import Array, Step
 from ringsum.torch import private
-from ringsum.torch.bridge import Bridge, HostBridge
+from ringsum.torch.bridge import Bridge, Event, HostBridge
 from ringsum.torch.cuda import CudaDevice
 from ringsum.torch.device import DeviceBridge
 from ringsum.torch.simulated import SimulatedDevice
@@ -25,6 +25,9 @@ logger = logging.getLogger("ringsum")
 
 _LEAST_LOSS_SCALE = 1e-30
 """Much lower, and unscaling would itself overflow, on the healthy workers too."""
+_BUCKET_SHARE = 1 / 8
+"""Of the values handed in so far, or of those to come if they are fewer. So buckets are small at
+first, which starts the links, and at the end, which is exposed."""
 
 T = TypeVar("T")
 Outcome = Step | BadInput
@@ -65,6 +68,11 @@ class Exchange:
         """None while this worker abstains."""
         self._factor = 0.0
         self._added: set[Tensor] = set()
+        self._bucket: list[tuple[Tensor, Tensor, Event]] = []
+        """A hook finds its caches cold, so it mostly just leaves its gradient here."""
+        self._sizes: dict[Tensor, int] = {p: p.numel() for p in parameters.values()}
+        self._values = sum(self._sizes.values())
+        self._values_added, self._bucket_ends = 0, 0
         self._handed_in: dict[str, tuple[Array, float]] = {}
         self._into: dict[Tensor, Tensor] = {}
         self._loss_scale: float | None = None
@@ -107,7 +115,7 @@ class Exchange:
         device = CudaDevice(place) if place.type == "cuda" else SimulatedDevice.from_environment()
         if device is None:
             return HostBridge(self._outputs)
-        return DeviceBridge(self._outputs, device, sum(p.numel() for p in self._names))
+        return DeviceBridge(self._outputs, device, self._values)
 
     def begin(self, weight: float | None, loss_scale: float) -> None:
         """With a weight of None this worker abstains, and so is not among the step's members.
@@ -135,6 +143,7 @@ class Exchange:
     def discard(self) -> None:
         """From now on this worker abstains from this step."""
         self._weight, self._added, self._handed_in = None, set(), {}
+        self._bucket, self._values_added, self._bucket_ends = [], 0, 0
 
     def has(self, parameter: Tensor) -> bool:
         return parameter in self._added
@@ -145,11 +154,10 @@ class Exchange:
             self._into[parameter] = into
         if gradient is None or not self._weight:
             return
-        name = self._names[parameter]
-        if self.has(parameter):
+        if parameter in self._added:
             raise Unsupported(
-                f"parameter {name} got two gradients in one backward pass; give checkpoint() "
-                "use_reentrant=False"
+                f"parameter {self._names[parameter]} got two gradients in one backward pass; give "
+                "checkpoint() use_reentrant=False"
             )
         self._added.add(parameter)
         if counts := self._row_counts.get(parameter):
@@ -158,8 +166,10 @@ class Exchange:
             self._hand_in(counts, 1.0, rows)
         if gradient.is_sparse:
             gradient = gradient.detach().to_dense()
-        self._expect(parameter)
-        self.bridge.send(name, gradient, partial(self._hand_in, name, self._factor))
+        self._bucket.append((parameter, gradient, self.bridge.mark()))
+        self._values_added += self._sizes[parameter]
+        if self._values_added >= self._bucket_ends:
+            self._send_bucket()
 
     def finish(self, metadata: Callable[[], Metadata] = dict) -> Outcome:
         """If the outcome is a step, `averages` must follow."""
@@ -178,6 +188,7 @@ class Exchange:
             return pending.finish()
 
         try:
+            self._send_bucket()
             used = np.array([*map(self.has, self._names)], np.float32)
             for parameter in self._names:
                 if parameter in self._added:
@@ -243,6 +254,15 @@ class Exchange:
 
     def culprit(self, refusal: BadInput) -> Tensor | None:
         return next((p for p, name in self._names.items() if name == refusal.tensor), None)
+
+    def _send_bucket(self) -> None:
+        bucket, self._bucket = self._bucket, []
+        to_nearest_end = min(self._values_added, self._values - self._values_added)
+        self._bucket_ends = self._values_added + int(_BUCKET_SHARE * to_nearest_end)
+        for parameter, gradient, computed in bucket:
+            name = self._names[parameter]
+            self._expect(parameter)
+            self.bridge.send(name, gradient, computed, partial(self._hand_in, name, self._factor))
 
     def _write_off(self, step: Step, unused: list[str]) -> None:
         """A flush delivers every residual, but an unused parameter has no `.grad` to take it."""

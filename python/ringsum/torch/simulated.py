@@ -18,7 +18,8 @@ from torch import Tensor
 
 from ringsum import _core
 from ringsum.torch import background
-from ringsum.torch.device import Device, Event
+from ringsum.torch.bridge import Event, Past
+from ringsum.torch.device import Device
 
 VARIABLE = "RINGSUM_SIMULATED_DEVICE"
 
@@ -41,7 +42,7 @@ class SimulatedDevice(Device):
         """The computation is the CPU's, and is done when its call returns."""
 
     def mark(self) -> Event:
-        return _Past()
+        return Past()
 
     def empty(self, shape: torch.Size, dtype: torch.dtype) -> Tensor:
         _poison([memory := torch.empty(shape, dtype=dtype, device="cpu")])
@@ -61,11 +62,6 @@ class SimulatedDevice(Device):
     def _check_pinned(self, memory: Tensor) -> None:
         if memory.numel() and memory.untyped_storage().data_ptr() not in self._pinned:
             raise RuntimeError("a real device would block on this copy, whose memory is not pinned")
-
-
-class _Past:
-    def synchronize(self) -> None:
-        """It has happened."""
 
 
 class _CopyEngine:

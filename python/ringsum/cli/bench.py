@@ -68,6 +68,14 @@ def bench(
         float, typer.Option(min=0, help="Seconds of backward pass, which the sum overlaps.")
     ] = 0.0,
     flush: Annotated[bool, typer.Option(help="Flush in every step but the first.")] = False,
+    min_workers: Annotated[
+        int | None,
+        typer.Option(
+            show_default="all",
+            help="With fewer, 34 workers or more send fast heartbeats, as a job's do. A step that "
+            "skips one counts as wrong.",
+        ),
+    ] = None,
     store: options.Store = StoreKind.COORDINATOR,
     as_json: Annotated[bool, typer.Option("--json", help="Print a JSON object a row.")] = False,
     trace: Annotated[Path | None, typer.Option(help="Write a timeline for Perfetto.")] = None,
@@ -122,6 +130,7 @@ def bench(
             forward=forward,
             backward=backward,
             flush=flush,
+            min_workers=min_workers,
             traced=trace is not None,
         )
         sizes = map(int, values or [_DEFAULT_VALUES])

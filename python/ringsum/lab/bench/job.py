@@ -71,13 +71,14 @@ class BenchJob:
     """The bare TCP ring moves a float32 ring's bytes over this. By default, as the floor does."""
     flush: bool = False
     """Every step but the first is a flush."""
+    min_workers: int | None = None
+    """By default all: a step that left someone out would be another, smaller benchmark."""
     traced: bool = False
     """Gathers every worker's times at the end, and not only the slowest's."""
 
     @property
     def ring_settings(self) -> dict[str, Any]:
-        # A step that left someone out would be another, smaller benchmark.
-        workers = {"workers": self.workers, "min_workers": self.workers}
+        workers = {"workers": self.workers, "min_workers": self.min_workers or self.workers}
         width = {"compression": self.compression} if self.bits is None else {"bits": self.bits}
         return {**workers, **width, "schedule": self.schedule, "threads": self.threads}
 

@@ -11,7 +11,7 @@ from ringsum.lab.network import HOST_DEVICE
 from support import needs_root
 
 RINGSUM = [sys.executable, "-m", "ringsum"]
-BRIEF = ["--values=1e6", "--warmup=1", "--steps=3"]
+BRIEF = ["--values=1e6", "--bits=2", "--warmup=1", "--steps=3"]
 
 
 def bench(*options, launcher=()):

@@ -99,3 +99,10 @@ def test_the_table_has_a_cell_under_every_heading():
     *_, titles, _, row = printed.splitlines()
     assert len(row) == len(titles)
     assert row[: titles.index("#wrong") + len("#wrong")].split()[-1] == "0"
+
+
+def test_by_default_it_compresses_as_a_job_does():
+    printed = subprocess.check_output([*RINGSUM, "bench", "--json", "-n2", "--values=2e6"])
+    result = json.loads(printed)
+    assert result["wrong"] == 0
+    assert result["compression"] > 16

@@ -32,6 +32,6 @@ samples, model = torch.ones(16, 4), torch.nn.Linear(4, 4)
 samples[5] = torch.nan
 options = {"noprogressbar": True, "distributed_backend": "gloo", "skip_nonfinite_grads": True}
 checkpointer = Checkpointer("saved", {"model": model}, custom_save_hooks={"model": save_slowly})
-recipe = Recipe({"model": model}, torch.optim.AdamW, {}, options, checkpointer)
-recipe.fit(EpochCounter(2), torch.utils.data.DataLoader(samples, 2))
+recipe = Recipe({"model": model}, torch.optim.AdamW, {"sorting": "none"}, options, checkpointer)
+recipe.fit(EpochCounter(2), samples, train_loader_kwargs={"batch_size": 2})
 assert model.weight.isfinite().all()

@@ -54,3 +54,32 @@ sample in order. It starts the evaluation again, sharded over those that are lef
 
 Trainer's history is now copied to a joiner. Its timings differ between workers, and a joiner takes its state from all of them only if that is the same, so each
 new entry is broadcast.
+
+## The same as DDP with no fault
+
+The examples matched DDP because their samples divided evenly and their batches were alike. Trials from outside then found a dozen silent differences that needed no fault.
+Of the 15 rows in [the table](../tests/pytorch/framework_parity.py) that we wrote next, 14 failed.
+
+**Cutting the data.** The loader had one way to cut an epoch, and each framework has its own. Now `Rules` says how the framework shards, and an undisturbed epoch follows that.
+
+| a last step of fewer batches | against |
+|---|---|
+| cut into as many as any other, as before | Its gradient is up to `accumulation` times DDP's, and SpeechBrain made 15 steps for 10. |
+| refused | Few datasets divide evenly. |
+| the framework's own loader, and lost batches stay lost | The least code, but it gives up "each sample counts", and an unreadable file would kill for ever. |
+| **the pass is cut to fit it** | Under Lightning and Trainer it stays at the end of *their* epoch, so a pass must know the step that it starts at. |
+
+**Trainer's tokens.** We weighed every gradient by its tokens, in place of summing them first. That is DDP's gradient only if the loss is divided by the count, and many are not.
+
+| option | against |
+|---|---|
+| always sum first, over those present | A stall in loading data holds up every worker. |
+| the same, with a short timeout | Any jitter changes the result. |
+| find out by autograd whether the loss uses the count | It cannot see through `.item()` or a fused kernel. |
+| **weigh where the loss is known to divide, and else sum first** | Two ways. A speech model that takes `**kwargs` and ignores the count waits for it all the same. |
+
+**Accelerate's schedule** ran past its end after a fault, and a cosine climbed back to 40% of its peak. Stepping it by the batches that counted would suit a loop over epochs, but Hugging Face's own
+loop stops at a number of steps, and would then end with its rate still high. So the schedule runs as on DDP, and holds at its end. A long absence makes many steps at that last rate, and is warned of.
+
+**Options are refused unless they are known**, for `TrainingArguments` and for Lightning's callbacks, which are where releases add behaviour. Hooks cannot be treated so, since every script overrides some.
+What they register for checkpoints is copied by the framework's own hooks. It is not fingerprinted: scripts keep scores and unseeded averages that differ between workers, and DDP lets them.

@@ -6,7 +6,12 @@ import lightning
 import pytest
 import torch
 from accelerate import DataLoaderConfiguration
-from lightning.pytorch.callbacks import GradientAccumulationScheduler, StochasticWeightAveraging
+from lightning.pytorch.callbacks import (
+    BackboneFinetuning,
+    GradientAccumulationScheduler,
+    ModelPruning,
+    StochasticWeightAveraging,
+)
 from ringsum.integrations import fabric, speechbrain, transformers
 from ringsum.integrations.accelerate import Accelerator
 from ringsum.integrations.lightning import RingsumStrategy
@@ -48,6 +53,8 @@ with refused("RINGSUM_JOB"):
     Accelerator(cpu=True, ringsum={"job": "other"})
 with tempfile.TemporaryDirectory() as folder, refused("auto_find_batch_size"):
     transformers.Trainer(model, TrainingArguments(folder, use_cpu=True, auto_find_batch_size=True))
+with tempfile.TemporaryDirectory() as folder, refused("use save_steps"):
+    transformers.Trainer(model, TrainingArguments(folder, use_cpu=True, enable_jit_checkpoint=True))
 with refused("plain EpochCounter"):
     brain = speechbrain.Brain({"model": model}, torch.optim.SGD)
     brain.fit(EpochCounterWithStopper(5, 2, 1, "min"), loader)
@@ -62,5 +69,10 @@ with refused("StochasticWeightAveraging"):
     fit(Module(), loader, callbacks=[StochasticWeightAveraging(0.1)])
 with refused("GradientAccumulationScheduler"):
     fit(Module(), loader, callbacks=[GradientAccumulationScheduler({0: 1, 2: 2})])
+with refused("freeze by current_epoch"):
+    (module := Module()).backbone = torch.nn.Linear(1, 1)
+    fit(module, loader, callbacks=[BackboneFinetuning()])
+with refused("ModelPruning: ringsum does not know"):
+    fit(Module(), loader, callbacks=[ModelPruning("l1_unstructured")])
 with refused("ConcatDataset"):
     fit(Module(), [loader, loader])

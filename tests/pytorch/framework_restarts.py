@@ -30,6 +30,18 @@ def goes_on(model):
 goes_on.steps_back = 0
 
 
+class Count:
+    """State that a script has its framework save."""
+
+    value = 0
+
+    def state_dict(self):
+        return {"value": self.value}
+
+    def load_state_dict(self, state):
+        self.value = state["value"]
+
+
 def with_accelerate(style=None):
     """The loop of transformers' run_*_no_trainer.py, which counts its own steps."""
     from ringsum.integrations.accelerate import Accelerator
@@ -38,10 +50,13 @@ def with_accelerate(style=None):
     model, optimizer, loader = accelerator.prepare(
         model, torch.optim.AdamW(model.parameters()), DataLoader(torch.ones(30000, 64), 4)
     )
+    accelerator.register_for_checkpointing(count := Count())
     for completed_steps, batch in enumerate(loader, 1):
         accelerator.backward(model(batch).square().mean())
         optimizer.step()
         optimizer.zero_grad()
+        count.value += 1
+        assert count.value == model.step
         if style == "every step":
             if "w0" not in (members := model.last_step.members) and NAME in members:
                 time.sleep(0.5)  # It is admitted meanwhile.
@@ -97,15 +112,27 @@ def with_lightning():
     class Module(lightning.LightningModule):
         def __init__(self):
             super().__init__()
-            self.layer = torch.nn.Linear(64, 64)
+            self.layer, self.count = torch.nn.Linear(64, 64), 0
+
+        def on_save_checkpoint(self, checkpoint):
+            checkpoint["count"] = self.count
+
+        def on_load_checkpoint(self, checkpoint):
+            self.count = checkpoint["count"]
+
+        def on_train_epoch_end(self):
+            assert abs(self.trainer.callback_metrics["one"] - 1) < 1e-6
 
         def training_step(self, batch):
+            self.log("one", 1.0, on_step=False, on_epoch=True, sync_dist=True)
             return self.layer(batch).square().mean()
 
         def validation_step(self, batch):
             self.log("loss", self.layer(batch).square().mean(), sync_dist=True)
 
         def on_train_batch_end(self, *_):
+            self.count += 1
+            assert self.count == self.global_step
             self.trainer.should_stop = not goes_on(self.trainer.strategy.model)
 
         def configure_optimizers(self):
@@ -124,6 +151,36 @@ def with_lightning():
     began = time.time() - time.monotonic() + timer.end_time() - timer.time_elapsed()
     Path(f"began-{NAME}").write_text(str(began))
     Path("steps").write_text(str(trainer.global_step))
+
+
+def with_speechbrain():
+    from ringsum.integrations.speechbrain import Brain
+    from speechbrain.utils.checkpoints import Checkpointer
+    from speechbrain.utils.epoch_loop import EpochCounter
+
+    class Recipe(Brain):
+        def compute_forward(self, batch, stage):
+            return self.modules.model(batch)
+
+        def compute_objectives(self, outputs, batch, stage):
+            return outputs.square().mean()
+
+        def on_fit_batch_end(self, *_):
+            count.value += 1
+            assert count.value == self.optimizer_step
+            self.optimizer_step_limit = None if goes_on(self._job.model) else 0
+
+    def load(count, path, end_of_epoch):
+        count.value = int(path.read_text())
+
+    hooks = {"count": load}, {"count": lambda count, path: path.write_text(str(count.value))}
+    checkpointer = Checkpointer("saved", {"count": (count := Count())}, *hooks)
+    options = {"noprogressbar": True, "distributed_backend": "gloo"}
+    recipe = Recipe(
+        {"model": torch.nn.Linear(64, 64)}, torch.optim.AdamW, {}, options, checkpointer
+    )
+    recipe.fit(EpochCounter(1), torch.ones(30000, 64))
+    Path("steps").write_text(str(count.value))
 
 
 if __name__ == "__main__":

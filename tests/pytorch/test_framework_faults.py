@@ -94,6 +94,10 @@ def test_a_checkpoint_is_written_between_rank_0s_return_and_its_first_gradient(t
         assert torch.load(tmp_path / f"step_{step}/optimizer.bin")["state"][0]["step"] == step
 
 
+def test_a_restarted_worker_is_given_what_a_recipe_has_its_checkpointer_save(tmp_path):
+    assert train_through_a_restart("speechbrain", tmp_path) > KILL_STEP
+
+
 def test_a_restarted_rank_0_of_lightning_validates_and_has_the_callbacks_state(tmp_path):
     steps = train_through_a_restart("lightning", tmp_path)
     (ours, batches), (theirs, _) = (torch.load(tmp_path / f"{name}.pt") for name in ("w0", "w1"))
@@ -115,6 +119,7 @@ def test_without_rank_0_trainer_has_the_same_loss_and_succeeds_only_if_it_saved(
         assert "the losses are right" in lines["w1"]
         assert workers["w1"].wait() == workers["w2"].wait() == code
     assert (tmp_path / "final").exists() == (code == 0)
+    assert (tmp_path / "checkpoint-4/adapter").exists()
 
 
 def test_trainer_says_what_to_do_about_huge_logits_and_an_epoch_that_is_cut_short(tmp_path):

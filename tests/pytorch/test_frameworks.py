@@ -1,10 +1,13 @@
 """Each framework's example survives faults, matches DDP, and resumes from its checkpoints."""
 
+import os
 import queue
 import shutil
+import subprocess
 from contextlib import suppress
 
 import pytest
+import ringsum
 import torch
 from framework_training import EXAMPLES, on_ddp
 from launching import assert_identical, command, run
@@ -106,6 +109,14 @@ def test_at_32_bits_it_matches_ddp_and_resumes_where_it_was(tmp_path, framework)
     last = max(saved.glob(CHECKPOINTS[framework]), key=lambda path: (len(str(path)), path))
     last.unlink() if last.parent == saved else shutil.rmtree(last.parent)
     assert_identical([ours, train("ringsum")])
+
+
+@pytest.mark.parametrize("framework", CHECKPOINTS)
+def test_with_no_fault_the_weights_steps_and_logs_are_those_of_its_own_ddp(tmp_path, framework):
+    env = os.environ | {"OMP_NUM_THREADS": "1", "CUDA_VISIBLE_DEVICES": ""}
+    with ringsum.Coordinator() as coordinator:
+        script = command("framework_parity.py", framework, coordinator.url, tmp_path)
+        assert subprocess.run(script, env=env).returncode == 0
 
 
 def test_what_is_not_supported_is_refused_before_the_first_step():

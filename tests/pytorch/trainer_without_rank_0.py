@@ -26,6 +26,10 @@ class Death(TrainerCallback):
             os.kill(os.getpid(), signal.SIGSTOP if IS_PAUSED else signal.SIGKILL)
         control.should_save = state.global_step == 4 and not IS_PAUSED
 
+    def on_save(self, args, state, control, **_):
+        if state.is_world_process_zero:
+            Path("checkpoint-4/adapter").touch()
+
 
 class Stream(torch.utils.data.IterableDataset):
     def __iter__(self):

@@ -2,6 +2,7 @@
 
 import logging
 from collections.abc import Iterator, Mapping, Sequence
+from functools import partial
 from typing import Any
 
 from ringsum.integrations.job import check_version
@@ -17,7 +18,7 @@ from accelerate.utils import DistributedType, concatenate, recursively_apply, se
 from torch.optim import Optimizer
 from torch.utils.data import DataLoader
 
-from ringsum.integrations.job import Job, overriding, portable
+from ringsum.integrations.job import Job, Registered, overriding, portable
 from ringsum.torch import DataParallel, Loader, Unsupported
 
 logger = logging.getLogger("ringsum")
@@ -29,6 +30,14 @@ class Gathering(accelerate.Accelerator):
     """Gathers that hold the parts of the workers that are there, and nothing in others' places."""
 
     _job: Job
+
+    def unwrap_model(self, model: torch.nn.Module, *args: Any, **kwargs: Any) -> Any:
+        bare = model.module if isinstance(model, DataParallel) else model
+        return super().unwrap_model(bare, *args, **kwargs)
+
+    def no_sync(self, model: torch.nn.Module) -> Any:
+        """Accelerate's own does nothing when there is one worker, and a step is still a step."""
+        return model.no_sync() if isinstance(model, DataParallel) else super().no_sync(model)
 
     def gather(self, tensor: Any) -> Any:
         return self._joined([*self._gather(tensor).values()])
@@ -84,24 +93,56 @@ class Gathering(accelerate.Accelerator):
 class _Loader(Loader):
     """It is `gradient_state`'s loader while it runs, as Accelerate's own are."""
 
-    _batches, remainder = 0, -1
+    _sharding, remainder, _is_last_step = "batches", -1, False
+    usual: Any
+    """The loader that Accelerate would have made. It reads nothing."""
 
     @property
     def end_of_dataloader(self) -> bool:
         """Until a step is made this is a forecast: if it loses a batch, another step follows."""
         if not self._has_dealt_this_step:
             return self._epoch_has_ended
-        return self._batches % self._dealer.rules.accumulation == 0 and (
-            self._dealer.has_steps_left(1)
-        )
+        return self._is_last_step and not self._batches_left
+
+    def epochs(self, total: int) -> Iterator[int]:
+        if self.epoch >= total and self._loads:
+            logger.warning(
+                "the loaded state is of epoch %d, so epochs(%d) has nothing to do. To begin the "
+                "data afresh, call the loader's resume_at(0)",
+                *(self.epoch, total),
+            )
+        return super().epochs(total)
+
+    def is_overdue(self, steps: int) -> bool:
+        """Whether a schedule, after so many steps, has had all that the epochs were to have."""
+        if (last := self._dealer.last_epoch) is None:
+            return False
+        planned = (last + 1) * self.steps_per_epoch
+        if is_overdue := steps >= planned and self._dealer.steps > planned:
+            self._model._progress.warn_once(
+                f"faults have added steps to the {planned} that the schedule was made for, so its "
+                "last rate holds from here on"
+            )
+        return is_overdue
+
+    def __getattr__(self, name: str) -> Any:
+        if name in ("set_epoch", "total_batch_size", "total_dataset_length"):
+            return getattr(self.usual, name)
+        raise AttributeError(f"ringsum's training loader has no {name}")
 
     def __iter__(self) -> Iterator[Any]:
+        self.usual.set_epoch(self.epoch)  # It may tell the dataset.
         (state := GradientState())._add_dataloader(self)
         try:
-            for self._batches, batch in enumerate(super().__iter__(), 1):
-                yield batch
+            yield from super().__iter__()
         finally:
             state._remove_dataloader(self)
+
+    def _next_step(self) -> Iterator[Any]:
+        for index, batch in enumerate(super()._next_step()):
+            if not index:
+                self._is_last_step = self._dealer.has_steps_left(1)
+            yield batch
 
 
 class Accelerator(Gathering):
@@ -125,7 +166,7 @@ class Accelerator(Gathering):
         super().__init__(*args, **kwargs)
         check_accelerator(self)
         self._lengths = lengths
-        self.register_load_state_pre_hook(self._load)
+        super().register_load_state_pre_hook(self._load)
 
     def prepare(self, *args: Any, device_placement: Any = None) -> Any:
         optimizers = [each for each in args if isinstance(each, Optimizer)]
@@ -140,6 +181,7 @@ class Accelerator(Gathering):
                 "trained, or give it to prepare_model(evaluation_mode=True)"
             )
 
+        check_buffers(trained[0], getattr(self.ddp_handler, "broadcast_buffers", None))
         placements = device_placement or [None] * len(args)
         placement = {id(each): place for each, place in zip(args, placements, strict=True)}
         module = self.prepare_model(trained[0], placement[id(trained[0])], evaluation_mode=True)
@@ -149,16 +191,21 @@ class Accelerator(Gathering):
 
         model = self._job.wrap(module, optimizers, scaler=self.scaler)
         moves = self.device_placement if placement[id(loader)] is None else placement[id(loader)]
-        self._job.loader = _Loader(
+        model.track(Registered(partial(self._registered, module)))
+        usual = super().prepare_data_loader(loader)
+        self._job.loader = ours = _Loader(
             model,
             loader,
             accumulation=self.gradient_accumulation_steps,
             lengths=self._lengths,
-            seed=self.dataloader_config.data_seed,
+            seed=self._job.collectives.broadcast_object(_seed_of(usual)),
             transform=self._to_device if moves else None,
             is_whole=True,  # Accelerate's own would shard whatever it was given.
         )
-        prepared |= {id(trained[0]): model, id(loader): self._job.loader}
+        ours.usual, state = usual, self.gradient_state
+        if len(ours) % state.num_steps and not state.sync_with_dataloader:
+            raise Unsupported("a step cannot span two epochs, so leave sync_with_dataloader on")
+        prepared |= {id(trained[0]): model, id(loader): ours}
         return tuple(prepared[id(each)] for each in args)
 
     def prepare_model(
@@ -178,13 +225,26 @@ class Accelerator(Gathering):
             )
         return prepared
 
-    def unwrap_model(self, model: torch.nn.Module, *args: Any, **kwargs: Any) -> Any:
-        bare = model.module if isinstance(model, DataParallel) else model
-        return super().unwrap_model(bare, *args, **kwargs)
+    def prepare_scheduler(self, scheduler: Any) -> Any:
+        """Past the end of its schedule, a cosine would climb again."""
+        prepared = super().prepare_scheduler(scheduler)
+        usual = prepared.step
 
-    def no_sync(self, model: torch.nn.Module) -> Any:
-        """Accelerate's own does nothing when there is one worker, and a step is still a step."""
-        return model.no_sync() if isinstance(model, DataParallel) else super().no_sync(model)
+        def step(*args: Any, **kwargs: Any) -> None:
+            loader, turns = self._job.loader, getattr(scheduler, "last_epoch", 0)
+            if not (isinstance(loader, _Loader) and loader.is_overdue(turns // self.num_processes)):
+                usual(*args, **kwargs)
+
+        if prepared is not scheduler and prepared.step_with_optimizer:
+            prepared.step = step
+        return prepared
+
+    def register_load_state_pre_hook(self, hook: Any) -> Any:
+        logger.warning(
+            "a restarted worker reads no checkpoint, so it lacks whatever a load_state hook would "
+            "load besides the prepared models. Give that to register_for_checkpointing() too"
+        )
+        return super().register_load_state_pre_hook(hook)
 
     def reduce(self, tensor: Any, reduction: str = "sum", scale: float = 1.0) -> Any:
         """A mean is over the workers that are there, and not over `num_processes`."""
@@ -218,12 +278,20 @@ class Accelerator(Gathering):
             return
         super().load_state(*args, **kwargs)
         self.step = 0  # The loader resumes at the first batch of a step.
-        if not self._job.load(self._loaded_from) and self._job.loader is not None:
+        # As under DDP, going back to an earlier state does not send the loop back.
+        loader = self._job.loader
+        moves = loader is not None and not loader._has_dealt
+        if not self._job.load(self._loaded_from, with_loader=moves) and moves:
             logger.warning(
                 "%s does not say where in the data it was saved, so the loader starts at epoch 0; "
                 "to go on from a later step, call its resume_at(steps)",
                 self._loaded_from,
             )
+
+    def _registered(self, trained: torch.nn.Module) -> list[Any]:
+        given = (Optimizer, DataParallel, Loader, DataLoader)
+        parts = [*self._custom_objects, *self._models]
+        return [each for each in parts if each is not trained and not isinstance(each, given)]
 
     def _to_device(self, batch: Any) -> Any:
         return send_to_device(batch, self.device, non_blocking=self.non_blocking)
@@ -253,6 +321,22 @@ def check_accelerator(accelerator: accelerate.Accelerator) -> None:
             "automatic_checkpoint_naming counts checkpoints in each process, so a restarted worker "
             "would count from 0 again; name them by model.step, in the call of save_state()"
         )
+
+
+def check_buffers(module: torch.nn.Module, broadcasts: bool | None) -> None:
+    """Those that a `state_dict` leaves out are taken to be constants."""
+    if broadcasts is False and module.state_dict().keys() & dict(module.named_buffers()).keys():
+        raise Unsupported(
+            "a model's buffers are the same on every worker; leave broadcast_buffers on"
+        )
+
+
+def _seed_of(loader: Any) -> int:
+    """That by which Accelerate would have shuffled."""
+    sampler = getattr(loader.batch_sampler, "batch_sampler", loader.batch_sampler)
+    sampler = getattr(sampler, "sampler", None)
+    usual = (getattr(sampler, "generator", None) or torch.default_generator).initial_seed()
+    return getattr(sampler, "initial_seed", usual)
 
 
 def _is_leaf(thing: object) -> bool:

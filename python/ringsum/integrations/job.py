@@ -3,7 +3,7 @@
 import logging
 import os
 import re
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import AbstractContextManager, contextmanager, nullcontext
 from importlib import metadata
 from pathlib import Path
@@ -13,9 +13,10 @@ import torch
 import torch.distributed as dist
 from torch import nn
 from torch.optim import Optimizer
+from torch.utils.data import RandomSampler, SequentialSampler
 
 from ringsum.errors import CallMismatch
-from ringsum.torch import DataParallel, Loader, Unsupported, backend
+from ringsum.torch import DataParallel, Loader, Unsupported, backend, private
 
 logger = logging.getLogger("ringsum")
 
@@ -108,14 +109,15 @@ class Job:
             self.collectives.note_saved()
         return writes
 
-    def writes_unasked(self) -> bool:
+    def writes_unasked(self, *, is_model: bool = True) -> bool:
         """With no call to the others, since a script may save the model on rank 0 alone.
 
         So that rank writes whenever it comes here. If it missed the last step, the leader does too.
         """
         is_leader = self.collectives._leader() == self.collectives.name
         has_trained = self.model is not None and self.model._progress.last_outcome is not None
-        if writes := (is_leader or dist.get_rank() == 0) and (has_trained or not self.joined_late):
+        writes = (is_leader or dist.get_rank() == 0) and (has_trained or not self.joined_late)
+        if writes and is_model:
             self.collectives.note_saved()
         return writes
 
@@ -145,7 +147,7 @@ class Job:
             return reduced
         parts = torch.stack(self.gather_tensors(own))
         if operation == "mean":
-            return (parts.sum(0) / len(parts)).to(own.dtype)
+            return parts.sum(0) / len(parts)
         reductions = {"sum": torch.sum, "min": torch.amin, "max": torch.amax}
         return reductions[operation](parts, 0).to(own.dtype)  # type: ignore[operator,no-any-return]
 
@@ -169,10 +171,11 @@ class Job:
         Path(folder).mkdir(parents=True, exist_ok=True)
         torch.save(self.state_dict(), Path(folder, STATE_FILE))
 
-    def load(self, folder: str | os.PathLike[str]) -> bool:
+    def load(self, folder: str | os.PathLike[str], *, with_loader: bool = True) -> bool:
         """A checkpoint of DDP's has nothing of ours, and resumes all the same."""
         if has_state := (path := Path(folder, STATE_FILE)).exists():
-            self.load_state_dict(torch.load(path, weights_only=True))
+            state = torch.load(path, weights_only=True)
+            self.load_state_dict(state if with_loader else {"model": state["model"]})
         return has_state
 
     def resume_at(self, steps: int) -> None:
@@ -184,6 +187,40 @@ class Job:
     def _saved_parts(self) -> dict[str, Any]:
         parts = {"model": self.model and self.model.ringsum_state, "loader": self.loader}
         return {name: part for name, part in parts.items() if part is not None}
+
+
+class Registered:
+    """Gives a joiner what the script has its framework save, as a checkpoint would.
+
+    As under DDP, it is not compared between workers. `parts` is asked each time, since a script
+    registers things until its loop begins.
+    """
+
+    def __init__(self, parts: Callable[[], Sequence[Any]]) -> None:
+        self._parts = parts
+
+    def fingerprint(self) -> bytes:
+        return b""
+
+    def state_dict(self) -> list[Any]:
+        return [part.state_dict() for part in self._parts()]
+
+    def load_state_dict(self, states: Sequence[Any]) -> None:
+        for part, state in zip(self._parts(), states, strict=False):
+            # The script may yet run backward through an earlier forward pass. It will not count.
+            is_module = isinstance(part, nn.Module)
+            with private.unnoticed([*part.parameters(), *part.buffers()] if is_module else []):
+                part.load_state_dict(state)
+
+
+def check_sharded(loader: Any, advice: str) -> None:
+    """For frameworks that on DDP would give each worker all of this loader."""
+    is_plain = type(getattr(loader, "sampler", None)) in (RandomSampler, SequentialSampler)
+    if is_plain and dist.get_world_size() > 1:
+        raise Unsupported(
+            "under DDP every worker would go through all of this training loader, and ringsum "
+            f"deals one dataset out among them. Give each the whole dataset, and {advice}"
+        )
 
 
 def portable(tensor: torch.Tensor) -> torch.Tensor:

@@ -1,12 +1,15 @@
 """Lightning: `Trainer(strategy=RingsumStrategy())`."""
 
 import csv
-import logging
+import inspect
+import math
+import re
 import sys
 import time
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import contextmanager, nullcontext
 from dataclasses import fields
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -19,9 +22,7 @@ import lightning.pytorch as pl
 import torch
 from lightning.fabric.utilities.optimizer import _optimizers_to_device
 from lightning.pytorch.callbacks import (
-    GradientAccumulationScheduler,
     ModelCheckpoint,
-    StochasticWeightAveraging,
     Timer,
     WeightAveraging,
 )
@@ -34,13 +35,25 @@ from torch.optim import Optimizer
 from torchmetrics import Metric
 
 from ringsum.integrations.fabric import STATE_KEY, Following
-from ringsum.integrations.job import Job, overriding
+from ringsum.integrations.job import Job, check_sharded, overriding
 from ringsum.torch import DataParallel, Unsupported
 from ringsum.torch.loader import EndlessLoader
-
-logger = logging.getLogger("ringsum")
+from ringsum.torch.packing import checksum
 
 _SCORE = "score"
+_KNOWN_CALLBACKS = re.compile(
+    r"""(Lambda)?Callback|(Model)?Checkpoint|EarlyStopping|Timer|(EMA)?WeightAveraging
+    |(DeviceStats|LearningRate|Throughput)Monitor|.*ModelSummary|.*ProgressBar|BasePredictionWriter""",
+    re.VERBOSE,
+)
+"""Any other of Lightning's own is refused, and so is what derives from it."""
+_WAYS_ROUND = {
+    "BaseFinetuning": "what is frozen at the start is never summed, as under DDP; give the "
+    "optimizer every parameter, and freeze by current_epoch in on_train_epoch_start",
+    "GradientAccumulationScheduler": "steps are of one size; give accumulate_grad_batches",
+    "OnExceptionCheckpoint": "one worker's exception is not the job's; use ModelCheckpoint",
+    "StochasticWeightAveraging": "a restarted worker could not follow it; use WeightAveraging",
+}
 
 
 class RingsumStrategy(Following, DDPStrategy):
@@ -55,6 +68,8 @@ class RingsumStrategy(Following, DDPStrategy):
         super().__init__(**settings)
         self._lengths = lengths
         self._loader: EndlessLoader | None = None
+        self._before_idling: Any = None
+        """If this batch does not count, each metric's number of updates and its state."""
 
     def setup_environment(self) -> None:
         super().setup_environment()
@@ -78,6 +93,8 @@ class RingsumStrategy(Following, DDPStrategy):
         if trainer.state.fn == TrainerFn.FITTING:
             _check(trainer, module)
             self.setup_optimizers(trainer)
+        elif self._job.model is None:
+            _check_same_weights(module, self._job)
         self.setup_precision_plugin()
         if trainer.state.fn == TrainerFn.FITTING:
             _optimizers_to_device(self.optimizers, self.root_device)
@@ -90,12 +107,14 @@ class RingsumStrategy(Following, DDPStrategy):
             self.model.track(_Callbacks(trainer))
             trainer.fit_loop.setup_data()  # Or the sanity check would run first.
             if self._loader is not None:
-                steps = int(trainer.num_training_batches) // trainer.accumulate_grad_batches
-                self._loader.limit(max(1, steps))
+                self._loader.limit(max(1, self._steps_per_epoch()))
                 self._loader.follow(self.model)
             # Lightning broadcasts before every batch whether rank 0 was told to stop. All would
             # wait for the latest worker there, and end when that rank is restarted.
-            vars(trainer.fit_loop.epoch_loop)["_broadcast_sigterm_tensor"] = lambda: None
+            loop: Any = trainer.fit_loop.epoch_loop
+            loop._broadcast_sigterm_tensor = lambda: None
+            loop.advance = partial(self._advance, loop.advance)
+            loop._should_check_val_fx = partial(self._should_validate, loop._should_check_val_fx)
 
     def process_dataloader(self, dataloader: Any) -> Any:
         trainer = self._trainer()
@@ -105,20 +124,22 @@ class RingsumStrategy(Following, DDPStrategy):
             raise Unsupported(
                 "ringsum deals out one training dataset; join them in a ConcatDataset"
             )
+        check_sharded(dataloader, "leave use_distributed_sampler on")
         self._job.loader = self._loader = EndlessLoader(
             self._job.collectives,
             dataloader,
             accumulation=trainer.accumulate_grad_batches,
             lengths=self._lengths,
+            sharding="padded",
         )
         return self._loader
 
     def on_train_start(self) -> None:
         trainer = self._trainer()
-        if trainer.num_training_batches % trainer.accumulate_grad_batches:
+        assert self._loader is not None
+        batches = trainer.num_training_batches
+        if batches < len(self._loader) and batches % trainer.accumulate_grad_batches:
             raise Unsupported("make limit_train_batches a multiple of accumulate_grad_batches")
-        # A joiner starts at the first batch of a step, and would repeat a validation inside it.
-        trainer.val_check_batch += -trainer.val_check_batch % trainer.accumulate_grad_batches
         for timer in (each for each in trainer.callbacks if isinstance(each, Timer)):
             # A restarted worker is told when the first workers began.
             began = self._job.collectives.broadcast_object(time.time() - timer.time_elapsed())
@@ -129,14 +150,19 @@ class RingsumStrategy(Following, DDPStrategy):
             trainer.validating = True
             trainer.fit_loop.epoch_loop.val_loop.setup_data()
             trainer.training = True
-        assert self._loader is not None
-        self._follow(self._loader.steps)
+        if self._job.joined_late:
+            self._follow()
 
     def on_train_batch_start(self, batch: Any, batch_idx: int) -> None:
         assert self._loader is not None
         if batch_idx == 0:
-            self._follow(self._loader.steps)  # Lightning has just begun to count an epoch from 0.
-        if isinstance(self.model, DataParallel) and self._saves_after(self._loader.steps + 2):
+            self._follow()  # Lightning has just begun to count an epoch from 0.
+        if not self._loader.samples:
+            self._before_idling = {
+                id(each): (each.update_count, _copied(each.metric_state))
+                for each in self._metrics()
+            }
+        if isinstance(self.model, DataParallel) and self._saves_after(2):
             self.model.flush_at(self.model.step + 2)
 
     def on_train_end(self) -> None:
@@ -144,7 +170,15 @@ class RingsumStrategy(Following, DDPStrategy):
         self._loader.warn_of_samples_left()
 
     def reduce(self, tensor: Any, group: Any = None, reduce_op: Any = "mean") -> Any:
-        with self._job.over_present(is_training := self._trainer().training):
+        """An epoch's mean is two reductions, which must be over the same workers. So they wait."""
+        trainer = self._trainer()
+        is_training = trainer.training and trainer._logger_connector._first_loop_iter is not None
+        if trainer.training and torch.is_tensor(tensor) and not is_training:
+            # After a fault the workers' counts of samples differ, and their mean is no integer.
+            tensor = (
+                tensor.float() if reduce_op == "mean" and not tensor.is_floating_point() else tensor
+            )
+        with self._job.over_present(is_training):
             return self._reduce(tensor, reduce_op, is_training)
 
     def broadcast(self, obj: Any, src: int = 0) -> Any:
@@ -158,8 +192,7 @@ class RingsumStrategy(Following, DDPStrategy):
         self, optimizer: Optimizer, closure: Callable[[], Any], *args: Any, **kwargs: Any
     ) -> Any:
         result = super().optimizer_step(optimizer, closure, *args, **kwargs)
-        assert self._loader is not None
-        self._follow(self._loader.steps - 1)
+        self._follow(has_stepped=True)
         return result
 
     @contextmanager
@@ -179,7 +212,8 @@ class RingsumStrategy(Following, DDPStrategy):
     def load_optimizer_state_dict(self, checkpoint: Mapping[str, Any]) -> None:
         super().load_optimizer_state_dict(checkpoint)
         self._job.load_state_dict(checkpoint.get(STATE_KEY, {}))
-        self._job.resume_at(checkpoint["global_step"])
+        if self._job.model is not None:
+            self._job.model.step = checkpoint["global_step"]
 
     def teardown(self) -> None:
         self.model = self.lightning_module
@@ -189,64 +223,122 @@ class RingsumStrategy(Following, DDPStrategy):
         assert self.lightning_module is not None
         return self.lightning_module.trainer
 
-    def _saves_after(self, steps: int) -> bool:
-        """Whether a checkpoint is due then, or may be if a metric has improved."""
+    def _steps_per_epoch(self) -> int:
         trainer = self._trainer()
-        accumulation = trainer.accumulate_grad_batches
-        epoch, position = divmod(steps - 1, int(trainer.num_training_batches) // accumulation)
-        batches = (position + 1) * accumulation
-        validates = trainer.enable_validation and batches % trainer.val_check_batch == 0
-        is_occasion = validates or batches == trainer.num_training_batches
+        return math.ceil(int(trainer.num_training_batches) / int(trainer.accumulate_grad_batches))
+
+    def _advance(self, usual: Callable[[Any], None], fetcher: Any) -> None:
+        """Makes one batch."""
+        trainer, self._before_idling = self._trainer(), None
+        batches = trainer.fit_loop.epoch_loop.batch_progress.current
+        assert self._loader is not None
+        if trainer.ckpt_path is not None and not self._loader._has_dealt:
+            # Not by its step, since the checkpoint's epochs may have been of another length.
+            position = -(-batches.ready // trainer.accumulate_grad_batches)
+            self._loader.resume_at(trainer.current_epoch * self._steps_per_epoch() + position)
+        try:
+            usual(fetcher)
+        except StopIteration:
+            if batches.ready > batches.completed:
+                raise Unsupported(
+                    "on_train_batch_start ended an epoch early, and ringsum tells the epoch from "
+                    "the step; use limit_train_batches, or set trainer.should_stop"
+                ) from None
+            raise
+        # A worker that replays, or has nothing to do, is given an old batch. No metric counts it.
+        for metric in self._metrics() if self._before_idling is not None else []:
+            count, state = self._before_idling.get(id(metric)) or (0, _copied(metric._defaults))
+            for name, value in state.items() if metric.update_count > count else ():
+                setattr(metric, name, value)
+
+    def _metrics(self) -> list[Metric]:
+        """Those that are summed over the workers."""
+        trainer = self._trainer()
+        logged = trainer.fit_loop.epoch_loop._results.values()
+        own = [each for each in trainer.lightning_module.modules() if isinstance(each, Metric)]
+        return [*own, *(each for each in logged if each.meta.on_epoch and each.meta.sync.should)]
+
+    def _should_validate(self, usual: Callable[[Any], bool], fetcher: Any) -> bool:
+        """A validation waits for its step's end, since nothing can resume from inside a step."""
+        trainer = self._trainer()
+        loop = trainer.fit_loop.epoch_loop
+        is_due = self._validates_after(loop.batch_idx + 1, loop.total_batch_idx + 1)
+        with overriding(trainer, val_check_batch=1 if is_due else sys.maxsize):
+            return not loop._should_accumulate() and usual(fetcher)
+
+    def _validates_after(self, batches: int, total: int) -> bool:
+        """Whether one falls in the step that ends with so many of the epoch's and of all."""
+        trainer = self._trainer()
+        counted = total if trainer.check_val_every_n_epoch is None else batches
+        in_step = (batches - 1) % trainer.accumulate_grad_batches + 1
+        return bool(counted % (trainer.val_check_batch or 1) < in_step)
+
+    def _saves_after(self, ahead: int) -> bool:
+        """Whether a checkpoint is due so many steps on, or may be if a metric has improved."""
+        trainer = self._trainer()
+        assert self._loader is not None
+        length, step = int(trainer.num_training_batches), trainer.global_step + ahead
+        epoch, position = divmod(self._loader.steps + ahead - 1, self._steps_per_epoch())
+        batches = min((position + 1) * trainer.accumulate_grad_batches, length)
+        validates = self._validates_after(batches, epoch * length + batches)
+        is_occasion = (trainer.enable_validation and validates) or batches == length
         return any(
-            (each._every_n_train_steps and steps % each._every_n_train_steps == 0)
+            (each._every_n_train_steps and step % each._every_n_train_steps == 0)
             or (each.every_n_epochs and (epoch + 1) % each.every_n_epochs == 0 and is_occasion)
             for each in trainer.checkpoint_callbacks
             if isinstance(each, ModelCheckpoint) and not each.save_weights_only
         )
 
-    def _follow(self, steps: int) -> None:
-        """Moves Lightning's counters on, to where the job has made that many steps."""
-        trainer = self._trainer()
+    def _follow(self, *, has_stepped: bool = False) -> None:
+        """Moves Lightning's counters on to the job's, once this worker has taken a copy."""
+        trainer, model = self._trainer(), self._job.model
+        assert self._loader is not None and model is not None
         loop, accumulation = trainer.fit_loop.epoch_loop, trainer.accumulate_grad_batches
         batches, updates = loop.batch_progress, loop.automatic_optimization.optim_progress.optimizer
-        epoch, position = divmod(steps, int(trainer.num_training_batches) // accumulation)
-        missed = steps - trainer.global_step
-        # Those of this step's batches that it has taken, the one under way too.
-        under_way = batches.current.ready > batches.current.completed
-        taken = batches.current.completed % accumulation + under_way
-        shift = position * accumulation + taken - batches.current.ready
+        length, under_way = (
+            trainer.num_training_batches,
+            batches.current.ready > batches.current.completed,
+        )
+        epoch, position = divmod(self._loader.steps - has_stepped, self._steps_per_epoch())
+        ready = min(length, position * accumulation + (accumulation if has_stepped else under_way))
+        missed, shift = (
+            model.step - has_stepped - trainer.global_step,
+            ready - batches.current.ready,
+        )
         if not missed and not (shift and under_way):
             return
         epochs = trainer.fit_loop.epoch_progress
         for tracker, amount in [
             (epochs.total, epoch - trainer.current_epoch),
             (epochs.current, epoch - trainer.current_epoch),
-            (batches.total, missed * accumulation),
+            (batches.total, epoch * length + ready - batches.total.ready),
             (batches.current, shift),
             (updates.step.total, missed),
-            (updates.step.current, shift // accumulation),
+            (updates.step.current, position - updates.step.current.completed),
         ]:
             for field in fields(tracker):
                 setattr(tracker, field.name, getattr(tracker, field.name) + amount)
         loop._batches_that_stepped += missed
+        for each in trainer.checkpoint_callbacks:
+            vars(each)["_last_global_step_saved"] = trainer.global_step  # The others have saved it.
         if under_way and (fetcher := trainer.fit_loop._data_fetcher) is not None:
             fetcher.fetched = batches.current.ready
             fetcher.done = batches.is_last_batch = fetcher.fetched >= trainer.num_training_batches
 
 
 class _Callbacks:
-    """Gives a joiner the callbacks' state, as a checkpoint would."""
+    """Gives a joiner what the callbacks, the module and the data module put in a checkpoint."""
 
     def __init__(self, trainer: pl.Trainer) -> None:
         # A timer's state differs between workers, and a joiner takes a part from each.
         self._callbacks = [each for each in trainer.callbacks if not isinstance(each, Timer)]
-        for each in self._callbacks:
-            if is_overridden("on_load_checkpoint", each) and not isinstance(each, WeightAveraging):
-                logger.warning(
-                    "a restarted worker is given only the state_dict() of %s, and not what its "
-                    "on_load_checkpoint reads",
-                    type(each).__name__,
-                )
+        self._trainer: Any = trainer
+        module = trainer.lightning_module
+        self._hooks: list[tuple[Any, tuple[Any, ...]]] = [
+            (each, (trainer, module) if each is not module else ())
+            for each in (*self._callbacks, module)
+            if is_overridden("on_load_checkpoint", each) and not isinstance(each, WeightAveraging)
+        ]
 
     def fingerprint(self) -> bytes:
         """Scores that are logged without `sync_dist` differ between workers, as under DDP."""
@@ -259,8 +351,14 @@ class _Callbacks:
             return (_SCORE, tensor.item(), str(tensor.dtype)) if tensor.ndim == 0 else tensor
 
         states = {each.state_key: each.state_dict() for each in self._callbacks}
+        if (data := self._trainer.datamodule) is not None:
+            states["data"] = data.state_dict()
+        checkpoint = dict(usual := self._checkpoint())
+        for owner, arguments in self._hooks:
+            owner.on_save_checkpoint(*arguments, checkpoint)
         return {
             "states": apply_to_collection(states, torch.Tensor, sendable),
+            "added": {key: value for key, value in checkpoint.items() if key not in usual},
             "averages": [
                 [each._average_model.state_dict(), each._latest_update_epoch]
                 for each in self._averaging()
@@ -278,9 +376,25 @@ class _Callbacks:
         for each in self._callbacks:
             if state := saved["states"].get(each.state_key):
                 each.load_state_dict(restored(state))
+        if state := saved["states"].get("data"):
+            self._trainer.datamodule.load_state_dict(restored(state))
+        for owner, arguments in self._hooks:
+            owner.on_load_checkpoint(*arguments, self._checkpoint() | saved["added"])
         for each, (average, epoch) in zip(self._averaging(), saved["averages"], strict=True):
             each._average_model.load_state_dict(average)
             each._latest_update_epoch = epoch
+
+    def _checkpoint(self) -> dict[str, Any]:
+        """The usual parts that a hook may look at. They are copied anyway."""
+        trainer = self._trainer
+        return {
+            "epoch": trainer.current_epoch,
+            "global_step": trainer.global_step,
+            "state_dict": trainer.lightning_module.state_dict(),
+            "optimizer_states": [each.state_dict() for each in trainer.optimizers],
+            "lr_schedulers": [each.scheduler.state_dict() for each in trainer.lr_scheduler_configs],
+            "hyper_parameters": dict(trainer.lightning_module.hparams),
+        }
 
     def _averaging(self) -> list[Any]:
         """Their `state_dict` leaves the average out."""
@@ -308,15 +422,34 @@ def _gather_metric(state: torch.Tensor, group: Any = None) -> list[torch.Tensor]
     return Job(None).gather_tensors(state)
 
 
-def _check(trainer: pl.Trainer, module: pl.LightningModule) -> None:
-    def has(kind: type) -> bool:
-        return any(isinstance(each, kind) for each in trainer.callbacks)
+def _copied(state: Mapping[str, Any]) -> dict[str, Any]:
+    return {key: each.clone() if torch.is_tensor(each) else [*each] for key, each in state.items()}
 
+
+def _check_same_weights(module: pl.LightningModule, job: Job) -> None:
+    """DDP sends rank 0's before an evaluation, and there is no ring yet to carry them."""
+    sums = [int(checksum(each)) for each in module.parameters() if each.numel()]
+    if len(set(job.collectives.gather_objects(hash(tuple(sums))).values())) > 1:
+        raise Unsupported(
+            "the workers would evaluate different weights; call seed_everything() before the "
+            "model is made, or load them on every worker"
+        )
+
+
+def _check(trainer: pl.Trainer, module: pl.LightningModule) -> None:
+    for callback in trainer.callbacks:
+        for kind in reversed(type(callback).__mro__):
+            is_lightnings = kind.__module__.startswith("lightning.pytorch.callbacks")
+            if is_lightnings and not _KNOWN_CALLBACKS.fullmatch(kind.__name__):
+                why = _WAYS_ROUND.get(kind.__name__, "ringsum does not know that it is safe")
+                raise Unsupported(f"leave out {type(callback).__name__}: {why}")
     refusals = {
-        "StochasticWeightAveraging swaps the scheduler on the way, which a restarted worker "
-        "cannot follow; use WeightAveraging": has(StochasticWeightAveraging),
-        "the loader's steps are of one size, so give accumulate_grad_batches in place of a "
-        "GradientAccumulationScheduler": has(GradientAccumulationScheduler),
+        "one worker's exception is not the job's, so leave save_on_exception off": any(
+            getattr(each, "save_on_exception", False) for each in trainer.callbacks
+        ),
+        "training_step must take a batch, and not dataloader_iter, which hides where a step ends": (
+            "dataloader_iter" in inspect.signature(module.training_step).parameters
+        ),
         "manual optimization hides where a step ends; use Fabric or a plain loop": (
             not module.automatic_optimization
         ),

@@ -1,9 +1,11 @@
 """SpeechBrain: derive the recipe's class from this `Brain`, and drop its `ddp_init_group`."""
 
+import base64
 import functools
 import logging
 import os
 import sys
+import tempfile
 import time
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import contextmanager, nullcontext
@@ -25,10 +27,11 @@ from speechbrain.utils import checkpoints
 from speechbrain.utils.distributed import MainProcessContext, ddp_prevent_block
 from speechbrain.utils.epoch_loop import EpochCounter
 from speechbrain.utils.train_logger import TrainLogger
-from torch.utils.data import DataLoader
+from torch.nn.modules.batchnorm import _BatchNorm
+from torch.utils.data import DataLoader, DistributedSampler, IterableDataset
 
 from ringsum.errors import BadInput
-from ringsum.integrations.job import Job, start_backend_early
+from ringsum.integrations.job import Job, Registered, check_sharded, start_backend_early
 from ringsum.torch import Loader, Unsupported
 
 start_backend_early()  # Recipes prepare their data with run_on_main, before they make a Brain.
@@ -72,7 +75,7 @@ class Brain(sb.Brain):
                 "stop early, lower its limit in on_stage_end, by a metric summed over workers"
             )
         self._epochs, self._plain_loader = epoch_counter, train_set
-        self._is_whole = not isinstance(train_set, DataLoader)  # SpeechBrain would shard it.
+        check_sharded(train_set, "make the loader with the Brain's make_dataloader()")
         super().fit(self._following(epoch_counter), train_set, *args, **kwargs)
 
     def make_dataloader(
@@ -88,7 +91,11 @@ class Brain(sb.Brain):
             settings.setdefault("collate_fn", PaddedBatch)
         if settings.get("sampler") is None and settings.get("batch_sampler") is None:
             # As under DDP, where the recipe's `sorting` decides and not the loader's `shuffle`.
-            settings["shuffle"] = getattr(self.hparams, "sorting", "random") == "random"
+            shuffle = getattr(self.hparams, "sorting", "random") == "random"
+            first_epoch, drop_last = 1, settings.get("drop_last", False)
+            if not isinstance(dataset, IterableDataset):
+                sampler: Any = DistributedSampler(dataset, 1, 0, shuffle, first_epoch, drop_last)
+                settings |= {"shuffle": False, "sampler": sampler}
         self._plain_loader = DataLoader(dataset, **settings)
         return self._plain_loader
 
@@ -109,13 +116,12 @@ class Brain(sb.Brain):
         self.compute_forward: Any = compute_forward
         if self.skip_nonfinite_grads:
             self.fit_batch: Any = functools.partial(self._skipping_nonfinite, self.fit_batch)
-        self._job.loader = self._loader = Loader(
+        self._job.loader = self._loader = _Loader(
             model,
             self._plain_loader,
             accumulation=self.grad_accumulation_factor,
             lengths=self._lengths,
             flush_epochs=self.checkpointer is not None,
-            is_whole=self._is_whole,
         )
         if self.checkpointer is not None:
             model.flush_every(self._checkpoint_period())
@@ -125,12 +131,35 @@ class Brain(sb.Brain):
             if is_resumed and not saved.was_loaded:
                 # A checkpoint of DDP's tells only the epoch.
                 self._job.resume_at(self._epochs.current * self._loader.steps_per_epoch)
+            model.track(Registered(self._recoverables))
         model.track(_Recipe(self))
+        if any(isinstance(each, _BatchNorm) for each in self.modules.modules()):
+            logger.warning(
+                "on DDP SpeechBrain would turn BatchNorm into SyncBatchNorm, which needs every "
+                "rank alive. Here each worker normalizes by its own batch"
+            )
 
     @contextmanager
     def no_sync(self, use: bool = True) -> Iterator[None]:
         with self._job.model.no_sync() if use and self._job.model is not None else nullcontext():
             yield
+
+    def _recoverables(self) -> list[Any]:
+        """Those that a joiner is not given anyway."""
+        model = self._job.model
+        assert model is not None
+        given = [self, self._epochs, self.scaler, *model._replica.optimizers, *model.modules()]
+        given += self.modules.state_dict(keep_vars=True).values()
+        known, parts = set(map(id, given)), list[Any]()
+        for name, each in sorted(self.checkpointer.recoverables.items()):
+            if id(each) in known or isinstance(each, _SavedJob | DataLoader) or _is_scheduler(each):
+                continue
+            is_module = isinstance(each, torch.nn.Module)
+            state = each.state_dict(keep_vars=True).values() if is_module else [None]
+            if not state or not known.issuperset(map(id, state)):
+                hooked = _ByItsHooks(self.checkpointer, name)
+                parts.append(each if hooked.save is checkpoints.torch_save else hooked)
+        return parts
 
     def _skipping_nonfinite(self, fit_batch: Callable[[Any], Any], batch: Any) -> Any:
         try:
@@ -177,15 +206,44 @@ class Brain(sb.Brain):
             return method(*args, **kwargs)  # The script has chosen the worker.
         result = None
         if self._job.writes(is_model=name == "save_checkpoint"):
-            rank, os.environ["RANK"] = os.environ["RANK"], "0"
-            try:
-                with MainProcessContext():
-                    result = method(*args, **kwargs)
-            finally:
-                os.environ["RANK"] = rank
+            with _alone_as_rank_0():
+                result = method(*args, **kwargs)
         with self._job.over_present():
             self._job.collectives.barrier()  # The recipe may go on to read the checkpoints.
         return result
+
+
+class _Loader(Loader):
+    """SpeechBrain never applies an epoch's last batches if they are too few for a step."""
+
+    _sharding, _tail = "padded", "dropped"
+
+
+class _ByItsHooks:
+    """A recoverable's state is the file that a checkpoint would have of it.
+
+    It goes as text, so that a joiner never takes a part each of files that differ.
+    """
+
+    def __init__(self, checkpointer: Any, name: str) -> None:
+        self._part = part = checkpointer.recoverables[name]
+        usual = functools.partial(checkpoints.get_default_hook, part)
+        self.save = checkpointer.custom_save_hooks.get(name) or usual(
+            checkpoints.DEFAULT_SAVE_HOOKS
+        )
+        self._load = checkpointer.custom_load_hooks.get(name) or usual(
+            checkpoints.DEFAULT_LOAD_HOOKS
+        )
+
+    def state_dict(self) -> str:
+        with tempfile.TemporaryDirectory() as folder, _alone_as_rank_0():
+            self.save(self._part, path := Path(folder, "part.ckpt"))
+            return base64.b64encode(path.read_bytes()).decode()
+
+    def load_state_dict(self, state: str) -> None:
+        with tempfile.TemporaryDirectory() as folder:
+            (path := Path(folder, "part.ckpt")).write_bytes(base64.b64decode(state))
+            self._load(self._part, path, False)
 
 
 @checkpoints.register_checkpoint_hooks
@@ -212,11 +270,7 @@ class _Recipe:
         hparams = vars(brain.hparams) if getattr(brain, "hparams", None) else {}
         parts = [*brain.modules.modules(), *(hparams[name] for name in sorted(hparams))]
         self._normalizers = [each for each in parts if isinstance(each, InputNormalization)]
-        self._schedulers = {
-            name: each
-            for name, each in sorted(hparams.items())
-            if any(kind.__module__ == NoamScheduler.__module__ for kind in type(each).__mro__)
-        }
+        self._schedulers = {name: each for name, each in hparams.items() if _is_scheduler(each)}
 
     def fingerprint(self) -> bytes:
         """Workers' statistics may differ a little, and schedulers show in the rates."""
@@ -248,3 +302,17 @@ class _Recipe:
         for each, (count, *moments) in zip(self._normalizers, state["statistics"], strict=True):
             each.count = count.item()
             each.glob_mean, each.glob_std = (moment.to(brain.device) for moment in moments)
+
+
+def _is_scheduler(thing: object) -> bool:
+    return any(kind.__module__ == NoamScheduler.__module__ for kind in type(thing).__mro__)
+
+
+@contextmanager
+def _alone_as_rank_0() -> Iterator[None]:
+    rank, os.environ["RANK"] = os.environ["RANK"], "0"
+    try:
+        with MainProcessContext():
+            yield
+    finally:
+        os.environ["RANK"] = rank

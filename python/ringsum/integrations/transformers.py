@@ -3,9 +3,12 @@
 import json
 import logging
 import os
+import re
 import sys
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import AbstractContextManager, ExitStack
+from dataclasses import fields
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -21,10 +24,11 @@ from accelerate.data_loader import BatchSamplerShard, IterableDatasetShard, prep
 from accelerate.state import PartialState
 from torch.utils.data import DataLoader, RandomSampler, SequentialSampler
 from transformers import TrainerControl, TrainerState
+from transformers.models.auto.modeling_auto import MODEL_FOR_CAUSAL_LM_MAPPING_NAMES
 from transformers.trainer_callback import ExportableState
 
 from ringsum.exchanges import TooLarge
-from ringsum.integrations.accelerate import Gathering, check_accelerator
+from ringsum.integrations.accelerate import Gathering, check_accelerator, check_buffers
 from ringsum.integrations.job import Job, overriding, start_backend_early
 from ringsum.torch import Unsupported
 from ringsum.torch.loader import EndlessLoader
@@ -36,6 +40,26 @@ logger = logging.getLogger("ringsum")
 
 _COPIED = ("best_metric", "best_global_step", "total_flos", "num_input_tokens_seen")
 _LOSSES = ("_total_loss_scalar", "_globalstep_last_logged", "_initial_global_step")
+_KNOWN_OPTIONS = re.compile(
+    r"""(adam|ddp|dataloader|do|eval|hub|include|log|logging|lr|per_device|trackio)_.*
+    |(bf16|fp16|fsdp|gradient_checkpointing|optim|torch_compile).*|accelerator_config|output_dir|project
+    |average_tokens_across_devices|batch_eval_metrics|data_seed|debug|disable_tqdm|full_determinism
+    |gradient_accumulation_steps|greater_is_better|label_names|label_smoothing_factor|learning_rate
+    |length_column_name|liger_kernel_config|load_best_model_at_end|local_rank|max_grad_norm|seed
+    |max_steps|metric_for_best_model|neftune_noise_alpha|num_train_epochs|prediction_loss_only|tf32
+    |push_to_hub|remove_unused_columns|report_to|restore_callback_states_from_checkpoint|run_name
+    |resume_from_checkpoint|save_(only_model|steps|strategy|total_limit)|skip_memory_metrics
+    |torch_empty_cache_steps|train_sampling_strategy|use_(cache|cpu|liger_kernel)|warmup_steps
+    |weight_decay|activation_checkpointing.*""",
+    re.VERBOSE,
+)
+"""Any other of `TrainingArguments` is refused if it is turned on."""
+_WAYS_ROUND = {
+    "auto_find_batch_size": "workers would deal out the data differently; find a size first",
+    "enable_jit_checkpoint": "workers get their signals at different steps; use save_steps",
+    "ignore_data_skip": "ringsum's loader resumes at its place, and reads nothing to get there",
+    "save_on_each_node": "any worker may be the one that writes, so save to a shared folder",
+}
 
 
 class Trainer(transformers.Trainer):
@@ -66,7 +90,11 @@ class Trainer(transformers.Trainer):
         self.accelerator.dataloader_config.dispatch_batches = False  # It would need rank 0 alive.
         self._lengths = lengths
         self._loader: EndlessLoader | None = None
-        self._unsummed_tokens = self._unlogged_steps = 0
+        self._unsummed_tokens = self._unlogged_steps = self._batches_in_epoch = 0
+        self._weight: float | None = None
+        """This worker's tokens in the step, if its gradient is weighed by them."""
+        handler, self._has_written = self.callback_handler, False
+        handler.on_save = partial(self._as_writer, lambda: self._has_written, handler.on_save)
 
     def train(self, resume_from_checkpoint: Any = None, *args: Any, **kwargs: Any) -> Any:
         if self._job.joined_late:
@@ -99,31 +127,47 @@ class Trainer(transformers.Trainer):
             accumulation=args.gradient_accumulation_steps,
             lengths=lengths,
             seed=args.seed if args.data_seed is None else args.data_seed,
-            is_whole=True,  # Trainer's own would shard whatever it was given.
+            sharding="batches",
         )
+        self._set_epoch = prepared.set_epoch  # It may tell the dataset.
         return self._loader
 
     def set_initial_training_values(self, args: Any, dataloader: Any) -> Any:
         """An epoch ends when the job's does, and not after a set number of this worker's steps."""
-        epochs, _, *rest = super().set_initial_training_values(args, dataloader)
-        return epochs, sys.maxsize, *rest
+        epochs, _, *sizes, _, steps = super().set_initial_training_values(args, dataloader)
+        return epochs, sys.maxsize, *sizes, sys.maxsize, steps
 
     def get_resumed_dataloader(self, dataloader: Any, *args: Any, **kwargs: Any) -> Any:
         return dataloader
 
-    def get_batch_samples(self, epoch_iterator: Iterator[Any], *args: Any, **kwargs: Any) -> Any:
-        """Each worker's mean is weighed by its tokens. A sum of those beforehand would make all
-        wait for the latest worker, and would count the tokens of one that then died."""
-        averages = self.args.average_tokens_across_devices
-        try:
-            self.args.average_tokens_across_devices = False
-            batches, tokens = super().get_batch_samples(epoch_iterator, *args, **kwargs)
-        finally:
-            self.args.average_tokens_across_devices = averages
-        if not averages or tokens is None or self._job.model is None:
+    def get_batch_samples(self, epoch_iterator: Iterator[Any], _: int, device: Any) -> Any:
+        """The loader says how many batches a step has."""
+        loader, model, batches = self._loader, self._job.model, [next(epoch_iterator)]
+        assert loader is not None and model is not None
+        while loader._batches_left:
+            batches.append(next(epoch_iterator))
+        # Trainer also steps at multiples, which are out of line if a copy came in a short step.
+        accumulation = self.args.gradient_accumulation_steps
+        if len(batches) > (room := accumulation - self._batches_in_epoch % accumulation):
+            batches, loader.samples, model._is_idle = batches[:room], [], True
+        self._batches_in_epoch += len(batches)
+        self._loss_before = self._tr_loss.clone()
+        with overriding(self.args, average_tokens_across_devices=False):
+            batches, tokens = super().get_batch_samples(iter(batches), len(batches), device)
+        if tokens is None or not self.args.average_tokens_across_devices:
             return batches, tokens
-        self._job.model.weigh(float(tokens))
-        return batches, tokens * self.accelerator.num_processes  # The loss is multiplied by it.
+        if self._divides_by_tokens():
+            # The same gradient as by the tokens of all, with no wait for the latest worker's.
+            model.weigh(weight := float(tokens))
+            self._weight = weight
+            return batches, tokens * self.accelerator.num_processes
+        # Gradients are weighed by their samples, so this is the workers' total if those are even.
+        own = model._weight
+        with self._job.over_present():
+            total, samples = self._job.collectives.sum(self._if_real(float(tokens), own))
+        if loader.samples and samples:
+            tokens = torch.full_like(tokens, total * own / samples)
+        return batches, tokens * self.accelerator.num_processes
 
     def evaluation_loop(self, dataloader: Any, *args: Any, **kwargs: Any) -> Any:
         """The workers that are there share all the samples. If one goes, they start again."""
@@ -160,9 +204,48 @@ class Trainer(transformers.Trainer):
         with ExitStack() if _internal_call else self._writing(self._job.writes_unasked()):
             super().save_model(output_dir, _internal_call)
 
+    def save_state(self) -> None:
+        self._as_writer(partial(self._job.writes_unasked, is_model=False), super().save_state)
+
+    def save_metrics(self, *args: Any, **kwargs: Any) -> None:
+        writes = partial(self._job.writes_unasked, is_model=False)
+        self._as_writer(writes, super().save_metrics, *args, **kwargs)
+
+    def _as_writer(self, writes: Callable[[], bool], method: Any, *args: Any, **kwargs: Any) -> Any:
+        """What is written under `is_world_process_zero` does not need rank 0 alive."""
+        is_zero = writes()
+        with (
+            self._writing(is_zero),
+            overriding(self, is_world_process_zero=lambda: is_zero),
+            overriding(self.state, is_world_process_zero=is_zero),
+        ):
+            return method(*args, **kwargs)
+
+    def _divides_by_tokens(self) -> bool:
+        """Whether the loss is known to be a sum over the count that it is given, and no more."""
+        usual, model = transformers.Trainer, self.accelerator.unwrap_model(self.model)
+        methods = (self.compute_loss, self.training_step)
+        return (
+            all(getattr(each, "__func__", None) in vars(usual).values() for each in methods)
+            and self.compute_loss_func is None
+            and type(model).__module__.startswith("transformers.")
+            and type(model).__name__ in MODEL_FOR_CAUSAL_LM_MAPPING_NAMES.values()
+            and not getattr(model.config, "output_router_logits", False)
+        )
+
+    def _if_real(self, *values: float) -> list[float]:
+        """A worker that replays, or has nothing to do, is given an old batch."""
+        return [each if self._loader and self._loader.samples else 0.0 for each in values]
+
     def _wrap_model(self, model: Any, training: bool = True, *args: Any, **kwargs: Any) -> Any:
-        if not training or self._loader is None:
+        if not training:
             return super()._wrap_model(model, training, *args, **kwargs)
+        if self._loader is None:
+            raise Unsupported(
+                "ringsum deals out the samples itself, so get_train_dataloader() must return what "
+                "super()'s does. Use data_collator=, or lengths= to group by length"
+            )
+        check_buffers(model, self.args.ddp_broadcast_buffers)
         module = self.accelerator.prepare_model(model, evaluation_mode=True)
         wrapper = self._job.wrap(module, [self.optimizer], scaler=self.accelerator.scaler)
         self._loader.follow(wrapper)
@@ -181,12 +264,19 @@ class Trainer(transformers.Trainer):
         self._unsummed_tokens += self.state.num_input_tokens_seen - seen
         self.state.num_input_tokens_seen = seen
 
-    def _sum_tokens(self) -> None:
-        if self.args.include_num_input_tokens_seen != "no":
+    def _count_step(self) -> None:
+        """Straight after a step, a sum waits for no worker that was late for it."""
+        weight, self._weight = self._weight, None
+        is_real, tokens, seen = own = self._if_real(1.0, weight or 0.0, self._unsummed_tokens * 1.0)
+        self._unlogged_steps, self._unsummed_tokens = self._unlogged_steps + int(is_real), 0
+        scale = is_real
+        if weight is not None or self.args.include_num_input_tokens_seen != "no":
             with self._job.over_present():
-                tokens = self._job.collectives.sum(self._unsummed_tokens)
-            self.state.num_input_tokens_seen += int(tokens)
-            self._unsummed_tokens = 0
+                workers, total, seen = self._job.collectives.sum(own)
+            self.state.num_input_tokens_seen += int(seen)
+            scale = tokens * workers / total if total else is_real
+        if scale != 1:
+            self._tr_loss.copy_(self._loss_before.lerp(self._tr_loss, scale))
 
     def _maybe_log_save_evaluate(self, *args: Any, **kwargs: Any) -> None:
         history, collectives = self.state.log_history, self._job.collectives
@@ -213,7 +303,8 @@ class Trainer(transformers.Trainer):
         return super()._finalize_training(*args, **kwargs)
 
     def _save_checkpoint(self, model: Any, trial: Any) -> None:
-        with self._writing(writes := self._job.writes()), self._job.over_present():
+        self._has_written = writes = self._job.writes()
+        with self._writing(writes), self._job.over_present():
             if writes:
                 run = self._get_output_dir(trial)
                 self._job.save(Path(run, f"checkpoint-{self.state.global_step}"))
@@ -290,13 +381,16 @@ class _Follower(transformers.TrainerCallback):
             model.flush_every(period)
             model.flush_at(state.max_steps)
 
+    def on_epoch_begin(self, *_: Any, **__: Any) -> None:
+        self._trainer._batches_in_epoch = 0
+        self._trainer._set_epoch(self._loader.steps // self._loader.steps_per_epoch)
+
     def on_step_end(
         self, args: Any, state: TrainerState, control: TrainerControl, **_: Any
     ) -> None:
         self._follow(state)
-        self._trainer._unlogged_steps += 1
         control.should_epoch_stop |= state.global_step % self._loader.steps_per_epoch == 0
-        self._trainer._sum_tokens()
+        self._trainer._count_step()
 
     def on_epoch_end(
         self, args: Any, state: TrainerState, control: TrainerControl, **_: Any
@@ -342,7 +436,9 @@ class _Follower(transformers.TrainerCallback):
 
     def _follow(self, state: TrainerState) -> None:
         state.global_step = self._loader.steps
-        state.epoch = state.global_step / self._loader.steps_per_epoch
+        epoch, position = divmod(state.global_step, self._loader.steps_per_epoch)
+        batches = position * self._trainer.args.gradient_accumulation_steps
+        state.epoch = epoch + batches / len(self._loader)
 
     def _stateful_callbacks(self) -> list[Any]:
         return [
@@ -351,12 +447,12 @@ class _Follower(transformers.TrainerCallback):
 
 
 def _check_arguments(args: transformers.TrainingArguments) -> None:
-    if args.auto_find_batch_size:
-        raise Unsupported(
-            "auto_find_batch_size would let workers deal out the data differently; find a size "
-            "first, and give it as per_device_train_batch_size"
-        )
-    if args.save_on_each_node:
-        raise Unsupported("any worker may be the one that writes, so save to a shared folder")
+    for option in fields(transformers.TrainingArguments):
+        name, value = option.name, getattr(args, option.name, None)
+        if option.init and value and value != option.default and not _KNOWN_OPTIONS.fullmatch(name):
+            why = _WAYS_ROUND.get(name, "ringsum does not know that it is safe")
+            raise Unsupported(f"leave {name} off: {why}")
+    if "lomo" in args.optim or "layerwise" in args.optim:
+        raise Unsupported("this optim steps inside the backward pass, before the sum; take another")
     if args.n_gpu > 1:
         raise Unsupported("ringsum takes one process for each GPU; set LOCAL_RANK for each")

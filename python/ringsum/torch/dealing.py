@@ -14,6 +14,7 @@ import base64
 import dataclasses
 import heapq
 import logging
+import math
 import zlib
 from collections.abc import Collection, Mapping, Sequence
 from dataclasses import dataclass
@@ -53,11 +54,37 @@ class Rules:
     drop_last: bool = False
     seed: int = 0
     lengths: NDArray[np.float64] | None = None
+    sharding: str = ""
+    """How a framework shares out an epoch on DDP, which an undisturbed one then follows: by samples
+    that are "padded" or "trimmed", as by a DistributedSampler, or by whole "batches"."""
+    workers: int = 0
+    """Over how many it does that."""
+    tail: str = "short"
+    """Batches too few for a step make a "short" one, or are "dropped". If it is "fixed", the short
+    one comes at the end of the framework's epoch, wherever the data's ends."""
 
     @property
     def share(self) -> int:
         """A worker's samples in a full step."""
         return self.batch_size * self.accumulation
+
+    @cached_property
+    def shard(self) -> int:
+        """With `sharding`, a worker's samples in an epoch."""
+        unit = self.batch_size if self.sharding == "batches" else 1
+        is_trimmed = self.sharding == "trimmed" or (self.sharding == "batches" and self.drop_last)
+        count = unit * (math.floor if is_trimmed else math.ceil)(self.samples / unit / self.workers)
+        count -= count % self.batch_size * self.drop_last
+        whole_steps = -(-count // self.batch_size) // self.accumulation
+        return min(count, whole_steps * self.share) if self.tail == "dropped" else count
+
+    @property
+    def shard_batches(self) -> int:
+        return -(-self.shard // self.batch_size)
+
+    @property
+    def shard_steps(self) -> int:
+        return -(-self.shard // self.share)
 
     @cached_property
     def summary(self) -> dict[str, Any]:
@@ -74,14 +101,31 @@ class Rules:
 class Pass:
     """Some samples, cut into steps, and each step into a share for every worker."""
 
-    def __init__(self, rules: Rules, samples: Indices, deal: "_Deal", seed: Sequence[int]) -> None:
+    def __init__(
+        self, rules: Rules, samples: Indices, deal: "_Deal", seed: Sequence[int], place: int
+    ) -> None:
+        """`place` is that of its first step, in the framework's epoch."""
         workers = len(deal.workers)
         self._rules, self._workers, self._deal = rules, workers, deal
-        if rules.lengths is None:
-            size = workers * rules.share
-            self.rows = _cut(rules, samples, range(size, len(samples), size), workers)
-        else:
+        self._is_usual = workers == rules.workers and deal == _Deal(0, deal.workers)
+        self._counts = np.full(len(samples) // (workers * rules.batch_size) + 1, rules.accumulation)
+        if rules.sharding and (self._is_usual or rules.tail == "fixed"):
+            short = (rules.shard_batches - 1) % rules.accumulation + 1
+            self._counts[rules.shard_steps - 1 - place :: rules.shard_steps] = short
+        ends = np.cumsum(self._counts) * workers * rules.batch_size
+        ends = ends[ends < len(samples)].tolist()
+        if self._is_usual and rules.sharding == "batches":
+            samples = samples.reshape(-1, workers, rules.batch_size).swapaxes(1, 2).ravel()
+        if rules.lengths is not None:
             self.rows = _rows_of_like_length(rules, rules.lengths, samples, workers, seed)
+        elif self._is_usual or self._counts[: len(ends) + 1][-2:].min() < rules.accumulation:
+            self.rows = np.split(samples, ends)
+        else:
+            self.rows = _cut(rules, samples, ends, workers)
+
+    def batch_count(self, step: int) -> int:
+        """The same on every worker."""
+        return int(self._counts[step]) if self._rules.sharding else self._rules.accumulation
 
     def shares(self, step: int) -> list[Indices]:
         """By the workers' places on the list. The last ones may have nothing."""
@@ -92,12 +136,15 @@ class Pass:
         # Some layers refuse a batch of one sample, so that is the last resort.
         suspects = self._deal.suspects if step == 0 else []
         apart = max(min(len(suspects), len(row) // 2), self._deal.on_trial if suspects else 0)
-        busy = min(self._workers, max(apart, -(-len(row) // rules.share)))
+        needed = -(-len(row) // (self.batch_count(step) * rules.batch_size))
+        busy = self._workers if self._is_usual else min(self._workers, max(apart, needed))
         return [row[place::busy] if place < busy else row[:0] for place in range(self._workers)]
 
-    def batches(self, share: Indices) -> list[list[int]]:
+    def batches(self, share: Indices, step: int = 0) -> list[list[int]]:
         """A share as micro-batches."""
-        count, lengths = self._rules.accumulation, self._rules.lengths
+        count, lengths, size = self.batch_count(step), self._rules.lengths, self._rules.batch_size
+        if self._is_usual and -(-len(share) // size) == count:
+            return [share[at : at + size].tolist() for at in range(0, len(share), size)]
         if len(share) < count:
             # No micro-batch may be empty, and the mean of equal gradients is that gradient.
             return [share.tolist()] * count
@@ -142,12 +189,12 @@ class Dealer:
         """For some samples, how many workers have gone with them since they last counted."""
         self._misses: dict[int, int] = {}
         """For some samples, how often they have been dealt out again and lost."""
+        self._limit = 0
         self._start_pass(_Deal(0, self._founders))
         self.steps_per_epoch = len(self.plan.rows)
         """If the first workers all count in every step."""
         self.last_epoch: int | None = None
         """It has no other to leave samples to."""
-        self._is_limited = False
 
     @property
     def workers(self) -> list[str]:
@@ -164,7 +211,7 @@ class Dealer:
     def limit(self, steps: int) -> None:
         """Ends every epoch after so many steps, if it has more."""
         if steps < self.steps_per_epoch:
-            self.steps_per_epoch, self._is_limited = steps, True
+            self.steps_per_epoch = self._limit = steps
 
     def share_of(self, worker: str, position: int) -> Indices:
         if worker not in self.workers:
@@ -184,7 +231,7 @@ class Dealer:
         self.position += 1
         # What was lost joins the last step's samples, or it might be too little for a step.
         is_over = self.position >= len(self.plan.rows) - bool(self._lost)
-        if self._is_limited and self.steps % self.steps_per_epoch == 0:
+        if self._limit and self.steps % self._limit == 0:
             self.cut_epoch_short()
         elif is_over or self.dropped != dropped or not present <= set(self.workers):
             self._deal_the_rest(self._next_workers())
@@ -198,8 +245,7 @@ class Dealer:
         self.steps, (self.epoch, position) = steps, divmod(steps, self.steps_per_epoch)
         self._last_seen = dict.fromkeys(self._founders, steps)
         self.postponed, self._first_miss, self._tries, self._misses = [], {}, {}, {}
-        self._start_pass(_Deal(0, self._founders))
-        self.position = position
+        self._start_pass(_Deal(0, self._founders), position)
         self.samples_left = sum(map(len, self.plan.rows[position:]))
 
     def resume(self, state: Mapping[str, Any]) -> None:
@@ -253,8 +299,8 @@ class Dealer:
             )
         self.rules = Rules(**{**theirs, "lengths": None if theirs["lengths"] is None else lengths})
         self.steps, self.epoch = state["steps"], state["epoch"]
-        self._start_pass(_Deal(**state["deal"]))
-        self.position, self._lost = state["position"], dict(state["lost"])
+        self._start_pass(_Deal(**state["deal"]), state["position"])
+        self._lost = dict(state["lost"])
         self._last_seen, self.samples_left = dict(state["last_seen"]), state["samples_left"]
         self.postponed, self.readable = list(state["postponed"]), list(state["readable"])
         self._first_miss, self._tries = dict(state["first_miss"]), dict(state["tries"])
@@ -286,7 +332,7 @@ class Dealer:
                     again = share if self._deal.number else np.intersect1d(share, self._deal.extra)
                     self._miss(name, again.astype(np.int64).tolist())
         if counted:
-            self.readable = self.plan.batches(counted[0])[0]
+            self.readable = self.plan.batches(counted[0], self.position)[0]
         if counted and (self._tries or self._misses or self._first_miss):
             read = set(np.concatenate(counted).tolist())
             for counts in (self._tries, self._misses):
@@ -350,7 +396,7 @@ class Dealer:
             extra = np.repeat(twice, counts[twice] - 1).tolist()
             self._start_pass(_Deal(self._deal.number + 1, list(workers), bits, extra, [], *order))
 
-    def _start_pass(self, deal: _Deal) -> None:
+    def _start_pass(self, deal: _Deal, position: int = 0) -> None:
         rules, workers = self.rules, len(deal.workers)
         if rules.shuffle:
             # The order of DistributedSampler, and of Accelerate's and Trainer's samplers.
@@ -361,6 +407,8 @@ class Dealer:
         if deal.left is not None:
             bits = np.frombuffer(zlib.decompress(base64.b64decode(deal.left)), np.uint8)
             order = order[np.unpackbits(bits)[order] == 1]
+        elif rules.sharding:
+            order = np.resize(order, rules.workers * rules.shard)
         order = np.concatenate(
             [np.array(deal.extra, np.int64), order[~np.isin(order, deal.dropped)]]
         )
@@ -373,12 +421,14 @@ class Dealer:
             again = np.repeat(suspects, counts - 1)
             order = np.concatenate([deal.suspects, order[~is_suspect], again])
         full = workers * rules.batch_size
-        if deal.left is None and rules.drop_last and len(order) >= full:
+        if deal.left is None and rules.drop_last and not rules.sharding and len(order) >= full:
             order = order[: len(order) // full * full]
         self._deal = deal
         seed = (rules.seed, self.epoch, deal.number)
-        self.plan = Pass(rules, order, deal, seed)
-        self.position = 0
+        is_fixed = rules.sharding and rules.tail == "fixed"
+        place = (self.steps - position) % (self._limit or rules.shard_steps) if is_fixed else 0
+        self.plan = Pass(rules, order, deal, seed, place)
+        self.position = position
         """The next step, within the pass."""
         self.samples_left = len(order)
         """In this epoch."""

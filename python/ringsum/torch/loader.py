@@ -4,6 +4,7 @@ import json
 import logging
 import zlib
 from collections.abc import Callable, Iterator, Mapping, Sequence
+from dataclasses import replace
 from typing import Any
 
 import numpy as np
@@ -48,6 +49,8 @@ class Loader:
     """
 
     _transform: Callable[[Any], Any] | None = None
+    _sharding, _tail = "", "short"
+    """An integration's loader cuts its epochs as its framework does. See `Rules`."""
     flush_epochs = False
     _first_total = 0
     """Of a loop over `epochs()` that this process has run from epoch 0 to its end."""
@@ -128,7 +131,8 @@ class Loader:
         return self._dealer.steps_per_epoch
 
     def __len__(self) -> int:
-        return self.steps_per_epoch * self._dealer.rules.accumulation
+        rules = self._dealer.rules
+        return rules.shard_batches if rules.sharding else self.steps_per_epoch * rules.accumulation
 
     def __iter__(self) -> Iterator[Any]:
         """What is left of the job's current epoch."""
@@ -171,7 +175,14 @@ class Loader:
         self._name = collectives.name
         is_whole = is_whole or isinstance(loader.sampler, data.DistributedSampler)
         digest = 0 if is_whole else shards.digest(loader.dataset)
-        self._dealer = Dealer(rules, _agree(collectives, rules, loader.dataset, digest))
+        workers = _agree(collectives, rules, loader.dataset, digest)
+        if self._sharding and lengths is None:
+            is_trimmed = self._sharding == "padded" and getattr(loader.sampler, "drop_last", False)
+            sharding = "trimmed" if is_trimmed else self._sharding
+            rules = replace(rules, sharding=sharding, workers=len(workers), tail=self._tail)
+            if not rules.shard:
+                raise ValueError(f"{rules.samples} samples are too few for one step")
+        self._dealer = Dealer(rules, workers)
         self.dataset, self.batch_size = loader.dataset, rules.batch_size
         self.samples: list[int] = []
         self.counted: list[int] = []
@@ -185,6 +196,8 @@ class Loader:
         self._is_look = False
         """An iteration began the loop, and has made no step. It may be `next(iter(loader))`."""
         self._loads = 0
+        self._batches_left = 0
+        """In this step, after the one that was yielded last."""
 
     def _check_empty_loop(self, total: int) -> None:
         model = self._model
@@ -211,9 +224,10 @@ class Loader:
         if self._has_strayed:
             raise self._out_of_step("made a step on none")
         model.collectives.begin_step()
-        steps, plan, accumulation = dealer.steps, dealer.plan, dealer.rules.accumulation
+        steps, plan = dealer.steps, dealer.plan
+        accumulation = plan.batch_count(dealer.position)
         share = dealer.share_of(self._name, dealer.position)
-        own = plan.batches(share) if len(share) else []
+        own = plan.batches(share, dealer.position) if len(share) else []
         self._has_dealt = self._has_dealt_this_step = True
         model.weigh(sum(map(len, own)) / dealer.rules.share)
         if self.flush_epochs and dealer.has_steps_left(2):
@@ -226,6 +240,7 @@ class Loader:
             own = own if loaded else []
             model._is_idle, self.samples = not own, own[index] if own else []
             batch = loaded.pop() if loaded else self._prefetcher.spare(self._safe_batch)
+            self._batches_left = accumulation - 1 - index
             yield batch if self._transform is None else self._transform(batch)
         if self._has_dealt_this_step:
             raise self._out_of_step(f"made no step after {accumulation}")
@@ -240,7 +255,7 @@ class Loader:
 
             def batches(position: int) -> list[list[int]]:
                 share = plan.shares(position)[place]
-                return plan.batches(share) if len(share) else []
+                return plan.batches(share, position) if len(share) else []
 
             self._prefetcher.plan(batches, len(plan.rows))
             self._prefetched = plan
@@ -251,7 +266,7 @@ class Loader:
         dealer = self._dealer
         shares = zip(dealer.workers, dealer.plan.shares(dealer.position), strict=True)
         _, share = min(shares, key=lambda each: (not len(each[1]), each[0] == self._name))
-        return dealer.readable or dealer.plan.batches(share)[0]
+        return dealer.readable or dealer.plan.batches(share, dealer.position)[0]
 
     def _out_of_step(self, what: str) -> Unsupported:
         return Unsupported(
@@ -294,9 +309,10 @@ class EndlessLoader(Loader):
         accumulation: int = 1,
         lengths: Sequence[float] | None = None,
         seed: int | None = None,
-        is_whole: bool = False,
+        sharding: str,
     ) -> None:
-        self._plan(collectives, loader, accumulation, lengths, seed, is_whole)
+        self._sharding, self._tail = sharding, "fixed"
+        self._plan(collectives, loader, accumulation, lengths, seed, is_whole=True)
 
     @property
     def steps(self) -> int:

@@ -82,7 +82,7 @@ class Prefetcher:
             step, index = divmod(number, self._accumulation)
             if step != planned:
                 planned, batches = step, self._batches(step)
-            if batches:
+            if index < len(batches):
                 self._asked.append(number)
                 yield batches[index]
 

@@ -110,6 +110,19 @@ def test_a_restarted_rank_0_of_lightning_validates_and_has_the_callbacks_state(t
     assert logged[0] < KILL_STEP < logged[-1]
 
 
+@pytest.mark.parametrize("framework", ["lightning", "transformers"])
+def test_a_worker_that_a_copy_takes_past_an_epochs_first_hook_does_not_train_on(
+    tmp_path, framework
+):
+    with job_of("framework_hooks.py", framework, tmp_path, RINGSUM_HISTORY="1") as (workers, lines):
+        while not (tmp_path / "later").exists():
+            assert workers["w0"].running
+            time.sleep(0.05)
+        workers["w2"].resume()
+        wait_until_ended(workers["w2"])
+    assert "for which it has not run" in str(lines["w2"])
+
+
 @pytest.mark.parametrize(("saver", "code"), [("rank 0", 70), ("save_model", 0)])
 def test_without_rank_0_trainer_has_the_same_loss_and_succeeds_only_if_it_saved(
     tmp_path, saver, code

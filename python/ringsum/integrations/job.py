@@ -223,6 +223,16 @@ def check_sharded(loader: Any, advice: str) -> None:
         )
 
 
+def check_no_hook_is_missed(owners: Sequence[Any], hook: str, framework: str) -> None:
+    """For a worker that a copy of the model has moved into the middle of a later epoch."""
+    for each in owners:
+        if not getattr(getattr(each, hook), "__module__", "").startswith(f"{framework}."):
+            raise Unsupported(
+                f"this worker has been given the model of a later epoch, for which it has not run "
+                f"{type(each).__name__}.{hook}. Restart it, and it will"
+            )
+
+
 def portable(tensor: torch.Tensor) -> torch.Tensor:
     """A pickle holds all of a tensor's storage, and names its device."""
     return tensor.detach().to("cpu", copy=True, memory_format=torch.contiguous_format)

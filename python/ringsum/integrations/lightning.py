@@ -35,12 +35,14 @@ from torch.optim import Optimizer
 from torchmetrics import Metric
 
 from ringsum.integrations.fabric import STATE_KEY, Following
-from ringsum.integrations.job import Job, check_sharded, overriding
+from ringsum.integrations.job import Job, check_no_hook_is_missed, check_sharded, overriding
 from ringsum.torch import DataParallel, Unsupported
 from ringsum.torch.loader import EndlessLoader
 from ringsum.torch.packing import checksum
 
 _SCORE = "score"
+_UNSAVED = ("_last_global_step_saved", "_last_checkpoint_saved", "_defer_save_until_validation")
+"""They decide when a `ModelCheckpoint` saves, and are not in its `state_dict`."""
 _KNOWN_CALLBACKS = re.compile(
     r"""(Lambda)?Callback|(Model)?Checkpoint|EarlyStopping|Timer|(EMA)?WeightAveraging
     |(DeviceStats|LearningRate|Throughput)Monitor|.*ModelSummary|.*ProgressBar|BasePredictionWriter""",
@@ -105,6 +107,13 @@ class RingsumStrategy(Following, DDPStrategy):
                 scaler=getattr(self.precision_plugin, "scaler", None),
             )
             self.model.track(_Callbacks(trainer))
+            for each in trainer.checkpoint_callbacks:
+                if isinstance(each, ModelCheckpoint):
+                    links = partial(self._job.writes, is_model=False)
+                    vars(each).update(
+                        file_exists=partial(self._as_rank_0, lambda: True, each.file_exists),
+                        _link_checkpoint=partial(self._as_rank_0, links, each._link_checkpoint),
+                    )
             trainer.fit_loop.setup_data()  # Or the sanity check would run first.
             if self._loader is not None:
                 self._loader.limit(max(1, self._steps_per_epoch()))
@@ -113,6 +122,8 @@ class RingsumStrategy(Following, DDPStrategy):
             # wait for the latest worker there, and end when that rank is restarted.
             loop: Any = trainer.fit_loop.epoch_loop
             loop._broadcast_sigterm_tensor = lambda: None
+            signals: Any = trainer._signal_connector
+            signals._sigterm_notifier_fn = lambda *_: setattr(signals, "received_sigterm", True)
             loop.advance = partial(self._advance, loop.advance)
             loop._should_check_val_fx = partial(self._should_validate, loop._should_check_val_fx)
 
@@ -223,6 +234,11 @@ class RingsumStrategy(Following, DDPStrategy):
         assert self.lightning_module is not None
         return self.lightning_module.trainer
 
+    def _as_rank_0(self, acts: Callable[[], bool], method: Callable[..., Any], *args: Any) -> Any:
+        """Rank 0 may be gone."""
+        with overriding(type(self), is_global_zero=acts()):
+            return method(*args)
+
     def _steps_per_epoch(self) -> int:
         trainer = self._trainer()
         return math.ceil(int(trainer.num_training_batches) / int(trainer.accumulate_grad_batches))
@@ -307,6 +323,9 @@ class RingsumStrategy(Following, DDPStrategy):
         )
         if not missed and not (shift and under_way):
             return
+        if under_way and epoch != trainer.current_epoch:
+            owners = [*trainer.callbacks, trainer.lightning_module]
+            check_no_hook_is_missed(owners, "on_train_epoch_start", "lightning")
         epochs = trainer.fit_loop.epoch_progress
         for tracker, amount in [
             (epochs.total, epoch - trainer.current_epoch),
@@ -319,8 +338,6 @@ class RingsumStrategy(Following, DDPStrategy):
             for field in fields(tracker):
                 setattr(tracker, field.name, getattr(tracker, field.name) + amount)
         loop._batches_that_stepped += missed
-        for each in trainer.checkpoint_callbacks:
-            vars(each)["_last_global_step_saved"] = trainer.global_step  # The others have saved it.
         if under_way and (fetcher := trainer.fit_loop._data_fetcher) is not None:
             fetcher.fetched = batches.current.ready
             fetcher.done = batches.is_last_batch = fetcher.fetched >= trainer.num_training_batches
@@ -359,6 +376,11 @@ class _Callbacks:
         return {
             "states": apply_to_collection(states, torch.Tensor, sendable),
             "added": {key: value for key, value in checkpoint.items() if key not in usual},
+            "unsaved": {
+                each.state_key: {key: getattr(each, key) for key in _UNSAVED}
+                for each in self._callbacks
+                if isinstance(each, ModelCheckpoint)
+            },
             "averages": [
                 [each._average_model.state_dict(), each._latest_update_epoch]
                 for each in self._averaging()
@@ -374,6 +396,7 @@ class _Callbacks:
             return type(value)(map(restored, value)) if type(value) in (list, tuple) else value
 
         for each in self._callbacks:
+            vars(each).update(saved["unsaved"].get(each.state_key, {}))
             if state := saved["states"].get(each.state_key):
                 each.load_state_dict(restored(state))
         if state := saved["states"].get("data"):

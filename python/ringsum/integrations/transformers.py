@@ -29,7 +29,7 @@ from transformers.trainer_callback import ExportableState
 
 from ringsum.exchanges import TooLarge
 from ringsum.integrations.accelerate import Gathering, check_accelerator, check_buffers
-from ringsum.integrations.job import Job, overriding, start_backend_early
+from ringsum.integrations.job import Job, check_no_hook_is_missed, overriding, start_backend_early
 from ringsum.torch import Unsupported
 from ringsum.torch.loader import EndlessLoader
 from ringsum.torch.prefetch import loading_settings
@@ -178,7 +178,14 @@ class Trainer(transformers.Trainer):
         sampler = dataloader.batch_sampler
         shard = sampler if isinstance(sampler, BatchSamplerShard) else None
         dataloader.rng_types = None  # Its sampler has a seed, and needs none from rank 0.
-        collectives = self._job.collectives
+        collectives, compute = self._job.collectives, self.compute_metrics
+        unfinished: list[Any] = []
+
+        def by_batch(batch: Any, compute_result: bool) -> Any:
+            unfinished[:] = [] if compute_result else [batch]
+            return compute(batch, compute_result=compute_result)
+
+        noting = {"compute_metrics": by_batch} if compute and self.args.batch_eval_metrics else {}
         while True:
             names = [*collectives.gather_objects("evaluation")]
             self.accelerator.sharers = names = names if shard is not None else names[:1]
@@ -186,11 +193,12 @@ class Trainer(transformers.Trainer):
                 shard.num_processes = len(names)
                 shard.process_index = names.index(n) if (n := collectives.name) in names else 0
             try:
-                return super().evaluation_loop(dataloader, *args, **kwargs)
+                with overriding(self, **noting):
+                    return super().evaluation_loop(dataloader, *args, **kwargs)
             except _SharerGone as gone:
                 logger.warning("%s went during an evaluation, so it starts again", gone)
-                if self.args.batch_eval_metrics:
-                    logger.warning("compute_metrics is given some of its batches twice")
+                if unfinished:
+                    by_batch(unfinished[0], compute_result=True)  # Only so that it starts afresh.
                 dataloader.end()
             finally:
                 self.accelerator.sharers = None
@@ -383,12 +391,16 @@ class _Follower(transformers.TrainerCallback):
 
     def on_epoch_begin(self, *_: Any, **__: Any) -> None:
         self._trainer._batches_in_epoch = 0
-        self._trainer._set_epoch(self._loader.steps // self._loader.steps_per_epoch)
+        self._begin(self._loader.steps // self._loader.steps_per_epoch)
 
     def on_step_end(
         self, args: Any, state: TrainerState, control: TrainerControl, **_: Any
     ) -> None:
         self._follow(state)
+        if (epoch := (state.global_step - 1) // self._loader.steps_per_epoch) != self._epoch:
+            others = [each for each in self._trainer.callback_handler.callbacks if each is not self]
+            check_no_hook_is_missed(others, "on_epoch_begin", "transformers")
+            self._begin(epoch)
         control.should_epoch_stop |= state.global_step % self._loader.steps_per_epoch == 0
         self._trainer._count_step()
 
@@ -433,6 +445,10 @@ class _Follower(transformers.TrainerCallback):
         ):
             for name, value in attributes.items():
                 setattr(callback, name, value)
+
+    def _begin(self, epoch: int) -> None:
+        self._epoch = epoch
+        self._trainer._set_epoch(epoch)
 
     def _follow(self, state: TrainerState) -> None:
         state.global_step = self._loader.steps

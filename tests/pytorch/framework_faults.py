@@ -197,7 +197,7 @@ def with_lightning():
         max_epochs=2,
         max_time=timedelta(hours=1),
         num_sanity_val_steps=0,
-        callbacks=[ModelCheckpoint("saved", save_top_k=-1)],
+        callbacks=[ModelCheckpoint("saved", save_top_k=-1, save_last="link")],
         logger=False,
         enable_progress_bar=False,
     ).fit(Module(), loader(TRAINING), loader(VALIDATION))

@@ -19,7 +19,7 @@ ENV = {"OMP_NUM_THREADS": "1", "CUDA_VISIBLE_DEVICES": "", "PYTHONWARNINGS": "ig
 FRAMEWORKS = {
     "accelerate": ("*/ringsum.pt", [s for s in range(HELD_OUT) if s // BATCH % 3 == 0]),
     "fabric": ("*.ckpt", range(0, HELD_OUT, 3)),
-    "lightning": ("*.ckpt", range(0, HELD_OUT, 3)),
+    "lightning": ("epoch*.ckpt", range(0, HELD_OUT, 3)),
     "speechbrain": ("*/ringsum.ckpt", []),
     "transformers": ("*/ringsum.pt", []),
 }
@@ -68,6 +68,8 @@ def test_no_step_waits_for_a_late_worker_and_no_evaluation_invents_a_dead_ones(t
     assert max(states, key=lambda state: state["step"])["exact"]
     has_fixed_steps = framework in ("lightning", "transformers")
     assert ("faults have cost the run" in str(lines["w1"])) == has_fixed_steps
+    if framework == "lightning":
+        assert (tmp_path / "saved/last.ckpt").resolve().name.startswith("epoch=1")
     if framework == "speechbrain":
         assert len((tmp_path / "train_log.txt").read_text().splitlines()) == 2
 

@@ -29,4 +29,7 @@ tolerance. What only rank 0 keeps must be what its last process had. A resume is
 - Whether a second model is in `eval()` mode counted as state, and failed a sound script. Now only the trained model's mode does.
 - Lightning raises from its own handler when SIGTERM comes to workers a step apart. A preemption's errors now count only if the script has a handler itself.
 
-It came to 1,250 lines, against an aim of 700.
+## Results
+
+All seven training examples pass, in 37 to 141 s each on a busy machine. It named the faults of eleven variants of `tests/drill/script.py`, but those were
+written with it, and so are no measure of what it finds in a stranger's script. It came to 1,270 lines, against an aim of 700.

@@ -46,6 +46,7 @@ _WORDS = {
         "When {}, the job makes {} steps in all, and not {}.",
         "End the loop by model.step or loader.epochs(), and not by a process's own count or clock.",
     ),
+    "untried": ("The steps ran out before all of this was tried: {}.", "Give the script more."),
     "same data": (
         "{} trains on the job's first batches again, in `{}`.",
         "Use ringsum.torch.Loader and save its state, or choose each batch by model.step.",

@@ -116,7 +116,8 @@ class Drill:
         if is_short or (is_long and not self.calm.was_stopped):
             made = f"over {steps}" if run.was_stopped else steps
             return [finding("wrong length", run.title, made, self.length)]
-        return []
+        is_untried = len(run.events["fault"]) < len(run.faults)
+        return [finding("untried", run.title, is_problem=False)] if is_untried else []
 
     def _failure(self, run: Run) -> Finding | None:
         if not run.failed and not run.stuck:

@@ -47,8 +47,10 @@ class Probe:
     def __init__(self, plan: dict[str, Any]) -> None:
         self.name, self.life, self.pid = os.environ["RINGSUM_NAME"], plan["life"], os.getpid()
         self.folder, self.stop = Path(plan["folder"]), plan["stop"]
-        self.faults: list[tuple[int, str, str]] = plan["faults"] if self.life == 1 else []
-        self.all_faults: list[tuple[int, str, str]] = [*plan["faults"]]
+        self.all_faults: list[tuple[int, str, str]] = plan["faults"]
+        self.faults = [each for each in self.all_faults if each[1] == self.name and self.life == 1]
+        self.is_whole = True
+        """All counted in the last step. Until then the next fault waits."""
         self.record = os.open(self.folder / "record", os.O_WRONLY | os.O_APPEND)
         self.model: Any = None
         self.optimizers: list[Any] = []
@@ -70,9 +72,9 @@ class Probe:
 
     def before_gradient(self, ring: Ring, *_: Any) -> None:
         self.look(ring.next_step)
-        while self.faults and self.faults[0][0] <= ring.next_step:
-            name, fault = self.faults.pop(0)[1:]
-            if name == self.name:
+        for step, _name, fault in self.faults[:1]:
+            if step <= ring.next_step and (self.is_whole or fault == "preempted"):
+                del self.faults[0]
                 self.suffer(fault)
 
     def before_outcome(self, ring: Ring, outcome: object) -> None:
@@ -87,7 +89,7 @@ class Probe:
             self.tell("stop")
         last = {name: fault for step, name, fault in self.all_faults if step < self.step}
         away = [name for name in last.keys() - outcome.members if last[name] in _RETURNS]
-        self.paused_steps = self.paused_steps + 1 if away else 0
+        self.paused_steps, self.is_whole = self.paused_steps + 1 if away else 0, not away
         if away and self.name in outcome.members:
             self.pause_for(self.folder / f"{away[0]}.away")
 

@@ -65,6 +65,11 @@ impl Feedback {
         Self { fraction, cap_above }
     }
 
+    /// The least part of its share that a residual feeds back, however large it is.
+    pub fn least_fraction(settings: &Settings) -> f64 {
+        LEAST_SHARE * f64::from(settings.feedback)
+    }
+
     #[inline(always)]
     pub fn fraction(&self, share: f32, input_energy: f64, residual_energy: f64) -> f32 {
         share * self.of_share(input_energy, f64::from(share * share) * residual_energy)

@@ -151,7 +151,9 @@ impl SpikeWatch {
         let is_drowned = drowned > fresh && limit.is_finite();
         if is_drowned || self.residual > limit * gradient {
             let flushed = (ERRORS_IN_A_STEP * grid::noise(bits)).min(1.0) * self.residual;
-            let is_cheap = !is_drowned && cheap_share * flushed < limit / 2.0 * self.usual;
+            // What drowned the gradient may be only the least part of such a residual.
+            let unseen = drowned / square(Feedback::least_fraction(settings) * f64::from(share));
+            let is_cheap = cheap_share * flushed.max(unseen) < limit / 2.0 * self.usual;
             self.flush_bits = Some(if is_cheap { CHEAP_FLUSH_BITS } else { PLAIN_BITS });
         }
     }

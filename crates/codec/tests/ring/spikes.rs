@@ -95,6 +95,14 @@ fn so_is_a_spike_of_350_times() {
 }
 
 #[test]
+fn so_is_a_fall_that_drowns_most_of_a_gradient_in_residual() {
+    let (mut ring, _) = settled(Tree::both_ways(&[2, 3, 4]), 2);
+    (0..30).for_each(|_| _ = ring.gaussian_step(32.0));
+    ring.gaussian_step(1.0);
+    assert_eq!(ring.codec.layout().result_len(0..1), 258);
+}
+
+#[test]
 fn gradients_that_waver_or_are_skipped_as_by_layerdrop_cause_no_flush() {
     for (mut ring, _) in rings() {
         for size in [1.0, 2.0, 0.7, 0.0, 1.0, 0.0, 0.0, 0.0, 1.5, 3.0, 1.0].repeat(5) {

@@ -2,6 +2,7 @@
 
 import argparse
 import itertools
+import os
 import shutil
 import statistics
 import sys
@@ -33,7 +34,9 @@ SCALED = RecordedJob(
 TRAINING = replace(
     SCALED, workers=64, topology=Topology(RATE / 10), values=1_200_000, compute=0.5, backward=1.0
 )
+BLOCKING = replace(TRAINING, compute=0, backward=0)
 SLOW_SECONDS = 30
+SPLIT_SECONDS = 12
 PAUSE_SECONDS = 2
 FLAPS = 20
 HEALTHY_STEPS = 3
@@ -112,6 +115,14 @@ def silence(scene: Scene, victim: str) -> None:
     scene.until_steps()
 
 
+def split(scene: Scene, victim: str) -> None:
+    """Three ways, so that no side may go on."""
+    names = scene.random.sample(list(scene.fleet.workers), scene.job.workers)
+    for side in names[0::3], names[1::3]:
+        scene.fleet.network.cut(side, scene.others(side))
+    time.sleep(SPLIT_SECONDS)
+
+
 def evicted_figures(line: Timeline) -> Figures:
     struck, mended, back = line.trial.struck, line.trial.mended, line.commits[line.whole]
     without = next(
@@ -159,6 +170,14 @@ def silence_figures(line: Timeline) -> Figures:
     return {"s lost while it is silent (<= 1.2)": lost} | pause_figures(line)
 
 
+def split_figures(line: Timeline) -> Figures:
+    resumed = line.commits[line.count_until(line.trial.mended)]
+    return {
+        "s from healing to a step (<= 4 and a step)": resumed - line.trial.mended,
+        "evicted": len(line.evicted),
+    }
+
+
 @dataclass(frozen=True)
 class Row:
     strike: Callable[[Scene, str], None]
@@ -166,6 +185,7 @@ class Row:
     job: RecordedJob = SCALED
     trials: int = 3
     all_must_stay: bool = False
+    cores: int | None = None
 
 
 ROWS = {
@@ -177,6 +197,8 @@ ROWS = {
         partial(stall, Order.STALL_PART_WAY, 2), stall_figures, TRAINING, trials=20
     ),
     "freeze": Row(pause, pause_figures, TRAINING, trials=20),
+    "freeze-blocking": Row(pause, pause_figures, BLOCKING, trials=20),
+    "split-on-few-cores": Row(split, split_figures, replace(BLOCKING, workers=97), 10, cores=7),
     "silent-host": Row(silence, silence_figures, TRAINING, trials=20),
     "flapping": Row(flap, pause_figures, TRAINING),
 }
@@ -209,11 +231,12 @@ def main() -> None:
     parser.add_argument("--records", type=Path, default=Path("target/stragglers"))
     options = parser.parse_args()
 
-    any_broken = False
+    any_broken, cores = False, sorted(os.sched_getaffinity(0))
     for name in options.rows:
         row, folder = ROWS[name], options.records / name
         workers = options.workers or row.job.workers
         job = replace(row.job, workers=workers, min_workers=workers if row.all_must_stay else None)
+        os.sched_setaffinity(0, cores[: row.cores])
         trials = run(row, job, options.trials or row.trials, folder)
         verdict, log = check(folder), (folder / record.LOG).read_text().splitlines()
         lines = [Timeline(verdict.history, trial, log) for trial in trials]

@@ -12,7 +12,7 @@ use crate::history::Sharding;
 
 /// A caller that has reached where the ring was this long ago will not keep it waiting for long.
 const CAUGHT_UP_WITHIN: Duration = Duration::from_secs(1);
-/// This much is fetched in no time.
+/// A ring that outruns us waits for this much, however many rounds it is.
 const NEGLIGIBLE_BYTES: usize = 2 << 20;
 /// The most rounds that a ring waits for. On idle links, each comes in about half a step.
 const WIDEST_GAP: u64 = 8;
@@ -40,8 +40,9 @@ impl Gap {
 
     /// `round` is our caller's next, and `unfetched` rounds have yet to come.
     pub fn is_narrow(&self, round: u64, unfetched: u64, sharding: Sharding) -> bool {
-        let is_closed = unfetched <= sharding.rounds_in(NEGLIGIBLE_BYTES)
-            && self.marks.iter().any(|&(_, mark)| round >= mark);
+        let negligible = if self.setbacks > 0 { sharding.rounds_in(NEGLIGIBLE_BYTES) } else { 0 };
+        let is_closed =
+            unfetched <= negligible && self.marks.iter().any(|&(_, mark)| round >= mark);
         // Each setback asks the ring to wait for one round more, if our caller keeps up with us.
         let is_as_narrow_as_it_gets =
             (1..=self.setbacks.min(WIDEST_GAP)).contains(&unfetched) && round >= self.lap.start;

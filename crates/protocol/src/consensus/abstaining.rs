@@ -87,7 +87,7 @@ impl Consensus {
     /// Our caller has taken every earlier round, and waits for the one that we are sitting out.
     /// Call it again and again while it does.
     pub fn await_commit(&mut self, now: Duration) {
-        self.skipping.participation.await_commit(now);
+        self.skipping.participation.await_commit(self.handed_in.unwrap_or(now));
         // Nobody else may be waiting, if all the contributors hang part way.
         if self.skipping.attendance.cutoff.skipped.is_some() {
             self.handed_in.get_or_insert(now);
@@ -95,14 +95,19 @@ impl Consensus {
     }
 
     /// Makes this round wait for every member's caller, as it must if they are all to change the
-    /// state that decoding depends on. An attempt that someone may have abstained from is given up,
-    /// and so is one that has all of a gradient which our caller has taken back.
-    pub fn forbid_skipping(&mut self, now: Duration) {
+    /// state that decoding depends on. An attempt that someone may have abstained from starts over.
+    ///
+    /// One that has all our part may yet commit, so only another member can restart it. If we abstain
+    /// the others are about to, and we wait a while `since` the call began. Otherwise we stop.
+    pub fn forbid_skipping(&mut self, since: Duration, now: Duration) {
         self.skipping.participation.forbid_skipping();
-        if self.skipping.some_may_rest
-            || self.role() == Role::Abstains
-            || self.progress != Progress::Partial
-        {
+        let (abstains, has_sent) =
+            (self.role() == Role::Abstains, self.progress != Progress::Partial);
+        let may_restart = self.attempt().is_some() && self.epoch().stalls() < LAST_STALL;
+        let awaits_restart = may_restart && abstains && now < since + self.timing.heartbeat_timeout;
+        if may_restart && !has_sent && (abstains || self.skipping.some_may_rest) {
+            self.restart(self.epoch().after_stalls(LAST_STALL));
+        } else if (abstains || has_sent) && !awaits_restart {
             self.stop(now);
         }
     }

@@ -198,7 +198,7 @@ impl Consensus {
         worker.enter(view, now);
         // A job's first members may still be loading its model, or a checkpoint.
         if worker.rank().is_some() {
-            worker.forbid_skipping(now);
+            worker.forbid_skipping(now, now);
         }
         worker
     }

@@ -135,10 +135,9 @@ impl Call {
             worker.withdraw(now);
         }
         match goal {
-            Goal::Join { .. } | Goal::NextMissed => {}
+            Goal::Join { .. } | Goal::NextMissed | Goal::Restore(_) => {}
             Goal::Discard => worker.catch_up.want_snapshot(worker.delivery.seen.round),
             Goal::Finish => worker.hand_in(now),
-            Goal::Restore(_) => worker.consensus.forbid_skipping(now),
             Goal::Leave { .. } => {
                 worker.consensus.leave();
                 relay(worker, now);
@@ -305,8 +304,10 @@ impl Call {
                 None => limit.reached(worker, now).map(Err),
             },
             Goal::Restore(ref checkpoint) => {
-                // We may have been sitting the round out, and its ring is about to say that it is void.
-                let is_undecided = worker.consensus.is_stopped() && worker.consensus.in_doubt();
+                worker.consensus.forbid_skipping(limit.began, now);
+                worker.advance(now);
+                // We may have been sitting the round out, and are about to hear that it is void.
+                let is_undecided = worker.consensus.rank().is_some() && worker.consensus.in_doubt();
                 match worker.failure.is_some() || worker.settling.is_busy || is_undecided {
                     true => limit.reached(worker, now).map(Err),
                     false => Some(restore(worker, checkpoint, now)),

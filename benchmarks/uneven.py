@@ -17,11 +17,20 @@ from pathlib import Path
 
 from ringsum.lab import Topology
 from ringsum.lab.check import check
+from ringsum.lab.faults import record
 from ringsum.lab.faults.scene import RecordedJob, Scene
 from ringsum.lab.topology import Queue
 
 SPIN = "import os\nparent = os.getppid()\nwhile os.getppid() == parent: pass"
 SMALL = RecordedJob(workers=40, values=20_000, bad_input=0, light=True, step_timeout=600)
+SLOW_LINKS = replace(
+    SMALL,
+    workers=61,
+    values=800_000,
+    topology=Topology(6.5e6, 16, 4, Queue.FIFO),
+    compute=0.5,
+    backward=1.0,
+)
 
 
 @dataclass(frozen=True)
@@ -39,18 +48,9 @@ ROWS = {
         replace(SMALL, workers=600, topology=Topology(4e6, 40, 5), compute=12), steps=3
     ),
     # Each flush fills the queues, where a heartbeat then waits for most of a second.
-    "flushes": Row(
-        replace(
-            SMALL,
-            workers=61,
-            values=800_000,
-            topology=Topology(6.5e6, 16, 4, Queue.FIFO),
-            compute=0.5,
-            backward=1.0,
-            spikes=0.4,
-        ),
-        steps=16,
-    ),
+    "flushes": Row(replace(SLOW_LINKS, spikes=0.4), steps=16),
+    # Flushes and probes should take under 2% of the time.
+    "outlier": Row(replace(SLOW_LINKS, outlier="w7", light=False), steps=200),
 }
 
 
@@ -89,10 +89,18 @@ def main() -> None:
         steps = list(verdict.history.steps.values())
         commits = [statistics.median(step.received.values()) for step in steps]
         periods = [later - earlier for earlier, later in itertools.pairwise(commits)]
+        # Whatever else made a step longer is charged to flushes and probes.
+        usual = statistics.median(periods)
+        was_awaited = [any("late" in each for each in step.counted.values()) for step in steps[1:]]
+        lost = sum(
+            p - usual for p, awaited in zip(periods, was_awaited, strict=True) if not awaited
+        )
+        probes = (folder / record.LOG).read_text().count("held a step up")
         everyone = set(verdict.history.runs)
         evicted = set().union(*(everyone.difference(s.members, s.skipped) for s in steps))
         print(
-            f"{name}, {wait}: {len(steps)} steps, median {statistics.median(periods):.4g} s, "
+            f"{name}, {wait}: {len(steps)} steps, median {usual:.4g} s, "
+            f"{lost / sum(periods):.1%} of the time beyond that, {probes} probes, "
             f"longest {max(periods):.3g} s, {sum(len(step.skipped) for step in steps)} skips, "
             f"{len(evicted)} evicted, {len(verdict.violations)} promises broken",
             flush=True,

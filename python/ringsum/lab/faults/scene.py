@@ -42,6 +42,8 @@ class RecordedJob:
     bad_input: float = 0.02
     spikes: float = 0.0
     """The share of steps in which some gradient is up to 1e6 times too large."""
+    outlier: str = ""
+    """A worker whose gradients are 30 times the others', and often a second late."""
     flushes: float = 0.0
     """The share of steps in which some worker asks for a flush."""
     rollbacks: float = 0.0
@@ -95,6 +97,7 @@ class Scene:
         command += [f"--signals={job.signals}", f"--forks={job.forks}"]
         command += [f"--spikes={job.spikes}", f"--flushes={job.flushes}"]
         command += [f"--rollbacks={job.rollbacks}", f"--absences={job.absences}"]
+        command += [f"--outlier={job.outlier}"]
         env = {
             "RINGSUM_SCHEDULE": job.schedule,
             "RINGSUM_MIN_WORKERS": str(job.min_workers or job.workers // 2 + 1),

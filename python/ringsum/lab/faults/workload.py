@@ -42,6 +42,7 @@ _EXACT = {"tickets": (_TICKETS,), "stop": (), "roll back": ()}
 # A rollback goes to the last flush, or to the last step whose number this divides.
 _KEPT_EVERY = 5
 _ORDERED_ROLLBACKS = 0.2
+_OUTLIER_SIZE, _OUTLIER_LATE_SHARE, _OUTLIER_LATE_S = 30, 0.3, 1.0
 
 
 class Order(str, Enum):
@@ -173,6 +174,11 @@ class Trainer:
         stop = self.is_ordered(Order.STOP) or self.model.step + 1 >= self.options.steps
         stop |= time.monotonic() - self.began > self.options.seconds
         tensors = dict(self.gradients.tensors)
+        is_outlier = self.name == self.options.outlier
+        if is_outlier:
+            tensors = {name: _OUTLIER_SIZE * values for name, values in tensors.items()}
+        if late := is_outlier and self.random.random() < _OUTLIER_LATE_SHARE:
+            time.sleep(_OUTLIER_LATE_S)
         if spike := self.is_our_turn(self.options.spikes):
             size = np.float32(10 ** self.random.uniform(1, 6))
             tensors = {name: size * values for name, values in tensors.items()}
@@ -197,7 +203,7 @@ class Trainer:
             gradient=self.sample(tensors),
             bad=bad,
             behind=self.ring.behind,
-            **_if_so(spike=spike, abstains=abstains, asks_for_flush=asks_for_flush),
+            **_if_so(spike=spike, late=late, abstains=abstains, asks_for_flush=asks_for_flush),
         )
         if bad:
             spoilt = [np.full(self.shapes["bias"], np.nan, np.float32), np.zeros(3, np.float32)]
@@ -401,6 +407,7 @@ def main() -> None:
     add("--backward", type=float, default=0.0, help="seconds over which to hand tensors in")
     add("--bad-input", type=float, default=0.02, help="the share of steps that someone spoils")
     add("--spikes", type=float, default=0.0, help="the share of steps with a huge gradient")
+    add("--outlier", help="a worker whose gradients are far larger, and often late")
     add("--flushes", type=float, default=0.0, help="the share of steps that ask for a flush")
     add("--rollbacks", type=float, default=0.0, help="the share that end in loading a checkpoint")
     add(

@@ -23,6 +23,12 @@ pub struct Message {
 }
 
 impl Message {
+    /// Whether it belongs to a step, and not to a remedy.
+    pub fn is_routine(&self) -> bool {
+        use Body::{Commit, Count, Cutoff, Vote};
+        matches!(self.body, Count { .. } | Cutoff { .. } | Vote { .. } | Commit { .. })
+    }
+
     /// Another follows it soon, so nothing waits for this one.
     pub fn is_heartbeat(&self) -> bool {
         matches!(self.body, Body::Heartbeat(_))

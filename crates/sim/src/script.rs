@@ -25,6 +25,8 @@
 //! await W STATE                a mark: a run that does not reach it skips the rest
 //! within 3s W STATE            a promise that it will be so
 //! for 3s W STATE               a promise that it stays so
+//! meter                        starts to count what each worker spends
+//! budget 9 messages 2 kB 5 wake-ups     a promise that none has spent more since, steps apart
 //! ```
 //!
 //! `W` is a list such as `w0 w2`, `w3-w9`, `all` or `store`, and `STATE` is one of [`State`].
@@ -36,6 +38,7 @@ use std::time::Duration;
 use ringsum_protocol::Quorum;
 
 use crate::network::STORE;
+use crate::stats::Spent;
 
 pub type Hosts = BTreeSet<usize>;
 
@@ -57,6 +60,8 @@ pub(crate) enum Line {
     WipeStore,
     RestoreStore,
     Wait(Duration),
+    Meter,
+    Budget(Spent),
     Await(Hosts, State),
     Within(Duration, Hosts, State),
     For(Duration, Hosts, State),
@@ -140,6 +145,13 @@ impl Script {
             ["heal"] => Some(Line::Heal),
             ["wipe", "store"] => Some(Line::WipeStore),
             ["restore", "store"] => Some(Line::RestoreStore),
+            ["meter"] => Some(Line::Meter),
+            ["budget", messages, "messages", kilobytes, "kB", wake_ups, "wake-ups"] => {
+                let [messages, kilobytes, wake_ups] =
+                    [messages, kilobytes, wake_ups].map(|number| number.parse().ok());
+                let (messages, bytes, wake_ups) = (messages?, 1000 * kilobytes?, wake_ups?);
+                Some(Line::Budget(Spent { messages, bytes, wake_ups }))
+            }
             ["wait", time] => duration(time).map(Line::Wait),
             ["await", rest @ ..] => self.state(rest).map(|(who, state)| Line::Await(who, state)),
             [kind @ ("within" | "for"), time, rest @ ..] => {

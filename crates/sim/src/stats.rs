@@ -5,6 +5,23 @@ use std::time::Duration;
 
 use crate::harm::Harm;
 
+/// What one worker has sent besides its steps, and how often its timer has woken it.
+/// A call or its reply is a message, but its bytes are left out.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Spent {
+    pub messages: usize,
+    pub bytes: usize,
+    pub wake_ups: usize,
+}
+
+impl Spent {
+    pub fn is_within(self, budget: Self) -> bool {
+        self.messages <= budget.messages
+            && self.bytes <= budget.bytes
+            && self.wake_ups <= budget.wake_ups
+    }
+}
+
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Stats {
     pub schedules: u64,

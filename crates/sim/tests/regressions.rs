@@ -1,5 +1,5 @@
-//! The scripts in `scripts/`, each of which once broke a promise. `make planted-bugs` undoes the
-//! fixes, to show that they would again.
+//! The scripts in `scripts/`, each of which once broke a promise, or holds a remedy to its budget.
+//! `make planted-bugs` undoes the fixes, to show that they would again.
 
 use std::fs;
 

@@ -7,6 +7,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
+use ringsum_protocol::encoding::encode;
 use ringsum_protocol::{Fault, Incarnation, LinkSample, Pool, View};
 
 use crate::agenda::{Agenda, Event, Input};
@@ -18,7 +19,7 @@ use crate::residual::ResidualFile;
 use crate::rng::Rng;
 use crate::scenario::Scenario;
 use crate::script::Script;
-use crate::stats::Stats;
+use crate::stats::{Spent, Stats};
 use crate::store::Store;
 use crate::tokens::Name;
 use crate::toy::Messages;
@@ -42,6 +43,8 @@ pub struct Host {
     /// No supervisor restarts its worker.
     pub retired: bool,
     pub corrupts_history: bool,
+    /// Since a script began to count.
+    pub spent: Option<Spent>,
 }
 
 /// Points in the protocol that a fault may lie in wait for.
@@ -121,6 +124,7 @@ impl Env {
             old_file: ResidualFile::default(),
             retired: false,
             corrupts_history: false,
+            spent: None,
         });
         self.hosts.len() - 1
     }
@@ -191,6 +195,13 @@ impl Env {
     }
 
     pub fn send(&mut self, from: Incarnation, to: Incarnation, packet: Packet) {
+        if let (Some(spent), Packet::Message(message)) =
+            (&mut self.hosts[host_of(from)].spent, &packet)
+            && !message.is_routine()
+        {
+            spent.messages += 1;
+            spent.bytes += encode(message).len();
+        }
         let delivery = |packet| Event::Process(to, Input::Packet(from, packet));
         match self.network.carry(host_of(from), host_of(to), self.now(), &mut self.rng) {
             Fate::Arrives(at) => self.agenda.at(at, delivery(packet)),

@@ -31,6 +31,7 @@ pub struct StateCall {
 
 impl Process {
     fn send_on_call(&mut self, to: &Peer, input: Input, env: &mut Env) {
+        env.hosts[self.host()].spent.iter_mut().for_each(|spent| spent.messages += 1);
         let fate = env.network.carry(self.host(), host_of(to.incarnation), env.now(), &mut env.rng);
         if let (Fate::Arrives(at) | Fate::ArrivesTwice(_, at), true) = (fate, self.survives()) {
             env.agenda.at(at, Event::Process(to.incarnation, input));

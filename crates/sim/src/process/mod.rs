@@ -155,6 +155,7 @@ impl Process {
             Input::Order(order) => self.obey(order, env),
             Input::Tick(due) if due == self.next_tick => {
                 self.next_tick = Duration::MAX;
+                env.hosts[self.host()].spent.iter_mut().for_each(|spent| spent.wake_ups += 1);
                 let sample = |peer: &Peer| env.sample_link(peer.incarnation, us);
                 self.worker.tick(|consensus, _| consensus.neighbours().map(sample).collect(), now);
             }

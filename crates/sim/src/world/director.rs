@@ -11,6 +11,7 @@ use crate::checker::promise;
 use crate::harm::Harm;
 use crate::network::{Partitioned, STORE, Side};
 use crate::script::{Deed, Hosts, Line, Script, State};
+use crate::stats::Spent;
 use crate::store::Backup;
 use crate::trace::note;
 
@@ -122,6 +123,13 @@ impl World {
                 let backup = self.director.wiped.clone();
                 backup.view.iter().for_each(|old| self.env.checker.lineage.bring_back(old.ring));
                 self.env.store.come_back_with(backup);
+            }
+            Line::Meter => self.env.hosts.iter_mut().for_each(|h| h.spent = Some(Spent::default())),
+            Line::Budget(budget) => {
+                for (host, spent) in self.env.hosts.iter().map(|host| host.spent).enumerate() {
+                    let spent = spent.expect("`meter` comes before `budget`");
+                    promise!("budget", spent.is_within(budget), "w{host} is over it: {spent:?}");
+                }
             }
             Line::Wait(_) | Line::Await(..) | Line::Within(..) | Line::For(..) => {}
         }

@@ -321,6 +321,20 @@ def test_a_doctored_record_of_flushes_and_rollbacks_is_caught(
     assert any(how in each for each in forged(flushing_record, doctor, tmp_path).violations)
 
 
+@pytest.mark.parametrize("is_flush", [False, True])
+def test_a_recovery_may_take_as_long_as_a_healthy_flush_only_if_its_step_is_one(
+    is_flush: bool, true_record: Path, tmp_path: Path
+) -> None:
+    def doctor(forgery: Forgery) -> None:
+        delay_recovery(forgery, "kill", 20)
+        killed = forgery.all("begin", fault="kill")[0]["time"]
+        for step in forgery.all("step"):
+            step["flushed"] = step["number"] == 1 or (is_flush and step["time"] > killed)
+            step["time"] -= 30 * (step["number"] == 0)
+
+    assert bool(forged(true_record, doctor, tmp_path).broken["recovery"]) != is_flush
+
+
 @pytest.fixture(scope="module")
 def skipping_record(tmp_path_factory: pytest.TempPathFactory) -> Path:
     folder = tmp_path_factory.mktemp("record")

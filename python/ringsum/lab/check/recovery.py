@@ -56,12 +56,23 @@ def violations(history: History, allowance_s: float) -> Iterator[str]:
 def recoveries(history: History) -> list[Recovery]:
     steps = list(history.steps.values())
     committed = [(_committed(step, after), step) for step, after in itertools.pairwise(steps)]
-    found, latest = [], {}
+    found, latest, flush_s = [], {}, _longest_healthy_flush(history.faults, committed)
     for entry in history.faults:
         latest[entry["kind"]] = entry
         if entry["kind"] == "whole":
-            found.append(_recovery(latest, committed, frozenset(history.runs)))
+            found.append(_recovery(latest, committed, frozenset(history.runs), flush_s))
     return found
+
+
+def _longest_healthy_flush(faults: list[Entry], committed: list[tuple[float, Step]]) -> float:
+    begins, ends = ([e["time"] for e in faults if e["kind"] == kind] for kind in ("begin", "whole"))
+    troubles = list(itertools.zip_longest(begins, ends, fillvalue=math.inf))
+    periods = (
+        end - start
+        for (start, _), (end, step) in itertools.pairwise(committed)
+        if step.is_flush and all(end <= began or start >= ended for began, ended in troubles)
+    )
+    return max(periods, default=0.0)
 
 
 def _committed(step: Step, after: Step) -> float:
@@ -70,7 +81,10 @@ def _committed(step: Step, after: Step) -> float:
 
 
 def _recovery(
-    events: dict[str, Entry], committed: list[tuple[float, Step]], everyone: frozenset[str]
+    events: dict[str, Entry],
+    committed: list[tuple[float, Step]],
+    everyone: frozenset[str],
+    flush_s: float,
 ) -> Recovery:
     begin, struck, since = events["begin"], events["struck"], events["struck"]["since"]
     during = [(time, step) for time, step in committed if since <= time <= events["whole"]["time"]]
@@ -80,23 +94,25 @@ def _recovery(
         last_in = max((entry["time"] for entry in step.counted.values()), default=0)
         return len(step.ring) < len(everyone) or last_in > struck["time"]
 
-    recovered = (time for time, step in committed if time >= since and shows_recovery(step))
+    recovered = ((t, step.is_flush) for t, step in committed if t >= since and shows_recovery(step))
+    recovered_at, is_flush = next(recovered, (math.inf, False))
     times = [since, *(time for time, _ in during)]
     return Recovery(
         fault=begin["fault"],
         promise=Promise(begin["promise"]),
-        seconds=next(recovered, math.inf) - since,
-        within=_bound(begin, struck, [time for time, _ in committed]),
+        seconds=recovered_at - since,
+        within=_bound(begin, struck, [time for time, _ in committed], flush_s * is_flush),
         longest_wait=max((b - a for a, b in itertools.pairwise(times)), default=0.0),
         removed=frozenset().union(*(everyone.difference(step.ring) for _, step in during)),
         victims=frozenset(struck["victims"]),
     )
 
 
-def _bound(begin: Entry, struck: Entry, commits: list[float]) -> float | None:
+def _bound(begin: Entry, struck: Entry, commits: list[float], flush_s: float) -> float | None:
+    """The step that is done again is as long as the last few or, if it is one, as a flush."""
     if begin["within"] is None:
         return None
     healthy = [time for time in commits if time <= begin["time"]][-_HEALTHY_STEPS - 1 :]
     step_s = max((b - a for a, b in itertools.pairwise(healthy)), default=0.0)
     lasted_s = struck["time"] - struck["since"] if begin.get("lasts") else 0.0
-    return float(lasted_s + begin["within"] + step_s)
+    return float(lasted_s + begin["within"] + max(step_s, flush_s))

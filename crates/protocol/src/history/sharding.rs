@@ -18,7 +18,7 @@ pub(crate) const LARGEST_SHARD_BYTES: usize = 2 << 20;
 const ENOUGH_SHARDS: usize = 16;
 /// A round that one holder sent alone would hold the ring up for about half a step. More shards
 /// than this would slow a replay that goes from sibling to sibling, a shard to a request.
-const FEWEST_SHARDS: usize = 4;
+const FEWEST_SHARDS: usize = 3;
 /// A smaller round is not cut at all.
 const SMALLEST_CUT_BYTES: usize = 128 << 10;
 /// What a round costs to keep and to send, besides its result.

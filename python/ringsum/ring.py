@@ -30,6 +30,7 @@ from ringsum.timeline import Event
 logger = logging.getLogger("ringsum")
 
 _WASTED_BEFORE_WARNING = 10
+_ARRAYS = (np.ndarray, np.generic)
 _DTYPES = {np.dtype(np.float32), np.dtype(np.float16), BFLOAT16}
 
 
@@ -98,7 +99,7 @@ class Ring:
             pending = self.begin()
             pending.refuse(*fault)
             return pending.finish()
-        arrays = [self._sums.readable(gradients[name]) for name in self._tensors]
+        arrays = [self._readable(gradients[name]) for name in self._tensors]
         with self._call():
             if self._core.unclaimed is None:
                 self._sums.begin()
@@ -371,6 +372,9 @@ class Ring:
             for name, shape in self.shapes.items()
         }
 
+    def _readable(self, values: Array) -> Array:
+        return values if self._core.can_read_in_place(values) else np.array(values, order="C")
+
     def _first_fault(self, tensors: Mapping[str, Array]) -> tuple[str, str] | None:
         """A tensor that is missing or cannot be summed, and why."""
         if not isinstance(tensors, Mapping):
@@ -385,7 +389,7 @@ class Ring:
     def _fault(self, name: str, values: object, *, streamed: bool = False) -> str | None:
         if name not in self.shapes:
             return "is not among the shapes given to join()"
-        if not isinstance(values, np.ndarray | np.generic):
+        if not isinstance(values, _ARRAYS):
             return f"is a {type(values).__name__}, and not a NumPy array"
         if values.dtype not in _DTYPES and values.dtype.name != "bfloat16":
             return f"has dtype {values.dtype}, and not float32, float16 or bfloat16"
@@ -421,7 +425,7 @@ class Pending:
         elif reason := ring._fault(name, gradient, streamed=True):
             self.refuse(str(name), reason)
         else:
-            readable = ring._sums.readable(gradient)
+            readable = ring._readable(gradient)
             ring._core.add(ring._index[name], readable, factor)
             self._added[name] = readable, factor
 

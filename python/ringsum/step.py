@@ -81,20 +81,21 @@ class Report:
         return heapq.nlargest(_WORST_LISTED, harmed, key=lambda report: report.error)
 
     def _norm_of_sums(self, tensors: list[int]) -> float:
-        return math.sqrt(self._raw.measures.reshape(-1, 3)[tensors, _SUM].sum())
+        measures = self._raw.measures if tensors else []
+        return math.sqrt(sum(measures[tensor][_SUM] for tensor in tensors))
 
     def _relative(self, column: int) -> float:
-        totals = self._raw.measures.reshape(-1, 3).sum(axis=0)
+        totals = self._raw.totals
         if self._raw.summary is not None:
             energy = float(self._raw.summary[column])
         elif self.attempts:
             # Without the members' totals, we take the others to be like us.
-            energy = float(totals[column]) * len(self._raw.members)
+            energy = totals[column] * len(self._raw.members)
         else:
             return math.nan
         if totals[_SUM] == 0:
             return math.inf if energy else 0.0
-        return energy / float(totals[_SUM])
+        return energy / totals[_SUM]
 
     def __repr__(self) -> str:
         return f"Report(error={self.error:.3g}, residual={self.residual:.3g})"

@@ -10,7 +10,7 @@ OVERWRITTEN = "is part of step.sums, which a later step has begun to overwrite; 
 
 
 class Sums:
-    """Hands a step a copy of any part of itself, for as long as that part is sure to be intact."""
+    """Knows for how long a part of the sums is sure to be intact."""
 
     def __init__(self, buffer: Array, by_name: dict[str, Array]) -> None:
         self._buffer = buffer
@@ -35,11 +35,6 @@ class Sums:
         # A step cannot overwrite a tensor's sum until that tensor has been handed in.
         is_own = streamed_as is not None and values is self._by_name.get(streamed_as)
         return not (is_own and self._steps_begun == 1)
-
-    def readable(self, values: Array) -> Array:
-        """The same memory if a step and its retries can read it in place, and otherwise a copy."""
-        is_plain = type(values) is np.ndarray and values.flags.c_contiguous and values.flags.aligned
-        return values if is_plain and not self._holds(values) else np.array(values, order="C")
 
     def _holds(self, values: Array | np.generic) -> bool:
         return values.base is not None and np.may_share_memory(values, self._buffer)

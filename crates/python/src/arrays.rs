@@ -1,5 +1,6 @@
 //! NumPy arrays that the runtime reads or writes in place.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use numpy::npyffi::{_PyArray_GET_ITEM_DATA, NPY_ARRAY_WRITEABLE};
@@ -56,9 +57,19 @@ struct Scaled(Borrowed, f32);
 impl Readable for Scaled {
     fn source(&self) -> Source<'_> {
         // SAFETY: the values stay where they are. The caller promises not to write to them during
-        // the step, and `ringsum.sums` copies any that the step itself would write to.
+        // the step, and `ringsum.ring` copies any that the step itself would write to.
         Source { dtype: self.0.dtype, bytes: unsafe { &*self.0.bytes() }, factor: self.1 }
     }
+}
+
+/// The addresses of an array that is of no subclass, contiguous and aligned.
+pub fn plain_bytes(values: &Bound<'_, PyAny>) -> Option<Range<usize>> {
+    let array = values.cast_exact::<PyUntypedArray>().ok()?;
+    // SAFETY: the object is an array, and we hold the GIL.
+    let start = unsafe { (*_PyArray_GET_ITEM_DATA(array.as_array_ptr())).data } as usize;
+    let size = array.dtype().itemsize();
+    (array.is_c_contiguous() && start.is_multiple_of(size))
+        .then(|| start..start + array.len() * size)
 }
 
 /// NumPy has no bfloat16. Those who add one make it an opaque type of two bytes.

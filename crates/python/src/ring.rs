@@ -13,7 +13,7 @@ use ringsum::{
     Absence, Caller, Checkpoint, Error, Floats, Gradient, Key, Place, Report, Step, Wait,
 };
 
-use crate::arrays::Borrowed;
+use crate::arrays::{Borrowed, plain_bytes};
 use crate::caller::{Callbacks, to_python};
 use crate::config::{Config, seconds};
 use crate::fork::Threaded;
@@ -31,7 +31,9 @@ struct RawStep {
     flushed: bool,
     attempts: u32,
     /// For each tensor, the energies of our error, of our residual and of the sum.
-    measures: Py<PyArray1<f64>>,
+    measures: Vec<[f64; 3]>,
+    /// The same, of all tensors.
+    totals: [f64; 3],
     /// All members' error and residual energies, who was last to hand in, and by how many seconds.
     summary: Option<(f64, f64, usize, f32)>,
     /// The member whose gradient was far out of line, and its norm over the others'.
@@ -98,6 +100,13 @@ impl Ring {
         Ok(unsafe {
             PyArray1::borrow_from_array(&ArrayView1::from_shape_ptr(len, sums.as_ptr()), owner)
         })
+    }
+
+    /// Whether a step and its retries can read these values where they are.
+    fn can_read_in_place(&self, values: Bound<'_, PyAny>) -> bool {
+        let start = self.ring.sums().as_ptr() as usize;
+        let sums = start..start + self.ring.layout().buffer_len() * size_of::<f32>();
+        plain_bytes(&values).is_some_and(|bytes| bytes.end <= sums.start || sums.end <= bytes.start)
     }
 
     fn begin(&self, py: Python<'_>) -> PyResult<()> {
@@ -329,9 +338,9 @@ impl Ring {
         *self.names.lock() = Some((members, tuple.clone_ref(py)));
 
         let Report { measures, summary, tensors, attempts } = report;
-        let measures =
-            measures.iter().flat_map(|m| [m.error_energy, m.residual_energy, m.sum_energy]);
-        let measures = PyArray1::from_iter(py, measures).unbind();
+        let measures = measures.iter().map(|m| [m.error_energy, m.residual_energy, m.sum_energy]);
+        let measures = Vec::from_iter(measures);
+        let totals = std::array::from_fn(|i| measures.iter().map(|energies| energies[i]).sum());
         let outlier = summary.and_then(|summary| summary.gradients.outlier());
         let summary = summary.map(|s| {
             (s.error_energy, s.residual_energy, s.last_in, s.longest_wait_s - s.shortest_wait_s)
@@ -343,6 +352,7 @@ impl Ring {
             flushed,
             attempts,
             measures,
+            totals,
             summary,
             outlier,
             tensors,

@@ -30,7 +30,11 @@ def names(count):
 
 
 @pytest.mark.parametrize("seed", range(60))
-def test_a_dealer_counts_each_sample_once_whatever_is_lost_and_whenever_it_is_copied(seed):
+@pytest.mark.parametrize("tries", [TRIES, 3])  # With fewer, chance alone reaches a drop.
+def test_a_dealer_counts_each_sample_once_whatever_is_lost_and_whenever_it_is_copied(
+    seed, tries, monkeypatch
+):
+    monkeypatch.setattr("ringsum.torch.dealing.TRIES", tries)
     rng = random.Random(seed)
     samples = rng.choice([1, 7, 100, 333])
     lengths = rng.choice([None, np.array([rng.paretovariate(1.5) for _ in range(samples)])])
@@ -71,7 +75,7 @@ def test_a_dealer_counts_each_sample_once_whatever_is_lost_and_whenever_it_is_co
         newly_dropped, dropped = set(dealer.dropped) - dropped, set(dealer.dropped)
         assert all(len(newly_dropped & share) <= 1 for share in last_shares)
         for sample in newly_dropped:
-            assert gone_with[sample] >= TRIES
+            assert gone_with[sample] >= tries
             for later in range(epoch, 3):
                 owed[later][sample] = counts[epoch][sample] if later == epoch else 0
         if dealer.epoch != epoch:

@@ -126,8 +126,9 @@ class Collectives:
     @property
     def leader(self) -> str:
         """The first worker that counted in the last step. All agree on it."""
-        self._uses_leader = True
-        return self._leader()
+        leader = self._leader()
+        self._uses_leader |= self._set_up.has_ended  # What set-up asks says nothing of the end.
+        return leader
 
     @property
     def leader_rank(self) -> int:
@@ -295,7 +296,7 @@ class Collectives:
         """The contributions by name. A caller whose `kind` is not that of most others raises."""
         timeout = self.timeout if timeout is None else timeout
         wait = Wait(not self._is_over_present, timeout, self.quorum_timeout)
-        site = _call_site()
+        site = _call_site() + (self._set_up.epoch or 0)
         if (ring := self._set_up.ring) is None or self._is_setting_up_again(ring):
             answer = self._set_up.recall(kind, site, timeout)
         else:

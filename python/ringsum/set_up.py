@@ -32,6 +32,10 @@ START = "check of the first model"
 """Only the first workers make it."""
 _TOP = "step"
 """The last entry of a log, if the script marks the top of its loop."""
+_AT_TOP = (
+    "since the script makes a collective before an epoch's first batch, and that answer is not "
+    "kept. Derive the value from the epoch, or make the call at the epoch's end"
+)
 _LOG_BYTES = 1 << 26
 _POLL_SECONDS = 0.25
 
@@ -49,6 +53,8 @@ class SetUp:
         """The entry that answers this worker's next call, or that its answer becomes."""
         self.checkpoint: str | None = None
         """What may be one, whose path was broadcast."""
+        self.epoch: int | None = None
+        """Inside `Loader.epochs()`, whose first turn is set-up until its first batch."""
         self.allows_for_restarts = False
         """The script has asked whether it joined late."""
         self._own_ring: Ring | None = None
@@ -84,6 +90,8 @@ class SetUp:
         if self.is_closed or not self._is_founder() or not is_for_restarts:
             return
         if self.cursor == len(self._entries):
+            if self.epoch is not None and answer.kind != BARRIER:
+                logger.warning("%s: no worker can restart after this epoch, %s", self.name, _AT_TOP)
             entry = pickle.dumps(answer)
             if len(self._log) + len(entry) > _LOG_BYTES:
                 self.is_closed = True
@@ -130,7 +138,10 @@ class SetUp:
         """
         ahead = enumerate(self._entries[self.cursor :], self.cursor)
         same = (at for at, entry in ahead if entry.kind == kind and site in entry.sites)
-        self.cursor = next(same, self.cursor)
+        found = next(same, None)
+        if found is None and self.epoch is not None and self.is_complete and kind != BARRIER:
+            raise CallMismatch(f"{self.name} cannot restart in epoch {self.epoch}, {_AT_TOP}")
+        self.cursor = self.cursor if found is None else found
         while (entry := self._next_entry(kind, timeout)) and entry.kind in (kind, BARRIER):
             self.cursor += 1
             if entry.kind == kind:

@@ -6,6 +6,7 @@ import threading
 import time
 import wave
 from collections import Counter, defaultdict
+from contextlib import nullcontext
 from pathlib import Path
 
 import numpy as np
@@ -211,6 +212,13 @@ def test_one_chance_death_drops_no_sample_that_had_shared_its_other_tries():
         dealer.advance(members)
         dealer.resume(dealer.state_dict())  # All are back at once.
     assert set(dealer.dropped) <= {0}
+
+
+def test_a_sample_that_counts_between_the_deaths_of_its_readers_is_kept():
+    dealer = Dealer(Rules(1, 1), names(1))
+    for members in [[], names(1)] * 2 * TRIES:
+        dealer.advance(members)
+    assert dealer.epoch == 2 * TRIES
 
 
 def test_a_worker_that_is_often_late_gets_no_sample_dropped():
@@ -478,6 +486,27 @@ def test_a_resume_that_leaves_the_loader_out_is_refused_until_it_is_told(model, 
         next(loader.epochs(3))
     loader.resume_at(place)
     assert [e for e in loader.epochs(3) if [trained(model, batch) for batch in loader]] == epochs
+
+
+@pytest.mark.parametrize("rank", [0, 1])
+def test_a_copy_from_a_later_epoch_ends_the_scripts_turn_of_the_old_one(model, rank):
+    loader, turns = Loader(model, DataLoader(torch.arange(4.0)[:, None])), []
+    (ahead := Dealer(loader._dealer.rules, names(1))).skip(9)
+    model.ring._rank = rank
+    with nullcontext() if rank else pytest.raises(Unsupported, match="Restart it"):
+        for epoch in loader.epochs(3):
+            for batch in loader:
+                if not turns:
+                    loader._dealer.load_state_dict(ahead.state_dict())  # As a copy does.
+                turns.append((epoch, trained(model, batch)))
+    assert turns == [(0, 0), (2, 2), (2, 3)][: 3 if rank else 1]
+
+
+def test_a_dataset_that_grows_is_refused(model):
+    loader = Loader(model, DataLoader(samples := [torch.ones(1)]))
+    with pytest.raises(Unsupported, match="now has 2"):
+        for _ in loader.epochs(2):
+            samples += [batch[0] for batch in loader if trained(model, batch)]
 
 
 def test_a_second_stage_must_count_its_epochs_on_from_the_first(model):

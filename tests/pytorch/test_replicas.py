@@ -376,20 +376,26 @@ def test_a_worker_that_dies_between_the_passes_of_one_update_comes_back(
     assert "fetched again" not in caplog.text
 
 
-def test_a_copy_that_comes_in_another_pass_of_the_update_is_not_used(job, wrap):
+@pytest.mark.parametrize("freezes", [False, True])
+def test_a_copy_that_comes_in_another_pass_of_the_update_is_not_used(job, wrap, freezes):
     class Refetching(TakingTurns):
         def backward(self):
+            is_generators = self.model._progress.passes == 3
+            self.module[:2].requires_grad_(is_generators or not freezes)
+            self.module[2].requires_grad_(not (is_generators and freezes))
             if self.rank == 2 and self.model.ring.next_step % 4 == 3 and len(self.made) in (1, 3):
                 until(lambda: scripts[0].model.ring.next_step > self.model.ring.next_step + 9)
                 self.model.ring._reload()
+            kept.append(self.module[0].weight.requires_grad == (is_generators or not freezes))
             super().backward()
 
     def is_done(script):
         return script.model.collectives.mean(script.rank == 2 and len(script.made) > 6)
 
-    settings = {"history": 2, "straggler_wait": 0.1}
+    settings, kept = {"history": 2, "straggler_wait": 0.1}, []
     scripts = job.each(range(3), lambda rank: Refetching(wrap, rank, 3, **settings))
     job.each(scripts, lambda script: script.run(is_done=is_done))
+    assert all(kept)
     assert_identical([script.state() for script in scripts])
 
 
@@ -425,6 +431,25 @@ def test_a_graph_that_was_cut_adds_no_gradient_once_its_worker_is_level(wrap, ac
     if accumulates:
         model(torch.randn(8, WIDTH)).sum().backward()
     assert (model.last_step.number, model.last_step.members) == (1, ())
+
+
+def test_parameters_that_ddp_would_keep_local_are_refused(wrap):
+    module = copy.deepcopy(START)
+    nn.parallel.DistributedDataParallel._set_params_and_buffers_to_ignore_for_model(
+        module, ["0.bias"]
+    )
+    with pytest.raises(Unsupported, match="local"):
+        wrap(module, torch.optim.SGD(module.parameters()))
+
+
+def test_a_second_weight_for_one_step_is_refused(wrap):
+    model = (script := Script(wrap, 0, 1)).model
+    with model.no_sync():
+        model.weigh(3)
+        script.backward()
+    model.weigh(3)
+    with pytest.raises(Unsupported, match="one weight"):
+        model.weigh(5)
 
 
 def test_a_loader_inside_a_turn_of_steps_is_refused_at_its_second_step(wrap):

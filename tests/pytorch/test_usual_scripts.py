@@ -103,6 +103,21 @@ def test_the_others_fail_at_the_end_if_a_restarted_rank_0_still_counts_on(start,
     assert "loop over model.steps()" in capfd.readouterr().err
 
 
+@pytest.mark.parametrize(("restarts", "codes"), [(0, [-9, 70, 70]), (1, [0, 0, 0])])
+def test_a_leader_that_set_up_keeps_is_rank_0(run, tmp_path, restarts, codes):
+    assert run("set_up_keeps_who_leads", restarts, STAY=str(2 + restarts)) == codes
+    assert (tmp_path / "final.pt").exists() == bool(restarts)
+
+
+def test_a_restarted_worker_is_not_given_an_earlier_epochs_broadcast(start, capfd):
+    with start("a_broadcast_opens_each_epoch") as fleet:
+        (last := fleet.workers["w2"]).wait()
+        assert "no worker can restart after this epoch" in capfd.readouterr().err
+        last.start()
+        assert last.wait() == 1
+    assert "cannot restart in epoch 1" in capfd.readouterr().err
+
+
 @pytest.mark.parametrize("script", ["rank_0_is_not_the_first_by_name", "two_models_are_wrapped"])
 def test_all_workers_refuse_to_wrap(run, script):
     assert run(script, workers=2) == [0, 0]

@@ -243,6 +243,29 @@ def rank_0_restarts_and_counts_from_0():
         FINAL.touch()
 
 
+def set_up_keeps_who_leads():
+    model = wrap()
+    is_master = model.is_leader
+    for number in model.steps(10**6):
+        if RANK == 0 and number == 3:
+            die_once()
+        if model.collectives.mean(len(step(model)) == int(os.environ["STAY"]) and number > 3):
+            break
+    if is_master:
+        FINAL.touch()
+
+
+def a_broadcast_opens_each_epoch():
+    model = wrap(min_workers=3)
+    loader = ringsum.torch.Loader(model, torch.utils.data.DataLoader(range(9)))
+    for epoch in loader.epochs(2):
+        assert model.collectives.broadcast(epoch) == epoch
+        for _ in loader:
+            if RANK == 2 and model.step == 4:
+                die_once()
+            step(model)
+
+
 def the_checkpoint_is_broadcast():
     dist.init_process_group("ringsum")
     dist.broadcast_object_list([Path(__file__) if RANK == 0 else None])

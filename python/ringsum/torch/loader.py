@@ -97,10 +97,14 @@ class Loader:
             )
         if (first := self.epoch) >= total:
             self._check_empty_loop(total)
-        self._dealer.last_epoch = total - 1
+        self._dealer.last_epoch, set_up = total - 1, self._model.collectives._set_up
         while self.epoch < total:
             before = self.epoch, self._loads
-            yield self.epoch
+            set_up.epoch = self.epoch
+            try:
+                yield self.epoch
+            finally:
+                set_up.epoch = None
             if (self.epoch, self._loads) == before:
                 self._dealer.cut_epoch_short()
         self._first_total = self._first_total if first else total
@@ -138,9 +142,12 @@ class Loader:
         """What is left of the job's current epoch."""
         self._end_look()
         self._epoch_has_ended, self._is_look = False, not self._model._replica.started
+        self._epoch_of_step = epoch = self.epoch
         try:
             while not self._epoch_has_ended:
                 yield from self._next_step()
+                if self._epoch_of_step > epoch:
+                    return self._leave_old_epoch(epoch)
         finally:
             self._end_look()
 
@@ -195,9 +202,9 @@ class Loader:
         self._epoch_has_ended = False
         self._is_look = False
         """An iteration began the loop, and has made no step. It may be `next(iter(loader))`."""
-        self._loads = 0
         self._batches_left = 0
         """In this step, after the one that was yielded last."""
+        self._loads = self._epoch_of_step = 0
 
     def _check_empty_loop(self, total: int) -> None:
         model = self._model
@@ -206,12 +213,29 @@ class Loader:
                 f"epochs({total}) has nothing to do, since it goes on from where the last loop "
                 f"ended, at {self.epoch}. Give it the epoch to stop at, as {self.epoch} + {total}"
             )
+        if self._loads and total > 0:
+            logger.warning(
+                "the loader resumes in epoch %d, so epochs(%d) has none to make. To begin the "
+                "data afresh, call resume_at(0)",
+                *(self.epoch, total),
+            )
         if model._replica.joined_late and model.ring._rank == 0 and not model._progress.uses_leader:
             raise Unsupported(
                 f"rank 0 has restarted in epoch {self.epoch}, and would repeat what follows "
                 f"epochs({total}), such as a save, with later weights. Leave out the loops that "
                 "end before loader.epoch, or save under `if model.is_leader:`"
             )
+
+    def _leave_old_epoch(self, epoch: int) -> None:
+        """Or the script would train on, and save, with that epoch's variables."""
+        model = self._model
+        what = f"{self._name} was in epoch {epoch}, and has been given the model of a later one"
+        if model.ring._rank == 0 and not model._progress.uses_leader:
+            raise Unsupported(
+                f"{what}, which it would save as that epoch's. Restart it, or save under "
+                "`if model.is_leader:`"
+            )
+        logger.warning("%s. It ends that epoch alone, and needs a restart if that fails", what)
 
     def _end_look(self) -> None:
         if self._is_look:
@@ -229,7 +253,7 @@ class Loader:
         share = dealer.share_of(self._name, dealer.position)
         own = plan.batches(share, dealer.position) if len(share) else []
         self._has_dealt = self._has_dealt_this_step = True
-        model.weigh(sum(map(len, own)) / dealer.rules.share)
+        model._weight, model._is_weighed = sum(map(len, own)) / dealer.rules.share, False
         if self.flush_epochs and dealer.has_steps_left(2):
             model.flush_at(model.step + 2)
         for index in range(accumulation):
@@ -251,6 +275,7 @@ class Loader:
         if is_behind():
             return []
         if self._prefetched is not dealer.plan:
+            self._check_length()
             plan, place = dealer.plan, dealer.workers.index(self._name)
 
             def batches(position: int) -> list[list[int]]:
@@ -260,6 +285,13 @@ class Loader:
             self._prefetcher.plan(batches, len(plan.rows))
             self._prefetched = plan
         return self._prefetcher.take(dealer.position, index, is_behind)
+
+    def _check_length(self) -> None:
+        if (length := len(self.dataset)) != self._dealer.rules.samples:  # type: ignore[arg-type]
+            raise Unsupported(
+                f"the dataset had {self._dealer.rules.samples} samples, and now has {length}. A "
+                "Loader deals out a fixed number: run a job for each size, or use a plain loop"
+            )
 
     def _safe_batch(self) -> list[int]:
         """Before any has counted, another worker's: ours may be what killed our last process."""
@@ -283,7 +315,7 @@ class Loader:
         if outcome is self._last_outcome or not (self._has_dealt or self._joined_late):
             return
         self._last_outcome, dealer = outcome, self._dealer
-        epoch, self.counted = dealer.epoch, []
+        self._epoch_of_step, self.counted = dealer.epoch, []
         if isinstance(outcome, BadInput):
             dealer.advance(None)
         else:
@@ -291,7 +323,7 @@ class Loader:
                 self.counted = dealer.share_of(self._name, dealer.position).tolist()
                 self._has_strayed |= self._has_dealt and not (was_dealt or self._model._is_idle)
             dealer.advance(outcome.members, outcome.skipped)
-        self._epoch_has_ended |= dealer.epoch != epoch
+        self._epoch_has_ended |= dealer.epoch != self._epoch_of_step
 
 
 class EndlessLoader(Loader):

@@ -109,11 +109,12 @@ class DataParallel(nn.Module):
         self._graph_cutter = private.GraphCutter()
         self._guard, self._flushes, self._bystanders = Guard(self._summed), Flushes(), Bystanders()
 
+        self._has_looped = False
         self._first_stop = -1
         """Of a loop over `steps()` that has run from step 0 to its end."""
         self._refetched_at = -1
         """A replica that differs at this step has only just been fetched, so again is no use."""
-        self._weight = 1.0
+        self._weight, self._is_weighed = 1.0, False
         self._forward_syncs = True
         self._is_called = False
         """The script has made a forward pass with gradients through the wrapper."""
@@ -169,6 +170,9 @@ class DataParallel(nn.Module):
     @property
     def is_leader(self) -> bool:
         """Use it for `rank == 0`. It is true on one live worker, and never on one that replays."""
+        if not (self._has_looped or self._replica.started or self._progress.uses_leader):
+            # An answer that set-up keeps is `rank == 0`, and must be the same after a restart.
+            return self.collectives._leader() == self.ring.name
         self._progress.uses_leader = True
         return self.collectives.is_leader
 
@@ -254,7 +258,13 @@ class DataParallel(nn.Module):
         """
         if not 0 <= float(weight) < math.inf:
             raise ValueError(f"a weight must be finite and not negative, and this is {weight}")
-        self._weight = float(weight)
+        is_again = self._is_weighed and self._guard.objection is NOT_SYNCHRONIZED
+        if is_again and float(weight) != self._weight:
+            raise Unsupported(
+                "a step has one weight. Divide each micro-batch's summed loss by the frames of "
+                "them all, and give that number"
+            )
+        self._weight, self._is_weighed = float(weight), True
 
     def track(self, part: Stateful) -> None:
         """Adds to `also`, for what is made after the model is wrapped."""
@@ -306,6 +316,7 @@ class DataParallel(nn.Module):
             )
 
     def _enter_loop(self) -> None:
+        self._has_looped = True
         if not self._progress.in_loop:
             self.ringsum_state.check_step()
             self._replica.enter_loop(self.ring._reload)
@@ -343,7 +354,7 @@ class DataParallel(nn.Module):
         """The loop that was entered has made no step, and was only a look at a batch."""
         self._progress.undo_loop()
         self.collectives.resume_set_up()
-        self._weight, self._is_idle = 1.0, False
+        self._weight, self._is_idle, self._has_looped = 1.0, False, False
 
     def _note_top(self) -> None:
         self._progress.note_top()
@@ -526,7 +537,7 @@ class DataParallel(nn.Module):
         self.last_step = outcome if isinstance(outcome, Step) else None
         self._progress.count(self.ring.last_outcome)
         self.collectives.pin(is_training=self._progress.first_step is None)
-        self._weight = 1.0
+        self._weight, self._is_weighed = 1.0, False
         was_stale = self._is_stale
         self._is_stale = self._is_idle = self._sits_out = False
         self._buffer_sync.adopt(outcome, self.collectives, was_stale)

@@ -308,10 +308,11 @@ class Replica:
             _load_optimizer(optimizer, state["optimizers"][at])
         for key in ours.keys() & theirs.keys():
             ours[key].load_state_dict(private.in_new_containers(theirs[key]))
-        if is_final:
+        self.progress.load_state_dict(state["progress"], is_final)
+        # A copy from another pass of the turn is fetched again, and may have frozen other layers.
+        if is_final and not self.progress.passes_owed:
             for parameter, is_trained in zip(self._names, state["requires_grad"], strict=True):
                 parameter.requires_grad_(is_trained)
-        self.progress.load_state_dict(state["progress"], is_final)
 
     def _named(self, names: Sequence[str]) -> list[nn.Parameter]:
         if not self._parameters.keys() >= set(names):

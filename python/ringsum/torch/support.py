@@ -50,6 +50,11 @@ def check_only_model() -> None:
 
 
 def check_layers(module: nn.Module) -> None:
+    if getattr(module, "_ddp_params_and_buffers_to_ignore", None):
+        raise Unsupported(
+            "all of a model is the same on every worker, since a restarted one copies another's; "
+            "to keep parts of it local, use ringsum.torch.ddp_hook"
+        )
     for name, layer in module.named_modules():
         if isinstance(layer, DistributedDataParallel | nn.DataParallel):
             raise Unsupported(
@@ -67,6 +72,8 @@ def check_optimizers(optimizers: Sequence[Optimizer], summed: set[nn.Parameter])
     for optimizer in optimizers:
         if isinstance(optimizer, LBFGS):
             raise Unsupported("LBFGS steers by each worker's own loss, so replicas would diverge")
+        if hasattr(optimizer, "consolidate_state_dict"):
+            raise Unsupported("a sharded optimizer needs every rank alive; use a plain one")
         for group in optimizer.param_groups:
             if strays := [p for p in group["params"] if p.requires_grad and p not in summed]:
                 raise Unsupported(

@@ -20,7 +20,7 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from ringsum import ending, exchanges
-from ringsum.errors import CallMismatch, CollectiveTimeout, Error, WorkerMissing
+from ringsum.errors import CallMismatch, CollectiveTimeout, Error, Unfinished, WorkerMissing
 from ringsum.exchanges import Answer, Call, Wait, by_number, some_of
 from ringsum.ring import Ring
 from ringsum.set_up import BARRIER, SetUp
@@ -34,6 +34,11 @@ _QUORUM_TIMEOUT = 300.0
 _WHICH_CALLS = (
     "Every worker must make the same calls. They may depend on the job's step, and not on a count "
     "that a restart resets"
+)
+
+_OVERTAKEN = (
+    "it was evicted while it led, so whatever it saved then may have replaced a later step's. "
+    "Look at the step in that file, and give each checkpoint a name of its own"
 )
 
 P = ParamSpec("P")
@@ -111,6 +116,10 @@ class Collectives:
         self._is_pinned = self._is_over_present = self._uses_leader = False
         self._first_round: int | None = None
         self._saved_round: int | None = None
+        self._has_led = False
+        """Since the last step."""
+        self._woke_at: int | None = None
+        """The job's round when this worker found that it had been evicted while it led."""
         self._known: set[str] = set()
         self._logged_missing: tuple[str, ...] = ()
         self._start()
@@ -154,6 +163,7 @@ class Collectives:
             if is_named and not is_current and place.leader:
                 logger.warning("%s: it is replaying, so this step has no leader", self.name)
             self._place = replace(place, is_leader=is_named and is_current)
+        self._has_led |= bool(self._place.is_leader)
         return bool(self._place.is_leader)
 
     def attach(self, ring: Ring) -> None:
@@ -208,19 +218,29 @@ class Collectives:
 
     def note_saved(self) -> None:
         """For wrappers: this worker writes the model. After the last step, that replaces rank 0."""
-        self._saved_round = self._locate().round
+        self._saved_round, self._has_led = self._locate().round, True
+
+    def note_step(self, *, was_evicted: bool) -> None:
+        """For wrappers. A leader that stalled may have gone on to write after its successor."""
+        if self._has_led and was_evicted and (ring := self._set_up.ring) is not None:
+            self._woke_at = ring._core.rounds_known()
+            logger.warning("%s: %s", self.name, _OVERTAKEN)
+        self._has_led = False
 
     def finish(self) -> None:
         """Waits until every live worker has finished too. No step or call may follow.
 
         Raises:
-            Unfinished: Rank 0 did not, or the leader if the script has used that.
+            Unfinished: Rank 0 did not, or the leader if the script has used that. Or this worker
+                was evicted while it led, and ran again only after the last step.
         """
         place, ring = self._locate(), self._set_up.ring
         if ring is not None and not place.is_copy:
             wait = Wait(True, self.timeout, self.quorum_timeout)
             uses_leader = self._uses_leader or self._saved_round == place.round
             ending.finish(ring, place.round, self._leader(), uses_leader, wait)
+            if self._woke_at is not None and self._woke_at >= place.round:
+                raise Unfinished(f"{self.name}: {_OVERTAKEN}", (self.name,))
 
     def close(self) -> None:
         """Needed only if no ring was attached. It leaves an attached one open."""

@@ -109,6 +109,11 @@ def test_a_leader_that_set_up_keeps_is_rank_0(run, tmp_path, restarts, codes):
     assert (tmp_path / "final.pt").exists() == bool(restarts)
 
 
+def test_a_leader_that_may_have_written_over_its_successors_last_save_fails(run, tmp_path):
+    codes = run("the_leader_is_evicted_while_it_saves", RINGSUM_STEP_TIMEOUT="2")
+    assert (tmp_path / "final.pt").read_text() == "2" and codes[0] == 70
+
+
 def test_a_restarted_worker_is_not_given_an_earlier_epochs_broadcast(start, capfd):
     with start("a_broadcast_opens_each_epoch") as fleet:
         (last := fleet.workers["w2"]).wait()

@@ -255,6 +255,16 @@ def set_up_keeps_who_leads():
         FINAL.touch()
 
 
+def the_leader_is_evicted_while_it_saves():
+    model = wrap()
+    for _ in model.steps(4):
+        step(model)
+        if model.step % 2 == 0 and model.is_leader:
+            while model.step == 2 and not FINAL.exists():
+                time.sleep(0.05)
+            FINAL.write_text(str(model.step))
+
+
 def a_broadcast_opens_each_epoch():
     model = wrap(min_workers=3)
     loader = ringsum.torch.Loader(model, torch.utils.data.DataLoader(range(9)))

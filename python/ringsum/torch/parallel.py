@@ -366,6 +366,11 @@ class DataParallel(nn.Module):
         return self._missed is not None or self._progress.is_update_due
 
     def _on_load(self) -> None:
+        if self._progress.last_outcome is not None and not self._progress.in_loop:
+            self._progress.warn_once(
+                "this worker was too far behind, and has been given a copy of the model. Unless "
+                "the script counts by model.step, it now lags: loop over model.steps() or a Loader"
+            )
         self.ringsum_state.note_copy()
         self._is_stale = True
         self._exchange.discard()
@@ -535,6 +540,9 @@ class DataParallel(nn.Module):
         if self._listener is not None and self._progress.in_loop:
             self._listener(outcome)
         self.last_step = outcome if isinstance(outcome, Step) else None
+        if isinstance(outcome, Step):
+            was_in_ring = self.ring.name in (*outcome.members, *outcome.skipped)
+            self.collectives.note_step(was_evicted=not was_in_ring)
         self._progress.count(self.ring.last_outcome)
         self.collectives.pin(is_training=self._progress.first_step is None)
         self._weight, self._is_weighed = 1.0, False

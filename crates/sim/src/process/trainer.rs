@@ -38,6 +38,8 @@ pub struct Trainer {
     stale_until: Duration,
     /// How many of its next gradients are not finite.
     bad_gradients: u32,
+    /// The last that it began was not, and may be the one that has it evicted.
+    was_bad: bool,
     /// It takes its gradient back as soon as it is told that this is safe.
     gives_up: bool,
     wants_to_leave: bool,
@@ -74,7 +76,7 @@ enum Move {
 
 impl Trainer {
     pub fn has_orders(&self) -> bool {
-        self.wants_to_leave || self.bad_gradients > 0
+        self.wants_to_leave || self.bad_gradients > 0 || self.was_bad
     }
 
     pub fn wake(&mut self) {
@@ -267,6 +269,7 @@ impl Process {
             Move::Begin => {
                 let bad = trainer.bad_gradients > 0 || self.worker.consensus().is_faulty();
                 trainer.bad_gradients = trainer.bad_gradients.saturating_sub(1);
+                trainer.was_bad = bad;
                 let (id, round) = (env.new_gradient_id(), self.worker.seen().round);
                 let gradient = Gradient { id, round, bad };
                 _ = self.worker.begin(now);

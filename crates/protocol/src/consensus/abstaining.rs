@@ -18,7 +18,7 @@ const SLACK: Duration = Duration::from_secs(1);
 pub(super) struct Skipping {
     pub participation: Participation,
     pub attendance: Attendance,
-    pace: Pace,
+    pub pace: Pace,
     /// The next round's cutoff, if it has overtaken this round's commit.
     early: Option<(Epoch, Cutoff)>,
     /// The last round skipped some members, so they may be abstaining from this one already.

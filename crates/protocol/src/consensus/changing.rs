@@ -131,7 +131,9 @@ impl Consensus {
             if round == 0 {
                 return self.outputs.push_back(Output::MissedCheckpoint);
             }
-            self.has_stale_copy = self.view.is_new(self.rank, self.position);
+            // A restarted worker is new too, though its earlier life was in the last sum.
+            self.has_stale_copy =
+                self.view.is_new(self.rank, self.position) || !self.skipping.pace.has_committed();
         }
         let stranger = !self.neighbours.contains(&sender);
         if reports.suspicions.stands(Suspicion { suspect: self.rank, observer: sender }) {

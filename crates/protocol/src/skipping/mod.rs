@@ -90,6 +90,10 @@ impl Pace {
         self.period = sorted[(sorted.len() - 1) / 2];
     }
 
+    pub fn has_committed(&self) -> bool {
+        self.last_commit.is_some()
+    }
+
     /// The median of the last few, or zero before there are any.
     pub fn period(&self) -> Duration {
         self.period

@@ -252,6 +252,11 @@ impl Donor {
         self.joiners.retain(|joiner| joiner.peer != *from);
     }
 
+    /// Its request for the next one may have overtaken this.
+    pub fn release_snapshot(&mut self, from: &Peer, id: u64) {
+        self.joiners.retain(|joiner| joiner.peer != *from || joiner.snapshot != Some(id));
+    }
+
     /// Whether a snapshot of the caller's state as it is now would do, with the history after it.
     fn is_in_time(&self, wish: &Wish, call: &Call) -> bool {
         let round = call.seen.round;

@@ -96,6 +96,13 @@ impl Download {
         }
     }
 
+    /// Lets the members drop this snapshot, and so have room for another.
+    pub fn release(&self, outbox: &mut Outbox) {
+        if let Some(sponsor) = self.sponsor() {
+            outbox.ask(sponsor, Request::Release { id: self.manifest.id });
+        }
+    }
+
     pub fn progress(&self) -> Progress {
         Progress { done_bytes: self.done_bytes, total_bytes: self.manifest.outline.total_bytes }
     }

@@ -135,6 +135,7 @@ impl Joiner {
 
     fn give_up_download(&mut self, outbox: &mut Outbox) {
         let Some(download) = self.download.take() else { return };
+        download.release(outbox);
         if download.is_stranded {
             self.failures += 1;
             self.wish.avoid = Some(download.manifest.id);
@@ -272,10 +273,12 @@ impl Joiner {
                     None => not_yet,
                 },
                 // The offer that made us this worker's relay may still be on its way to us.
-                (None, None) if self.search.is_some() => not_yet,
+                (None, None) if self.search.is_some() && self.wish.avoid != Some(id) => not_yet,
                 _ => Reply::Now(Response::Lacking),
             },
-            Request::Chunk { .. } | Request::Progress { .. } | Request::Release => return None,
+            Request::Chunk { .. } | Request::Progress { .. } | Request::Release { .. } => {
+                return None;
+            }
         })
     }
 

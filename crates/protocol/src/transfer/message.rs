@@ -152,8 +152,8 @@ pub enum Request {
     },
     /// Renews the joiner's lease on the snapshot.
     Progress { id: u64, progress: Progress },
-    /// Ends the lease.
-    Release,
+    /// Ends the lease on this snapshot.
+    Release { id: u64 },
     /// For the manifest of the first model.
     FirstManifest,
     /// Whether the worker, and all below it in this tree, have the first model.

@@ -374,8 +374,8 @@ impl Transfer {
                 }
                 Response::Noted { is_stuck }
             }
-            Request::Release => {
-                self.donor.release(from);
+            Request::Release { id } => {
+                self.donor.release_snapshot(from, id);
                 Response::Done
             }
             Request::FirstManifest => Response::Lacking,
@@ -460,9 +460,8 @@ impl Transfer {
                 }
             }
             Outcome::Finished => {
-                let download = self.joiner.take().and_then(|joiner| joiner.download);
-                if let Some(sponsor) = download.as_ref().and_then(|download| download.sponsor()) {
-                    self.outbox.ask(sponsor, Request::Release);
+                if let Some(download) = self.joiner.take().and_then(|joiner| joiner.download) {
+                    download.release(&mut self.outbox);
                 }
                 (self.is_half_loaded, self.progressed) = (false, Some(now));
             }

@@ -14,7 +14,7 @@ use crate::history::Sharding;
 const CAUGHT_UP_WITHIN: Duration = Duration::from_secs(1);
 /// A ring that outruns us waits for this much, however many rounds it is.
 const NEGLIGIBLE_BYTES: usize = 2 << 20;
-/// The most rounds that a ring waits for. On idle links, each comes in about half a step.
+/// The most strides that a ring waits for. On idle links, a round comes in about half a step.
 const WIDEST_GAP: u64 = 8;
 
 #[derive(Default)]
@@ -43,9 +43,15 @@ impl Gap {
         let negligible = if self.setbacks > 0 { sharding.rounds_in(NEGLIGIBLE_BYTES) } else { 0 };
         let is_closed =
             unfetched <= negligible && self.marks.iter().any(|&(_, mark)| round >= mark);
-        // Each setback asks the ring to wait for one round more, if our caller keeps up with us.
-        let is_as_narrow_as_it_gets =
-            (1..=self.setbacks.min(WIDEST_GAP)).contains(&unfetched) && round >= self.lap.start;
-        is_closed || is_as_narrow_as_it_gets
+        // Each setback asks the ring to wait for one stride more, if our caller keeps up with us.
+        let widest = self.setbacks.min(WIDEST_GAP) * self.stride();
+        is_closed || ((1..=widest).contains(&unfetched) && round >= self.lap.start)
+    }
+
+    /// One round, or as many as the ring commits in half a second. A fast ring moves on by more
+    /// than `WIDEST_GAP` rounds between two polls.
+    fn stride(&self) -> u64 {
+        let ends = self.marks.front().zip(self.marks.back());
+        ends.map_or(0, |((_, first), (_, last))| (last - first) / 2).max(1)
     }
 }

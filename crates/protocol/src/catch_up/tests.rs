@@ -227,3 +227,30 @@ fn a_request_for_admission_waits_for_the_next_commit_unless_that_is_overdue() {
         assert!(!catch_up.has_applicants());
     }
 }
+
+#[test]
+fn a_stalled_ring_is_asked_at_once_and_not_through_a_member_that_is_out_of_reach() {
+    let (view, mut admission, mut outbox) = (ring(3), Admission::new(), Outbox::default());
+    let [far, near] = [0, 1].map(|rank| view.members[rank].worker.clone());
+    let candidate = || Some(Candidate { worker: near.clone(), holds: Vec::new() });
+    admission.unreachable.insert(far.incarnation);
+    admission.apply(&view, Some(&near), &mut outbox);
+    admission.advance(&view, None, candidate, &mut outbox);
+    let last = outbox.actions.pop_back();
+    assert!(
+        matches!(last, Some(Action::Call { to, query: Query::Admit { .. }, .. }) if to == near)
+    );
+}
+
+#[test]
+fn a_ring_that_steps_as_fast_as_a_worker_replays_admits_it_however_short_its_steps() {
+    for rounds_a_poll in [1, 20] {
+        let mut gap = Gap::default();
+        let is_admitted = (0..100).any(|poll| {
+            let (round, behind) = (poll * rounds_a_poll, 5 * rounds_a_poll);
+            gap.observe(round..round + behind, Duration::from_millis(100 * poll));
+            gap.is_narrow(round, behind, Sharding::new(RESULT_BYTES))
+        });
+        assert!(is_admitted, "{rounds_a_poll}");
+    }
+}

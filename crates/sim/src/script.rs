@@ -99,8 +99,8 @@ pub enum State {
     /// It has just come to hold a whole result.
     Votes,
     Stopped,
-    /// It has been skipped so often that the ring is to wait for it.
-    Insists,
+    /// The ring is to wait for it, and its caller is several rounds behind.
+    Overdue,
     /// Its gradients have been bad for so long that its next is to be its last.
     Faulty,
     /// It has acknowledged a successor that it has yet to enter.
@@ -175,7 +175,7 @@ impl Script {
             [who @ .., "in-doubt"] => (who, State::InDoubt),
             [who @ .., "votes"] => (who, State::Votes),
             [who @ .., "faulty"] => (who, State::Faulty),
-            [who @ .., "insists"] => (who, State::Insists),
+            [who @ .., "overdue"] => (who, State::Overdue),
             [who @ .., "stopped"] => (who, State::Stopped),
             [who @ .., "acknowledges"] => (who, State::Acknowledges),
             [who @ .., "served"] => (who, State::Served),

@@ -7,7 +7,7 @@
 //!
 //! A member that keeps being skipped *insists*: it ignores the cutoff, and the ring waits for it.
 //! That lasts while its caller is about as slow as it has been, so that a hang still costs little.
-//! It does not insist in a ring's first round, which would add its lateness to the time to recover.
+//! A ring's first round does not wait for a caller that is rounds behind, which would slow recovery.
 
 use std::time::Duration;
 
@@ -198,7 +198,8 @@ impl Participation {
     /// Whether the ring must wait for us in this round, since we have been skipped too often.
     pub fn insists(&self) -> bool {
         let is_starved = self.rest.is_none() && self.skipped_in_a_row >= MOST_SKIPPED_IN_A_ROW;
-        (is_starved || self.is_overdue) && !self.round.opens_view
+        let would_delay_recovery = self.round.opens_view && self.backlog > 0;
+        is_starved || (self.is_overdue && !would_delay_recovery)
     }
 
     /// When we may abstain, if all else says that we should `at` this time.

@@ -93,7 +93,9 @@ impl World {
             State::CaughtUp => is_behind == Some(false),
             State::InDoubt => worker.is_some_and(|worker| worker.in_doubt()),
             State::Faulty => worker.is_some_and(|worker| worker.is_faulty()),
-            State::Insists => worker.is_some_and(|worker| worker.insists()),
+            State::Overdue => self.processes.get(&host).is_some_and(|process| {
+                process.consensus().insists() && process.worker.unseen().count() > 1
+            }),
             State::Stopped => worker.is_some_and(|worker| worker.is_stopped()),
             State::Acknowledges => worker.is_some_and(|worker| worker.successor().is_some()),
             State::Served | State::Votes => just == Some((host, state)),

@@ -78,12 +78,9 @@ impl Admission {
         if let Stage::Checked = self.stage {
             let Some(candidate) = candidate() else { return self.rest(CHECK_AGAIN_AFTER, outbox) };
             // All candidates ask the same member, so that one view change admits them all.
-            // It should be one that we can reach, and that knows the ring's pace.
+            // It should be one that knows the ring's pace.
             let mut members = Vec::from_iter(&view.members);
-            members.sort_by_key(|member| {
-                let is_new = member.version.counted != view.start.last_sum;
-                (checker.is_none() && self.unreachable.contains(&member.worker.incarnation), is_new)
-            });
+            members.sort_by_key(|member| member.version.counted != view.start.last_sum);
             let members = members.into_iter().map(|member| member.worker.clone());
             let admit = Query::Admit { candidate, ring: view.ring };
             self.stage = Stage::Asking(Hedge::new(admit, members));

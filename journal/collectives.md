@@ -119,6 +119,13 @@ Finishing is one more collective, under an index that no other has, so it matche
 since rank 0 may die while it saves. `destroy_process_group()` does not finish, because scripts call it before they save, and in `finally:`.
 The exit code is set by `Py_AtExit`. `os._exit` in an `atexit` handler would lose whatever the script had not flushed.
 
+Three ways to exit 0 without the result were found later.
+
+- A restarted rank 0 that counted from 0 was still training, so the others took the job to be going on. It now goes on only if enough workers do.
+- `master = model.is_leader` in set-up told us that the script could do without rank 0, and was false on a restarted one. Only a use after a step counts now. Demanding
+  one after the *last* step would fail scripts that save every so many steps.
+- A leader that froze while saving wrote over its successor's last file. We cannot stop the write, so that worker fails, if no step came after it woke.
+
 ### Restarts
 
 Matching the set-up's answers by kind and count gave a restarted worker the validation files to train on, once a large answer had been dropped.

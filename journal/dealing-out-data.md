@@ -68,6 +68,21 @@ runs. We accept that: they are named, and the chance falls with the cube of that
 We had overlooked the ring that needs the dead worker for its quorum. No step is made without it, so it only seems late, and a generated script had over 100
 deaths. A step does not say who has restarted, so there is a second, wider limit, on any loss in a later pass.
 
+### A fourth try
+
+A bad sample's neighbours share its first two tries, so with three a single chance death dropped one. The differential test met that at seed 662.
+These are from the dealer alone: 2,000 runs with the random test's faults, and 500 jobs of 3 to 32 workers with one bad file.
+
+| tries | no bad file: runs that drop a sample | one bad file: deaths, mean | the same, and 5% go in each step: jobs that lose a good one |
+|---|--:|--:|--:|
+| three, the last alone, as before | 68 | 4.1 | 99 |
+| three, the last two alone | 29 | 5.9 | 29 |
+| **four, the last two alone** | **7** | **6.4** | **7** |
+| five, the last three alone | 3 | 8.3 | 0 |
+
+It cannot be zero, since a killed reader cannot say why it died. The second row took four deaths where a test allows three. Counting the shared tries after all, once
+one suspect was left, gave back all of its gain without a bad file: 69 runs. Only the first and the third were committed.
+
 ## Uneven lengths
 
 The first idea was to give every batch of the epoch the same number of frames, which makes any step even. But the longest
@@ -105,4 +120,7 @@ Found by trying ordinary scripts, with no fault.
 | `break` from the batches | `epochs(4)` gave 16 epochs | The epoch ends when the script asks for the next. | Ending it at the `break`: a preemption breaks and then saves, and must resume inside the epoch. |
 | `next(iter(loader))`, then a resume | the step stayed 0 | An iteration that made no step is taken back. | Entering the loop only at the first backward pass: a dry run could not be told from training. |
 | a resume without the loader | four more epochs for one | refused | Going on from `model.step`: a fine-tuning that keeps its optimizer would train for no epoch. |
-| the last epoch postpones samples | silence | a warning | A tiny last step, which is the noisiest one at the place where nothing can mend it. |
+| the last epoch postpones samples | They were never trained on. | They make a small last step. Its noise was not measured. | A warning, which we had first. Filling the step up with repeats, which would count samples twice. |
+| every worker gives its own shard | Most of each was never read. | Refused, if their lists or arrays with a row for each sample differ. | Comparing loaded samples: they may be random, and may kill the reader. Comparing every attribute: datasets hold ranks and seeds. |
+| a collective before an epoch's first batch | A restart was given epoch 0's answer. | It raises, and the first step warns of that. | Logging each epoch's answers: only the first workers write that log, and it only grows. |
+| a copy from a later epoch | The worker trained and saved under its old `epoch`. | It ends the old epoch alone, or raises. | Always raising: a script with nothing at an epoch's end would lose a worker. Idling until the epoch ends, which may take days. |

@@ -57,6 +57,9 @@ On `1ce5fb1`, with those of seeds 0 to 499 that need no leader and no `steps(sta
 | 522, 1093 | In a ring that needs the reader back, a bad file killed it without end. |
 | 522, 626 | The first mend of that dropped good samples with the bad one. |
 
+Seed 662 failed in 77 of 120 runs on a busy machine. Each time a good sample had shared two tries with the bad file, and a planned kill then took its third reader.
+[With four tries](dealing-out-data.md#a-fourth-try) it passed 120 of 120.
+
 ## Where the test was wrong
 
 - The ideal workers kept their own buffers after a dry run, where DDP gives them rank 0's.
@@ -87,6 +90,24 @@ The 8 failures were open when this was written:
 | 499 | A good sample is dropped with the bad one, since the last try still dealt two. Fixed since: such a try no longer counts. |
 | 939 | A bad file in a launch's first batch kills its reader without end. Fixed since: a restarted worker reads none of its own samples for its first step. |
 | 302 | A restarted worker waited 16 steps for its copy, while another member was replaying at the pace of its data. Such a member now sends a joiner on to another, but this seed was not traced or run again. |
+
+## Why the limit on refusals is missed
+
+The 107 refusals at `4ee1997`, by what befell the worker that they name:
+
+| | scripts | could the job have gone on? |
+|---|--:|---|
+| A gather or broadcast lacked a worker that was gone, or a call timed out | 20 | No. The rule says that these raise, and the calls have no way to say who is missing. |
+| Rank 0 or the leader was lost after it had saved | 45 | No. ringsum does not see a save. A barrier after it proves nothing, since scripts also save after their last barrier. |
+| It was killed for good before it saved | 22 | No. Nothing was saved. |
+| It was restarted before it saved, and the others had finished by then | 20 | Only by waiting for it, and giving it the model. |
+
+Only one of them was a freeze, since the end already waits for a worker that is heard from again. The last row alone would meet the limit, and was not built. The others
+would have to give a copy as they exit, when the script has had the model to itself: it may have loaded the best weights, swapped in an average or merged an adapter. The restarted
+worker would then do that again and save the result, with exit 0. Every job whose rank 0 is dead for good would also wait for it before it failed.
+
+Electing another leader after the loop fails too. `is_leader` would have to be a collective, and scripts ask it on some workers only.
+So the limit of 100 cannot be met under the rule with these faults, over a quarter of which strike after the loop.
 
 ## What it leaves out
 

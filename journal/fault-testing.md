@@ -498,6 +498,19 @@ So at one departure in twenty workers a step, 3% of runs still lose a good sampl
 `test_a_bad_sample_takes_no_good_one_with_it` changed twice while it was written. Its first model had that flaw. And it allowed 13 deaths, where a sample that is
 owed twice kills two workers in the step that drops it, so it now allows 12 before that step.
 
+### The second reading
+
+By a reviewer who had written none of these three.
+
+| commit | change | verdict |
+|---|---|---|
+| `4ee1997` | after the script's timeout, an `AVG` may lack a worker that had not called | **Wider, and no more than the rule is.** It needs the short timeout, an answer after it, and a call that began after it. The clock starts at the first call, which is at most a little early. It does not check that the log names the worker, and the docs gave only `step_timeout` for this; mended. |
+| `a4ab424` | the dealer's random test holds exact counts after a drop | **Stricter, with two holes.** It catches a drop that loses a neighbour, and a shared last try that counts. It missed a dealer that never clears a sample's tries, which now has a test, and one that blames a sample that was read since, which has none. |
+| `ad80eea` | a bad sample takes no good one with it | **Only adds, but is weak.** None of five planted bugs failed it, though other tests caught three. No worker in it dies by chance, which is how seed 662 of the differential test got past it. That case now has a test. |
+
+The reviewer then gave a sample four tries (`6995764`), so the tests that allow `TRIES` deaths allow one more, and that wants a reader in its turn. Chance then seldom reached a drop, and the random
+test lost the shared last try. It now runs at three tries too (`94fef30`). The bugs were planted after this change.
+
 ## The same campaign, before and after interrupts stopped changing the ring
 
 At `dd53e56`, 13 of 24 labs broke a promise. In 10, a worker that loaded a checkpoint while it replayed dated the write-off by the job's step, and not

@@ -83,9 +83,13 @@ A step that overflows carries no buffers, and nor does one that lost its first m
 that evaluation then differed by worker, and that a codebook's next gradient was not DDP's. Such a step is now followed by a broadcast. Going back to the last step's
 buffers would need no message, but would undo what the script itself had written to them.
 
+DDP sends buffers before a forward pass, and we after a step, so one that the script set on rank 0 alone came a step late. A broadcast before each pass would make all wait for the
+latest worker. So the sender adds a digest of what its pass began with, and a member whose own differs raises. Running statistics are left out, since no gradient depends on them.
+
 ## `.grad`
 
 We swap the memory of `.grad` to save a copy, which left a script's views behind. Now we copy if anything else uses that memory. DDP's hook runs after the
 script's, so ours moves itself to the end before each pass. A worker that is behind cuts its graph at the outputs, which broke `torch.autograd.grad`. A function that
 passes gradients on only for that call would not do: autograd still visits the rest of the graph, and runs compiled parts on zeros. So a worker stops cutting
-once it has seen such a call.
+once it has seen such a call. A cut pass inside `no_sync()` leaves `.grad` None, which crashes a script that reads it. We tried zeros there: a script with
+sharpness-aware training then raised `Diverged` instead, and one that logs the norm would log a made-up value. So it stays None.

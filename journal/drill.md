@@ -33,3 +33,7 @@ tolerance. What only rank 0 keeps must be what its last process had. A resume is
 
 All seven training examples pass, in 37 to 141 s each on a busy machine. It named the faults of eleven variants of `tests/drill/script.py`, but those were
 written with it, and so are no measure of what it finds in a stranger's script. It came to 1,270 lines, against an aim of 700.
+
+Someone who had not seen it then wrote ten plain loops with a fault each, from one template. At `6ab5a2c` **it named nine**, two of them without
+the line. It missed a leader that sleeps in place of a barrier. It also failed the one sound control: a function that saved both `checkpoint.pt` and
+`best.pt` made them one series, and the resume seemed to take an old one. Names must now be alike but for their digits.

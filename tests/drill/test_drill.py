@@ -57,3 +57,20 @@ def test_a_restart_that_cannot_return_and_a_resume_that_starts_over_are_named(tm
     )
     assert "restarted at step 24, rank 2 fails at train.py:32 with AssertionError" in problems
     assert "the job starts over" in problems
+
+
+def test_a_later_file_of_another_kind_is_not_taken_for_a_newer_checkpoint(tmp_path):
+    save = """(folder / "draft").replace(folder / f"step-{model.step:03}.pt")"""
+    helper = (
+        "def save(name, state):\n"
+        "    torch.save(state, folder / 'draft')\n"
+        "    (folder / 'draft').replace(folder / name)\n"
+    )
+    problems = drill(
+        tmp_path,
+        ("net = torch", f"{helper}net = torch"),
+        (save, """save(f"step-{model.step:03}.pt", torch.load(folder / "draft"))"""),
+        ("% 5 == 0 or stop:", "% 11 == 0:"),
+        ("    if stop:", "    if model.is_leader:\n        save('now.pt', step)\n    if stop:"),
+    )
+    assert "is newer" not in problems

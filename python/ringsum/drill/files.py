@@ -1,5 +1,6 @@
 """Judges the files that the script writes. A framework's own are its integration's business."""
 
+import re
 from collections import defaultdict
 from collections.abc import Iterator
 from pathlib import Path
@@ -64,14 +65,20 @@ def badly_resumed(calm: Run, preempted: Run, run: Run, step: int) -> Iterator[Fi
     read = {event["path"] for event in run.events["read"]}
     for line, saves in _saves(preempted).items():
         for used in [event for event in saves if event["path"] in read and event["step"] == step]:
-            if saves[-1]["step"] > step and saves[-1]["path"] != used["path"]:
-                yield finding("not the latest", used["path"], saves[-1]["path"])
+            last = [event for event in saves if _series(event) == _series(used)][-1]
+            if last["step"] > step and last["path"] != used["path"]:
+                yield finding("not the latest", used["path"], last["path"])
             if used["how"] == "write":
                 yield finding("in place", used["path"], line, is_problem=used["size"] > 0)
     # A resume may well record its own settings.
     set_up = [event for event in run.events["file"] if event["step"] is None]
     changes = [event for event in set_up if not event["path"].endswith((".json", ".yaml"))]
     yield from destroyed(calm, run, "A resumed job", changes)
+
+
+def _series(event: Event) -> str:
+    """One line may save several, such as the latest and the best."""
+    return re.sub(r"\d+", "", event["path"])
 
 
 def _saves(run: Run) -> defaultdict[str, list[Event]]:

@@ -12,7 +12,7 @@ TEST_JOBS ?= $(shell echo $$(( $$(nproc) / 4 )))
 
 .PHONY: build demo test lint bench accuracy bench-codec wheel toolchain everything
 .PHONY: simulate planted-bugs fuzz uneven faults recovery transfer returns
-.PHONY: rehearsal bench-pytorch gpu speech overload averaged-loss differential
+.PHONY: rehearsal bench-pytorch gpu speech overload averaged-loss differential transformers-4
 
 # A release build, in .venv.
 build: toolchain
@@ -113,6 +113,13 @@ stragglers: build
 uneven: build
 	scripts/install-debian $(LAB_PACKAGES)
 	$(PYTHON) -m benchmarks.uneven $(ROWS)
+
+# Trainer's tests, on the last release of version 4.
+transformers-4: everything
+	$(PYTHON) -m pip install -q --upgrade --no-deps --target build/transformers-4 'transformers==4.57.*' \
+		'tokenizers>=0.22,<=0.23.0' 'huggingface_hub<1' requests urllib3 charset_normalizer
+	PYTHONPATH=$(CURDIR)/build/transformers-4 $(PYTHON) -m pytest -n $(TEST_JOBS) -p no:huggingface_hub \
+		tests/pytorch/test_frameworks.py tests/pytorch/test_framework_faults.py -k "transformers or trainer"
 
 # Needs an idle machine with 16 GiB. `OPTIONS="--workers 8 --straggler-wait 0.2"` needs less.
 averaged-loss: everything

@@ -58,7 +58,7 @@ new entry is broadcast.
 ## The same as DDP with no fault
 
 The examples matched DDP because their samples divided evenly and their batches were alike. Trials from outside then found a dozen silent differences that needed no fault.
-Of the 15 rows in [the table](../tests/pytorch/framework_parity.py) that we wrote next, 14 failed.
+Of the first 15 rows in [the table](../tests/pytorch/framework_parity.py) that we wrote next, 14 failed.
 
 **Cutting the data.** The loader had one way to cut an epoch, and each framework has its own. Now `Rules` says how the framework shards, and an undisturbed epoch follows that.
 
@@ -83,3 +83,8 @@ loop stops at a number of steps, and would then end with its rate still high. So
 
 **Options are refused unless they are known**, for `TrainingArguments` and for Lightning's callbacks, which are where releases add behaviour. Hooks cannot be treated so, since every script overrides some.
 What they register for checkpoints is copied by the framework's own hooks. It is not fingerprinted: scripts keep scores and unseeded averages that differ between workers, and DDP lets them.
+
+## Older releases
+
+Version 4 of transformers has one long loop, whose loss and count of batches are local variables. We reach the loss where it is passed to the logging, and the count through the loader's `len`.
+That cannot be put right after a copy of the model, so a worker then asks for a restart. The releases between 4.57 and 5.27 were not tried, and are refused. Lightning 2.4 and SpeechBrain 1.0 are still refused too.

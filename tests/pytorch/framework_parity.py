@@ -34,7 +34,7 @@ class Rows(torch.utils.data.Dataset):
         return self.rows[index] + self.epoch
 
 
-def with_transformers(is_ours, samples=27, mixin=object, **options):
+def with_transformers(is_ours, samples=27, mixin=object, is_bart=False, resume=None, **options):
     import transformers
 
     if is_ours:
@@ -48,10 +48,23 @@ def with_transformers(is_ours, samples=27, mixin=object, **options):
         for index, tokens in enumerate(torch.randint(16, (samples, 8)))
     ]
     options |= {"optim": "sgd", "learning_rate": 0.1, "num_train_epochs": 2, "logging_steps": 3}
-    options |= {"per_device_train_batch_size": 2, "use_cpu": True, "save_strategy": "no"}
+    options |= {
+        "per_device_train_batch_size": 2,
+        "use_cpu": True,
+        "save_steps": 2 if resume else 99,
+    }
     arguments = transformers.TrainingArguments(".", disable_tqdm=True, **options)
     kind = Trainer if mixin is object else type("Own", (mixin, Trainer), {})
-    (trainer := kind(transformers.GPT2LMHeadModel(config), arguments, train_dataset=rows)).train()
+    model = transformers.GPT2LMHeadModel(config)
+    if is_bart:
+        sizes |= {"d_model": 16, "decoder_layers": 1, "decoder_ffn_dim": 8, "dropout": 0}
+        model = transformers.BartForCausalLM(transformers.BartConfig(**sizes))
+    (trainer := kind(model, arguments, train_dataset=rows)).train(
+        resume and f"../False/{resume}" if is_ours else None
+    )
+    if resume and not is_ours:  # The row is run on DDP first.
+        torch.distributed.barrier()
+        (trainer := kind(model, arguments, train_dataset=rows)).train(resume)
     keys = ("step", "epoch", "loss", "train_loss", "grad_norm", "num_input_tokens_seen")
     return trainer.model, [[each.get(key, 0) for key in keys] for each in trainer.state.log_history]
 
@@ -107,8 +120,8 @@ def with_fabric(is_ours, samples, **loading):
     return module, seen
 
 
-def with_lightning(is_ours, samples=27, loading=(), resumes_with=None, **options):
-    import lightning
+def with_lightning(is_ours, samples=27, loading=(), resumes_with=None, name="lightning", **options):
+    lightning = importlib.import_module(name)
     from ringsum.integrations.lightning import RingsumStrategy
 
     class Module(lightning.LightningModule):
@@ -181,7 +194,10 @@ TABLES = {
         {"gradient_accumulation_steps": 4, "include_num_input_tokens_seen": "all"},
         {"label_smoothing_factor": 0.1, "seed": 3},
         {"mixin": IgnoringTheCount, "dataloader_drop_last": True},
-        {"average_tokens_across_devices": False, "train_sampling_strategy": "sequential"},
+        {"average_tokens_across_devices": False},
+        {"is_bart": True},
+        {"gradient_accumulation_steps": 3, "resume": "checkpoint-4"},
+        {"gradient_accumulation_steps": 3, "resume": "checkpoint-6"},
     ],
     "accelerate": [{"accumulation": 4}, {"shuffle": True}, {"accumulation": 4, "drop_last": True}],
     "fabric": [{"samples": 28, "shuffle": True}],
@@ -191,6 +207,7 @@ TABLES = {
         {"loading": {"shuffle": True, "drop_last": True}, "limit_train_batches": 0.9},
         {"resumes_with": 3},
     ],
+    "pytorch_lightning": [{"name": "pytorch_lightning", "accumulate_grad_batches": 4}],
     "speechbrain": [{"samples": 25}, {"accumulation": 3}, {"accumulation": 2, "drop_last": True}],
 }
 IMPORTS = {
@@ -235,7 +252,7 @@ def results(train, is_ours, row, number):
 def main(framework):
     for name in ["torch._dynamo", *IMPORTS.get(framework, framework).split()]:
         importlib.import_module(name)
-    train, differing = globals()[f"with_{framework}"], []
+    train, differing = globals()[f"with_{framework.removeprefix('pytorch_')}"], []
     for number, row in enumerate(TABLES[framework]):
         try:
             theirs, ours = (results(train, is_ours, row, number) for is_ours in (False, True))

@@ -10,7 +10,8 @@ import pytest
 @pytest.mark.parametrize(
     ("package", "release"),
     [
-        ("transformers", "4.57.1"),
+        ("transformers", "4.56.2"),
+        ("transformers", "5.3.0"),
         ("lightning", "2.4.0"),
         ("speechbrain", "1.0.3"),
         ("accelerate", "2.0.0"),

@@ -111,7 +111,7 @@ def test_at_32_bits_it_matches_ddp_and_resumes_where_it_was(tmp_path, framework)
     assert_identical([ours, train("ringsum")])
 
 
-@pytest.mark.parametrize("framework", CHECKPOINTS)
+@pytest.mark.parametrize("framework", [*CHECKPOINTS, "pytorch_lightning"])
 def test_with_no_fault_the_weights_steps_and_logs_are_those_of_its_own_ddp(tmp_path, framework):
     env = os.environ | {"OMP_NUM_THREADS": "1", "CUDA_VISIBLE_DEVICES": ""}
     with ringsum.Coordinator() as coordinator:

@@ -5,21 +5,13 @@ from contextlib import AbstractContextManager, nullcontext
 from functools import cached_property, partial
 from typing import Any
 
-from ringsum.integrations.job import check_version
-
-check_version("lightning")
-
-# ruff: noqa: E402
 import torch
 import torch.distributed as dist
-from lightning.fabric.plugins.environments import TorchElasticEnvironment
-from lightning.fabric.strategies import DDPStrategy
-from lightning.fabric.strategies.strategy import _BackwardSyncControl
-from lightning.fabric.utilities.distributed import _InfiniteBarrier
 from torch import nn
 from torch.optim import Optimizer
 
 from ringsum.integrations.job import OPERATIONS, Job, overriding
+from ringsum.integrations.lightning_names import fabric
 from ringsum.torch import DataParallel, Unsupported, backend
 from ringsum.torch.private import rank_and_size
 
@@ -27,7 +19,7 @@ STATE_KEY = "ringsum"
 _PREPARATION_SECONDS = 7 * 24 * 3600.0
 
 
-class Environment(TorchElasticEnvironment):
+class Environment(fabric.plugins.environments.TorchElasticEnvironment):
     """Workers are started from outside, and need not be `devices` times `num_nodes`."""
 
     def global_rank(self) -> int:
@@ -73,7 +65,7 @@ class Following:
             barrier.barrier = wait
             return barrier
 
-        _InfiniteBarrier.__enter__ = enter
+        fabric.utilities.distributed._InfiniteBarrier.__enter__ = enter
         super().setup_environment()  # type: ignore[misc]
 
     def reduce_boolean_decision(self, decision: bool, all: bool = True) -> bool:
@@ -107,7 +99,7 @@ class Following:
         return tensor
 
 
-class RingsumStrategy(Following, DDPStrategy):
+class RingsumStrategy(Following, fabric.strategies.DDPStrategy):
     """Takes the place of `strategy="ddp"`. Keywords go to `ringsum.torch.DataParallel`."""
 
     def __init__(self, **settings: Any) -> None:
@@ -148,7 +140,7 @@ class RingsumStrategy(Following, DDPStrategy):
         return remainder
 
 
-class _NoSync(_BackwardSyncControl):
+class _NoSync(fabric.strategies.strategy._BackwardSyncControl):
     def no_backward_sync(self, module: nn.Module, enabled: bool) -> AbstractContextManager[Any]:
         return module.no_sync() if enabled and isinstance(module, DataParallel) else nullcontext()
 

@@ -20,8 +20,13 @@ from ringsum.torch import DataParallel, Loader, Unsupported, backend, private
 
 logger = logging.getLogger("ringsum")
 
-TESTED = {"accelerate": "1.16", "lightning": "2.6", "speechbrain": "1.1", "transformers": "5.27"}
-"""The same as in the package's extras."""
+TESTED = {
+    "accelerate": ["1.16"],
+    "lightning": ["2.6"],
+    "speechbrain": ["1.1"],
+    "transformers": ["4.57", "5.27"],
+}
+"""The oldest and the newest are those of the package's extras."""
 
 
 T = TypeVar("T")
@@ -244,14 +249,17 @@ def start_backend_early() -> None:
         backend.init({})
 
 
-def check_version(package: str) -> None:
+def check_version(extra: str, package: str | None = None) -> None:
     """Call it before importing the package, which in another release may lack what we import."""
-    version, tested = metadata.version(package), TESTED[package]
-    ours, theirs = ([*map(int, re.findall(r"\d+", each)[:2])] for each in (tested, version))
-    advice = f"ringsum is tested with {tested}, and `pip install 'ringsum[{package}]'` gets that"
-    if theirs < ours or theirs[0] != ours[0]:
-        raise Unsupported(f"{package} {version} is not supported: {advice}")
-    if theirs != ours:
+    version, tested = metadata.version(package := package or extra), TESTED[extra]
+    theirs, *ours = ([*map(int, re.findall(r"\d+", each)[:2])] for each in (version, *tested))
+    advice = (
+        f"ringsum is tested with {' and '.join(tested)}, and `pip install 'ringsum[{extra}]' "
+        f"'{package}=={tested[-1]}.*'` gets the latest of those"
+    )
+    if theirs not in ours:
+        if theirs < ours[-1] or theirs[0] != ours[-1][0]:
+            raise Unsupported(f"{package} {version} is not supported: {advice}")
         logger.warning("%s %s may not work: %s", package, version, advice)
 
 

@@ -13,32 +13,20 @@ from functools import partial
 from pathlib import Path
 from typing import Any
 
-from ringsum.integrations.job import check_version
-
-check_version("lightning")
-
-# ruff: noqa: E402
-import lightning.pytorch as pl
 import torch
-from lightning.fabric.utilities.optimizer import _optimizers_to_device
-from lightning.pytorch.callbacks import (
-    ModelCheckpoint,
-    Timer,
-    WeightAveraging,
-)
-from lightning.pytorch.loggers import CSVLogger, TensorBoardLogger
-from lightning.pytorch.strategies import DDPStrategy
-from lightning.pytorch.trainer.states import TrainerFn
-from lightning.pytorch.utilities.model_helpers import is_overridden
 from lightning_utilities.core.apply_func import apply_to_collection
 from torch.optim import Optimizer
 from torchmetrics import Metric
 
 from ringsum.integrations.fabric import STATE_KEY, Following
 from ringsum.integrations.job import Job, check_no_hook_is_missed, check_sharded, overriding
+from ringsum.integrations.lightning_names import fabric, pl
 from ringsum.torch import DataParallel, Unsupported
 from ringsum.torch.loader import EndlessLoader
 from ringsum.torch.packing import checksum
+
+ModelCheckpoint, Timer = pl.callbacks.ModelCheckpoint, pl.callbacks.Timer
+WeightAveraging, TrainerFn = pl.callbacks.WeightAveraging, pl.trainer.states.TrainerFn
 
 _SCORE = "score"
 _UNSAVED = ("_last_global_step_saved", "_last_checkpoint_saved", "_defer_save_until_validation")
@@ -58,7 +46,7 @@ _WAYS_ROUND = {
 }
 
 
-class RingsumStrategy(Following, DDPStrategy):
+class RingsumStrategy(Following, pl.strategies.DDPStrategy):
     """Takes the place of `strategy="ddp"`. Workers are started from outside, as by `ringsum run`.
 
     Args:
@@ -99,7 +87,7 @@ class RingsumStrategy(Following, DDPStrategy):
             _check_same_weights(module, self._job)
         self.setup_precision_plugin()
         if trainer.state.fn == TrainerFn.FITTING:
-            _optimizers_to_device(self.optimizers, self.root_device)
+            fabric.utilities.optimizer._optimizers_to_device(self.optimizers, self.root_device)
             self.model = self._job.wrap(
                 module,
                 self.optimizers,
@@ -194,7 +182,7 @@ class RingsumStrategy(Following, DDPStrategy):
 
     def broadcast(self, obj: Any, src: int = 0) -> Any:
         """Lightning's own, as of whether time is up, may be any worker's, unlike a script's."""
-        if not sys._getframe(1).f_globals["__name__"].startswith("lightning."):
+        if not sys._getframe(1).f_globals["__name__"].startswith((pl.__name__, fabric.__name__)):
             return super().broadcast(obj, src)
         with self._job.over_present():
             return self._job.collectives.broadcast_object(obj)
@@ -325,7 +313,7 @@ class RingsumStrategy(Following, DDPStrategy):
             return
         if under_way and epoch != trainer.current_epoch:
             owners = [*trainer.callbacks, trainer.lightning_module]
-            check_no_hook_is_missed(owners, "on_train_epoch_start", "lightning")
+            check_no_hook_is_missed(owners, "on_train_epoch_start", pl.__name__)
         epochs = trainer.fit_loop.epoch_progress
         for tracker, amount in [
             (epochs.total, epoch - trainer.current_epoch),
@@ -354,7 +342,8 @@ class _Callbacks:
         self._hooks: list[tuple[Any, tuple[Any, ...]]] = [
             (each, (trainer, module) if each is not module else ())
             for each in (*self._callbacks, module)
-            if is_overridden("on_load_checkpoint", each) and not isinstance(each, WeightAveraging)
+            if pl.utilities.model_helpers.is_overridden("on_load_checkpoint", each)
+            and not isinstance(each, WeightAveraging)
         ]
 
     def fingerprint(self) -> bytes:
@@ -426,14 +415,17 @@ class _Callbacks:
 
 def _keep_log_folders(trainer: pl.Trainer, job: Job) -> None:
     """A restarted rank 0 would begin the next version. It is told the first workers' answer."""
-    loggers = [each for each in trainer.loggers if isinstance(each, CSVLogger | TensorBoardLogger)]
+    kinds = (pl.loggers.CSVLogger, pl.loggers.TensorBoardLogger)
+    loggers = [each for each in trainer.loggers if isinstance(each, kinds)]
     versions = job.collectives.broadcast_object([each.version for each in loggers])
     for each, version in zip(loggers, versions, strict=False):  # Some give only rank 0 a logger.
         if each._experiment is not None:
             continue  # The script has begun to write.
         each._version = version
         table = Path(each.log_dir, "metrics.csv")
-        is_writer = trainer.is_global_zero and job.joined_late and isinstance(each, CSVLogger)
+        is_writer = (
+            trainer.is_global_zero and job.joined_late and isinstance(each, pl.loggers.CSVLogger)
+        )
         if is_writer and table.exists():
             rows = [*csv.DictReader(table.read_text().splitlines())]
             each.experiment.metrics[:0] = rows  # Making the experiment deletes the file.
@@ -462,7 +454,7 @@ def _check_same_weights(module: pl.LightningModule, job: Job) -> None:
 def _check(trainer: pl.Trainer, module: pl.LightningModule) -> None:
     for callback in trainer.callbacks:
         for kind in reversed(type(callback).__mro__):
-            is_lightnings = kind.__module__.startswith("lightning.pytorch.callbacks")
+            is_lightnings = kind.__module__.startswith(pl.callbacks.__name__)
             if is_lightnings and not _KNOWN_CALLBACKS.fullmatch(kind.__name__):
                 why = _WAYS_ROUND.get(kind.__name__, "ringsum does not know that it is safe")
                 raise Unsupported(f"leave out {type(callback).__name__}: {why}")

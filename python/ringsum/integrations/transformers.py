@@ -1,5 +1,7 @@
 """Hugging Face's Trainer: import `Trainer` or `Seq2SeqTrainer` from here."""
 
+import copy
+import inspect
 import json
 import logging
 import os
@@ -8,7 +10,7 @@ import sys
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import AbstractContextManager, ExitStack
 from dataclasses import fields
-from functools import partial
+from functools import cached_property, partial
 from pathlib import Path
 from typing import Any
 
@@ -26,6 +28,7 @@ from torch.utils.data import DataLoader, RandomSampler, SequentialSampler
 from transformers import TrainerControl, TrainerState
 from transformers.models.auto.modeling_auto import MODEL_FOR_CAUSAL_LM_MAPPING_NAMES
 from transformers.trainer_callback import ExportableState
+from transformers.trainer_pt_utils import LengthGroupedSampler
 
 from ringsum.exchanges import TooLarge
 from ringsum.integrations.accelerate import Gathering, check_accelerator, check_buffers
@@ -38,6 +41,7 @@ start_backend_early()  # Scripts make their TrainingArguments first.
 
 logger = logging.getLogger("ringsum")
 
+_IS_4 = transformers.__version__.startswith("4.")
 _COPIED = ("best_metric", "best_global_step", "total_flos", "num_input_tokens_seen")
 _LOSSES = ("_total_loss_scalar", "_globalstep_last_logged", "_initial_global_step")
 _KNOWN_OPTIONS = re.compile(
@@ -50,10 +54,13 @@ _KNOWN_OPTIONS = re.compile(
     |push_to_hub|remove_unused_columns|report_to|restore_callback_states_from_checkpoint|run_name
     |resume_from_checkpoint|save_(only_model|steps|strategy|total_limit)|skip_memory_metrics
     |torch_empty_cache_steps|train_sampling_strategy|use_(cache|cpu|liger_kernel)|warmup_steps
-    |weight_decay|activation_checkpointing.*""",
+    |weight_decay|activation_checkpointing.*
+    |adafactor|group_by_length|no_cuda|overwrite_output_dir|save_safetensors|warmup_ratio""",
     re.VERBOSE,
 )
 """Any other of `TrainingArguments` is refused if it is turned on."""
+_PASSES_THE_COUNT = re.compile(r"self\.loss_function\([^)]*\*\*\w*kwargs")
+"""Some models, such as BART's, take the count of tokens and then ignore it."""
 _WAYS_ROUND = {
     "auto_find_batch_size": "workers would deal out the data differently; find a size first",
     "enable_jit_checkpoint": "workers get their signals at different steps; use save_steps",
@@ -73,6 +80,8 @@ class Trainer(transformers.Trainer):
 
     current_flos: float
     _tr_loss: torch.Tensor
+    _loss_before: Any = 0.0
+    """The loss since the last log, as it was before this step."""
 
     def __init__(
         self,
@@ -90,7 +99,8 @@ class Trainer(transformers.Trainer):
         self.accelerator.dataloader_config.dispatch_batches = False  # It would need rank 0 alive.
         self._lengths = lengths
         self._loader: EndlessLoader | None = None
-        self._unsummed_tokens = self._unlogged_steps = self._batches_in_epoch = 0
+        self._unlogged_steps = self._batches_in_epoch = 0
+        self._has_resumed, self._loss_scale = False, 1.0
         self._weight: float | None = None
         """This worker's tokens in the step, if its gradient is weighed by them."""
         handler, self._has_written = self.callback_handler, False
@@ -99,7 +109,8 @@ class Trainer(transformers.Trainer):
     def train(self, resume_from_checkpoint: Any = None, *args: Any, **kwargs: Any) -> Any:
         if self._job.joined_late:
             resume_from_checkpoint, self.args.eval_on_start = None, False
-        return super().train(resume_from_checkpoint, *args, **kwargs)
+        with overriding(hugging_face, skip_first_batches=self.get_resumed_dataloader):
+            return super().train(resume_from_checkpoint, *args, **kwargs)
 
     def get_train_dataloader(self) -> Any:
         prepared = super().get_train_dataloader()
@@ -107,8 +118,8 @@ class Trainer(transformers.Trainer):
             return prepared
         args, lengths = self.args, self._lengths
         sampler = self._get_train_sampler(prepared.dataset)
-        if lengths is None and args.train_sampling_strategy == "group_by_length":
-            lengths = getattr(sampler, "lengths", None)
+        if lengths is None and isinstance(sampler, LengthGroupedSampler):
+            lengths = sampler.lengths
         order: dict[str, Any]
         if lengths is not None or type(sampler) in (RandomSampler, SequentialSampler):
             order = {"shuffle": not isinstance(sampler, SequentialSampler)}
@@ -130,12 +141,13 @@ class Trainer(transformers.Trainer):
             sharding="batches",
         )
         self._set_epoch = prepared.set_epoch  # It may tell the dataset.
-        return self._loader
+        self._measured = _Measured(self._loader, self._job)
+        return self._measured if _IS_4 else self._loader
 
-    def set_initial_training_values(self, args: Any, dataloader: Any) -> Any:
-        """An epoch ends when the job's does, and not after a set number of this worker's steps."""
-        epochs, _, *sizes, _, steps = super().set_initial_training_values(args, dataloader)
-        return epochs, sys.maxsize, *sizes, sys.maxsize, steps
+    def _run_epoch(self, *args: Any, **kwargs: Any) -> None:
+        """It ends when the job's does, and not after a set number of this worker's steps."""
+        kwargs |= dict.fromkeys(("steps_in_epoch", "num_update_steps_per_epoch"), sys.maxsize)
+        super()._run_epoch(*args, **kwargs)
 
     def get_resumed_dataloader(self, dataloader: Any, *args: Any, **kwargs: Any) -> Any:
         return dataloader
@@ -146,17 +158,18 @@ class Trainer(transformers.Trainer):
         assert loader is not None and model is not None
         while loader._batches_left:
             batches.append(next(epoch_iterator))
-        # Trainer also steps at multiples, which are out of line if a copy came in a short step.
+        # Trainer steps by its own count too. Where a fault has put that out, no gradient is given.
         accumulation = self.args.gradient_accumulation_steps
-        if len(batches) > (room := accumulation - self._batches_in_epoch % accumulation):
-            batches, loader.samples, model._is_idle = batches[:room], [], True
+        room = accumulation - self._batches_in_epoch % accumulation
+        if len(batches) > room or (len(batches) < room and self._measured.is_endless):
+            batches = [copy.copy(batches[0]) for _ in range(room)]
+            loader.samples, model._is_idle = [], True
         self._batches_in_epoch += len(batches)
-        self._loss_before = self._tr_loss.clone()
         with overriding(self.args, average_tokens_across_devices=False):
             batches, tokens = super().get_batch_samples(iter(batches), len(batches), device)
         if tokens is None or not self.args.average_tokens_across_devices:
             return batches, tokens
-        if self._divides_by_tokens():
+        if self._divides_by_tokens:
             # The same gradient as by the tokens of all, with no wait for the latest worker's.
             model.weigh(weight := float(tokens))
             self._weight = weight
@@ -229,6 +242,7 @@ class Trainer(transformers.Trainer):
         ):
             return method(*args, **kwargs)
 
+    @cached_property
     def _divides_by_tokens(self) -> bool:
         """Whether the loss is known to be a sum over the count that it is given, and no more."""
         usual, model = transformers.Trainer, self.accelerator.unwrap_model(self.model)
@@ -238,6 +252,8 @@ class Trainer(transformers.Trainer):
             and self.compute_loss_func is None
             and type(model).__module__.startswith("transformers.")
             and type(model).__name__ in MODEL_FOR_CAUSAL_LM_MAPPING_NAMES.values()
+            and bool(_PASSES_THE_COUNT.search(inspect.getsource(type(model).forward)))
+            and not (_IS_4 and self.label_smoother)
             and not getattr(model.config, "output_router_logits", False)
         )
 
@@ -261,36 +277,28 @@ class Trainer(transformers.Trainer):
         self.callback_handler.callbacks.insert(0, follower)
         return wrapper
 
-    def _track_num_input_tokens(self, inputs: Any) -> None:
-        """Hugging Face's gathers after each batch, where all would wait for the latest worker."""
-        seen = self.state.num_input_tokens_seen
-        self.accelerator.is_alone = True
-        try:
-            super()._track_num_input_tokens(inputs)
-        finally:
-            self.accelerator.is_alone = False
-        self._unsummed_tokens += self.state.num_input_tokens_seen - seen
-        self.state.num_input_tokens_seen = seen
-
     def _count_step(self) -> None:
         """Straight after a step, a sum waits for no worker that was late for it."""
         weight, self._weight = self._weight, None
-        is_real, tokens, seen = own = self._if_real(1.0, weight or 0.0, self._unsummed_tokens * 1.0)
-        self._unlogged_steps, self._unsummed_tokens = self._unlogged_steps + int(is_real), 0
-        scale = is_real
+        is_real, tokens, seen = own = self._if_real(1.0, weight or 0.0, self.accelerator.tokens)
+        self._unlogged_steps += int(is_real)
+        self._loss_scale, self.accelerator.tokens = is_real, 0.0
         if weight is not None or self.args.include_num_input_tokens_seen != "no":
             with self._job.over_present():
                 workers, total, seen = self._job.collectives.sum(own)
             self.state.num_input_tokens_seen += int(seen)
-            scale = tokens * workers / total if total else is_real
-        if scale != 1:
-            self._tr_loss.copy_(self._loss_before.lerp(self._tr_loss, scale))
+            self._loss_scale = tokens * workers / total if total else is_real
 
-    def _maybe_log_save_evaluate(self, *args: Any, **kwargs: Any) -> None:
+    def _maybe_log_save_evaluate(self, loss: torch.Tensor, *args: Any, **kwargs: Any) -> None:
+        if self._loss_scale != 1:
+            step = (loss - self._loss_before) * self._loss_scale if self._loss_scale else 0
+            loss.zero_().add_(self._loss_before + step)
         history, collectives = self.state.log_history, self._job.collectives
         before, logs = len(history), self.control.should_log or self.control.should_evaluate
-        with overriding(hugging_face, nested_gather=self._loss_since_logging):
-            super()._maybe_log_save_evaluate(*args, **kwargs)
+        owner, name = (self, "_nested_gather") if _IS_4 else (hugging_face, "nested_gather")
+        with overriding(owner, **{name: self._loss_since_logging}):
+            super()._maybe_log_save_evaluate(loss, *args, **kwargs)
+        self._loss_before, self._loss_scale = loss.clone(), 1.0
         if logs:
             # Timings differ, and a joiner takes a part of the job's state from every worker.
             with collectives.over_present():
@@ -323,10 +331,14 @@ class Trainer(transformers.Trainer):
             super()._save_rng_state(output_dir)
 
     def _load_optimizer_and_scheduler(self, checkpoint: str | None) -> None:
-        super()._load_optimizer_and_scheduler(checkpoint)
+        device = self.args.device  # Version 4 loads to it, and PyTorch cannot load to "cpu:0".
+        with overriding(
+            type(self.args), device=torch.device("cpu") if device.type == "cpu" else device
+        ):
+            super()._load_optimizer_and_scheduler(checkpoint)
         if checkpoint is not None:
             self._job.load(checkpoint)
-            self._job.resume_at(self.state.global_step)
+            self._has_resumed = True
 
     def _writing(self, writes: bool) -> AbstractContextManager[Any]:
         stack = ExitStack()
@@ -341,6 +353,24 @@ class Seq2SeqTrainer(Trainer, transformers.Seq2SeqTrainer):
     pass
 
 
+class _Measured:
+    """Version 4 measures its loader as each epoch begins, and makes a step at that many batches."""
+
+    def __init__(self, loader: EndlessLoader, job: Job) -> None:
+        self._loader, self._job, self.dataset = loader, job, loader.dataset
+        self.is_endless = False
+
+    def __iter__(self) -> Iterator[Any]:
+        return iter(self._loader)
+
+    def __len__(self) -> int:
+        """A worker that has restarted begins in the middle of an epoch, so its count is no use."""
+        model, length = self._job.model, len(self._loader)
+        has_short_step = length % self._loader._dealer.rules.accumulation
+        self.is_endless = model is not None and (model._replica.joined_late or not has_short_step)
+        return sys.maxsize if self.is_endless else length
+
+
 class _SharerGone(Exception):
     pass
 
@@ -348,7 +378,15 @@ class _SharerGone(Exception):
 class _Accelerator(Gathering):
     sharers: list[str] | None = None
     """The workers among which the data of the evaluation under way is sharded."""
-    is_alone = False
+    tokens = 0.0
+    """That this worker has seen in the step."""
+
+    def gather(self, tensor: Any) -> Any:
+        """Trainer sums the tokens of each batch, where all would wait for the latest worker."""
+        if sys._getframe(1).f_code.co_name in ("_track_num_input_tokens", "_inner_training_loop"):
+            self.tokens += float(tensor)
+            return torch.zeros_like(tensor)
+        return super().gather(tensor)
 
     @property
     def num_processes(self) -> int:
@@ -356,8 +394,6 @@ class _Accelerator(Gathering):
         return super().num_processes if self.sharers is None else len(self.sharers)
 
     def _parts(self, own: Any) -> dict[int, Any]:
-        if self.is_alone:
-            return {0: own}
         if self.sharers is None:
             return super()._parts(own)
         try:
@@ -379,6 +415,8 @@ class _Follower(transformers.TrainerCallback):
         self._trainer, self._loader = trainer, loader
 
     def on_train_begin(self, args: Any, state: TrainerState, control: Any, **_: Any) -> None:
+        if self._trainer._has_resumed:
+            self._trainer._job.resume_at(state.global_step)
         self._follow(state)
         model = self._trainer._job.model
         assert model is not None
@@ -396,6 +434,12 @@ class _Follower(transformers.TrainerCallback):
     def on_step_end(
         self, args: Any, state: TrainerState, control: TrainerControl, **_: Any
     ) -> None:
+        has_jumped = state.global_step != self._loader.steps
+        if _IS_4 and has_jumped and not self._trainer._measured.is_endless:
+            raise Unsupported(
+                "this worker has been given the model of a later step, and transformers 4 would "
+                "miss the epoch's last, shorter one. Restart it"
+            )
         self._follow(state)
         if (epoch := (state.global_step - 1) // self._loader.steps_per_epoch) != self._epoch:
             others = [each for each in self._trainer.callback_handler.callbacks if each is not self]

@@ -5,8 +5,8 @@ use crate::simulation::{Ring, Tree, tensor, tuned};
 /// A ring in its steady state, and its usual error.
 pub fn settled(tree: Tree, bits: u8) -> (Ring, f64) {
     let mut ring = Ring::new(tree, vec![tensor(&[8, 128])], tuned(bits, &[]));
-    let errors: Vec<_> = (0..100).map(|_| ring.gaussian_step(1.0)).collect();
-    (ring, errors[50..].iter().sum::<f64>() / 50.0)
+    let errors: Vec<_> = (0..300).map(|_| ring.gaussian_step(1.0)).collect();
+    (ring, errors[250..].iter().sum::<f64>() / 50.0)
 }
 
 fn rings_at_every_width() -> impl Iterator<Item = (Tree, u8)> {

@@ -39,6 +39,7 @@ fuzz_target!(|input: (u8, i8, &[u8], &[u8])| {
         children: &[Message { extra_bits, bytes: &child }],
         residual: &residual,
         staged: &mut staged,
+        holdback: None,
         extra_bits: 0,
         message: &mut message,
     });

@@ -11,8 +11,8 @@ logger = logging.getLogger("ringsum")
 
 _WINDOW_STEPS = 20
 _RISES = 3
-# At the default settings the residual holds less energy than one step's sum.
-_HARMLESS = 8.0
+# With what owners hold back, the residual has the energy of a few sums, and more at 24x.
+_HARMLESS = 32.0
 # How much more it must grow before the warning is repeated.
 _REPEAT_FACTOR = 4.0
 

@@ -37,13 +37,15 @@ def memory(values: float, workers: int, *, bits: int = 2, state: float | None = 
     gradient = 4 * values
     state = ADAMW_STATE_BYTES_PER_VALUE * values if state is None else state
     may_skip = workers >= _FEWEST_WORKERS_THAT_SKIP
+    # An owner's holdback is staged as the residual is, for the chunks that it owns.
+    residual = _RESIDUAL * (1 + 1 / workers)
     parts = {
-        "residual": _RESIDUAL * gradient,
+        "residual": residual * gradient,
         "sums": _SUMS * gradient,
         "messages": _WIDEST_MESSAGES * gradient + _FIXED_BYTES,
         "history": max(_HISTORY * gradient, _LEAST_HISTORY_BYTES),
         "skipped steps": may_skip * max(_SKIPPED_STEPS * gradient, _LEAST_SKIPPED_BYTES),
         "snapshot": min(state, 2 * state / min(max(workers - 1, 1), _MOST_DONORS)),
     }
-    usual = (_RESIDUAL + _SUMS + 0.1 + bits / 32) * gradient
+    usual = (residual + _SUMS + 0.1 + bits / 32) * gradient
     return Memory(int(usual), {use: int(size) for use, size in parts.items() if size})

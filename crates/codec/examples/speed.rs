@@ -127,6 +127,7 @@ impl Worker {
                 children: &vec![Message { extra_bits: 0, bytes: &received }; self.children],
                 residual: &cast_slice(&stripe.residual)[values.clone()],
                 staged: &mut cast_slice_mut(&mut stripe.staged)[values],
+                holdback: None,
                 extra_bits: 0,
                 message: &mut stripe.result[bytes],
             };

@@ -13,7 +13,7 @@ use crate::matrix::Dimensions;
 use crate::measure::{Measure, Measures};
 use crate::random::Key;
 use crate::rotation::Tables;
-use crate::settings::{PLAIN_BITS, Settings};
+use crate::settings::{EARLY_STEPS, PLAIN_BITS, Settings};
 use crate::simd::{self, Level, with_standard_floats};
 use crate::sink::Sink;
 use crate::state::{SharedState, StateError};
@@ -24,6 +24,7 @@ use crate::tally::Tallies;
 pub struct Codec {
     layout: Layout,
     settings: Settings,
+    early: Settings,
     tables: Box<Tables>,
     state: SharedState,
     tallies: Tallies,
@@ -56,6 +57,7 @@ impl Codec {
             key: Key(seed).child(1),
             measures: Measures::new(dimensions.len()),
             divisor: None,
+            early: settings.early(),
             layout,
             settings,
         })
@@ -168,8 +170,8 @@ impl Codec {
     /// Learns from what `decode` saw: the row and column scales, and what the next step flushes.
     /// A step `is_partial` if some member added no gradient.
     pub fn commit(&mut self, is_partial: bool) {
-        let load = self.load();
-        let Self { state, tallies, measures, layout, settings, .. } = self;
+        let (load, settings) = (self.load(), &self.current_settings().clone());
+        let Self { state, tallies, measures, layout, .. } = self;
         with_standard_floats(|| {
             state.follow(tallies, measures, layout, settings, load, is_partial)
         });
@@ -201,12 +203,16 @@ impl Codec {
         with_standard_floats(|| simd::run(self.level, kernel))
     }
 
+    fn current_settings(&self) -> &Settings {
+        if self.state.steps < EARLY_STEPS { &self.early } else { &self.settings }
+    }
+
     fn load(&self) -> Load {
         Load { weight: self.divisor().abs(), residual_weight: self.state.residual_weight }
     }
 
     fn context(&self, step: u64) -> Context<'_> {
-        let Self { layout, settings, tables, state, .. } = self;
+        let (Self { layout, tables, state, .. }, settings) = (self, self.current_settings());
         let share = with_standard_floats(|| self.load().share());
         Context { layout, settings, tables, state, share, key: self.key.child(step) }
     }

@@ -3,10 +3,11 @@
 use crate::block::{BlockCodec, Compressor, Outgoing};
 use crate::feedback::Feedback;
 use crate::header::{Content, Header};
+use crate::holdback::Pacing;
 use crate::hop::{Hop, Outcome};
 use crate::input::Input;
 use crate::message;
-use crate::simd::{Kernel, LANES, Vector, prefetch, rarely};
+use crate::simd::{Kernel, LANES, Vector, inlined, prefetch, rarely};
 use crate::stage::{Ledger, Stage};
 use crate::vectors::{Aligned, ORDINARY_ENERGY, Values, blocks, blocks_mut, energy, stream, zeros};
 use crate::weights::Weigher;
@@ -24,8 +25,18 @@ impl<const N: usize> Kernel for Sum<'_, N> {
 
     #[inline(always)]
     fn run<V: Vector>(self) -> Option<Outcome> {
-        let Hop { context, run, gradient, children, offset, residual, staged, extra_bits, message } =
-            self.0;
+        let Hop {
+            context,
+            run,
+            gradient,
+            children,
+            offset,
+            residual,
+            staged,
+            extra_bits,
+            message,
+            ..
+        } = self.0;
         let bits = run.hop_bits(extra_bits);
         let (feedback, share) = match run.is_flush {
             true => (Feedback::ALL, 1.0),
@@ -36,6 +47,11 @@ impl<const N: usize> Kernel for Sum<'_, N> {
         let mut weigher = Weigher::new(context.state.matrix(run.tensor), run);
         let mut ledger = Ledger::<V>::new();
         let (mut scratch, mut sum) = (zeros::<V, N>(), Aligned([[0.0; LANES]; N]));
+
+        let pacing = Pacing::new(context.settings, bits);
+        let mut holdback = self.0.holdback.map(|(held, staged)| {
+            (blocks::<N>(held), blocks_mut::<N>(staged), Aligned([[[0.0; LANES]; N]; 2]))
+        });
 
         let messages = message.chunks_exact_mut(message::block_len(N, bits));
         let blocks = blocks::<N>(residual).iter().zip(blocks_mut::<N>(staged)).zip(messages);
@@ -59,6 +75,15 @@ impl<const N: usize> Kernel for Sum<'_, N> {
             // Loading the block again is cheaper than the copy that the compiler would keep.
             let residual = std::hint::black_box(residual);
 
+            let (mut sent, mut fed) = ((input.values, input.energy), (residual, residual_energy));
+            if let Some((held, staged, Aligned(parts))) = &mut holdback {
+                let share = if is_absent && input.energy == 0.0 { 0.0 } else { share };
+                let holdback = (&held[index], &mut staged[index]);
+                [sent, fed] = V::call(inlined!(move || {
+                    pacing.apply::<V, N>(share, input, residual, holdback, parts)
+                }));
+            }
+
             if input.energy + residual_energy == 0.0 {
                 gradient.prefetch::<N>(index + PREFETCH_BLOCKS);
                 message.fill(0);
@@ -74,15 +99,15 @@ impl<const N: usize> Kernel for Sum<'_, N> {
                 continue;
             }
 
-            let fraction = feedback.fraction(share, input.fresh_energy, residual_energy);
-            let rough_energy = input.energy + f64::from(fraction * fraction) * residual_energy;
+            let fraction = feedback.fraction(share, input.fresh_energy, fed.1);
+            let rough_energy = sent.1.max(input.energy) + f64::from(fraction * fraction) * fed.1;
             let content = match input.fresh_energy {
                 0.0 => Content::Idle,
                 fresh if rough_energy > STALE_ABOVE * fresh && !run.is_flush => Content::Drowned,
                 _ => Content::Fresh,
             };
             let outgoing =
-                Outgoing { input: input.values, residual, fraction, rough_energy, content };
+                Outgoing { input: sent.0, residual: fed.0, fraction, rough_energy, content };
             coder.compress(&compressor, outgoing, message, &mut scratch);
 
             gradient.prefetch::<N>(index + PREFETCH_BLOCKS);

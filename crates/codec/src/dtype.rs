@@ -149,6 +149,7 @@ mod tests {
             children: &[],
             residual: &staged.clone(),
             staged: &mut staged,
+            holdback: None,
             extra_bits: 0,
             message: &mut message,
         })?;

@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use crate::context::Context;
+use crate::holdback::Holdback;
 use crate::hop::Hop;
 use crate::layout::{Form, Offset};
 use crate::measure::Measures;
@@ -24,6 +25,8 @@ pub struct Encode<'a> {
     pub residual: &'a [f32],
     /// The residual to keep if the step commits. Written in full, and fenced.
     pub staged: &'a mut [f32],
+    /// Only for the owner. Without one, its result is unbiased.
+    pub holdback: Option<&'a mut Holdback>,
     /// How many more bits a value our message has than the result. Zero for the owner.
     pub extra_bits: i8,
     /// `partial_sum_len(blocks, extra_bits)` long.
@@ -48,22 +51,35 @@ pub(crate) fn encode(
     level: Level,
     context: Context<'_>,
     measures: &Measures,
-    job: Encode<'_>,
+    mut job: Encode<'_>,
 ) -> Result<u64, BadValue> {
     let first_tensor = context.layout.tensors_in(job.blocks.clone()).start;
+    let holds_back = context.settings.shrink > 0.0 && !context.settings.feedback_is_fixed();
     let mut offset = Offset::default();
     let mut checksum = 0_u64;
     for run in context.layout.runs(job.blocks) {
         let gradient = job.gradients[run.tensor - first_tensor];
         let gradient = gradient.map_or(Source::ABSENT, |tensor| tensor.part(run.values()));
+        let values = offset.values_of(&run);
+        let holdback = match job.holdback.as_deref_mut().filter(|_| holds_back) {
+            Some(Holdback { staged, .. }) if run.is_flush => {
+                staged[values.clone()].fill(0.0);
+                None
+            }
+            Some(Holdback { held, staged }) => {
+                Some((&held[values.clone()], &mut staged[values.clone()]))
+            }
+            None => None,
+        };
         let hop = Hop {
             context,
             run,
             gradient,
             children: job.children,
             offset,
-            residual: &job.residual[offset.values_of(&run)],
-            staged: &mut job.staged[offset.values_of(&run)],
+            residual: &job.residual[values.clone()],
+            staged: &mut job.staged[values],
+            holdback,
             extra_bits: job.extra_bits,
             message: &mut job.message[offset.bytes_of(&run, job.extra_bits)],
         };

@@ -1,10 +1,10 @@
 //! Decides how much of its residual a block feeds back.
 //!
-//! Ordinarily a fifth. But a residual may be large beside this step's input: after a spike, or
+//! Ordinarily two fifths. But a residual may be large beside this step's input: after a spike, or
 //! after a view change has made an owner into a leaf. So it is compared with the quantization error
 //! that the input will cause anyway:
 //!
-//! - What is fed back is capped near that error, but never falls far below the usual fraction.
+//! - What is fed back is capped near that error, but never falls below `LEAST_FRACTION`.
 //! - A block whose input is zero feeds back everything, so that the residual drains.
 //!
 //! All of that applies only to the *share* of the residual that a step can carry, and the rest
@@ -16,8 +16,8 @@ use crate::grid;
 use crate::settings::Settings;
 use crate::simd::rarely;
 
-/// Of the usual fraction. At 0.5, a residual just short of a flush would double the error.
-const LEAST_SHARE: f64 = 0.4;
+/// At 0.1, a residual just short of a flush would double the error.
+const LEAST_FRACTION: f32 = 0.08;
 
 /// The weight of a step, by which its sums will be divided, beside that of the residuals.
 ///
@@ -67,7 +67,7 @@ impl Feedback {
 
     /// The least part of its share that a residual feeds back, however large it is.
     pub fn least_fraction(settings: &Settings) -> f64 {
-        LEAST_SHARE * f64::from(settings.feedback)
+        LEAST_FRACTION.min(settings.feedback).into()
     }
 
     #[inline(always)]
@@ -83,7 +83,8 @@ impl Feedback {
             if input_energy == 0.0 {
                 return 1.0;
             }
-            self.fraction * (capped_energy / residual_energy).sqrt().max(LEAST_SHARE) as f32
+            let capped = self.fraction * (capped_energy / residual_energy).sqrt() as f32;
+            capped.max(LEAST_FRACTION.min(self.fraction))
         } else {
             self.fraction
         }

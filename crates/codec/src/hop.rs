@@ -16,6 +16,8 @@ pub struct Hop<'a> {
     pub offset: Offset,
     pub residual: &'a [f32],
     pub staged: &'a mut [f32],
+    /// As it is held, and as it is to be staged.
+    pub holdback: Option<(&'a [f32], &'a mut [f32])>,
     pub extra_bits: i8,
     pub message: &'a mut [u8],
 }

@@ -8,6 +8,7 @@ use crate::simd::{Vector, inlined, rarely};
 use crate::vectors::{Values, add, energy, load, store};
 
 /// A block of the gradient plus the children's messages.
+#[derive(Clone, Copy)]
 pub struct Input<'a, const N: usize> {
     pub values: &'a Values<N>,
     pub energy: f64,

@@ -19,7 +19,7 @@
 //! every processor.
 //!
 //! `feedback` says how much of the residual is fed back, and `spikes` when a step must carry more
-//! bits to deliver all of it.
+//! bits to deliver all of it. An owner also keeps part of each sum back for a while: see `holdback`.
 
 // A closure or an iterator adaptor that is not inlined loses its caller's instruction set. The
 // kernels therefore walk their vectors with plain indices, and their closures are `inlined!`.
@@ -36,6 +36,7 @@ mod encode;
 mod feedback;
 mod grid;
 mod header;
+mod holdback;
 mod hop;
 mod input;
 mod layout;
@@ -62,6 +63,7 @@ mod weights;
 pub use codec::Codec;
 pub use dtype::Dtype;
 pub use encode::{BadValue, Cause, Encode};
+pub use holdback::Holdback;
 pub use layout::{BLOCK_LEN, LEAST_EXTRA_BITS, Layout, MOST_EXTRA_BITS, TensorSpec};
 pub use measure::Measure;
 pub use message::Message;

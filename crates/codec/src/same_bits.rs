@@ -6,8 +6,9 @@ use std::thread;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::random::Key;
+use crate::settings::EARLY_STEPS;
 use crate::simd::{LANES, Level, Line};
-use crate::{Codec, Encode, Message, Settings, TensorSpec};
+use crate::{Codec, Encode, Holdback, Message, Settings, TensorSpec};
 
 /// The extra bits of a chain of hops, of which the last is the owner's.
 const EXTRA_BITS: [i8; 6] = [0, 1, 2, 3, 4, 0];
@@ -48,6 +49,9 @@ fn skewed_transcript(level: Level, bits: u8, chunk_blocks: usize, skew: usize) -
     let chunks: Vec<_> = (0..layout.block_count()).step_by(chunk_blocks).map(chunk).collect();
     let mut residuals = vec![vec![0.0; layout.buffer_len()]; EXTRA_BITS.len()];
     let (mut transcript, mut room) = (Vec::new(), Vec::new());
+    let empty = |blocks: &Range<usize>| Holdback::new(layout.values(blocks.clone()).len());
+    let mut holdbacks = Vec::from_iter(chunks.iter().map(empty));
+    (0..EARLY_STEPS).for_each(|_| codec.commit(false));
 
     for (step, size) in (0..).zip(SIZES) {
         codec.begin();
@@ -73,6 +77,7 @@ fn skewed_transcript(level: Level, bits: u8, chunk_blocks: usize, skew: usize) -
                     children: child.as_slice(),
                     residual: &residuals[worker][layout.values(blocks.clone())],
                     staged: &mut staged[layout.values(blocks.clone())],
+                    holdback: (worker == EXTRA_BITS.len() - 1).then_some(&mut holdbacks[chunk]),
                     extra_bits,
                     message: &mut message,
                 };
@@ -97,6 +102,7 @@ fn skewed_transcript(level: Level, bits: u8, chunk_blocks: usize, skew: usize) -
             }
         });
         codec.commit(false);
+        holdbacks.iter_mut().for_each(Holdback::commit);
         transcript.extend(bytemuck::cast_slice::<f32, u8>(sums));
         transcript.extend(codec.save_state());
         transcript.extend(codec.state_digest().to_le_bytes());
@@ -111,12 +117,12 @@ const WHOLE: usize = 1000;
 #[test]
 fn every_build_gives_the_same_bits() {
     let expected = [
-        (1, 0x75de_5731_77f5_42fd),
-        (2, 0xd543_2a5b_d4a2_c697),
-        (3, 0x491a_a3c7_1169_14da),
-        (4, 0x65b5_6725_7ec2_2712),
-        (8, 0xe4d6_8586_f428_f19f),
-        (32, 0xf4cb_7854_07f6_91d7),
+        (1, 0xa90b_e121_b886_9ee2),
+        (2, 0x911c_096f_7a79_bc83),
+        (3, 0xc269_4987_85df_9a04),
+        (4, 0xed21_1832_9488_863d),
+        (8, 0xe855_715c_9ed2_66aa),
+        (32, 0xbe1a_3e7f_8b1f_a768),
     ];
     for (bits, digest) in expected {
         assert_eq!(xxh3_64(&transcript(Level::chosen(), bits, WHOLE)), digest, "at {bits} bits");

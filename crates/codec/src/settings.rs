@@ -7,6 +7,9 @@ use serde::{Deserialize, Serialize};
 /// The width at which values travel as plain float32.
 pub(crate) const PLAIN_BITS: u8 = 32;
 
+/// A job takes this many steps with [`Settings::early`].
+pub(crate) const EARLY_STEPS: u64 = 100;
+
 /// How a block's scale is chosen, for values `x` that were quantized to the levels `q`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Scale {
@@ -27,6 +30,10 @@ pub struct Settings {
     pub feedback: f32,
     /// The most that is fed back, as a multiple of the quantization error of the block's input.
     pub feedback_cap: f32,
+    /// A result is shrunk as if its error were this many times that of its last quantization.
+    pub shrink: f32,
+    /// The fraction of what shrinking has kept back that a step delivers.
+    pub release: f32,
     /// A tensor is flushed when its residuals reach about this many times the noise of one step.
     pub flush_above: f32,
     /// Whether matrices are divided by row and column scales before they are rotated.
@@ -45,8 +52,8 @@ pub enum SettingsError {
     #[error("bits must be from 1 to 8, or 32 for no compression, not {0}")]
     Bits(u8),
     #[error(
-        "there is no codec setting {0:?}; there are scale, feedback, feedback_cap, flush_above, \
-         row_column_scales, scales_rate, scales_floor and turns"
+        "there is no codec setting {0:?}; there are scale, feedback, feedback_cap, shrink, \
+         release, flush_above, row_column_scales, scales_rate, scales_floor and turns"
     )]
     UnknownKey(String),
     #[error("the codec setting {key} must be {expected}, not {value:?}")]
@@ -60,9 +67,11 @@ impl Settings {
             bits: Self::check_bits(bits)?,
             narrow_first_hops: false,
             scale: Scale::Unbiased,
-            feedback: 0.2,
+            feedback: 0.4,
             feedback_cap: 0.6,
-            flush_above: 8.0,
+            shrink: 4.0,
+            release: 0.02,
+            flush_above: 7.0,
             row_column_scales: true,
             scales_rate: 0.02,
             scales_floor: 0.001,
@@ -74,9 +83,16 @@ impl Settings {
         if matches!(bits, 1..=8 | PLAIN_BITS) { Ok(bits) } else { Err(SettingsError::Bits(bits)) }
     }
 
-    /// A `feedback` of 0 or 1 means just that, for every block: no cap or flush applies.
+    /// A `feedback` of 0 or 1 means just that, for every block: no cap, holdback or flush applies.
     pub(crate) fn feedback_is_fixed(&self) -> bool {
         self.feedback == 0.0 || self.feedback == 1.0
+    }
+
+    /// A job's first gradients are large and alike, and would soon be badly out of date. So nothing
+    /// is held back yet. Nor is as much fed back, since nothing would make up for that error.
+    pub(crate) fn early(&self) -> Self {
+        let feedback = if self.feedback_is_fixed() { self.feedback } else { self.feedback / 2.0 };
+        Self { feedback, shrink: 0.0, ..self.clone() }
     }
 
     /// Sets the field named `key`, for experiments.
@@ -106,6 +122,8 @@ impl Settings {
             }
             "feedback" => self.feedback = fraction()?,
             "feedback_cap" => self.feedback_cap = multiple()?,
+            "shrink" => self.shrink = number(0.0, 16.0, "between 0 and 16")?,
+            "release" => self.release = number(0.001, 0.2, "between 0.001 and 0.2")?,
             "flush_above" => self.flush_above = multiple()?,
             "row_column_scales" => self.row_column_scales = switch()?,
             "scales_rate" => self.scales_rate = fraction()?,

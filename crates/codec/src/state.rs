@@ -29,6 +29,8 @@ pub struct SharedState {
     watches: Vec<SpikeWatch>,
     /// See [`Load`].
     pub residual_weight: f32,
+    /// Steps that have been folded in.
+    pub steps: u64,
     pub digest: u64,
 }
 
@@ -38,8 +40,13 @@ impl SharedState {
             .iter()
             .map(|dimensions| dimensions.map(|dimensions| Matrix::new(dimensions, floor)));
         let watches = vec![SpikeWatch::default(); dimensions.len()];
-        let mut state =
-            Self { matrices: matrices.collect(), watches, residual_weight: 0.0, digest: 0 };
+        let mut state = Self {
+            matrices: matrices.collect(),
+            watches,
+            residual_weight: 0.0,
+            steps: 0,
+            digest: 0,
+        };
         state.update_digest();
         state
     }
@@ -75,6 +82,7 @@ impl SharedState {
         }
         let is_left = (0..self.watches.len()).any(|t| layout.flush_bits(t) != Some(PLAIN_BITS));
         self.residual_weight = if is_left { load.residual_weight_after(settings) } else { 0.0 };
+        self.steps = self.steps.saturating_add(1);
         self.update_digest();
     }
 
@@ -98,6 +106,7 @@ impl SharedState {
         for watch in &mut loaded.watches {
             *watch = SpikeWatch::read(&mut bytes)?;
         }
+        loaded.steps = take(&mut bytes);
         loaded.residual_weight = take(&mut bytes);
         if !(0.0..f32::INFINITY).contains(&loaded.residual_weight) {
             return Err(StateError::Damaged);
@@ -109,6 +118,7 @@ impl SharedState {
     fn write(&self, mut write: impl FnMut(&[u8])) {
         self.matrices.iter().flatten().for_each(|matrix| matrix.write(&mut write));
         self.watches.iter().for_each(|watch| watch.write(&mut write));
+        write(&self.steps.to_le_bytes());
         write(&self.residual_weight.to_le_bytes());
     }
 

@@ -21,6 +21,7 @@ fn a_step_allocates_nothing() {
             children: &[Message { extra_bits: 0, bytes: &child }],
             residual: &residual,
             staged: &mut staged,
+            holdback: None,
             extra_bits: 0,
             message: &mut message,
         };

@@ -90,6 +90,7 @@ fn encode(codec: &Codec, gradient: &[f32]) -> Vec<u8> {
         children: &[],
         residual: &residual,
         staged: &mut residual.clone(),
+        holdback: None,
         extra_bits: 0,
         message: &mut message,
     };

@@ -47,6 +47,21 @@ fn every_value_is_conserved_over_narrow_hops_and_through_a_spike() {
 }
 
 #[test]
+fn every_value_is_conserved_while_the_owner_holds_back() {
+    for bits in [1, 2] {
+        let mut ring = Ring::new(Tree::stars(&[(4, bits)]), awkward_tensors(), tuned(bits, &[]));
+        let sizes = [0.3, 1.0, 0.0, 1.0, 1e6, 1.0, 1e35, 1e35, 1e35, 1e-40, 1e-40, 1e-40];
+        for (step, size) in [1.0; 150].into_iter().chain(sizes).enumerate() {
+            if step == 130 {
+                ring.change_roles();
+            }
+            let gradients = ring.gradients(|_, _| size);
+            assert_step_conserves(&mut ring, &gradients);
+        }
+    }
+}
+
+#[test]
 fn every_value_is_conserved_across_the_range_of_float32() {
     for tree in [Tree::flat(3, 2), Tree::nested(), Tree::direct()] {
         let mut ring = Ring::new(tree, awkward_tensors(), tuned(2, &[]));

@@ -57,3 +57,11 @@ fn an_uncompressed_job_delivers_a_residual_that_it_was_handed() {
     assert_eq!(ring.step(&zeros).unwrap()[..3], [1.0, 2.0, 3.0]);
     assert_eq!(ring.residual_energy(), 0.0);
 }
+
+#[test]
+fn a_gradient_that_never_changes_is_not_hoarded() {
+    let (mut ring, _) = settled(Tree::flat(4, 2), 2);
+    let gradients = ring.gradients(|_, _| 1.0);
+    (0..200).for_each(|_| _ = ring.step(&gradients));
+    assert!(ring.residual_energy() < 8.0, "{}", ring.residual_energy());
+}

@@ -3,7 +3,7 @@
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use rand_distr::StandardNormal;
-use ringsum_codec::{BadValue, Codec, Encode, Message, Settings, TensorSpec};
+use ringsum_codec::{BadValue, Codec, Encode, Holdback, Message, Settings, TensorSpec};
 
 /// For each worker but the last, which is the owner, a later worker and the width sent to it.
 /// That is at most four more than the job's.
@@ -89,6 +89,7 @@ pub fn energy(values: &[f32]) -> f64 {
 pub struct Ring {
     pub codec: Codec,
     pub residuals: Vec<Vec<f32>>,
+    holdback: Holdback,
     tree: Tree,
     step: u64,
     random: SmallRng,
@@ -98,7 +99,8 @@ impl Ring {
     pub fn new(tree: Tree, tensors: Vec<TensorSpec>, settings: Settings) -> Self {
         let codec = Codec::new(tensors, settings, 7);
         let residuals = vec![vec![0.0; codec.layout().buffer_len()]; tree.workers()];
-        Self { codec, residuals, tree, step: 0, random: SmallRng::seed_from_u64(1) }
+        let holdback = Holdback::new(codec.layout().buffer_len());
+        Self { codec, residuals, holdback, tree, step: 0, random: SmallRng::seed_from_u64(1) }
     }
 
     /// Independent Gaussian gradients, whose deviation is `size(worker, place in the buffer)`.
@@ -117,6 +119,7 @@ impl Ring {
     /// As after a view change: each residual is now that of another position in the tree.
     pub fn change_roles(&mut self) {
         self.residuals.reverse();
+        self.holdback = Holdback::new(self.codec.layout().buffer_len());
     }
 
     /// Commits a step, and returns its sums.
@@ -143,6 +146,7 @@ impl Ring {
                 children: &children.collect::<Vec<_>>(),
                 residual: &self.residuals[worker],
                 staged: &mut staged[worker],
+                holdback: (worker == owner && owner > 0).then_some(&mut self.holdback),
                 extra_bits,
                 message: &mut message,
             })?;
@@ -152,6 +156,7 @@ impl Ring {
         self.codec.decode(self.step, blocks, &inboxes[owner + 1][0].1, &mut sums);
         self.codec.commit(false);
         self.residuals = staged;
+        self.holdback.commit();
         self.step += 1;
         Ok(sums)
     }

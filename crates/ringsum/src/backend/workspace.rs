@@ -2,11 +2,13 @@
 //!
 //! Jobs share it for reading, and each writes only its own chunk.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
-use ringsum_codec::{Cause, Codec, Encode, Layout, Measure, Message, Sink, Source};
+use parking_lot::Mutex;
+use ringsum_codec::{Cause, Codec, Encode, Holdback, Layout, Measure, Message, Sink, Source};
 use ringsum_engine::{Chunk, Few, Routing, Shape};
 use ringsum_plan::{Plan, Schedule, Site};
 use ringsum_protocol::encoding::digest;
@@ -98,6 +100,10 @@ pub struct Workspace {
     pub step_offset: u64,
     pub residual: Residual,
     pub outputs: Arc<Outputs>,
+    /// Of the chunks that we own in `owner_in`, by their first blocks.
+    holdbacks: BTreeMap<usize, Mutex<Holdback>>,
+    /// Reset whenever the residual may have been replaced.
+    owner_in: Weak<Routing>,
     narrow_first_hops: bool,
     /// The attempt under way decodes to the outputs.
     delivers: bool,
@@ -117,6 +123,8 @@ impl Workspace {
             step_offset,
             residual,
             outputs,
+            holdbacks: BTreeMap::new(),
+            owner_in: Weak::new(),
             narrow_first_hops: config.codec.narrow_first_hops,
             delivers: false,
             threads: 1,
@@ -158,6 +166,16 @@ impl Backend for Workspace {
     fn begin(&mut self, at: Position, routing: &Arc<Routing>, delivers: bool) -> Arc<Routing> {
         begin(&mut self.codec, at.is_flush());
         self.residual.begin_staging();
+        if self.owner_in.as_ptr() != Arc::as_ptr(routing) {
+            self.owner_in = Arc::downgrade(routing);
+            // A member that is alone has too little error to make up for.
+            let owned = routing
+                .chunks
+                .iter()
+                .filter(|chunk| chunk.route.parent.is_none() && !chunk.route.children.is_empty());
+            let empty = |chunk: &Chunk| (chunk.blocks.start, Holdback::new(chunk.values).into());
+            self.holdbacks = owned.map(empty).collect();
+        }
         self.delivers = delivers;
         if delivers {
             self.outputs.begin();
@@ -189,6 +207,7 @@ impl Backend for Workspace {
         let messages = messages
             .map(|(hop, child)| Message { extra_bits: hop.extra_bits, bytes: child.body() });
         let gradients = gradients.iter().map(|gradient| gradient.as_deref().map(Readable::source));
+        let mut holdback = self.holdbacks.get(&chunk.blocks.start).map(Mutex::lock);
         let encoded = self.codec.encode(Encode {
             step: self.codec_step(step),
             blocks: chunk.blocks.clone(),
@@ -197,6 +216,7 @@ impl Backend for Workspace {
             residual: &self.residual.values(values.clone()),
             // SAFETY: chunks are disjoint, and a run gives out only one job that encodes this one.
             staged: unsafe { self.residual.staged().slice_mut(values) },
+            holdback: holdback.as_deref_mut(),
             extra_bits: chunk.extra_bits(),
             message,
         });
@@ -232,6 +252,7 @@ impl Backend for Workspace {
         failpoint::reach("decided", at.step);
         sums.result = self.keep(at, result, self.delivers);
         self.residual.commit();
+        self.holdbacks.values_mut().for_each(|holdback| holdback.get_mut().commit());
         self.codec.commit(is_partial);
         failpoint::reach("committed", at.step);
     }
@@ -260,7 +281,7 @@ impl Backend for Workspace {
     }
 
     fn set_epoch(&mut self, epoch: u64) {
-        self.residual.epoch = epoch;
+        (self.residual.epoch, self.owner_in) = (epoch, Weak::new());
     }
 
     fn save_codec(&self, step: u64) -> Vec<u8> {
@@ -288,6 +309,7 @@ impl Backend for Workspace {
             self.residual.publish().map_err(|error| error.to_string())?;
         }
         self.residual.settle(settlement);
+        self.owner_in = Weak::new();
         Ok(())
     }
 

@@ -520,3 +520,26 @@ by its own. In 7, a recovery was late, at up to 10.7 s, since each interrupted c
 
 The two late recoveries look like the checker's mistake. In those labs a flush that no fault disturbed took a median of 2.6 and 4.2 s, and 2.6 s in
 the labs of that size without signals. The bound is to include one step, but the checker measures that on the steps before the fault. We left it as it is.
+
+## Two bounds of the simulator, a fourth try, and a flush's time
+
+Judged by a reviewer who had written none of them. A verdict with no figure is from reading. To compare the simulator's old and new bounds, both were
+cut by 0.5 s, as if every recovery were that much slower, and run on the same 2,000 seeds.
+
+| commit | change | verdict |
+|---|---|---|
+| `054d938` | a hang is timed from when the trainers can first hang | The test was wrong, and its successor is **stricter** on the whole: it fails 6 hangs where the old one fails 2, those among them. |
+| `0fe6855` | the last step begins when stale gradients are done | **Weaker, as is the documented bound, and justified.** See below. Of 17 deaths that the old bound fails, it lets 1 pass. |
+| `68f4268` | a recovery whose step is a flush may take as long as one | **Laxer, and what the docs promise.** Other steps get nothing. It takes the longest healthy flush of a whole record, so one that a busy machine slowed loosens it for all the others. |
+| `6995764` | a suspect sample gets four tries, not three | A change of design, and not of a test to suit a defect. Two limits follow the constant, and allow one more death. **It blunted the dealer's random test**, which `94fef30` mended by running it at three too. |
+| `f6230ef` | a script's interrupt always takes the gradient back | Stricter for its two scripts, one of which had stopped catching its bug. Only random schedules now repeat an interrupted call. |
+| `23fb286` | the NaN recipe is given a dataset | As strict. The loader that it passed is now refused, and its checks are the same. |
+| `d71e5c9` | `--bits=2` in the benchmark's tests | As strict: the same load and limits. None of them runs the benchmark at its new default. |
+| `8c3104f` | Lightning keeps a link to its last checkpoint | Stricter. The narrower pattern leaves out only that link, which has a check of its own. |
+
+**The old bound could not be met in seed 386820.** A death at 3.900 s leaves exactly `min_workers`, and the new ring is there 43 ms later. One member is in a stale
+gradient until 4.196 s, and needs 384 ms for a fresh one. That is 680 ms with no time for the sum, against a bound of 616. The run took 1,069 ms, since that trainer
+does not call `catch_up()`, and computed one more stale gradient. A ring that waited would have met the bound, so this is a price of skipping.
+
+The term excuses a little more than its message says: all the time up to the end of the *last* stale gradient. So a slow view change, or a slow call between two
+stale gradients, can hide behind it. It applies only when fewer than `min_workers` were free sooner.

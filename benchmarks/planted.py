@@ -57,10 +57,8 @@ BUGS = {
         "ringsum/src/residual/mod.rs",
         "self.slots[slot].mark_committed();",
         "if !self.slots[slot].is_committed() {"
-        "    let stamp = self.stamp().unwrap();"
         "    let old = self.slots[1 - slot].values_mut().to_vec();"
         "    self.slots[slot].values_mut().copy_from_slice(&old);"
-        "    self.slots[slot].seal(stamp, codec.checksum(&old));"
         "}"
         "self.slots[slot].mark_committed();",
         "conservation",

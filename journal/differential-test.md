@@ -98,8 +98,8 @@ The 107 refusals at `4ee1997`, by what befell the worker that they name:
 | | scripts | could the job have gone on? |
 |---|--:|---|
 | A gather or broadcast lacked a worker that was gone, or a call timed out | 20 | No. The rule says that these raise, and the calls have no way to say who is missing. |
-| Rank 0 or the leader was lost after it had saved | 45 | No. ringsum does not see a save. A barrier after it proves nothing, since scripts also save after their last barrier. |
-| It was killed for good before it saved | 22 | No. Nothing was saved. |
+| Rank 0 or the leader was lost after it had saved | 46 | No. ringsum does not see a save. A barrier after it proves nothing, since scripts also save after their last barrier. |
+| It was killed for good before it saved | 21 | No. Nothing was saved. |
 | It was restarted before it saved, and the others had finished by then | 20 | Only by waiting for it, and giving it the model. |
 
 Only one of them was a freeze, since the end already waits for a worker that is heard from again. The last row alone would meet the limit, and was not built. The others

@@ -2,7 +2,7 @@
 
 Trainers other than rank 0 stall for 2 s before their backward pass, and the last is then killed.
 The others may lose 0.35 s to a stall, its return included. With --trainer, the script is Hugging
-Face's Trainer, which logs its loss and counts its tokens in every step.
+Face's Trainer, which logs its loss and sums its tokens in every step, and the stall is in loading.
 """
 
 import argparse
@@ -44,7 +44,7 @@ def make_module() -> Any:
     class Slow(torch.nn.Sequential):
         main_input_name = "x"
 
-        def forward(self, x: torch.Tensor) -> dict[str, torch.Tensor]:
+        def forward(self, x: torch.Tensor, labels: Any = None, **_: Any) -> dict[str, torch.Tensor]:
             time.sleep(FORWARD_SECONDS)
             return {"loss": super().forward(x).square().mean()}
 
@@ -80,14 +80,20 @@ def train(trials: int) -> list[float]:
 def train_with_trainer(trials: int) -> list[float]:
     import torch
     from ringsum.integrations.transformers import Trainer
-    from transformers import PrinterCallback, TrainerCallback, TrainingArguments
+    from transformers import (
+        PrinterCallback,
+        TrainerCallback,
+        TrainingArguments,
+        default_data_collator,
+    )
 
     ends = []
 
-    class Watcher(TrainerCallback):
-        def on_step_begin(self, args: Any, state: Any, control: Any, **_: Any) -> None:
-            strike(state.global_step, trials)
+    def collate(batch: list[Any]) -> Any:
+        strike(trainer.state.global_step, trials)
+        return default_data_collator(batch)
 
+    class Watcher(TrainerCallback):
         def on_log(self, args: Any, state: Any, control: Any, **details: Any) -> None:
             if "loss" in details["logs"]:
                 ends.append(time.monotonic())
@@ -102,8 +108,8 @@ def train_with_trainer(trials: int) -> list[float]:
             use_cpu=True,
             disable_tqdm=True,
         )
-        samples = [{"x": torch.randn(64)}] * 10**6
-        trainer = Trainer(make_module(), arguments, train_dataset=samples, callbacks=[Watcher()])
+        samples = [{"x": torch.randn(64), "labels": 0}] * 10**6
+        trainer = Trainer(make_module(), arguments, collate, samples, callbacks=[Watcher()])
         trainer.remove_callback(PrinterCallback)
         trainer.train()
     return ends

@@ -74,9 +74,11 @@ Of the first 15 rows in [the table](../tests/pytorch/framework_parity.py) that w
 | option | against |
 |---|---|
 | always sum first, over those present | A stall in loading data holds up every worker. |
-| the same, with a short timeout | Any jitter changes the result. |
+| the same, with a short timeout in every ring | Any jitter changes the result. |
 | find out by autograd whether the loss uses the count | It cannot see through `.item()` or a fused kernel. |
 | **weigh where the loss is known to divide, and else sum first** | Two ways. A speech model that takes `**kwargs` and ignores the count waits for it all the same. |
+
+At first that sum waited for everyone, and lost the aim for stalls. It now has the timeout only in a ring that skips, where jitter already decides who counts.
 
 **Accelerate's schedule** ran past its end after a fault, and a cosine climbed back to 40% of its peak. Stepping it by the batches that counted would suit a loop over epochs, but Hugging Face's own
 loop stops at a number of steps, and would then end with its rate still high. So the schedule runs as on DDP, and holds at its end. A long absence makes many steps at that last rate, and is warned of.

@@ -1,4 +1,4 @@
-"""w2 is paused in the first epoch, until the job is beyond its history. Nobody ever finishes."""
+"""w2 is paused in the first epoch, until the job is beyond its history. It ends once it counts."""
 
 import os
 import signal
@@ -7,7 +7,8 @@ from pathlib import Path
 
 import torch
 
-NAME, SAMPLES = os.environ["RINGSUM_NAME"], [{"x": torch.ones(2048)}] * 60
+STEPS_PER_EPOCH = 20
+NAME, SAMPLES = os.environ["RINGSUM_NAME"], [{"x": torch.ones(2048)}] * 3 * STEPS_PER_EPOCH
 
 
 class Model(torch.nn.Linear):
@@ -17,7 +18,7 @@ class Model(torch.nn.Linear):
         if model.step > 40 and "w2" not in model.ring.members:
             Path("later").touch()
         if model.step > 40 and NAME == "w2" in model.last_step.members:
-            sys.exit("it has trained on")
+            sys.exit(int(self.epoch != model.step // STEPS_PER_EPOCH))
         return super().forward(x).square().mean()
 
 
@@ -27,7 +28,7 @@ def with_lightning():
 
     class Module(lightning.LightningModule):
         def on_train_epoch_start(self):
-            pass
+            self.net.epoch = self.current_epoch
 
         def training_step(self, batch):
             return self.net.loss(batch["x"], self.trainer.strategy.model)
@@ -45,8 +46,8 @@ def with_transformers():
     from transformers import TrainerCallback, TrainingArguments
 
     class Hooked(TrainerCallback):
-        def on_epoch_begin(self, *_, **__):
-            pass
+        def on_epoch_begin(self, args, state, *_, **__):
+            net.epoch = int(state.epoch)
 
     (net := Model(2048, 2048)).forward = lambda x: {"loss": net.loss(x, trainer.model_wrapped)}
     options = {"use_cpu": True, "disable_tqdm": True, "save_strategy": "no", "optim": "sgd"}

@@ -113,16 +113,16 @@ def test_a_restarted_rank_0_of_lightning_validates_and_has_the_callbacks_state(t
 
 
 @pytest.mark.parametrize("framework", ["lightning", "transformers"])
-def test_a_worker_that_a_copy_takes_past_an_epochs_first_hook_does_not_train_on(
+def test_a_worker_that_a_copy_takes_into_a_later_epoch_runs_that_epochs_first_hook(
     tmp_path, framework
 ):
-    with job_of("framework_hooks.py", framework, tmp_path, RINGSUM_HISTORY="1") as (workers, lines):
+    with job_of("framework_hooks.py", framework, tmp_path, RINGSUM_HISTORY="1") as (workers, _):
         while not (tmp_path / "later").exists():
             assert workers["w0"].running
             time.sleep(0.05)
         workers["w2"].resume()
         wait_until_ended(workers["w2"])
-    assert "for which it has not run" in str(lines["w2"])
+        assert workers["w2"].wait() == 0
 
 
 @pytest.mark.parametrize(("saver", "code"), [("rank 0", 70), ("save_model", 0)])

@@ -1,5 +1,6 @@
 """What the integrations share: this process's place in the job, from before it has a model."""
 
+import json
 import logging
 import os
 import re
@@ -30,6 +31,9 @@ TESTED = {
 
 
 T = TypeVar("T")
+
+_AUTO_WORKERS, _AUTO_WAIT = 34, 0.2
+"""The smallest ring that skips under `straggler_wait="auto"`, and its shortest wait."""
 
 STATE_FILE = "ringsum.pt"
 OPERATIONS = {
@@ -156,6 +160,18 @@ class Job:
         reductions = {"sum": torch.sum, "min": torch.amin, "max": torch.amax}
         return reductions[operation](parts, 0).to(own.dtype)  # type: ignore[operator,no-any-return]
 
+    def sum_of_the_punctual(self, values: Sequence[float]) -> list[float]:
+        """Before a backward pass. It waits for a late worker only about as long as a step does."""
+        assert self.model is not None
+        ring, data = self.model.ring, json.dumps(values).encode()
+        wait, workers = ring._straggler_wait, len(ring.members)
+        skips = workers > ring._min_workers and (wait is not None or workers >= _AUTO_WORKERS)
+        timeout = min(_AUTO_WAIT if wait is None else wait, self.collectives.timeout)
+        # The ring reports the workers that it goes on to skip.
+        with self.over_present(), overriding(self.collectives, _log_missing=lambda *_: None):
+            parts = self.collectives.gather_bytes(data, "sum of tokens", timeout if skips else None)
+        return [sum(each) for each in zip(*map(json.loads, parts.values()), strict=True)]
+
     def is_training(self) -> bool:
         """For a script that owns its loop, and so does not say."""
         return torch.is_grad_enabled() and self.model is not None and self.model.module.training
@@ -226,16 +242,6 @@ def check_sharded(loader: Any, advice: str) -> None:
             "under DDP every worker would go through all of this training loader, and ringsum "
             f"deals one dataset out among them. Give each the whole dataset, and {advice}"
         )
-
-
-def check_no_hook_is_missed(owners: Sequence[Any], hook: str, framework: str) -> None:
-    """For a worker that a copy of the model has moved into the middle of a later epoch."""
-    for each in owners:
-        if not getattr(getattr(each, hook), "__module__", "").startswith(f"{framework}."):
-            raise Unsupported(
-                f"this worker has been given the model of a later epoch, for which it has not run "
-                f"{type(each).__name__}.{hook}. Restart it, and it will"
-            )
 
 
 def portable(tensor: torch.Tensor) -> torch.Tensor:

@@ -1,5 +1,6 @@
 """Lightning: `Trainer(strategy=RingsumStrategy())`."""
 
+import copy
 import csv
 import inspect
 import math
@@ -19,7 +20,7 @@ from torch.optim import Optimizer
 from torchmetrics import Metric
 
 from ringsum.integrations.fabric import STATE_KEY, Following
-from ringsum.integrations.job import Job, check_no_hook_is_missed, check_sharded, overriding
+from ringsum.integrations.job import Job, check_sharded, overriding
 from ringsum.integrations.lightning_names import fabric, pl
 from ringsum.torch import DataParallel, Unsupported
 from ringsum.torch.loader import EndlessLoader
@@ -58,6 +59,7 @@ class RingsumStrategy(Following, pl.strategies.DDPStrategy):
         super().__init__(**settings)
         self._lengths = lengths
         self._loader: EndlessLoader | None = None
+        self._owes_epoch_start = False
         self._before_idling: Any = None
         """If this batch does not count, each metric's number of updates and its state."""
 
@@ -94,7 +96,8 @@ class RingsumStrategy(Following, pl.strategies.DDPStrategy):
                 scheduler=[config.scheduler for config in self.lr_scheduler_configs],
                 scaler=getattr(self.precision_plugin, "scaler", None),
             )
-            self.model.track(_Callbacks(trainer))
+            self._callbacks = _Callbacks(trainer)
+            self.model.track(self._callbacks)
             for each in trainer.checkpoint_callbacks:
                 if isinstance(each, ModelCheckpoint):
                     links = partial(self._job.writes, is_model=False)
@@ -249,6 +252,13 @@ class RingsumStrategy(Following, pl.strategies.DDPStrategy):
                     "the step; use limit_train_batches, or set trainer.should_stop"
                 ) from None
             raise
+        if self._owes_epoch_start:
+            # A copy has taken it into a later epoch. As after a restart, the hooks for its start
+            # run, and then what they keep for checkpoints is the job's again.
+            self._owes_epoch_start, saved = False, copy.deepcopy(self._callbacks.state_dict())
+            pl.trainer.call._call_callback_hooks(trainer, "on_train_epoch_start")
+            pl.trainer.call._call_lightning_module_hook(trainer, "on_train_epoch_start")
+            self._callbacks.load_state_dict(saved)
         # A worker that replays, or has nothing to do, is given an old batch. No metric counts it.
         for metric in self._metrics() if self._before_idling is not None else []:
             count, state = self._before_idling.get(id(metric)) or (0, _copied(metric._defaults))
@@ -311,9 +321,7 @@ class RingsumStrategy(Following, pl.strategies.DDPStrategy):
         )
         if not missed and not (shift and under_way):
             return
-        if under_way and epoch != trainer.current_epoch:
-            owners = [*trainer.callbacks, trainer.lightning_module]
-            check_no_hook_is_missed(owners, "on_train_epoch_start", pl.__name__)
+        is_in_later_epoch = under_way and epoch != trainer.current_epoch
         epochs = trainer.fit_loop.epoch_progress
         for tracker, amount in [
             (epochs.total, epoch - trainer.current_epoch),
@@ -329,6 +337,7 @@ class RingsumStrategy(Following, pl.strategies.DDPStrategy):
         if under_way and (fetcher := trainer.fit_loop._data_fetcher) is not None:
             fetcher.fetched = batches.current.ready
             fetcher.done = batches.is_last_batch = fetcher.fetched >= trainer.num_training_batches
+        self._owes_epoch_start |= is_in_later_epoch
 
 
 class _Callbacks:

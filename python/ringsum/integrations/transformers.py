@@ -32,7 +32,7 @@ from transformers.trainer_pt_utils import LengthGroupedSampler
 
 from ringsum.exchanges import TooLarge
 from ringsum.integrations.accelerate import Gathering, check_accelerator, check_buffers
-from ringsum.integrations.job import Job, check_no_hook_is_missed, overriding, start_backend_early
+from ringsum.integrations.job import Job, overriding, start_backend_early
 from ringsum.torch import Unsupported
 from ringsum.torch.loader import EndlessLoader
 from ringsum.torch.prefetch import loading_settings
@@ -174,11 +174,10 @@ class Trainer(transformers.Trainer):
             model.weigh(weight := float(tokens))
             self._weight = weight
             return batches, tokens * self.accelerator.num_processes
-        # Gradients are weighed by their samples, so this is the workers' total if those are even.
+        # Gradients are weighed by their samples, so with all there, and even, this is their total.
         own = model._weight
-        with self._job.over_present():
-            total, samples = self._job.collectives.sum(self._if_real(float(tokens), own))
-        if loader.samples and samples:
+        total, samples = self._job.sum_of_the_punctual(self._if_real(float(tokens), own))
+        if loader.samples and total:
             tokens = torch.full_like(tokens, total * own / samples)
         return batches, tokens * self.accelerator.num_processes
 
@@ -442,9 +441,7 @@ class _Follower(transformers.TrainerCallback):
             )
         self._follow(state)
         if (epoch := (state.global_step - 1) // self._loader.steps_per_epoch) != self._epoch:
-            others = [each for each in self._trainer.callback_handler.callbacks if each is not self]
-            check_no_hook_is_missed(others, "on_epoch_begin", "transformers")
-            self._begin(epoch)
+            self._begin_late(epoch, args, state, control)
         control.should_epoch_stop |= state.global_step % self._loader.steps_per_epoch == 0
         self._trainer._count_step()
 
@@ -493,6 +490,17 @@ class _Follower(transformers.TrainerCallback):
     def _begin(self, epoch: int) -> None:
         self._epoch = epoch
         self._trainer._set_epoch(epoch)
+
+    def _begin_late(self, epoch: int, args: Any, state: TrainerState, control: Any) -> None:
+        """A copy has taken this worker into a later epoch. As after a restart, the hooks for its
+        beginning run, and then what they keep for checkpoints is the job's again."""
+        trainer, saved = self._trainer, copy.deepcopy(self.state_dict())
+        batches, state.epoch = trainer._batches_in_epoch, epoch
+        trainer.callback_handler.call_event("on_epoch_begin", args, state, copy.copy(control))
+        trainer._batches_in_epoch = batches
+        self._begin(epoch)
+        self.load_state_dict(saved)
+        self._follow(state)
 
     def _follow(self, state: TrainerState) -> None:
         state.global_step = self._loader.steps

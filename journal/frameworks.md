@@ -90,3 +90,8 @@ What they register for checkpoints is copied by the framework's own hooks. It is
 
 Version 4 of transformers has one long loop, whose loss and count of batches are local variables. We reach the loss where it is passed to the logging, and the count through the loader's `len`.
 That cannot be put right after a copy of the model, so a worker then asks for a restart. The releases between 4.57 and 5.27 were not tried, and are refused. Lightning 2.4 and SpeechBrain 1.0 are still refused too.
+
+## What the second trial found
+
+Carrying registered state had faults of its own. Parts were matched by position, and a joiner that had yet to register one loaded it into the next, so they now go by name. Hooks were given a checkpoint without
+`loops`, and state that held a path or an array was refused, which broke scripts that had worked; such values are now pickled. Raising in a worker that had missed an epoch's first hook made every restart fail where epochs were short, so the hook runs late.

@@ -142,7 +142,14 @@ class _Loader(Loader):
         for index, batch in enumerate(super()._next_step()):
             if not index:
                 self._is_last_step = self._dealer.has_steps_left(1)
+                # Only an undisturbed epoch ends with the repeats that gather_for_metrics drops.
+                is_padded = self._dealer.plan._is_usual and not self._dealer.rules.drop_last
+                self.remainder = len(self.dataset) % self.total_batch_size if is_padded else -1  # type: ignore[arg-type]
             yield batch
+
+
+class _UnpaddedLoader(_Loader):
+    _sharding = ""
 
 
 class Accelerator(Gathering):
@@ -193,7 +200,9 @@ class Accelerator(Gathering):
         moves = self.device_placement if placement[id(loader)] is None else placement[id(loader)]
         model.track(Registered(partial(self._registered, module)))
         usual = super().prepare_data_loader(loader)
-        self._job.loader = ours = _Loader(
+        is_even = self.even_batches or loader.drop_last
+        is_even = is_even or not usual.total_dataset_length % usual.total_batch_size
+        self._job.loader = ours = (_Loader if is_even else _UnpaddedLoader)(
             model,
             loader,
             accumulation=self.gradient_accumulation_steps,
@@ -288,10 +297,14 @@ class Accelerator(Gathering):
                 self._loaded_from,
             )
 
-    def _registered(self, trained: torch.nn.Module) -> list[Any]:
+    def _registered(self, trained: torch.nn.Module) -> dict[str, Any]:
         given = (Optimizer, DataParallel, Loader, DataLoader)
-        parts = [*self._custom_objects, *self._models]
-        return [each for each in parts if each is not trained and not isinstance(each, given)]
+        return {
+            f"{kind} {index}": each
+            for kind, parts in (("object", self._custom_objects), ("model", self._models))
+            for index, each in enumerate(parts)
+            if each is not trained and not isinstance(each, given)
+        }
 
     def _to_device(self, batch: Any) -> Any:
         return send_to_device(batch, self.device, non_blocking=self.non_blocking)

@@ -1,9 +1,12 @@
 """What the integrations share: this process's place in the job, from before it has a model."""
 
+import base64
 import json
 import logging
 import os
+import pickle
 import re
+from collections import OrderedDict
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import AbstractContextManager, contextmanager, nullcontext
 from importlib import metadata
@@ -35,6 +38,7 @@ T = TypeVar("T")
 _AUTO_WORKERS, _AUTO_WAIT = 34, 0.2
 """The smallest ring that skips under `straggler_wait="auto"`, and its shortest wait."""
 
+_NUMBER, _PICKLE = "ringsum number", "ringsum pickle"
 STATE_FILE = "ringsum.pt"
 OPERATIONS = {
     "mean": dist.ReduceOp.AVG,
@@ -217,21 +221,48 @@ class Registered:
     registers things until its loop begins.
     """
 
-    def __init__(self, parts: Callable[[], Sequence[Any]]) -> None:
+    def __init__(self, parts: Callable[[], Mapping[str, Any]]) -> None:
         self._parts = parts
 
     def fingerprint(self) -> bytes:
         return b""
 
-    def state_dict(self) -> list[Any]:
-        return [part.state_dict() for part in self._parts()]
+    def state_dict(self) -> Any:
+        return sendable({name: part.state_dict() for name, part in self._parts().items()})
 
-    def load_state_dict(self, states: Sequence[Any]) -> None:
-        for part, state in zip(self._parts(), states, strict=False):
+    def load_state_dict(self, states: Mapping[str, Any]) -> None:
+        for name, part in self._parts().items():
+            if name not in states:
+                continue
             # The script may yet run backward through an earlier forward pass. It will not count.
             is_module = isinstance(part, nn.Module)
             with private.unnoticed([*part.parameters(), *part.buffers()] if is_module else []):
-                part.load_state_dict(state)
+                part.load_state_dict(received(states[name]))
+
+
+def sendable(state: Any) -> Any:
+    """A checkpoint may hold any object, which a copy of the model may not. Single values go as
+    numbers, since a joiner's tensors are written in place, and scores share theirs."""
+    if isinstance(state, torch.Tensor):
+        return state if state.ndim else (_NUMBER, state.item(), str(state.dtype).split(".")[1])
+    if type(state) in (dict, OrderedDict):
+        return {key: sendable(value) for key, value in state.items()}
+    if type(state) in (list, tuple):
+        return type(state)(map(sendable, state))
+    if state is None or type(state) in (bool, int, float, str):
+        return state
+    return _PICKLE, base64.b64encode(pickle.dumps(state)).decode()
+
+
+def received(state: Any) -> Any:
+    if isinstance(state, tuple) and state and isinstance(state[0], str):
+        if state[0] == _NUMBER:
+            return torch.tensor(state[1], dtype=getattr(torch, state[2]))
+        if state[0] == _PICKLE:
+            return pickle.loads(base64.b64decode(state[1]))
+    if type(state) is dict:
+        return {key: received(value) for key, value in state.items()}
+    return type(state)(map(received, state)) if type(state) in (list, tuple) else state
 
 
 def check_sharded(loader: Any, advice: str) -> None:

@@ -15,12 +15,11 @@ from pathlib import Path
 from typing import Any
 
 import torch
-from lightning_utilities.core.apply_func import apply_to_collection
 from torch.optim import Optimizer
 from torchmetrics import Metric
 
 from ringsum.integrations.fabric import STATE_KEY, Following
-from ringsum.integrations.job import Job, check_sharded, overriding
+from ringsum.integrations.job import Job, check_sharded, overriding, received, sendable
 from ringsum.integrations.lightning_names import fabric, pl
 from ringsum.torch import DataParallel, Unsupported
 from ringsum.torch.loader import EndlessLoader
@@ -29,7 +28,6 @@ from ringsum.torch.packing import checksum
 ModelCheckpoint, Timer = pl.callbacks.ModelCheckpoint, pl.callbacks.Timer
 WeightAveraging, TrainerFn = pl.callbacks.WeightAveraging, pl.trainer.states.TrainerFn
 
-_SCORE = "score"
 _UNSAVED = ("_last_global_step_saved", "_last_checkpoint_saved", "_defer_save_until_validation")
 """They decide when a `ModelCheckpoint` saves, and are not in its `state_dict`."""
 _KNOWN_CALLBACKS = re.compile(
@@ -83,7 +81,11 @@ class RingsumStrategy(Following, pl.strategies.DDPStrategy):
             if isinstance(metric, Metric) and metric.dist_sync_fn is None:
                 metric.dist_sync_fn = _gather_metric
         if trainer.state.fn == TrainerFn.FITTING:
-            _check(trainer, module)
+            try:
+                _check(trainer, module)
+            except Unsupported:
+                trainer.callbacks.clear()  # Or one might save the untrained model as it fails.
+                raise
             self.setup_optimizers(trainer)
         elif self._job.model is None:
             _check_same_weights(module, self._job)
@@ -360,20 +362,20 @@ class _Callbacks:
         return b""
 
     def state_dict(self) -> Any:
-        """Scores go as numbers. A joiner's tensors are written in place, and these share some."""
-
-        def sendable(tensor: torch.Tensor) -> Any:
-            return (_SCORE, tensor.item(), str(tensor.dtype)) if tensor.ndim == 0 else tensor
-
         states = {each.state_key: each.state_dict() for each in self._callbacks}
         if (data := self._trainer.datamodule) is not None:
             states["data"] = data.state_dict()
         checkpoint = dict(usual := self._checkpoint())
+        places = {key: _place(value) for key, value in usual.get("state_dict", {}).items()}
         for owner, arguments in self._hooks:
             owner.on_save_checkpoint(*arguments, checkpoint)
+        weights = checkpoint.get("state_dict", {}).items()
         return {
-            "states": apply_to_collection(states, torch.Tensor, sendable),
-            "added": {key: value for key, value in checkpoint.items() if key not in usual},
+            "states": sendable(states),
+            "added": sendable({key: each for key, each in checkpoint.items() if key not in usual}),
+            "weights": sendable(
+                {key: each for key, each in weights if _place(each) != places.get(key)}
+            ),
             "unsaved": {
                 each.state_key: {key: getattr(each, key) for key in _UNSAVED}
                 for each in self._callbacks
@@ -386,21 +388,16 @@ class _Callbacks:
         }
 
     def load_state_dict(self, saved: Mapping[str, Any]) -> None:
-        def restored(value: Any) -> Any:
-            if isinstance(value, tuple) and value[:1] == (_SCORE,):
-                return torch.tensor(value[1], dtype=getattr(torch, value[2].removeprefix("torch.")))
-            if type(value) is dict:
-                return {key: restored(each) for key, each in value.items()}
-            return type(value)(map(restored, value)) if type(value) in (list, tuple) else value
-
         for each in self._callbacks:
             vars(each).update(saved["unsaved"].get(each.state_key, {}))
             if state := saved["states"].get(each.state_key):
-                each.load_state_dict(restored(state))
+                each.load_state_dict(received(state))
         if state := saved["states"].get("data"):
-            self._trainer.datamodule.load_state_dict(restored(state))
+            self._trainer.datamodule.load_state_dict(received(state))
+        checkpoint = self._checkpoint() | received(saved["added"])
+        checkpoint.get("state_dict", {}).update(received(saved["weights"]))
         for owner, arguments in self._hooks:
-            owner.on_load_checkpoint(*arguments, self._checkpoint() | saved["added"])
+            owner.on_load_checkpoint(*arguments, checkpoint)
         for each, (average, epoch) in zip(self._averaging(), saved["averages"], strict=True):
             each._average_model.load_state_dict(average)
             each._latest_update_epoch = epoch
@@ -408,7 +405,12 @@ class _Callbacks:
     def _checkpoint(self) -> dict[str, Any]:
         """The usual parts that a hook may look at. They are copied anyway."""
         trainer = self._trainer
+        if not self._hooks:
+            return {}
         return {
+            "pytorch-lightning_version": pl.__version__,
+            "loops": trainer._checkpoint_connector._get_loops_state_dict(),
+            "callbacks": {each.state_key: each.state_dict() for each in self._callbacks},
             "epoch": trainer.current_epoch,
             "global_step": trainer.global_step,
             "state_dict": trainer.lightning_module.state_dict(),
@@ -444,6 +446,11 @@ def _keep_log_folders(trainer: pl.Trainer, job: Job) -> None:
 def _gather_metric(state: torch.Tensor, group: Any = None) -> list[torch.Tensor]:
     """For TorchMetrics, whose own needs every rank. A plain function, since metrics are pickled."""
     return Job(None).gather_tensors(state)
+
+
+def _place(value: object) -> object:
+    """Tells an entry that a hook has put in a `state_dict` from the module's own."""
+    return value.data_ptr() if isinstance(value, torch.Tensor) else id(value)
 
 
 def _copied(state: Mapping[str, Any]) -> dict[str, Any]:

@@ -144,13 +144,13 @@ class Brain(sb.Brain):
         with self._job.model.no_sync() if use and self._job.model is not None else nullcontext():
             yield
 
-    def _recoverables(self) -> list[Any]:
+    def _recoverables(self) -> dict[str, Any]:
         """Those that a joiner is not given anyway."""
         model = self._job.model
         assert model is not None
         given = [self, self._epochs, self.scaler, *model._replica.optimizers, *model.modules()]
         given += self.modules.state_dict(keep_vars=True).values()
-        known, parts = set(map(id, given)), list[Any]()
+        known, parts = set(map(id, given)), dict[str, Any]()
         for name, each in sorted(self.checkpointer.recoverables.items()):
             if id(each) in known or isinstance(each, _SavedJob | DataLoader) or _is_scheduler(each):
                 continue
@@ -158,7 +158,7 @@ class Brain(sb.Brain):
             state = each.state_dict(keep_vars=True).values() if is_module else [None]
             if not state or not known.issuperset(map(id, state)):
                 hooked = _ByItsHooks(self.checkpointer, name)
-                parts.append(each if hooked.save is checkpoints.torch_save else hooked)
+                parts[name] = each if hooked.save is checkpoints.torch_save else hooked
         return parts
 
     def _skipping_nonfinite(self, fit_batch: Callable[[Any], Any], batch: Any) -> Any:

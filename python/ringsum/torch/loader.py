@@ -367,6 +367,7 @@ class EndlessLoader(Loader):
             )
 
     def __iter__(self) -> Iterator[Any]:
+        self._prefetched = None  # The script may have changed the dataset for this epoch.
         while True:
             yield from self._next_step()
 

@@ -96,6 +96,7 @@ def with_accelerate(is_ours, samples=27, accumulation=1, **loading):
                 optimizer.step()
                 scheduler.step()
                 optimizer.zero_grad()
+            seen.append(accelerator.gather_for_metrics(batch))
             seen.append([epoch, loss.item(), accelerator.sync_gradients, scheduler.get_last_lr()])
     return module, seen
 

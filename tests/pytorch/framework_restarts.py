@@ -36,7 +36,7 @@ class Count:
     value = 0
 
     def state_dict(self):
-        return {"value": self.value}
+        return {"value": self.value, "folder": Path("saved")}
 
     def load_state_dict(self, state):
         self.value = state["value"]
@@ -47,6 +47,7 @@ def with_accelerate(style=None):
     from ringsum.integrations.accelerate import Accelerator
 
     accelerator, model = Accelerator(cpu=True), torch.nn.Linear(64, 64)
+    accelerator.prepare(torch.nn.Linear(1, 1).requires_grad_(False))  # As a teacher would be.
     model, optimizer, loader = accelerator.prepare(
         model, torch.optim.AdamW(model.parameters()), DataLoader(torch.ones(30000, 64), 4)
     )
@@ -116,9 +117,11 @@ def with_lightning():
 
         def on_save_checkpoint(self, checkpoint):
             checkpoint["count"] = self.count
+            checkpoint["state_dict"]["count"] = torch.tensor([self.count])
 
         def on_load_checkpoint(self, checkpoint):
-            self.count = checkpoint["count"]
+            assert "loops" in checkpoint
+            self.count = min(checkpoint["count"], checkpoint["state_dict"].pop("count").item())
 
         def on_train_epoch_end(self):
             assert abs(self.trainer.callback_metrics["one"] - 1) < 1e-6

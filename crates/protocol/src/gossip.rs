@@ -5,19 +5,23 @@
 //! at once along the tree of votes, which is enough unless the fault has broken it, and to the
 //! other neighbours a few at a time.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use crate::commit_tree;
+use crate::reports::Reports;
 
 /// Neighbours that are told in each batch, besides those in the tree.
 const FAN_OUT: usize = 4;
 /// All are told again this often even without news, in case a link has mended.
 const REPEAT: Duration = Duration::from_secs(1);
-/// Reports swell when many links fail, and are sent whole. Batches then slow down to this rate.
+/// Reports swell when many links fail. Batches then slow down, as if sent whole at this rate.
 const BYTES_PER_SECOND: f64 = 40e3;
 /// News must still cross the ring well within a writer's head start.
 const LONGEST_PAUSE: Duration = Duration::from_millis(50);
+/// Lists that are no longer than this are always sent whole.
+const SHORT_LIST_BYTES: usize = 400;
 
 #[derive(Clone, Debug)]
 pub struct Gossip {
@@ -29,11 +33,32 @@ pub struct Gossip {
     last_told: usize,
     untold: usize,
     last_batch: Option<Duration>,
+    /// What each neighbour has been told over its present link, and when it was last sent all.
+    told: BTreeMap<usize, (Arc<Reports>, Duration)>,
 }
 
 impl Gossip {
     pub fn new(me: usize, members: usize) -> Self {
-        Self { me, members, has_news: true, last_told: me, untold: 0, last_batch: None }
+        let told = BTreeMap::new();
+        Self { me, members, has_news: true, last_told: me, untold: 0, last_batch: None, told }
+    }
+
+    /// What to send a neighbour of `reports`. Long lists leave out what it has been told.
+    pub fn tell(
+        &mut self,
+        neighbour: usize,
+        reports: &Arc<Reports>,
+        now: Duration,
+    ) -> Arc<Reports> {
+        let is_long = reports.listed_bytes() > SHORT_LIST_BYTES;
+        let last = self.told.remove(&neighbour).filter(|&(_, at)| is_long && now < at + 2 * REPEAT);
+        self.told.insert(neighbour, (reports.clone(), last.as_ref().map_or(now, |&(_, at)| at)));
+        last.map_or(reports.clone(), |(known, _)| reports.beyond(&known).into())
+    }
+
+    /// The link to this neighbour has failed, and may have lost what it was told.
+    pub fn forget(&mut self, neighbour: usize) {
+        self.told.remove(&neighbour);
     }
 
     /// The neighbours to tell now. Batches are further apart in a large ring, and when the reports

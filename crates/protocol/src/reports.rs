@@ -91,6 +91,14 @@ impl Reports {
         grew || self.entries() > entries
     }
 
+    /// The same, less the entries of its lists that `known` has.
+    pub fn beyond(&self, known: &Self) -> Self {
+        let mut news = self.clone();
+        news.norms.retain(|key, _| !known.norms.contains_key(key));
+        news.suspicions.remove_known(&known.suspicions);
+        news
+    }
+
     fn entries(&self) -> usize {
         self.excused.len() + self.norms.len() + usize::from(self.wanted)
     }

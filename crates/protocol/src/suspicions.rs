@@ -45,6 +45,10 @@ impl Suspicions {
         grew
     }
 
+    pub fn remove_known(&mut self, known: &Self) {
+        self.0.retain(|suspicion, count| known.0.get(suspicion) != Some(count));
+    }
+
     /// Those that were withdrawn too.
     pub fn len(&self) -> usize {
         self.0.len()

@@ -25,6 +25,7 @@ impl Consensus {
         let (Some(suspect), observer) = (self.view.rank_of(peer), self.rank) else { return };
         let is_neighbour = self.neighbours.contains(&suspect);
         let Some(change) = self.stop(now) else { return };
+        change.gossip.forget(suspect);
         let reports = &mut change.reports;
         let may_be_a_partition =
             is_neighbour && reports.acks.is_empty() && reports.reporters().contains(suspect);
@@ -136,16 +137,18 @@ impl Consensus {
                 self.view.is_new(self.rank, self.position) || !self.skipping.pace.has_committed();
         }
         let stranger = !self.neighbours.contains(&sender);
-        if reports.suspicions.stands(Suspicion { suspect: self.rank, observer: sender }) {
-            self.send(sender, Body::Refute);
-        }
+        let theirs = Suspicion { suspect: self.rank, observer: sender };
         let Some(change) = self.stop(now) else { return };
         change.gossip.has_news |= change.reports.merge(reports);
+        let is_suspected = change.reports.suspicions.stands(theirs);
 
         // A probe may be the only way across a gap, so its sender becomes a neighbour.
         if stranger {
             change.gossip.has_news = true;
             self.neighbours.insert(sender);
+        }
+        if is_suspected {
+            self.send(sender, Body::Refute);
         }
         if let Some(latest) = reports.latest() {
             self.commit_if_passed(latest, now);
@@ -215,8 +218,11 @@ impl Consensus {
         told.extend(change.probe(now).filter(|_| active));
         let try_store = active && self.store_call.is_none() && change.try_store(now);
         if !told.is_empty() {
-            let reports = Body::Stopped(change.reports.clone().into());
-            told.into_iter().for_each(|rank| self.send(rank, reports.clone()));
+            let reports = Arc::new(change.reports.clone());
+            let news = told.into_iter().map(|rank| (rank, change.gossip.tell(rank, &reports, now)));
+            for (rank, news) in Vec::from_iter(news) {
+                self.send(rank, Body::Stopped(news));
+            }
         }
         if try_store {
             self.read_store(now);

@@ -143,8 +143,8 @@ fn a_ring_that_was_split_three_ways_heals_whole_within_a_budget() {
     }
     let while_healing = ring.take_sent();
     for (all, most_bytes) in [while_split, while_healing] {
-        assert!(all.messages < 200 * MEMBERS && all.bytes < 450_000 * MEMBERS, "{all:?}");
-        assert!(most_bytes < 2_000_000, "one member sent {most_bytes} bytes");
+        assert!(all.messages < 200 * MEMBERS && all.bytes < 65_000 * MEMBERS, "{all:?}");
+        assert!(most_bytes < 250_000, "one member sent {most_bytes} bytes");
     }
     assert_eq!(ring.store.1.members.len(), MEMBERS);
 }

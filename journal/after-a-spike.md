@@ -85,3 +85,10 @@ In ordinary training flushes hardly show: the gate's compression at 256 workers 
   old rule took five steps. By the same token it adds little to the tensor's error.
 - A flush at 32 bits costs 16 steps' bytes, and a member holds the whole result until the commit:
   4.8 GB for 1.2e9 values. That was not measured at full size.
+
+## A decaying spike's second flush
+
+The rehearsal's spike takes two flushes, and the second was much the longer. With 40 members and the rehearsal's gradients it had 6.1 steps' bytes, and the
+first 4.1. Some tensors were drowned by then, and a drowned tensor always got 32 bits, since its residual is in no estimate. But a block feeds back a known least
+fraction, so what drowned it bounds that residual. With that bound in place of the rule, both flushes have 4.1, and the error is usual in the same step.
+A tensor that is wholly drowned shows no gradient to compare with, and still gets 32 bits.

@@ -47,5 +47,24 @@ Batches are now spaced by the size of the reports, so the few entries of an ordi
 | **50 ms** | 14,465 | 33 | 1.4 | 1.35 s |
 | 100 ms | 12,531 | 27 | 1.1 | 1.87 s |
 
-Sending each neighbour only what it lacks would save more bytes, but no wake-up. It was not built. Whether this ends the evictions on
-scarce cores has not been measured.
+That did not end the evictions. `make stragglers ROWS=split-on-few-cores` passed its first five trials, and we nearly left it there. On another machine
+two of three such runs evicted up to six workers a trial. Three or four cores in place of seven showed it in three trials of four,
+and most victims were among the six inner members of the commit tree. Each sends and receives a report on 17 links in every batch, which
+at 3 kB is about all that its 10 Mbit/s carry (calculated). So the suspicions against them were still being withdrawn when the writer stopped waiting.
+
+| option | |
+|---|---|
+| wait longer for a partition to heal | lengthens the documented bound, and the links stay full |
+| void every suspicion from before the heal | a partition that is still there would cost a second timeout |
+| longer pauses at inner members | their children would still fill their links, and the table above shows the delay |
+| **send each neighbour only the entries that it has not been sent** | built |
+
+We had passed over the last because it saves no wake-up. Bytes were what mattered: in the test the same 14,600 messages come to 4.8 MB, and the busiest member's
+to 0.19 MB. Merging is order-blind, so a part of a report is as safe as an old one. A neighbour gets everything again when its link fails, and every 2 s. Short
+reports, which is all that an ordinary fault makes, are always whole. [The docs](../docs/stragglers.md#what-each-remedy-may-cost) have the real runs.
+
+## Budgets
+
+A simulator's script can now count what each worker sends besides its steps, and how often its timer wakes it. The budgets are a quarter above the most that any
+worker spent in 1,000 seeds, so they catch a remedy that grows, and do not say that it is cheap. Gossip without its pause, which `make planted-bugs` plants, triples the bytes.
+The simulator has no probes, pings or real values, so a probe's budget is still a unit test, and a flush's is in the codec's tests.

@@ -105,3 +105,20 @@ One of 142 repeats of the tests that pause a founder was cut off by our own limi
 with 18 jobs pinned to two cores. The job had been founded anew, and was committing steps, but messages took about
 its `patience` of 1 s, so it kept leaving members out. We take that for starvation, and could not make it recur: 144 more
 repeats passed, and 108 beside 24 busy loops on the same two cores.
+
+## A return to a ring whose links are full
+
+A freeze of 2 s cost a blocking ring of 64 about 1.4 s, and we expected to have to find it sooner. Step by step, finding it and the retry were under half of that.
+Ten trials a row, on seven cores of a busy machine, so only the differences count:
+
+| s lost | until it is out | a step while it replays | the step that admits it | in all |
+|---|--:|--:|--:|--:|
+| before | 0.66 | about 0.2 | 0.41 to 0.67 | 1.39 |
+| shards of 32 kB, and a seat only once all is fetched | 0.59 | under 0.1 | 0.25 to 0.45 | 0.95 |
+
+A result of 260 kB was one shard, so each round took one holder's link for half a step. And a worker asked for its seat with up to 2 MiB unfetched, which on these
+links is seven rounds. It now does that only after the ring has outrun it.
+
+The small shards did not stay. Siblings pass on one shard to a request, and in the simulator workers of one machine then no longer gained on a fast ring. Four shards
+(`2d0cf86`) still made 1% of that script's seeds late. So a result of over 128 KiB now has three at least, which gives part of the gain back.
+The script is late in 2 of 4,000 seeds, and was in 1 with the old rule for a seat. A full-size result has hundreds of shards, and was never affected.

@@ -519,7 +519,7 @@ by its own. In 7, a recovery was late, at up to 10.7 s, since each interrupted c
 [the docs](../docs/faults.md) list them.
 
 The two late recoveries look like the checker's mistake. In those labs a flush that no fault disturbed took a median of 2.6 and 4.2 s, and 2.6 s in
-the labs of that size without signals. The bound is to include one step, but the checker measures that on the steps before the fault. We left it as it is.
+the labs of that size without signals. The bound is to include one step, but the checker measures that on the steps before the fault. `68f4268`, below, mends that.
 
 ## Two bounds of the simulator, a fourth try, and a flush's time
 

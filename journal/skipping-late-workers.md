@@ -100,3 +100,10 @@ We had expected carrying to win where the late data differs. It lost all eight, 
 and it fails the gate of 0.4% in one. It seems that a gradient that is two steps old does more
 harm than a missing one. Dropping also needs no memory, and leaves "absent from `step.members`" meaning "never counts". Carrying
 was therefore built only in the benchmark (`6cb0ae2`), where it stays as a row to compare with.
+
+## A rollback after a skip
+
+A checkpoint must be loaded by every member, so an attempt that someone may have abstained from has to go. It went by a view change, which stalled the job if the store
+was down: in 1,998 of 2,000 seeds of `a_rollback_after_a_skip_needs_no_store`. But a member that is about to load has sent nothing, so nobody can be ready, and
+the restart that stalls already use will do. The exception is an abstainer with a tiny model, whose whole part may have left. It waits for the others' restart,
+and stops the ring only if none comes within `heartbeat_timeout`.

@@ -149,7 +149,7 @@ def diloco(run: Run, workers: int, rate: float, outer_momentum: float) -> list[R
 
 
 def faster(each: list[Row], factor: float) -> list[Row]:
-    """At a higher rate than float32's, to make up for what the error adds to Adam's divisor."""
+    """At another rate than float32's best."""
     return [
         replace(
             row,
@@ -211,10 +211,8 @@ STUDIES = {
         "compression=24",
         by_name(
             rows(SMALL[:2], 10, **AT_24X),
-            faster(rows(SMALL[:2], 10, **AT_24X), 1.5),
             rows(WIDE[:2], 5, "4x the width", **AT_24X),
             rows(WIDE[:2], 6, "4x the width, 32 workers", workers=32, **AT_24X),
-            faster(rows(WIDE[:2], 6, "4x the width, 32 workers", workers=32, **AT_24X), 1.5),
             rows(LARGE_BATCH[:1], 6, "8x the batch", **AT_24X),
         ),
         gate_percent=0.5,
@@ -223,9 +221,6 @@ STUDIES = {
         "A Conformer's phone error rate",
         [
             *rows([RECOGNIZER], 16),
-            *faster(rows([RECOGNIZER], 16), 1.25),
-            *faster(rows([RECOGNIZER], 12), 1.5),
-            *faster(rows([RECOGNIZER], 12, "float32", method="float32", workers=8), 1.25),
             *rows([RECOGNIZER], 12, "`bits=3`", settings={"bits": 3}),
             *rows([RECOGNIZER], 16, "`bits=2`", **AT_2_BITS),
             *(
@@ -234,12 +229,10 @@ STUDIES = {
                 for row in rows([RECOGNIZER], 8, f"ten {by}", interrupted_by=by)
             ),
             *rows([RECOGNIZER], 8, "24x", **AT_24X),
-            *faster(rows([RECOGNIZER], 8, "24x", **AT_24X), 1.5),
             *rows([SCALED_RECOGNIZER], 8),
             *rows([LONGEST], 8, "10,240 steps"),
             *rows([LONGEST], 4, "10,240 steps, 24x", **AT_24X),
             *rows([LARGEST], 6, "768 steps"),
-            *faster(rows([LARGEST], 3, "768 steps"), 1.25),
             *rows([LARGEST], 3, "768 steps, `bits=2`", **AT_2_BITS),
             *rows([LARGEST], 3, "768 steps, `bits=3`", settings={"bits": 3}),
             *rows([LARGEST], 3, "768 steps, 24x", **AT_24X),

@@ -46,7 +46,10 @@ class Report:
 
     @property
     def error(self) -> float:
-        """The estimated squared error of this step's sums. Later steps make up for it."""
+        """The estimated squared error of this step's sums. Later steps make up for it.
+
+        It is about a third too high from step 101, when owners shrink their results.
+        """
         return self._relative(_ERROR)
 
     @property

@@ -469,7 +469,7 @@ fn restore<B: Backend>(
         (true, false) => Some("the job has gone back to a checkpoint"),
         (false, _) => Some(
             "the checkpoint holds none, and was not taken straight after a flush. That costs about \
-             one step's quantization error; request_flush() avoids it",
+             one step's gradient; request_flush() avoids it",
         ),
     };
     if let Some(why) = why {

@@ -74,7 +74,7 @@ class IgnoringTheCount:
         return model(**inputs).loss
 
 
-def with_accelerate(is_ours, samples=27, accumulation=1, **loading):
+def with_accelerate(is_ours, samples=27, accumulation=1, epochs=3, **loading):
     from accelerate import Accelerator, DataLoaderConfiguration
 
     if is_ours:
@@ -89,7 +89,10 @@ def with_accelerate(is_ours, samples=27, accumulation=1, **loading):
         module, optimizer, DataLoader(Rows(samples), 2, **loading), scheduler
     )
     seen = [len(loader), loader.total_batch_size]
-    for epoch in loader.epochs(3) if is_ours else range(3):
+    if first := int(os.path.exists("saved")):
+        accelerator.load_state("saved")
+        loader.set_epoch(first)
+    for epoch in loader.epochs(epochs) if is_ours else range(first, epochs):
         for batch in loader:
             with accelerator.accumulate(model):
                 accelerator.backward(loss := model(batch).square().mean())
@@ -98,6 +101,8 @@ def with_accelerate(is_ours, samples=27, accumulation=1, **loading):
                 optimizer.zero_grad()
             seen.append(accelerator.gather_for_metrics(batch))
             seen.append([epoch, loss.item(), accelerator.sync_gradients, scheduler.get_last_lr()])
+    accelerator.save_state("saved")
+    accelerator.wait_for_everyone()
     return module, seen
 
 
@@ -200,7 +205,12 @@ TABLES = {
         {"gradient_accumulation_steps": 3, "resume": "checkpoint-4"},
         {"gradient_accumulation_steps": 3, "resume": "checkpoint-6"},
     ],
-    "accelerate": [{"accumulation": 4}, {"shuffle": True}, {"accumulation": 4, "drop_last": True}],
+    "accelerate": [
+        {"accumulation": 4},
+        {"shuffle": True},
+        {"accumulation": 4, "drop_last": True},
+        {"first_run": {"epochs": 1}, "accumulation": 4},
+    ],
     "fabric": [{"samples": 28, "shuffle": True}],
     "lightning": [
         {"accumulate_grad_batches": 4, "loading": {"shuffle": True}},
@@ -235,7 +245,7 @@ def results(train, is_ours, row, number):
     env |= dict.fromkeys(("WORLD_SIZE", "LOCAL_WORLD_SIZE"), str(WORKERS))
     if is_ours:
         env |= {"RINGSUM_COORDINATOR": sys.argv[2], "RINGSUM_WORKERS": str(WORKERS)}
-        env |= {"RINGSUM_BITS": "32", "RINGSUM_JOB": f"row-{number}"}
+        env |= {"RINGSUM_BITS": "32", "RINGSUM_JOB": f"job-{env['MASTER_PORT']}"}
         env["RINGSUM_STATE_DIR"] = f"{folder}/state"
     ranks = [dict.fromkeys(("RANK", "LOCAL_RANK"), str(rank)) for rank in range(WORKERS)]
     workers = [
@@ -256,7 +266,8 @@ def main(framework):
     train, differing = globals()[f"with_{framework.removeprefix('pytorch_')}"], []
     for number, row in enumerate(TABLES[framework]):
         try:
-            theirs, ours = (results(train, is_ours, row, number) for is_ours in (False, True))
+            for run in filter(None, (row.pop("first_run", None), row)):  # The second resumes.
+                theirs, ours = (results(train, is_ours, run, number) for is_ours in (False, True))
             torch.testing.assert_close(ours, theirs, rtol=1e-5, atol=1e-5)
         except AssertionError as error:
             differing.append(f"{row}: {error}")

@@ -117,7 +117,7 @@ class _Loader(Loader):
         """Whether a schedule, after so many steps, has had all that the epochs were to have."""
         if (last := self._dealer.last_epoch) is None:
             return False
-        planned = (last + 1) * self.steps_per_epoch
+        planned = (last + 1) * self.steps_per_epoch + self._dealer.surplus
         if is_overdue := steps >= planned and self._dealer.steps > planned:
             self._model._progress.warn_once(
                 f"faults have added steps to the {planned} that the schedule was made for, so its "

@@ -193,6 +193,8 @@ class Dealer:
         self._start_pass(_Deal(0, self._founders))
         self.steps_per_epoch = len(self.plan.rows)
         """If the first workers all count in every step."""
+        self.surplus = 0
+        """How many more steps were planned for the epochs so far, when those had another length."""
         self.last_epoch: int | None = None
         """It has no other to leave samples to."""
 
@@ -243,7 +245,7 @@ class Dealer:
     def skip(self, steps: int) -> None:
         """As if that many steps had gone by without a fault."""
         self.steps, (self.epoch, position) = steps, divmod(steps, self.steps_per_epoch)
-        self._last_seen = dict.fromkeys(self._founders, steps)
+        self._last_seen, self.surplus = dict.fromkeys(self._founders, steps), 0
         self.postponed, self._first_miss, self._tries, self._misses = [], {}, {}, {}
         self._start_pass(_Deal(0, self._founders), position)
         self.samples_left = sum(map(len, self.plan.rows[position:]))
@@ -256,7 +258,12 @@ class Dealer:
         finally:
             saved, self.rules = self.rules, ours
         self._last_seen, self._first_miss = dict.fromkeys(self._founders, self.steps), {}
-        if saved.summary != ours.summary or set(self.workers) != set(self._founders):
+        theirs = state["steps_per_epoch"]
+        epochs = self.epoch + self.position / theirs
+        self.surplus += math.ceil(epochs * (theirs - self.steps_per_epoch))
+        if ours.sharding and not self.position and self._deal == _Deal(0, self.workers):
+            self._start_pass(_Deal(0, self._founders))
+        elif saved.summary != ours.summary or set(self.workers) != set(self._founders):
             self._deal_the_rest(self._founders)
         if self.dropped:
             logger.warning("the checkpoint has dropped samples %s as unreadable", self.dropped)
@@ -272,6 +279,8 @@ class Dealer:
             "rules": dict(self.rules.summary),
             "steps": self.steps,
             "epoch": self.epoch,
+            "steps_per_epoch": self.steps_per_epoch,
+            "surplus": self.surplus,
             "deal": dataclasses.asdict(self._deal),
             "position": self.position,
             "samples_left": self.samples_left,
@@ -304,7 +313,7 @@ class Dealer:
         self._last_seen, self.samples_left = dict(state["last_seen"]), state["samples_left"]
         self.postponed, self.readable = list(state["postponed"]), list(state["readable"])
         self._first_miss, self._tries = dict(state["first_miss"]), dict(state["tries"])
-        self._misses = dict(state["misses"])
+        self._misses, self.surplus = dict(state["misses"]), state["surplus"]
 
     def _next_workers(self) -> list[str]:
         latest = max(self._last_seen.values())

@@ -536,6 +536,10 @@ cut by 0.5 s, as if every recovery were that much slower, and run on the same 2,
 | `23fb286` | the NaN recipe is given a dataset | As strict. The loader that it passed is now refused, and its checks are the same. |
 | `d71e5c9` | `--bits=2` in the benchmark's tests | As strict: the same load and limits. None of them runs the benchmark at its new default. |
 | `8c3104f` | Lightning keeps a link to its last checkpoint | Stricter. The narrower pattern leaves out only that link, which has a check of its own. |
+| `d77b8f3` | the codec's test rings settle for 300 steps, not 100 | Justified, **but it covers less.** With 100, two tests fail on the next commit, since their yardstick is from before owners hold back. None that settles now sees a job's first 100 steps, or the switch. |
+| `2faf092` | a job is not healed while a last bad gradient is on its way | As strict. The eviction that it now waits for falls under the bound on healing. |
+| `56aa216`, `7b7e2ad` | the blocked donor's script, and a split's budget | Stricter: 3 s for 10, and a seventh of the bytes. |
+| `b077862` | a missed epoch's hook runs late, and does not raise | A change of design. The test went from demanding the error to demanding that the hook ran for the right epoch. |
 
 **The old bound could not be met in seed 386820.** A death at 3.900 s leaves exactly `min_workers`, and the new ring is there 43 ms later. One member is in a stale
 gradient until 4.196 s, and needs 384 ms for a fresh one. That is 680 ms with no time for the sum, against a bound of 616. The run took 1,069 ms, since that trainer

@@ -156,6 +156,7 @@ class RingsumStrategy(Following, pl.strategies.DDPStrategy):
             trainer.training = True
         if self._job.joined_late:
             self._follow()
+        self._job.collectives._set_up.epoch = trainer.current_epoch  # For its first hooks' calls.
 
     def on_train_batch_start(self, batch: Any, batch_idx: int) -> None:
         assert self._loader is not None

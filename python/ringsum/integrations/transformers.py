@@ -488,7 +488,7 @@ class _Follower(transformers.TrainerCallback):
                 setattr(callback, name, value)
 
     def _begin(self, epoch: int) -> None:
-        self._epoch = epoch
+        self._epoch = self._trainer._job.collectives._set_up.epoch = epoch
         self._trainer._set_epoch(epoch)
 
     def _begin_late(self, epoch: int, args: Any, state: TrainerState, control: Any) -> None:

@@ -90,7 +90,7 @@ class SetUp:
         if self.is_closed or not self._is_founder() or not is_for_restarts:
             return
         if self.cursor == len(self._entries):
-            if self.epoch is not None and answer.kind != BARRIER:
+            if self.epoch is not None and answer.kind not in (BARRIER, _TOP):
                 logger.warning("%s: no worker can restart after this epoch, %s", self.name, _AT_TOP)
             entry = pickle.dumps(answer)
             if len(self._log) + len(entry) > _LOG_BYTES:

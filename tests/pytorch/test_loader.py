@@ -488,18 +488,32 @@ def test_a_resume_that_leaves_the_loader_out_is_refused_until_it_is_told(model, 
     assert [e for e in loader.epochs(3) if [trained(model, batch) for batch in loader]] == epochs
 
 
-@pytest.mark.parametrize("rank", [0, 1])
-def test_a_copy_from_a_later_epoch_ends_the_scripts_turn_of_the_old_one(model, rank):
+@pytest.mark.parametrize(("rank", "tracks"), [(0, False), (1, False), (1, True)])
+def test_a_copy_from_a_later_epoch_ends_the_scripts_turn_of_the_old_one(model, rank, tracks):
+    if tracks:
+        model.track(torch.nn.Linear(1, 1))
+    goes_on = rank and not tracks
     loader, turns = Loader(model, DataLoader(torch.arange(4.0)[:, None])), []
     (ahead := Dealer(loader._dealer.rules, names(1))).skip(9)
     model.ring._rank = rank
-    with nullcontext() if rank else pytest.raises(Unsupported, match="Restart it"):
+    with nullcontext() if goes_on else pytest.raises(Unsupported, match="Restart it"):
         for epoch in loader.epochs(3):
             for batch in loader:
                 if not turns:
                     loader._dealer.load_state_dict(ahead.state_dict())  # As a copy does.
                 turns.append((epoch, trained(model, batch)))
-    assert turns == [(0, 0), (2, 2), (2, 3)][: 3 if rank else 1]
+    assert turns == [(0, 0), (2, 2), (2, 3)][: 3 if goes_on else 1]
+
+
+def test_a_share_of_fewer_samples_than_batches_keeps_its_weight_and_batch_size(model, caplog):
+    loader = Loader(model, DataLoader(torch.ones(7, 1)), accumulation=4)
+    for _ in loader.epochs(1):
+        for index, batch in enumerate(loader, 1):
+            assert len(batch) == 1
+            model.require_backward_grad_sync = index % 4 == 0
+            model(batch).sum().backward()
+    assert model.last_step.sums["(weight)"][0] == 3 / 4
+    assert "restart" not in caplog.text
 
 
 def test_a_dataset_that_grows_is_refused(model):

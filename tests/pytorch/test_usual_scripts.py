@@ -109,6 +109,11 @@ def test_a_leader_that_set_up_keeps_is_rank_0(run, tmp_path, restarts, codes):
     assert (tmp_path / "final.pt").exists() == bool(restarts)
 
 
+def test_a_leader_that_set_up_keeps_is_rank_0_even_if_the_loop_asks_again(run, tmp_path):
+    assert run("set_up_keeps_who_leads", 1, STAY="3", ASKS="1") == [0, 0, 0]
+    assert (tmp_path / "final.pt").exists()
+
+
 def test_a_leader_that_may_have_written_over_its_successors_last_save_fails(run, tmp_path):
     codes = run("the_leader_is_evicted_while_it_saves", RINGSUM_STEP_TIMEOUT="2")
     assert (tmp_path / "final.pt").read_text() == "2" and codes[0] == 70

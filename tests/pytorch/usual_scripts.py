@@ -247,6 +247,8 @@ def set_up_keeps_who_leads():
     model = wrap()
     is_master = model.is_leader
     for number in model.steps(10**6):
+        if "ASKS" in os.environ and model.is_leader:
+            (FOLDER / "log").touch()
         if RANK == 0 and number == 3:
             die_once()
         if model.collectives.mean(len(step(model)) == int(os.environ["STAY"]) and number > 3):

@@ -147,7 +147,8 @@ class Pass:
             return [share[at : at + size].tolist() for at in range(0, len(share), size)]
         if len(share) < count:
             # No micro-batch may be empty, and the mean of equal gradients is that gradient.
-            return [share.tolist()] * count
+            whole = share.tolist()
+            return [whole] * count if len(whole) <= size else np.resize(share, (count, 1)).tolist()
         parts = np.array_split(share, count) if lengths is None else _balance(share, lengths, count)
         return [part.tolist() for part in parts]
 

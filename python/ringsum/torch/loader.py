@@ -230,6 +230,8 @@ class Loader:
         """Or the script would train on, and save, with that epoch's variables."""
         model = self._model
         what = f"{self._name} was in epoch {epoch}, and has been given the model of a later one"
+        if len(model._replica._others) > 1:
+            raise Unsupported(f"{what}, whose tracked objects it would change again. Restart it")
         if model.ring._rank == 0 and not model._progress.uses_leader:
             raise Unsupported(
                 f"{what}, which it would save as that epoch's. Restart it, or save under "
@@ -253,7 +255,7 @@ class Loader:
         share = dealer.share_of(self._name, dealer.position)
         own = plan.batches(share, dealer.position) if len(share) else []
         self._has_dealt = self._has_dealt_this_step = True
-        model._weight, model._is_weighed = sum(map(len, own)) / dealer.rules.share, False
+        model._weight, model._is_weighed = len(share) / dealer.rules.share, False
         if self.flush_epochs and dealer.has_steps_left(2):
             model.flush_at(model.step + 2)
         for index in range(accumulation):

@@ -170,7 +170,9 @@ class DataParallel(nn.Module):
     @property
     def is_leader(self) -> bool:
         """Use it for `rank == 0`. It is true on one live worker, and never on one that replays."""
-        if not (self._has_looped or self._replica.started or self._progress.uses_leader):
+        is_set_up = not (self._has_looped or self._replica.started)
+        if is_set_up and (self._progress.keeps_leader or not self._progress.uses_leader):
+            self._progress.keeps_leader = True
             # An answer that set-up keeps is `rank == 0`, and must be the same after a restart.
             return self.collectives._leader() == self.ring.name
         self._progress.uses_leader = True
@@ -191,7 +193,7 @@ class DataParallel(nn.Module):
             stop = start_or_stop
         else:
             self.step = start_or_stop
-        progress = self._progress
+        progress, self._has_looped = self._progress, True
         if self.step >= stop:
             self._check_empty_loop(stop)
             if self._replica.joined_late:

@@ -24,6 +24,7 @@ Entries up to `3c3dbe4` use words that the project coined. The code and docs hav
 | keeper, share | holder, shard |
 | vitals, pulse; balance | metrics; row and column scales |
 | companions, notes | schedulers and scaler, metadata tensors |
+| `Job`; the Rust `Exchange`; `SEAL`; the `Epoch` of a count; the `Outbox` for a device | `ChunkJob`; `Reduction`; `HELD_CHUNK`; `Generation`; `UploadQueue` |
 
 The handoff, its recipient, and a checkpoint's shares [are gone](one-way-out.md) since `1ce5fb1`. An *absentee* is an evicted worker
 that the view still lists.

@@ -17,7 +17,7 @@ BFLOAT16 = np.dtype([("bfloat16", "V2")])
 
 
 class Piece(NamedTuple):
-    """`size` of a tensor's values from `start` on, which lie `offset` bytes into the outbox."""
+    """`size` of a tensor's values from `start` on, which lie `offset` bytes into the queue."""
 
     tensor: str
     start: int
@@ -39,13 +39,15 @@ class Outputs:
     def open(self, multiplier: float) -> None:
         self._core.open(multiplier, None)
 
-    def open_outbox(self, multiplier: float, memory: NDArray[np.float32]) -> Iterator[list[Piece]]:
+    def open_upload_queue(
+        self, multiplier: float, memory: NDArray[np.float32]
+    ) -> Iterator[list[Piece]]:
         """As `open`, and yields streamed pieces until `close`. Asking for more frees the last."""
-        outbox, names = self._core.open(multiplier, memory), self._names
-        assert outbox is not None
+        uploads, names = self._core.open(multiplier, memory), self._names
+        assert uploads is not None
         return (
             [Piece(names[tensor], start, size, offset) for tensor, start, size, offset in pieces]
-            for pieces in iter(outbox.take, None)
+            for pieces in iter(uploads.take, None)
         )
 
     def write_to(self, name: str, array: NDArray[Any]) -> None:

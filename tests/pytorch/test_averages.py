@@ -222,10 +222,10 @@ def test_an_upload_never_overwrites_what_the_backward_pass_still_needs(job, wrap
 
 
 @pytest.mark.parametrize("place", ACCELERATORS)
-def test_a_model_many_times_the_size_of_the_outbox_goes_through_it(
+def test_a_model_many_times_the_size_of_the_upload_queue_goes_through_it(
     job, wrap, decodes_again, monkeypatch, place
 ):
-    monkeypatch.setattr(device, "_MOST_OUTBOX_BYTES", 64 << 10)
+    monkeypatch.setattr(device, "_MOST_QUEUE_BYTES", 64 << 10)
     models = wrap(Given().to(place), 2, bits=32)
     for found in job.each(range(2), lambda r: backward(models[r], gradients(models[r], r))):
         assert_identical([found, average(models[0], range(2))])
@@ -263,7 +263,7 @@ def test_the_cpu_a_device_and_a_replay_all_give_the_same_compressed_bits(
 def test_a_device_that_fails_an_upload_raises_and_does_not_hold_up_the_others(
     job, wrap, monkeypatch, place
 ):
-    monkeypatch.setattr(device, "_MOST_OUTBOX_BYTES", 64 << 10)
+    monkeypatch.setattr(device, "_MOST_QUEUE_BYTES", 64 << 10)
     models = wrap(Given(), 2, bits=32)
     models[1]._exchange.bridge._device.upload = lambda *_: 1 / 0
     errors = job.errors(range(2), lambda r: backward(models[r], gradients(models[r], r)))

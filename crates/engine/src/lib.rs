@@ -9,7 +9,7 @@ mod run;
 mod window;
 
 pub use routing::{Chunk, Routing, Shape, isolate};
-pub use run::{Arrival, Due, Pass, Run, SEAL, Unexpected};
+pub use run::{Arrival, Due, HELD_CHUNK, Pass, Run, Unexpected};
 
 /// A chunk's tensors, or its children. It seldom has more, so a job seldom allocates.
 pub type Few<T> = smallvec::SmallVec<[T; 16]>;

@@ -11,7 +11,7 @@ use crate::window::Window;
 /// The chunk that ends a member's part in an attempt. It is held back until the caller has finished.
 /// Nobody can then be ready before every caller has, and a caller can refuse its input, or ask for a
 /// flush, up to the last.
-pub const SEAL: usize = 0;
+pub const HELD_CHUNK: usize = 0;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Pass {
@@ -52,7 +52,7 @@ pub struct Run<F> {
     /// Every chunk's children's, until they are encoded.
     messages: Vec<Option<F>>,
     supplied: Vec<bool>,
-    sealed: bool,
+    released: bool,
 
     /// Chunks that others are waiting for us to pass on.
     relays: VecDeque<usize>,
@@ -70,7 +70,7 @@ pub struct Run<F> {
 impl<F: Clone> Run<F> {
     pub fn new(routing: Arc<Routing>, now: Duration) -> Self {
         let chunks = routing.chunks.iter().enumerate().map(|(index, chunk)| {
-            let unsupplied = chunk.tensors.len() + usize::from(index == SEAL);
+            let unsupplied = chunk.tensors.len() + usize::from(index == HELD_CHUNK);
             ChunkState {
                 unsupplied,
                 lacking: unsupplied + chunk.route.children.len(),
@@ -82,7 +82,7 @@ impl<F: Clone> Run<F> {
             chunks: chunks.collect(),
             messages: (0..children).map(|_| None).collect(),
             supplied: vec![false; routing.chunks_of.len()],
-            sealed: false,
+            released: false,
             relays: VecDeque::with_capacity(routing.chunks.len()),
             window: Window::new(routing.window, routing.chunks.len(), now),
             decodes: VecDeque::with_capacity(routing.chunks.len()),
@@ -107,10 +107,10 @@ impl<F: Clone> Run<F> {
     }
 
     /// The caller will hand in no more.
-    pub fn seal(&mut self, now: Duration) {
-        if !std::mem::replace(&mut self.sealed, true) {
+    pub fn release(&mut self, now: Duration) {
+        if !std::mem::replace(&mut self.released, true) {
             (0..self.supplied.len()).for_each(|tensor| self.supply(tensor, now));
-            self.feed(SEAL);
+            self.feed(HELD_CHUNK);
         }
     }
 

@@ -8,7 +8,7 @@ use std::fmt;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use ringsum_engine::{Pass, SEAL};
+use ringsum_engine::{HELD_CHUNK, Pass};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::roll::Roll;
@@ -83,10 +83,10 @@ impl Frame {
         self.buffer.len()
     }
 
-    /// The roll, which only the seal carries, and the rest of the payload.
+    /// The roll, which only the held chunk carries, and the rest of the payload.
     pub(crate) fn split(&self) -> Option<(Roll, &[u8])> {
         match self.label.chunk {
-            SEAL => postcard::take_from_bytes(self.payload()).ok(),
+            HELD_CHUNK => postcard::take_from_bytes(self.payload()).ok(),
             _ => Some((Roll::default(), self.payload())),
         }
     }

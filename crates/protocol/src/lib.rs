@@ -91,6 +91,6 @@ pub use view::{
     ResultDigest, RingId, View, WriteOff,
 };
 pub use worker::{
-    Call, Checkpoint, Done, Goal, Job, Level, Milestone, Outcome, Output, Performed, Rates, Record,
-    Replay, Settings, Settle, Settled, Task, Turn, WaitLimit, Worker,
+    Call, Checkpoint, ChunkJob, Done, Goal, Level, Milestone, Outcome, Output, Performed, Rates,
+    Record, Replay, Settings, Settle, Settled, Task, Turn, WaitLimit, Worker,
 };

@@ -9,7 +9,7 @@ use crate::detector::Heartbeat;
 use crate::lateness::Notice;
 use crate::norms::Norm;
 use crate::reports::Reports;
-use crate::skipping::{Count, Cutoff, Epoch};
+use crate::skipping::{Count, Cutoff, Generation};
 use crate::succession::Successor;
 use crate::view::{RingId, View};
 
@@ -68,12 +68,12 @@ pub enum Body {
     Successor(Successor),
     /// Up the tree: how far the gradients of the sender and those below it have come.
     Count {
-        epoch: Epoch,
+        generation: Generation,
         count: Count,
     },
     /// Down the tree: who need not be waited for.
     Cutoff {
-        epoch: Epoch,
+        generation: Generation,
         cutoff: Cutoff,
     },
 }

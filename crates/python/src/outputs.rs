@@ -32,11 +32,11 @@ impl Outputs {
         &self,
         multiplier: f64,
         memory: Option<Bound<'_, PyUntypedArray>>,
-    ) -> PyResult<Option<Outbox>> {
+    ) -> PyResult<Option<UploadQueue>> {
         let memory = memory.map(|array| Borrowed::writable(array.clone(), array.len()));
-        let outbox = memory.transpose()?.map(|memory| self.ring().outbox(memory));
-        self.ring().outputs().open(multiplier, outbox.clone());
-        Ok(outbox.map(Outbox))
+        let uploads = memory.transpose()?.map(|memory| self.ring().uploads(memory));
+        self.ring().outputs().open(multiplier, uploads.clone());
+        Ok(uploads.map(UploadQueue))
     }
 
     fn write_to(&self, tensor: usize, array: Bound<'_, PyUntypedArray>) -> PyResult<()> {
@@ -46,7 +46,7 @@ impl Outputs {
     }
 
     fn stream(&self, tensor: usize, kind: Bound<'_, PyArrayDescr>) -> PyResult<()> {
-        self.ring().outputs().divert(tensor, Destination::Outbox(dtype(&kind)?));
+        self.ring().outputs().divert(tensor, Destination::UploadQueue(dtype(&kind)?));
         Ok(())
     }
 
@@ -70,10 +70,10 @@ impl Outputs {
 }
 
 #[pyclass(frozen)]
-pub struct Outbox(Arc<ringsum::Outbox>);
+pub struct UploadQueue(Arc<ringsum::UploadQueue>);
 
 #[pymethods]
-impl Outbox {
+impl UploadQueue {
     /// Each piece's tensor, its first value, its number of values, and its offset in bytes.
     fn take(&self, py: Python<'_>) -> Option<Vec<(usize, usize, usize, usize)>> {
         let raw = |Piece { tensor, values, offset }| (tensor, values.start, values.len(), offset);

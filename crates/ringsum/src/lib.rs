@@ -32,7 +32,7 @@ mod slice_memory;
 mod status;
 mod timeline;
 
-pub use backend::{Destination, Gradient, Outbox, Outputs, Piece, Readable, Writable};
+pub use backend::{Destination, Gradient, Outputs, Piece, Readable, UploadQueue, Writable};
 pub use config::Config;
 pub use floats::Floats;
 pub use log::Log;

@@ -1,7 +1,7 @@
 """The bridge to an accelerator: all the staging and ordering, for any kind of device.
 
 Each gradient is downloaded to pinned memory, where it stays intact for retries. Its average comes
-back through a small outbox, piece by piece, into the gradient's own memory on the device. A retry
+back through a small queue, piece by piece, into the gradient's own memory on the device. A retry
 uploads it again. `cuda` and `simulated` supply the copies.
 """
 
@@ -24,8 +24,8 @@ from ringsum.torch.memory import NUMPY_DTYPES, allocate, as_array
 from ringsum.torch.private import count_users
 
 # Enough that the uploader's own delays do not stop the decoding, and for any one chunk.
-_LEAST_OUTBOX_BYTES, _MOST_OUTBOX_BYTES = 4 << 20, 128 << 20
-_OUTBOX_SHARE = 1 / 32
+_LEAST_QUEUE_BYTES, _MOST_QUEUE_BYTES = 4 << 20, 128 << 20
+_QUEUE_SHARE = 1 / 32
 
 
 class Device(ABC):
@@ -95,14 +95,14 @@ class DeviceBridge(Bridge):
         self._outputs = outputs
         self._device = device
         self._staged: dict[str, Tensor] = {}
-        size = min(max(_OUTBOX_SHARE * 4 * values, _LEAST_OUTBOX_BYTES), _MOST_OUTBOX_BYTES)
-        self._outbox = self._pinned((int(size) // 4,), torch.float32)
+        size = min(max(_QUEUE_SHARE * 4 * values, _LEAST_QUEUE_BYTES), _MOST_QUEUE_BYTES)
+        self._upload_queue = self._pinned((int(size) // 4,), torch.float32)
         self._courier: _Courier | None = None
         self._uploader: _Uploader | None = None
 
     def open(self, multiplier: float) -> None:
-        pieces = self._outputs.open_outbox(multiplier, self._outbox.numpy())
-        self._uploader = _Uploader(self._device, self._outbox, pieces)
+        pieces = self._outputs.open_upload_queue(multiplier, self._upload_queue.numpy())
+        self._uploader = _Uploader(self._device, self._upload_queue, pieces)
         self._courier = _Courier(self._device)
 
     def expect(self, name: str, parameter: Tensor, dtype: torch.dtype) -> None:
@@ -177,12 +177,12 @@ class _Courier:
 
 
 class _Uploader:
-    """Empties one step's outbox."""
+    """Empties one step's upload queue."""
 
-    def __init__(self, device: Device, outbox: Tensor, pieces: Iterator[list[Piece]]) -> None:
+    def __init__(self, device: Device, uploads: Tensor, pieces: Iterator[list[Piece]]) -> None:
         self.averages: dict[str, _Average] = {}
         self._device = device
-        self._outbox = {dtype: outbox.view(dtype) for dtype in NUMPY_DTYPES}
+        self._upload_queue = {dtype: uploads.view(dtype) for dtype in NUMPY_DTYPES}
         self._placing = threading.Lock()
         self._latest: _Average | None = None
         self._failure: Exception | None = None
@@ -204,7 +204,7 @@ class _Uploader:
         except Exception as failure:
             self._failure = failure
             for _ in batches:
-                pass  # Or the whole ring would wait for room in our outbox.
+                pass  # Or the whole ring would wait for room in our upload queue.
 
     def written(self) -> dict[str, Tensor]:
         if self._failure is not None:
@@ -223,7 +223,7 @@ class _Uploader:
                 average.flat = self._place(average).detach().view(-1)
                 after += average.after
             first = offset // average.dtype.itemsize
-            source = self._outbox[average.dtype][first : first + size]
+            source = self._upload_queue[average.dtype][first : first + size]
             copies.append((source, average.flat[start : start + size]))
         if copies:
             self._device.upload(copies, after).synchronize()

@@ -8,7 +8,9 @@ use crate::commit_tree;
 use crate::message::Body;
 use crate::reports::Progress;
 use crate::set::MemberSet;
-use crate::skipping::{Attendance, Count, Cutoff, Epoch, LAST_STALL, Pace, Participation, Role};
+use crate::skipping::{
+    Attendance, Count, Cutoff, Generation, LAST_STALL, Pace, Participation, Role,
+};
 use crate::view::Reason;
 
 /// A caller waits for a round that has yet to start for two usual rounds, and this much more.
@@ -20,7 +22,7 @@ pub(super) struct Skipping {
     pub attendance: Attendance,
     pub pace: Pace,
     /// The next round's cutoff, if it has overtaken this round's commit.
-    early: Option<(Epoch, Cutoff)>,
+    early: Option<(Generation, Cutoff)>,
     /// The last round skipped some members, so they may be abstaining from this one already.
     some_may_rest: bool,
 }
@@ -42,8 +44,8 @@ impl Consensus {
         self.attempt().map_or(Role::Undecided, |_| self.skipping.participation.role)
     }
 
-    pub(super) fn epoch(&self) -> Epoch {
-        self.skipping.attendance.epoch
+    pub(super) fn generation(&self) -> Generation {
+        self.skipping.attendance.generation
     }
 
     /// Whether the ring is to wait for this worker, and never skip or bypass it. That is for one
@@ -103,10 +105,10 @@ impl Consensus {
         self.skipping.participation.forbid_skipping();
         let (abstains, has_sent) =
             (self.role() == Role::Abstains, self.progress != Progress::Partial);
-        let may_restart = self.attempt().is_some() && self.epoch().stalls() < LAST_STALL;
+        let may_restart = self.attempt().is_some() && self.generation().stalls() < LAST_STALL;
         let awaits_restart = may_restart && abstains && now < since + self.timing.heartbeat_timeout;
         if may_restart && !has_sent && (abstains || self.skipping.some_may_rest) {
-            self.restart(self.epoch().after_stalls(LAST_STALL));
+            self.restart(self.generation().after_stalls(LAST_STALL));
         } else if (abstains || has_sent) && !awaits_restart {
             self.stop(now);
         }
@@ -134,9 +136,10 @@ impl Consensus {
     }
 
     pub(super) fn tick_skipping(&mut self, now: Duration) {
-        let round = self.skipping.attendance.epoch.round;
-        if let Some((epoch, cutoff)) = self.skipping.early.take_if(|(at, _)| at.round <= round) {
-            self.hear_cutoff(epoch, cutoff);
+        let round = self.skipping.attendance.generation.round;
+        if let Some((generation, cutoff)) = self.skipping.early.take_if(|(at, _)| at.round <= round)
+        {
+            self.hear_cutoff(generation, cutoff);
         }
         let idle_for = self.skipping.participation.idle_for();
         if self.role() == Role::Abstains && idle_for >= self.timing.step_timeout {
@@ -146,9 +149,9 @@ impl Consensus {
         loop {
             if self.give_up_at().is_some_and(|at| at <= now) {
                 self.skipping.participation.give_up();
-                self.restart(self.epoch().after_stalls(self.epoch().stalls() + 1));
+                self.restart(self.generation().after_stalls(self.generation().stalls() + 1));
             } else if self.is_in_the_way(now) {
-                self.restart(self.epoch().after_stalls(LAST_STALL));
+                self.restart(self.generation().after_stalls(LAST_STALL));
             }
             let (rank, wait, attempt) = (self.rank, self.straggler_wait(), self.attempt());
             let Skipping { participation, attendance, .. } = &mut self.skipping;
@@ -169,7 +172,7 @@ impl Consensus {
     fn give_up_at(&self) -> Option<Duration> {
         let Skipping { participation, attendance, .. } = &self.skipping;
         let may_restart =
-            self.progress == Progress::Partial && self.epoch().stalls() + 1 < LAST_STALL;
+            self.progress == Progress::Partial && self.generation().stalls() + 1 < LAST_STALL;
         participation.give_up_at(&attendance.cutoff).filter(|_| may_restart)
     }
 
@@ -178,8 +181,8 @@ impl Consensus {
     fn is_in_the_way(&self, now: Duration) -> bool {
         let Skipping { participation, attendance, some_may_rest, .. } = &self.skipping;
         let some_abstain = attendance.cutoff.skipped.as_ref().map(|set| set.len() > 0);
-        (some_abstain.unwrap_or(*some_may_rest) || self.epoch().stalls() > 0)
-            && self.epoch().stalls() < LAST_STALL
+        (some_abstain.unwrap_or(*some_may_rest) || self.generation().stalls() > 0)
+            && self.generation().stalls() < LAST_STALL
             && self.progress == Progress::Partial
             && self.attempt().is_some()
             && self.is_awaited()
@@ -188,36 +191,37 @@ impl Consensus {
 
     /// Starts the attempt over. Only a member that has yet to send all its part sets this off, so
     /// nobody can have been ready, and there is nothing for a view change or the store to settle.
-    pub(super) fn restart(&mut self, epoch: Epoch) {
+    pub(super) fn restart(&mut self, generation: Generation) {
         self.progress = Progress::Partial;
         self.skipping.participation.restart();
-        let is_last_stall = epoch.stalls() == LAST_STALL && self.epoch().stalls() < LAST_STALL;
+        let is_last_stall =
+            generation.stalls() == LAST_STALL && self.generation().stalls() < LAST_STALL;
         if is_last_stall && !self.skipping.participation.decide_afresh() {
             self.handed_in = None;
         }
-        self.open_attendance(epoch);
+        self.open_attendance(generation);
         self.send_count();
         self.send_cutoff(commit_tree::children(self.rank, self.view.members.len()));
     }
 
     fn send_count(&mut self) {
         let attendance = &self.skipping.attendance;
-        let (epoch, count) = (attendance.epoch, attendance.reported.clone());
+        let (generation, count) = (attendance.generation, attendance.reported.clone());
         if let Some(parent) = commit_tree::parent(self.rank) {
-            self.send(parent, Body::Count { epoch, count });
+            self.send(parent, Body::Count { generation, count });
         }
     }
 
     fn send_cutoff(&mut self, children: Range<usize>) {
         for child in children {
-            let Attendance { epoch, cutoff, .. } = &self.skipping.attendance;
-            self.send(child, Body::Cutoff { epoch: *epoch, cutoff: cutoff.clone() });
+            let Attendance { generation, cutoff, .. } = &self.skipping.attendance;
+            self.send(child, Body::Cutoff { generation: *generation, cutoff: cutoff.clone() });
         }
     }
 
     /// `sender` has entered our view, and has dropped whatever we sent it before.
     pub(super) fn repeat_attendance(&mut self, sender: usize) {
-        if !(self.may_skip() || self.epoch().restarts > 0) || self.is_stopped() {
+        if !(self.may_skip() || self.generation().restarts > 0) || self.is_stopped() {
             return;
         }
         if commit_tree::parent(self.rank) == Some(sender) {
@@ -227,34 +231,47 @@ impl Consensus {
         }
     }
 
-    /// Follows any restart that `epoch` shows, and returns whether it is now ours.
-    fn join_epoch(&mut self, epoch: Epoch) -> bool {
-        let (ours, is_open) = (self.epoch(), !self.is_stopped());
+    /// Follows any restart that `generation` shows, and returns whether it is now ours.
+    fn join_generation(&mut self, generation: Generation) -> bool {
+        let (ours, is_open) = (self.generation(), !self.is_stopped());
         let is_ready = matches!(self.progress, Progress::Ready(_));
-        if is_open && !is_ready && epoch.round == ours.round && epoch.restarts > ours.restarts {
-            self.restart(epoch);
+        if is_open
+            && !is_ready
+            && generation.round == ours.round
+            && generation.restarts > ours.restarts
+        {
+            self.restart(generation);
         }
-        is_open && epoch == self.skipping.attendance.epoch
+        is_open && generation == self.skipping.attendance.generation
     }
 
-    pub(super) fn hear_count(&mut self, sender: usize, epoch: Epoch, count: &Count, now: Duration) {
+    pub(super) fn hear_count(
+        &mut self,
+        sender: usize,
+        generation: Generation,
+        count: &Count,
+        now: Duration,
+    ) {
         let is_child = commit_tree::parent(sender) == Some(self.rank);
-        if is_child && count.abstained.fits(self.view.members.len()) && self.join_epoch(epoch) {
+        if is_child
+            && count.abstained.fits(self.view.members.len())
+            && self.join_generation(generation)
+        {
             self.skipping.attendance.hear(sender, count, now);
         }
     }
 
-    pub(super) fn hear_cutoff(&mut self, epoch: Epoch, cutoff: Cutoff) {
+    pub(super) fn hear_cutoff(&mut self, generation: Generation, cutoff: Cutoff) {
         if !cutoff.fits(self.view.members.len()) {
             return;
         }
-        if self.join_epoch(epoch) {
+        if self.join_generation(generation) {
             self.skipping.attendance.cutoff.merge(cutoff);
-        } else if epoch.round > self.skipping.attendance.epoch.round {
+        } else if generation.round > self.skipping.attendance.generation.round {
             match &mut self.skipping.early {
-                Some((known, _)) if *known > epoch => {}
-                Some((known, early)) if *known == epoch => early.merge(cutoff),
-                early => *early = Some((epoch, cutoff)),
+                Some((known, _)) if *known > generation => {}
+                Some((known, early)) if *known == generation => early.merge(cutoff),
+                early => *early = Some((generation, cutoff)),
             }
         }
     }
@@ -263,11 +280,11 @@ impl Consensus {
     pub(super) fn close_attendance(&mut self, now: Duration) -> MemberSet {
         let Skipping { participation, attendance, pace, some_may_rest, .. } = &mut self.skipping;
         let skipped = attendance.cutoff.skipped.take().expect("we were ready");
-        let round = attendance.epoch.round;
+        let round = attendance.generation.round;
         participation.commit(round, now);
         pace.note_commit(now);
         *some_may_rest = skipped.len() > 0;
-        self.open_attendance(Epoch { round: round + 1, restarts: 0 });
+        self.open_attendance(Generation { round: round + 1, restarts: 0 });
         if !self.skipping.some_may_rest {
             self.skipping.attendance.hold_off =
                 self.timing.straggler_wait.hold_off(self.straggler_wait());
@@ -276,14 +293,14 @@ impl Consensus {
     }
 
     pub(super) fn begin_attendance(&mut self, was_outside: bool, now: Duration) {
-        self.open_attendance(Epoch { round: self.view.start.round, restarts: 0 });
+        self.open_attendance(Generation { round: self.view.start.round, restarts: 0 });
         let skipping = &mut self.skipping;
         skipping.participation.enter_view(was_outside, now);
         (skipping.early, skipping.some_may_rest) = (None, false);
     }
 
-    fn open_attendance(&mut self, epoch: Epoch) {
+    fn open_attendance(&mut self, generation: Generation) {
         self.skipping.attendance =
-            Attendance::new(epoch, self.rank, self.view.members.len(), self.most_skipped());
+            Attendance::new(generation, self.rank, self.view.members.len(), self.most_skipped());
     }
 }

@@ -244,7 +244,7 @@ impl Consensus {
     }
 
     fn current_attempt(&self) -> Attempt {
-        Attempt { restarts: self.epoch().restarts, ..self.position.attempt(self.view.ring) }
+        Attempt { restarts: self.generation().restarts, ..self.position.attempt(self.view.ring) }
     }
 
     /// Whether our next round may commit, or have committed, with what we have already sent.
@@ -333,10 +333,10 @@ impl Consensus {
             (_, None) => {}
             _ if self.rank().is_none() => {}
             (Body::Announce, Some(sender)) => self.repeat_attendance(sender),
-            (Body::Count { epoch, count }, Some(sender)) => {
-                self.hear_count(sender, epoch, &count, now);
+            (Body::Count { generation, count }, Some(sender)) => {
+                self.hear_count(sender, generation, &count, now);
             }
-            (Body::Cutoff { epoch, cutoff }, Some(_)) => self.hear_cutoff(epoch, cutoff),
+            (Body::Cutoff { generation, cutoff }, Some(_)) => self.hear_cutoff(generation, cutoff),
             (Body::Vote { round, vote, norm }, Some(sender)) => {
                 if round == self.position.round && commit_tree::parent(sender) == Some(self.rank) {
                     self.norms.stage(from, Norm::after(round, norm));

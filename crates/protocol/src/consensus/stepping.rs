@@ -35,7 +35,7 @@ impl Consensus {
         if !sent || self.role() != Role::Contributes {
             return;
         }
-        match (self.progress, self.epoch().after_withdrawal()) {
+        match (self.progress, self.generation().after_withdrawal()) {
             (Progress::Partial, Some(next)) => self.restart(next),
             (Progress::Partial, None) => _ = self.stop(now),
             _ => self.left_standing = self.left_standing.or(handed_in),

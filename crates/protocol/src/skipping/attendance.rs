@@ -29,12 +29,12 @@ const WITHDRAWAL_BITS: u32 = 14;
 
 /// One count: of a round, after so many restarts of its attempt.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Epoch {
+pub struct Generation {
     pub round: u64,
     pub restarts: u16,
 }
 
-impl Epoch {
+impl Generation {
     pub fn stalls(self) -> u16 {
         self.restarts >> WITHDRAWAL_BITS
     }
@@ -114,7 +114,7 @@ impl Cutoff {
 /// One member's part in the count of one attempt.
 #[derive(Clone, Debug, Default)]
 pub struct Attendance {
-    pub epoch: Epoch,
+    pub generation: Generation,
     pub cutoff: Cutoff,
     /// The count that our parent has been sent.
     pub reported: Count,
@@ -135,15 +135,15 @@ pub struct Attendance {
 }
 
 impl Attendance {
-    pub fn new(epoch: Epoch, rank: usize, members: usize, most_skipped: usize) -> Self {
+    pub fn new(generation: Generation, rank: usize, members: usize, most_skipped: usize) -> Self {
         if most_skipped == 0 {
-            return Self::closed(epoch, MemberSet::default());
+            return Self::closed(generation, MemberSet::default());
         }
         let children = commit_tree::children(rank, members);
         let sizes = children.clone().map(|child| commit_tree::subtree_size(child, members));
         let total = Count::of_unheard(commit_tree::subtree_size(rank, members));
         Self {
-            epoch,
+            generation,
             rank,
             first_child: children.start,
             most_skipped,
@@ -156,12 +156,12 @@ impl Attendance {
 
     /// The result has shown who was `skipped`, so there is nothing more to count or to say.
     pub fn close(&mut self, skipped: MemberSet) {
-        *self = Self::closed(self.epoch, skipped);
+        *self = Self::closed(self.generation, skipped);
     }
 
-    fn closed(epoch: Epoch, skipped: MemberSet) -> Self {
+    fn closed(generation: Generation, skipped: MemberSet) -> Self {
         let cutoff = Cutoff { skipped: Some(skipped), ..Cutoff::default() };
-        Self { epoch, announced: cutoff.clone(), cutoff, ..Self::default() }
+        Self { generation, announced: cutoff.clone(), cutoff, ..Self::default() }
     }
 
     pub fn hear_own(&mut self, count: &Count, now: Duration) {

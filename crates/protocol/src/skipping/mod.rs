@@ -17,7 +17,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-pub use self::attendance::{Attendance, Count, Cutoff, Epoch, LAST_STALL};
+pub use self::attendance::{Attendance, Count, Cutoff, Generation, LAST_STALL};
 pub use self::participation::{Participation, Role};
 
 const AUTO_MOST_SKIPPED_PERCENT: usize = 3;

@@ -6,7 +6,7 @@ use std::time::Duration;
 use ringsum_engine::Routing;
 
 use super::courier::MessageId;
-use super::{Job, Outcome, Rates, Settle, Settled, Worker};
+use super::{ChunkJob, Outcome, Rates, Settle, Settled, Worker};
 use crate::backend::Backend;
 use crate::catch_up::{CallError, CallId, CatchUp, Query, Reply};
 use crate::collective::{Collectives, Contribution, Key};
@@ -141,7 +141,7 @@ impl<B: Backend> Worker<B> {
         usize::from(self.settling.is_due()) + self.exchange.jobs_due(&self.backend)
     }
 
-    pub fn next_job(&mut self) -> Option<Job<B>> {
+    pub fn next_job(&mut self) -> Option<ChunkJob<B>> {
         self.exchange.next_job(&self.consensus, self.delivery.submission.as_ref(), &self.backend)
     }
 
@@ -210,7 +210,7 @@ impl<B: Backend> Worker<B> {
             paused if paused == submission.identity() => submission.attempts += 1,
             Some(_) => self.consensus.withdraw(true, now),
         }
-        self.exchange.run().into_iter().for_each(|run| run.seal(now));
+        self.exchange.run().into_iter().for_each(|run| run.release(now));
         if submission.round == self.consensus.position().round {
             self.consensus.hand_in(now);
         }

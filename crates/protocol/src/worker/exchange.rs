@@ -4,11 +4,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::RwLock;
-use ringsum_engine::{Arrival, Due, Few, Routing, Run, SEAL, Shape};
+use ringsum_engine::{Arrival, Due, Few, HELD_CHUNK, Routing, Run, Shape};
 use ringsum_plan::{Schedule, Site};
 
 use super::delivery::{Identity, Submission};
-use super::job::{Done, Job, Made, Work};
+use super::job::{ChunkJob, Done, Made, Work};
 use super::output::{Milestone, Outbox, Output};
 use crate::backend::Backend;
 use crate::commit_tree::Summary;
@@ -78,7 +78,7 @@ pub(super) struct Ready<B: Backend> {
     pub sums: B::Sums,
 }
 
-pub(super) struct Exchange<B: Backend> {
+pub(super) struct Reduction<B: Backend> {
     /// `None` while we are not a member.
     pub membership: Option<Membership>,
     running: Option<Running>,
@@ -90,7 +90,7 @@ pub(super) struct Exchange<B: Backend> {
     early_limit_bytes: usize,
 }
 
-impl<B: Backend> Exchange<B> {
+impl<B: Backend> Reduction<B> {
     pub fn new(gradient_bytes: usize) -> Self {
         Self {
             membership: None,
@@ -176,7 +176,7 @@ impl<B: Backend> Exchange<B> {
             gradients.filter(|(_, g)| g.is_some()).for_each(|(tensor, _)| run.supply(tensor, now));
         }
         if is_finished {
-            run.seal(now);
+            run.release(now);
         }
         let (checksum, refusal, non_finite) = (0, None, false);
         self.running = Some(Running {
@@ -260,7 +260,7 @@ impl<B: Backend> Exchange<B> {
         consensus: &Consensus,
         submission: Option<&Submission<B>>,
         backend: &RwLock<B>,
-    ) -> Option<Job<B>> {
+    ) -> Option<ChunkJob<B>> {
         let Running { attempt, run, abstains, paused, .. } = self.running.as_mut()?;
         let submission = submission.filter(|_| paused.is_none());
         // Once all our part has left, the run goes on even if the gradient is taken back.
@@ -275,7 +275,7 @@ impl<B: Backend> Exchange<B> {
             Due::Encode { children } => {
                 let tensors = routing.chunks[chunk].tensors.clone();
                 let gradients = Few::from_iter(tensors.map(|t| input?.gradients[t].clone()));
-                let roll = (chunk == SEAL).then(|| {
+                let roll = (chunk == HELD_CHUNK).then(|| {
                     let own = consensus.roll(
                         input.is_some_and(Submission::has_gradient) && !consensus.is_leaving(),
                     );
@@ -287,7 +287,7 @@ impl<B: Backend> Exchange<B> {
                 Work::Encode { gradients, children, refusal, roll: roll.unwrap_or_default() }
             }
         };
-        Some(Job { attempt: *attempt, routing, chunk, work })
+        Some(ChunkJob { attempt: *attempt, routing, chunk, work })
     }
 
     /// Takes what a job made, unless its attempt has been given up. If that makes us ready, returns
@@ -331,7 +331,7 @@ impl<B: Backend> Exchange<B> {
         let Running { attempt, run, digests, refusal, non_finite, .. } = finished;
         let membership = self.membership.clone().expect("only a member runs");
         let results = run.into_results();
-        let (roll, _) = results[SEAL].split().expect("it was checked when it came");
+        let (roll, _) = results[HELD_CHUNK].split().expect("it was checked when it came");
         let (sums, summary) = backend.measure(at.step);
         let (state_digest, flushed, epoch) =
             (backend.state_digest(), backend.is_flush(at), backend.epoch());

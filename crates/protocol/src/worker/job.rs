@@ -12,7 +12,7 @@ use crate::view::Attempt;
 
 /// A run gives out each of its chunks' jobs once, and the next run starts only when they have
 /// ended.
-pub struct Job<B: Backend> {
+pub struct ChunkJob<B: Backend> {
     pub(super) attempt: Attempt,
     pub(super) routing: Arc<Routing>,
     pub chunk: usize,
@@ -53,7 +53,7 @@ pub(super) enum Made {
     },
 }
 
-impl<B: Backend> Job<B> {
+impl<B: Backend> ChunkJob<B> {
     pub fn encodes(&self) -> bool {
         matches!(self.work, Work::Encode { .. })
     }

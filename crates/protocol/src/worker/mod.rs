@@ -41,10 +41,10 @@ pub use self::call::{Call, Checkpoint, Goal, Performed, Replay, Task, Turn, Wait
 use self::courier::Courier;
 use self::delivery::Delivery;
 pub use self::delivery::Outcome;
-use self::exchange::{Exchange, Membership, Ready};
+use self::exchange::{Membership, Ready, Reduction};
 use self::inquiry::Inquiry;
 pub use self::inquiry::Rates;
-pub use self::job::{Done, Job};
+pub use self::job::{ChunkJob, Done};
 use self::output::Outbox;
 pub use self::output::{Level, Milestone, Output, Record};
 use self::settling::Settling;
@@ -102,7 +102,7 @@ pub struct Worker<B: Backend> {
     backend: Arc<RwLock<B>>,
     consensus: Consensus,
     catch_up: CatchUp<Shard>,
-    exchange: Exchange<B>,
+    exchange: Reduction<B>,
     delivery: Delivery<B>,
     settling: Settling,
     snapshots: Snapshots,
@@ -154,7 +154,7 @@ impl<B: Backend> Worker<B> {
         let Timing { step_timeout, heartbeat_timeout, .. } = settings.timing;
         let limits = Limits { step_timeout, heartbeat_timeout, kept_bytes: ANSWERS_KEPT_BYTES };
         Self {
-            exchange: Exchange::new(settings.gradient_bytes),
+            exchange: Reduction::new(settings.gradient_bytes),
             delivery: Delivery::new(consensus.position(), settings.gradient_bytes),
             settling: Settling::default(),
             snapshots: Snapshots::new(transfer),

@@ -1,7 +1,7 @@
 //! Where decoded sums go.
 //!
 //! By default that is one float32 buffer, which the caller reads after the commit. A caller that
-//! wants averages *diverts* tensors to memory of its own, or through an [`Outbox`] to a device. Each
+//! wants averages *diverts* tensors to memory of its own, or through an [`UploadQueue`] to a device. Each
 //! chunk is then divided, rounded to the caller's type and in place as soon as it is decoded, so
 //! that the commit leaves nothing to do. The caller must not show them to anyone before the commit.
 
@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use ringsum_codec::{Codec, Dtype, Layout, Sink};
 use ringsum_engine::Few;
 
-use super::outbox::{Full, Outbox, Piece, Room};
+use super::upload_queue::{Full, Piece, Room, UploadQueue};
 use crate::floats::Floats;
 
 /// Memory that the caller has lent us.
@@ -37,7 +37,7 @@ pub enum Destination {
     /// The caller does not want them.
     Ignored,
     Memory(Dtype, Arc<dyn Writable>),
-    Outbox(Dtype),
+    UploadQueue(Dtype),
 }
 
 pub struct Outputs {
@@ -45,8 +45,8 @@ pub struct Outputs {
     /// The block of the tensor by which diverted sums are divided. It must be decoded first.
     divisor: Option<usize>,
     destinations: Vec<Mutex<Destination>>,
-    /// The multiplier of diverted sums, and the outbox, if the caller has one.
-    open: Mutex<(f64, Option<Arc<Outbox>>)>,
+    /// The multiplier of diverted sums, and the upload queue, if the caller has one.
+    open: Mutex<(f64, Option<Arc<UploadQueue>>)>,
     /// All that has been decoded since [`Outputs::begin`] is in the current destinations.
     is_intact: AtomicBool,
 }
@@ -69,9 +69,9 @@ impl Outputs {
     }
 
     /// From now on, diverted sums are multiplied by `multiplier` over the divisor.
-    pub fn open(&self, multiplier: f64, outbox: Option<Arc<Outbox>>) {
+    pub fn open(&self, multiplier: f64, uploads: Option<Arc<UploadQueue>>) {
         self.close();
-        *self.open.lock() = (multiplier, outbox);
+        *self.open.lock() = (multiplier, uploads);
     }
 
     /// Say where a tensor goes before handing it in, and at most once until [`Outputs::close`].
@@ -87,7 +87,7 @@ impl Outputs {
                 *destination = Destination::Nowhere;
             }
         }
-        self.open.lock().1.take().inspect(|outbox| outbox.close());
+        self.open.lock().1.take().inspect(|uploads| uploads.close());
         self.is_intact.swap(false, SeqCst)
     }
 
@@ -97,19 +97,19 @@ impl Outputs {
     }
 
     pub(super) fn is_full(&self) -> bool {
-        self.outbox().is_some_and(|outbox| outbox.is_full())
+        self.uploads().is_some_and(|uploads| uploads.is_full())
     }
 
-    /// Room in the outbox, if there is one, to decode these blocks.
+    /// Room in the upload queue, if there is one, to decode these blocks.
     pub(super) fn try_reserve(&self, values: usize) -> Result<Option<Room>, Full> {
-        self.outbox().map_or(Ok(None), |outbox| outbox.try_reserve(values * size_of::<f32>()))
+        self.uploads().map_or(Ok(None), |uploads| uploads.try_reserve(values * size_of::<f32>()))
     }
 
     pub(super) fn reserve(&self, values: usize) -> Option<Room> {
-        self.outbox()?.reserve(values * size_of::<f32>())
+        self.uploads()?.reserve(values * size_of::<f32>())
     }
 
-    fn outbox(&self) -> Option<Arc<Outbox>> {
+    fn uploads(&self) -> Option<Arc<UploadQueue>> {
         self.open.lock().1.clone()
     }
 
@@ -141,13 +141,13 @@ impl Outputs {
                 (Destination::Memory(dtype, memory), _) => {
                     (*dtype, memory.bytes(), values.start * dtype.size())
                 }
-                (Destination::Outbox(dtype), Some(room)) => {
+                (Destination::UploadQueue(dtype), Some(room)) => {
                     let offset = room.bytes.start + (start - chunk.start) * size_of::<f32>();
                     room.pieces.push(Piece { tensor, values: values.clone(), offset });
-                    (*dtype, room.outbox.memory.bytes(), offset)
+                    (*dtype, room.uploads.memory.bytes(), offset)
                 }
                 (Destination::Ignored, _) => return Sink::discard(),
-                (Destination::Nowhere, _) | (Destination::Outbox(_), None) => {
+                (Destination::Nowhere, _) | (Destination::UploadQueue(_), None) => {
                     self.is_intact.store(false, SeqCst);
                     return Sink::discard();
                 }

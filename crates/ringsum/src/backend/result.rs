@@ -12,7 +12,7 @@ use ringsum_protocol::Frame;
 use super::Outputs;
 use crate::config::Config;
 
-/// The blocks that a thread takes at a time. Their sums fit any outbox.
+/// The blocks that a thread takes at a time. Their sums fit any upload queue.
 const BLOCKS_AT_ONCE: usize = 1024;
 
 /// A committed step in compressed form, with all that it takes to decode it later.

@@ -18,8 +18,8 @@ use ringsum_protocol::{
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::deferred::DeferredCodec;
-use super::outbox::Room;
 use super::result::{begin, decode_all};
+use super::upload_queue::Room;
 use super::{Outputs, StepResult};
 use crate::config::Config;
 use crate::residual::Residual;
@@ -159,7 +159,7 @@ impl Workspace {
 
 impl Backend for Workspace {
     type Gradient = Gradient;
-    /// In the outbox, if the caller has one.
+    /// In the upload queue, if the caller has one.
     type Room = Option<Room>;
     type Sums = Sums;
 

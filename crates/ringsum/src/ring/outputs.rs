@@ -4,19 +4,21 @@ use std::sync::Arc;
 
 use super::Ring;
 use crate::Error;
-use crate::backend::{Outbox, Outputs, Writable};
+use crate::backend::{Outputs, UploadQueue, Writable};
 
 impl Ring {
     pub fn outputs(&self) -> &Outputs {
         &self.node.outputs
     }
 
-    /// An outbox in this memory, for [`Outputs::open`].
-    pub fn outbox(&self, memory: Arc<dyn Writable>) -> Arc<Outbox> {
+    /// An upload queue in this memory, for [`Outputs::open`].
+    pub fn uploads(&self, memory: Arc<dyn Writable>) -> Arc<UploadQueue> {
         // The uploader must never wait for the node's lock: its holder may be waiting for a replay,
         // and the replay for the uploader.
         let node = Arc::downgrade(&self.node);
-        Arc::new(Outbox::new(memory, move || node.upgrade().iter().for_each(|n| n.inbox.wake())))
+        Arc::new(UploadQueue::new(memory, move || {
+            node.upgrade().iter().for_each(|n| n.inbox.wake())
+        }))
     }
 
     /// Decodes the step that the caller was last given once more, to the current destinations.

@@ -16,7 +16,7 @@ use super::Writable;
 /// How long the uploader waits for more pieces, so that it need not wake for each.
 const GATHER_FOR: Duration = Duration::from_millis(1);
 
-/// Some of a tensor's sums, which start `offset` bytes into the outbox's memory.
+/// Some of a tensor's sums, which start `offset` bytes into the upload queue's memory.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Piece {
     pub tensor: usize,
@@ -24,11 +24,11 @@ pub struct Piece {
     pub offset: usize,
 }
 
-pub struct Outbox {
+pub struct UploadQueue {
     pub(super) memory: Arc<dyn Writable>,
     queue: Mutex<Queue>,
     changed: Condvar,
-    /// Called when there is room again after [`Outbox::try_reserve`] found none. It must not block.
+    /// Called when there is room again after [`UploadQueue::try_reserve`] found none. It must not block.
     on_room: Box<dyn Fn() + Send + Sync>,
 }
 
@@ -43,9 +43,9 @@ struct Queue {
     is_closed: bool,
 }
 
-/// Bytes of an outbox that one job alone may write.
+/// Bytes of an upload queue that one job alone may write.
 pub struct Room {
-    pub(super) outbox: Arc<Outbox>,
+    pub(super) uploads: Arc<UploadQueue>,
     pub(super) bytes: Range<usize>,
     /// What has been written. It is queued when the room is dropped.
     pub(super) pieces: Vec<Piece>,
@@ -55,7 +55,7 @@ pub struct Room {
 #[derive(Debug)]
 pub struct Full;
 
-impl Outbox {
+impl UploadQueue {
     pub fn new(memory: Arc<dyn Writable>, on_room: impl Fn() + Send + Sync + 'static) -> Self {
         Self {
             memory,
@@ -70,7 +70,7 @@ impl Outbox {
         self.first_fit(&mut self.queue.lock(), len)
     }
 
-    /// As [`Outbox::try_reserve`], but waits.
+    /// As [`UploadQueue::try_reserve`], but waits.
     pub(super) fn reserve(self: &Arc<Self>, len: usize) -> Option<Room> {
         let mut queue = self.queue.lock();
         loop {
@@ -96,14 +96,14 @@ impl Outbox {
             return Err(Full);
         };
         queue.reserved.insert(index, start..start + len);
-        Ok(Some(Room { outbox: self.clone(), bytes: start..start + len, pieces: Vec::new() }))
+        Ok(Some(Room { uploads: self.clone(), bytes: start..start + len, pieces: Vec::new() }))
     }
 
     pub(super) fn is_full(&self) -> bool {
         self.queue.lock().is_full
     }
 
-    /// Frees the pieces that the last call gave, and waits for more. `None` once the outbox is
+    /// Frees the pieces that the last call gave, and waits for more. `None` once the upload queue is
     /// closed and empty. One thread alone may call it.
     pub fn take(&self) -> Option<Vec<Piece>> {
         let mut queue = self.queue.lock();
@@ -145,11 +145,11 @@ impl Outbox {
 
 impl Drop for Room {
     fn drop(&mut self) {
-        let mut queue = self.outbox.queue.lock();
+        let mut queue = self.uploads.queue.lock();
         if !queue.is_closed {
             queue.ready.push_back((self.bytes.clone(), std::mem::take(&mut self.pieces)));
             if queue.ready.len() == 1 {
-                self.outbox.changed.notify_all();
+                self.uploads.changed.notify_all();
             }
         }
     }
@@ -171,14 +171,14 @@ mod tests {
         }
     }
 
-    fn fill(outbox: &Arc<Outbox>, tensor: usize) -> Room {
-        let mut room = outbox.try_reserve(64).unwrap().unwrap();
+    fn fill(uploads: &Arc<UploadQueue>, tensor: usize) -> Room {
+        let mut room = uploads.try_reserve(64).unwrap().unwrap();
         room.pieces.push(Piece { tensor, values: 0..16, offset: room.bytes.start });
         room
     }
 
-    fn take(outbox: &Outbox) -> Option<Vec<(usize, usize)>> {
-        Some(outbox.take()?.iter().map(|piece| (piece.tensor, piece.offset)).collect())
+    fn take(uploads: &UploadQueue) -> Option<Vec<(usize, usize)>> {
+        Some(uploads.take()?.iter().map(|piece| (piece.tensor, piece.offset)).collect())
     }
 
     #[test]
@@ -186,23 +186,23 @@ mod tests {
         let wakes = Arc::new(AtomicUsize::new(0));
         let counter = wakes.clone();
         let wake = move || _ = counter.fetch_add(1, Relaxed);
-        let outbox = Arc::new(Outbox::new(Arc::new(Untouched(128)), wake));
-        let (first, second) = (fill(&outbox, 0), fill(&outbox, 1));
+        let uploads = Arc::new(UploadQueue::new(Arc::new(Untouched(128)), wake));
+        let (first, second) = (fill(&uploads, 0), fill(&uploads, 1));
         drop((second, first));
-        assert_eq!(take(&outbox), Some(vec![(1, 64)]));
-        assert!(outbox.try_reserve(64).is_err());
-        assert_eq!((take(&outbox), wakes.load(Relaxed)), (Some(vec![(0, 0)]), 1));
-        assert_eq!(fill(&outbox, 2).bytes, 64..128);
+        assert_eq!(take(&uploads), Some(vec![(1, 64)]));
+        assert!(uploads.try_reserve(64).is_err());
+        assert_eq!((take(&uploads), wakes.load(Relaxed)), (Some(vec![(0, 0)]), 1));
+        assert_eq!(fill(&uploads, 2).bytes, 64..128);
     }
 
     #[test]
-    fn a_closed_outbox_gives_what_it_holds_and_makes_nobody_wait() {
-        let outbox = Arc::new(Outbox::new(Arc::new(Untouched(128)), || {}));
-        drop(fill(&outbox, 0));
-        let late = fill(&outbox, 1);
-        outbox.close();
+    fn a_closed_upload_queue_gives_what_it_holds_and_makes_nobody_wait() {
+        let uploads = Arc::new(UploadQueue::new(Arc::new(Untouched(128)), || {}));
+        drop(fill(&uploads, 0));
+        let late = fill(&uploads, 1);
+        uploads.close();
         drop(late);
-        assert!(outbox.reserve(64).is_none());
-        assert_eq!((take(&outbox), take(&outbox)), (Some(vec![(0, 0)]), None));
+        assert!(uploads.reserve(64).is_none());
+        assert_eq!((take(&uploads), take(&uploads)), (Some(vec![(0, 0)]), None));
     }
 }

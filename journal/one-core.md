@@ -50,7 +50,7 @@ I had hoped that fewer timers would make it faster, and saw no gain. The runs va
 
 - **A faulty worker that left refused one more step of the whole job**, with no gradient at all (1 in 50,000 schedules). `begin` refused for any
   worker whose streak of bad gradients had reached the limit. The imitation had put that rule in the gradient, which a leaver lacks. It is fixed, and has a script.
-- **Open: the bound on recovery has no term for a late member whose script skips `catch_up()`** (1 in 200,000). Two of six workers died, which left exactly
+- **The bound on recovery had no term for a late member whose script skips `catch_up()`** (1 in 200,000; [it has now](a-million-schedules.md)). Two of six workers died, which left exactly
   `min_workers`. The straggler among the rest computed a useless gradient for each of the two rounds that it had missed, and the ring waited for it.
 
 Of 30,000 schedules, all passed. They held 2,231 restarts of a job whose every holder of the last step had died, and 805 of one that could not restore

@@ -11,7 +11,8 @@ the rest must survive. Each schedule draws from only a few kinds of fault, so th
 
 ## Numbers
 
-The latest sweeps, with skipping, state transfer and the failure detector in the model:
+[The latest sweeps](a-million-schedules.md) run the real `Worker`. Those in this entry ran a model of the runtime. The last of
+them had skipping, state transfer and the failure detector:
 
 | commit | seeds | passed | failed |
 |---|---|---|---|
@@ -29,7 +30,7 @@ The latest sweeps, with skipping, state transfer and the failure detector in the
   donor's skipped caller has yet to see the one before. The checker took rounds in the order in which callers first saw
   them. It now checks those passed over first.
 
-The million has not been repeated. The rest of this section is from `make simulate`, seeds 0 to 999,999, at `46d67a7`.
+The rest of this section is from `make simulate`, seeds 0 to 999,999, at `46d67a7`.
 **None failed, and none was cut short.**
 Until [etcd had witnesses](an-old-etcd.md), 205 runs were excused and one failed.
 
@@ -191,8 +192,7 @@ Not fuzzed: replies of etcd that come through TLS, and the slow-link probe's ans
 
 ## What this does not show
 
-- The runtime is modelled, not run. The lobby, history limits, slow links, and a returning worker's
-  check that its cut has healed are not in the model.
+- Sockets, threads and the codec are not run. [One core](one-core.md#not-simulated) lists what else is left out.
 - The store is one value, and every restore of it is noticed. Whether real etcd lives up to that is for
   `crates/store/tests`. An old store never holds another run's record.
 - A member that steps down because it lost most of its neighbours at once is the runtime's doing, and is

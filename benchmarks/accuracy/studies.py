@@ -4,7 +4,7 @@ from collections.abc import Iterable
 from dataclasses import dataclass, replace
 from typing import Any
 
-from ringsum.widths import MUON_BITS, RELATIVE_STEP_BITS
+from ringsum.widths import LION_TUNING, MUON_BITS, RELATIVE_STEP_BITS
 
 from .runs import Run
 
@@ -58,6 +58,8 @@ class Study:
 
 
 def _defaults(optimizer: str) -> dict[str, Any]:
+    if optimizer == "lion":
+        return {"tuning": LION_TUNING}
     return {"bits": BITS[optimizer]} if optimizer in BITS else {}
 
 

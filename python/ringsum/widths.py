@@ -20,6 +20,9 @@ those hold more quantization error than gradient. Its other tensors need the bit
 RELATIVE_STEP_BITS = 3
 """For Adafactor and icefall's ScaledAdam, whose steps are in proportion to a tensor's size."""
 
+LION_TUNING = {"shrink": 0, "feedback": 0.2}
+"""No holdback: Lion has no second moment to restore, and its long momentum minds the delay."""
+
 # A value's hops through 256 workers, there and back, by their bits beyond the result's.
 _HOPS = {0: 192 + 255, 1: 48, 2: 12, 4: 3}
 _HOPS_IF_NARROW = {-1: 128, 0: 96 + 255, 1: 16, 2: 12, 4: 3}

@@ -101,3 +101,23 @@ def test_a_ring_that_was_not_told_of_muon_warns_when_it_first_steps(caplog):
         optimizer.step()
         optimizer.step()
     assert caplog.text.count("Muon updates matrices that travel at 2 bits") == 1
+
+
+@pytest.mark.parametrize(("name", "holds_back"), [("Lion", False), ("SGD", True)])
+def test_lion_gets_no_holdback(job, name, holds_back):
+    def delivered_share(rank):
+        module = nn.Linear(256, 64, bias=False)
+        nn.init.zeros_(module.weight)
+        optimizer = type(name, (torch.optim.SGD,), {})(module.parameters(), lr=0)
+        place = {"coordinator": job.coordinator.url, "state_dir": job.state_dir}
+        model = DataParallel(module, optimizer, name=f"w{rank}", workers=2, **place)
+        generator = torch.Generator().manual_seed(0)
+        for _ in range(105):
+            truth = torch.randn(64, 256, generator=generator)
+            optimizer.zero_grad()
+            (model(torch.eye(256)) * truth.T).sum().backward()
+            optimizer.step()
+        model.close()
+        return float((module.weight.grad * truth).sum() / truth.square().sum())
+
+    assert job.each(range(2), delivered_share)[0] == pytest.approx(1 - holds_back / 5, abs=0.05)

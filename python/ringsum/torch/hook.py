@@ -26,7 +26,7 @@ from ringsum.torch.overflows import note_overflow
 from ringsum.torch.private import GradBucket
 from ringsum.torch.progress import has_gradient
 from ringsum.torch.support import Unsupported
-from ringsum.torch.widths import choose_bits, watch_optimizers, widths_of
+from ringsum.torch.widths import choose_bits, choose_tuning, watch_optimizers, widths_of
 
 
 class HookState:
@@ -67,6 +67,7 @@ class HookState:
         }
         optimizers = [*map(unwrap, optimizer if isinstance(optimizer, Sequence) else [optimizer])]
         settings["bits"] = choose_bits(parameters, optimizers, settings)
+        settings["tuning"] = choose_tuning(optimizers, settings)
         self._exchange = Exchange(model.module, parameters, {}, quorum_timeout, settings)
         if not optimizers:
             widths = widths_of(parameters, settings, self._exchange.ring.bits)

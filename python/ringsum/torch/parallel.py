@@ -39,7 +39,7 @@ from ringsum.torch.support import (
     check_optimizers,
     check_parameters,
 )
-from ringsum.torch.widths import choose_bits
+from ringsum.torch.widths import choose_bits, choose_tuning
 
 logger = logging.getLogger("ringsum")
 
@@ -134,6 +134,7 @@ class DataParallel(nn.Module):
         }
         settings |= {"state": self._replica, "same_start": True}
         settings["bits"] = choose_bits(parameters, optimizers, settings)
+        settings["tuning"] = choose_tuning(optimizers, settings)
         self._exchange = Exchange(module, parameters, metadata, quorum_timeout, settings)
         self.ring = self._exchange.ring
         try:

@@ -12,7 +12,7 @@ from torch.optim.optimizer import register_optimizer_step_pre_hook
 from torch.utils.hooks import RemovableHandle
 
 from ringsum.settings import resolve_width
-from ringsum.widths import MUON_BITS, RELATIVE_STEP_BITS, is_compression_off
+from ringsum.widths import LION_TUNING, MUON_BITS, RELATIVE_STEP_BITS, is_compression_off
 
 logger = logging.getLogger("ringsum")
 
@@ -56,6 +56,12 @@ def choose_bits(
     for optimizer in optimizers:
         _warn_of_harm(optimizer, widths)
     return given
+
+
+def choose_tuning(optimizers: Sequence[Optimizer], settings: Mapping[str, Any]) -> dict[str, Any]:
+    """`tuning` for `join`. The caller's own keys come first."""
+    has_lion = any("lion" in type(each).__name__.lower() for each in optimizers)
+    return {**(LION_TUNING if has_lion else {}), **(settings.get("tuning") or {})}
 
 
 def widths_of(

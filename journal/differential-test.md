@@ -91,6 +91,18 @@ The 8 failures were open when this was written:
 | 939 | A bad file in a launch's first batch kills its reader without end. Fixed since: a restarted worker reads none of its own samples for its first step. |
 | 302 | A restarted worker waited 16 steps for its copy, while another member was replaying at the pace of its data. Such a member now sends a joiner on to another, but this seed was not traced or run again. |
 
+Later, with today's faults, 8 at a time, at load averages of 20 to 60:
+
+| at | passed | refused | failed | took |
+|---|--:|--:|--:|--:|
+| `4ee1997` | 893 | **107** | 0 | 800 s |
+| `a370817`, before it was last rebased | 890 | **109** | 1 | 741 s |
+| `3b44222` | 889 | **111** | 0 | 945 s |
+
+The one failure, seed 303, was a frozen worker that died of SIGHUP in the second in which the shell that had started the sweep ended. A stopped child with no ringsum in it dies the same way.
+Of the last 111 refusals, 88 were a rank 0 or leader that did not finish, 13 a gather, 9 a broadcast and 1 a timeout. A bad file's fourth try may account for the rise, which we did not trace.
+In 76 of the 889, a worker came back to a job that was over. `17bfa0b` changed the Loader and `is_leader` after that sweep.
+
 ## Why the limit on refusals is missed
 
 The 107 refusals at `4ee1997`, by what befell the worker that they name:

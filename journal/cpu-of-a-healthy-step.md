@@ -1,6 +1,6 @@
 # What a healthy step costs when cores are scarce
 
-`make returns` showed 64 workers on four cores taking 2.0 to 2.3 s a step, against 1.7 s at 3c3dbe4. **Most of that gap remains.**
+`make returns` showed 64 workers on four cores taking 2.0 to 2.3 s a step, against 1.7 s at 3c3dbe4. [Part of that gap remains](#a-second-attack).
 
 Figures are CPU milliseconds for each worker and step, read from `schedstat`, with the wake-ups of the network thread in brackets.
 Each cell has two runs of 5 to 10 steps (2,000 in the last row), one on each of two sets of four cores. The machine was very busy: trust only differences over about 10%.
@@ -38,3 +38,43 @@ The lab keeps Linux's default, as a user's hosts will. What the setting does to 
 - Pinging only idle links (664309e) saved no wake-ups, and was removed.
 - A timeout of 20 ms: 123, 122 ms against 125, 142. That is too unclear to give up the shorter one for.
 - Heartbeats every 100 ms would cost either detection time or slack, so they were not tried. Nor was making a group beat in phase.
+
+## A second attack
+
+Times on a shared machine could not show a few percent, so we counted each worker's packets and wake-ups too, from `/proc`.
+[The benchmarks](../docs/benchmarks.md#what-a-healthy-step-has-lost) have the outcome: small steps are about level with 3c3dbe4, and **256 workers still take 15% more CPU**.
+
+### The short timeout, only after a loss (9ed053e)
+
+32 workers on 4 busy cores, 12e6 values, 100 Mbit/s, for a worker and a step. Each figure is a run.
+
+| least timeout | packets sent | CPU, ms |
+|---|--:|--:|
+| 3c3dbe4 | 476, 489, 469 | 73, 75, 75 |
+| 5 ms | 626, 606 | 80, 74 |
+| 20 ms | 583 | 76 |
+| 50 ms | 542 | 75 |
+| 200 ms, Linux's | 489, 494 | 73, 72 |
+| **200 ms until a packet is lost** | 566, 563 | 80, 79 |
+
+Only Linux's own value brings the packets back. But with 1% of packets lost, the worst of 100 steps at 64 workers then took 1.65x the floor, against 1.42x,
+and with 0.1% it took 1.60x against 1.33x. So the timeout follows the switch that the tail probes had, which now forgets a loss after a minute or two.
+
+**The gain is smaller than we first thought.** One run each at 256 workers gave 1,183 ms for 3c3dbe4, 1,230 with 5 ms and 1,066 with the switch, and we took the step for won back.
+Four later pairs all had it slower than 3c3dbe4, by 6 to 35%. We now suppose that the machine's speed drifted during the first runs. The packets did fall: from 1,140 to between 870 and 990,
+where 3c3dbe4 sends 670 to 700. Holding the switch off gave 970. We do not know why the table's last row is above the one before it.
+
+With the switch, one run at 1% loss had a median of 1.33x and **a worst step of 2.39x**. Its host was very busy, and it needs repeating.
+
+### What else we found
+
+| | measured | |
+|---|---|---|
+| The benchmark's own drawing of gradients had changed, between the timed steps | 1,024 values: 11% slower than 3c3dbe4 with its own code, and 3% with the same | both now get the same |
+| No NumPy calls to check an array or total a report (26d0d28) | the check took 0.2 ms of a 7 ms step. It is in the row above too, and we did not time the two apart | kept |
+| Waking the network thread only for each 8,192 values handed in | 331 wake-ups to 222, and 19.8 ms of its CPU to 20.0 | not kept |
+| Pings | one worker wrote 228 where 3c3dbe4, which spared busy links, wrote 34. Sending a third as many saved 8% of the packets | **left** |
+| Heartbeats, which the benchmark had never sent | 49 ms of CPU to 57, at 64 workers on 4 cores | **left** |
+
+Pings are our best guess at the rest. Sparing busy links doubles the longest silence of a healthy one, which the detector's limits would have to allow for.
+The default also takes 8% more CPU than `bits=2` at 64 workers with 1e6 values, though no more at 256. We did not look into it.

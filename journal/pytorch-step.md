@@ -34,4 +34,28 @@ The uploader's Python, which a real device needs too, is still measured: 0.1 s o
 - **CPU did not fall.** Of 4.8 s, encode is 3.2 and decode 1.0. They move 16 bytes a value, and on 8 threads prefetching makes no difference.
   Reaching 55% of `3c3dbe4`'s needs a quarter less, and we found no way to that with the same bits.
 - **Four workers take 6% more CPU than at `1ce5fb1`** in these runs, though 3% less in one earlier pair. They write to sockets a quarter more often. We did not find the cause.
-- **A period of 1.04x leaves 61 ms**, and hooks and the commit take about that with an idle ring. Not tried: a hook in native code, and announcing a commit before the root folds its scales.
+- **A period of 1.04x leaves 61 ms**, and hooks and the commit took about that with an idle ring. The next section attacks both. Not tried: a hook in native code.
+
+## The commit, and the hooks
+
+Every member folded the step into its scales before passing the decision on, so the fold was waited for once for each level of the commit tree.
+Sending first would still leave one wait, and the network thread that folds is the one that must write. So the fold is now owed to whoever next reads the codec,
+which no reader can tell, and a spare thread pays it while the caller computes (7038e1d). With 2e8 values on busy cores, `finish` took 8 ms where it had taken 14.
+
+A hook took 40 us after another, and about four times that after a pause. So a hook now only notes its gradient, and the work is done for a bucket at a time (6acc1b8).
+A bucket is an eighth of what has come or of what is left, whichever is less. On a device each gradient still gets its own event in its hook, since the next may be on another stream.
+
+One run each, of 2 workers with 1.2e9 values:
+
+| | exposed, ms | in hooks | in `finish` | CPU, s | |
+|---|--:|--:|--:|--:|---|
+| no buckets | 100 | 38 | 14 | 4.6 | |
+| **buckets** | 80 | 26 | 15 | 4.9 | kept |
+| ... and 5 threads in place of 8 | 101 | 33 | 17 | 4.4 | not kept |
+| ... and 8 times the backlog before another thread is woken | 93 | 25 | 30 | 4.3 | not kept: each of a large ring's hops would wait for it |
+| the simulated device, no buckets | 325 | 78 | 18 | 6.8 | |
+| ... with buckets of a sixteenth | 207 | 42 | 21 | 6.7 | |
+
+Fewer threads at once use a tenth less CPU, which fits a codec that waits for memory, but they expose more. **The published runs are slower than these**, and miss every target.
+In a trace of the simulated device, 168 of 193 ms had gone before `finish` was called, and only 42 of them in our hooks. With one worker it was 100 of 119.
+We suppose that the script's own Python is slowed by the copies, which share its memory and its GIL.

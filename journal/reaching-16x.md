@@ -77,4 +77,4 @@ Error `e` inflates Adam's second moment by `1 + e`, which suggests `sqrt(1 + e)`
 Float32 itself gained 0.9 at 1.25 times the smaller recognizer's rate, so some of that is only a finer grid.
 
 The factor nearly cures the recognizer, takes a third off speech, and can harm text. It cannot help SGD, which has no second moment. Nor can
-the codec do it, since Adam ignores a gradient's scale. So it is advice in the docs, and no mechanism.
+the codec do it, since Adam ignores a gradient's scale. So it was advice in the docs, until [the holdback](the-holdback.md) showed that the codec can.

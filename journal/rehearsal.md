@@ -11,8 +11,13 @@ We left residuals out of the record: copying one after every step costs a worker
 | 8 workers, 3.5 minutes, a busy machine | before the new state transfer and skipping | 53% | the start, 40 s; the slow link, 21 s; a restart, 19 s |
 | 48 workers, 5 minutes, a busy machine | with both | 78% | the spike, 12 s; the slow link, 9 s; the start, 8 s |
 | 64 workers, 12 minutes, a machine of its own | `f3e596c` | 90.4% | the rack, 13 s; the spike, 11 s; the start, 7 s |
+| 64 workers, 20 minutes, a quiet machine | `df86a30` | 93.0% | healthy steps, 36 s; the rack, 10 s; the checkpoint's flush, 10 s; freezes, 9 s |
 
 The rows differ in size and length, and are no comparison. In the first, racks of two behind 4:1 uplinks had half a link each, which no real fleet has.
 
 **What we had not expected:** the spike costs more than three dead machines. Its flush steps travel at 32 and 8 bits, which at this scale takes 9 and 6 s.
-That is the price of [ending a spike within three steps](after-a-spike.md). Neither it nor the rack has been attacked yet.
+That is the price of [ending a spike within three steps](after-a-spike.md). Both flushes now travel at 8 bits, and cost 3.5 s together.
+
+**Why 95% is out of reach of the remedies.** It allows 60 s of the 1,200. Healthy steps take 36, and the start and the checkpoint's flush 15 more, most of which is bytes at
+the links' rate. That leaves 9 s for 29 faults, which take 30. Bypassing a silent rack as early as a worker would save under 3 s, and would evict a quarter of the job for
+any blip, so it was not built. Each 10 ms off the healthy step is worth 7.6 s.

@@ -516,6 +516,20 @@ def test_a_share_of_fewer_samples_than_batches_keeps_its_weight_and_batch_size(m
     assert "restart" not in caplog.text
 
 
+@pytest.mark.parametrize("loses_a_batch", [False, True])
+def test_a_schedule_that_a_fault_takes_past_its_end_is_warned_of(model, loses_a_batch, caplog):
+    loader = Loader(model, DataLoader(torch.arange(4.0)[:, None]))
+    scheduler = torch.optim.lr_scheduler.CosineAnnealingLR(model._replica.optimizers[0], 4)
+    for _ in loader.epochs(1):
+        for batch in loader:
+            trained(model, batch)
+            scheduler.step()
+            if loses_a_batch and model.step == 1:
+                loader._dealer.advance([])
+                scheduler.step()
+    assert ("a scheduler goes on past" in caplog.text) == loses_a_batch
+
+
 def test_a_dataset_that_grows_is_refused(model):
     loader = Loader(model, DataLoader(samples := [torch.ones(1)]))
     with pytest.raises(Unsupported, match="now has 2"):

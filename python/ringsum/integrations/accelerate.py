@@ -115,9 +115,8 @@ class _Loader(Loader):
 
     def is_overdue(self, steps: int) -> bool:
         """Whether a schedule, after so many steps, has had all that the epochs were to have."""
-        if (last := self._dealer.last_epoch) is None:
+        if (planned := self._dealer.planned_steps) is None:
             return False
-        planned = (last + 1) * self.steps_per_epoch + self._dealer.surplus
         if is_overdue := steps >= planned and self._dealer.steps > planned:
             self._model._progress.warn_once(
                 f"faults have added steps to the {planned} that the schedule was made for, so its "

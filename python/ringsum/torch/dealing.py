@@ -207,6 +207,13 @@ class Dealer:
     def dropped(self) -> list[int]:
         return sorted(sample for sample, tries in self._tries.items() if tries >= TRIES)
 
+    @property
+    def planned_steps(self) -> int | None:
+        """Up to the end of the last epoch, had there been no fault."""
+        if self.last_epoch is None:
+            return None
+        return (self.last_epoch + 1) * self.steps_per_epoch + self.surplus
+
     def has_steps_left(self, steps: int) -> bool:
         """Just so many in this epoch, if nothing more is lost."""
         return self.position == len(self.plan.rows) - steps and not self._lost

@@ -250,6 +250,7 @@ class Loader:
         if self._has_strayed:
             raise self._out_of_step("made a step on none")
         model.collectives.begin_step()
+        self._check_schedules()
         steps, plan = dealer.steps, dealer.plan
         accumulation = plan.batch_count(dealer.position)
         share = dealer.share_of(self._name, dealer.position)
@@ -287,6 +288,16 @@ class Loader:
             self._prefetcher.plan(batches, len(plan.rows))
             self._prefetched = plan
         return self._prefetcher.take(dealer.position, index, is_behind)
+
+    def _check_schedules(self) -> None:
+        """Past the end that it was made for, a cosine climbs again."""
+        steps, planned = self._dealer.steps, self._dealer.planned_steps
+        counts = (getattr(each, "last_epoch", 0) for each in self._model._replica._schedulers)
+        if planned is not None and any(planned <= count <= steps for count in counts):
+            self._model._progress.warn_once(
+                f"faults have added steps to the {planned} of these epochs, and a scheduler goes "
+                "on past that many. Stop stepping it there, or have it follow loader.progress"
+            )
 
     def _check_length(self) -> None:
         if (length := len(self.dataset)) != self._dealer.rules.samples:  # type: ignore[arg-type]

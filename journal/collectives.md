@@ -126,6 +126,9 @@ Three ways to exit 0 without the result were found later.
   one after the *last* step would fail scripts that save every so many steps.
 - A leader that froze while saving wrote over its successor's last file. We cannot stop the write, so that worker fails, if no step came after it woke.
 
+A script may ask in its set-up and in its loop. `17bfa0b` told its restarted rank 0 that it led, so that a kept answer would still save. But a set-up that cleared
+its folder under `is_leader` then deleted the job's checkpoints. We cannot tell the two apart, so the answer is false again, with a warning.
+
 ### Restarts
 
 Matching the set-up's answers by kind and count gave a restarted worker the validation files to train on, once a large answer had been dropped.

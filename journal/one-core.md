@@ -46,6 +46,15 @@ The healthy step, in turn with the commit before, on one 32-core EPYC: the media
 
 I had hoped that fewer timers would make it faster, and saw no gain. The runs vary by far more than the 3% that was allowed, so they do not rule out such a loss.
 
+We timed the two commits again, `2031846` and `e869e0c` in turn on an idle 32-core EPYC. These are each run's median step in ms, with no wrong answer. The host was busy in the first pair.
+
+| `ringsum bench` | before | after | medians |
+|---|--:|--:|--:|
+| 16 workers, 1,024 values | 2.80, 2.87, 2.88 | 3.27, 2.76, 2.49 | -4% |
+| 16 workers, 120e6 values, 1 Gbit/s | 610, 586, 594 | 656, 594, 585 | 0% |
+| 256 workers, 12e6 values, 100 Mbit/s | 1,405, 1,276, 1,260 | 1,425, 1,260, 1,252 | -1% |
+| 64 workers on 4 cores, 1e6 values | 127, 119, 120 | 125, 123, 118 | +2% |
+
 ## What the simulator found
 
 - **A faulty worker that left refused one more step of the whole job**, with no gradient at all (1 in 50,000 schedules). `begin` refused for any

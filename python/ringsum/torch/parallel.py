@@ -171,11 +171,15 @@ class DataParallel(nn.Module):
     @property
     def is_leader(self) -> bool:
         """Use it for `rank == 0`. It is true on one live worker, and never on one that replays."""
-        is_set_up = not (self._has_looped or self._replica.started)
-        if is_set_up and (self._progress.keeps_leader or not self._progress.uses_leader):
-            self._progress.keeps_leader = True
-            # An answer that set-up keeps is `rank == 0`, and must be the same after a restart.
-            return self.collectives._leader() == self.ring.name
+        if not (self._has_looped or self._replica.started):
+            if not self._progress.uses_leader:
+                # An answer that only set-up asks for is `rank == 0`, also after a restart.
+                return self.collectives._leader() == self.ring.name
+            if self.ring._rank == 0:
+                self._progress.warn_once(
+                    "is_leader is false in a restarted rank 0's set-up, so that it clears no "
+                    "files. Whatever the script saves under a kept answer will be missing"
+                )
         self._progress.uses_leader = True
         return self.collectives.is_leader
 

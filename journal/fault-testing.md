@@ -540,6 +540,8 @@ cut by 0.5 s, as if every recovery were that much slower, and run on the same 2,
 | `2faf092` | a job is not healed while a last bad gradient is on its way | As strict. The eviction that it now waits for falls under the bound on healing. |
 | `56aa216`, `7b7e2ad` | the blocked donor's script, and a split's budget | Stricter: 3 s for 10, and a seventh of the bytes. |
 | `b077862` | a missed epoch's hook runs late, and does not raise | A change of design. The test went from demanding the error to demanding that the hook ran for the right epoch. |
+| `b612499` | a teacher, odd state and a gather in the frameworks' scripts | Stricter: it only adds. |
+| `5600fa3` | a kept `is_leader` expects the warning, and not the save | **Weaker, and an open miss.** The behaviour is safer than deleting checkpoints. But the test now accepts a job that exits 0 without its result, where the rule asks for an error. |
 
 **The old bound could not be met in seed 386820.** A death at 3.900 s leaves exactly `min_workers`, and the new ring is there 43 ms later. One member is in a stale
 gradient until 4.196 s, and needs 384 ms for a fresh one. That is 680 ms with no time for the sum, against a bound of 616. The run took 1,069 ms, since that trainer
@@ -547,3 +549,21 @@ does not call `catch_up()`, and computed one more stale gradient. A ring that wa
 
 The term excuses a little more than its message says: all the time up to the end of the *last* stale gradient. So a slow view change, or a slow call between two
 stale gradients, can hide behind it. It applies only when fewer than `min_workers` were free sooner.
+
+## A second checker, and the campaign again
+
+That reviewer also wrote a load and a checker from the documents alone, which share only the lab's namespaces, processes and stores with ours, and are not kept here.
+Rings of 3 to 35 workers waited or skipped, at the default compression and at 32 bits, with up to 3% of packets lost, under 23 kinds of fault and a rollback every 83 steps.
+
+| at | faults | steps | excused by a write-off or a launch's end | broken or late |
+|---|--:|--:|--:|--:|
+| `6ab5a2c`, `7b6c4dd` | 1,038 | 42,370 | 71 | 0 |
+| `b077862`, with the holdback | 646 | 21,044 | 11 | 0 |
+| `d147a76` | 711 | 28,666 | 36 | 0 |
+
+It caught both of the planted bugs that it was tried on, and eight kinds of doctored record. Its own two false alarms were write-offs that it had dated wrongly.
+It sends no signals, and does not use PyTorch. One `leave()` met a rollback, and rightly returned `False`, but its log told it to suspect its memory or processor.
+
+`python -m benchmarks.faults --faults 200 --labs 6 --seed 101` was run once at `d147a76`, at load averages of 14 to 41. It passed: 216 faults in 5,069 steps, and no lab of 24 broke a promise.
+**That depends on `68f4268`:** by the old bound, two recoveries in one lab were late, at 3.5 and 3.9 s. Without the allowance of 2 s, 4 of 140 are late by the new one, by 0.4 to 2.0 s:
+three leaves and a pause in a flush, all at 13 workers on 10 Mbit/s. `python -m benchmarks.planted` caught 14 of 14 at `6ab5a2c`, once a bug that no longer compiled was mended.

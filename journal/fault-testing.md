@@ -553,7 +553,7 @@ stale gradients, can hide behind it. It applies only when fewer than `min_worker
 ## A second checker, and the campaign again
 
 That reviewer also wrote a load and a checker from the documents alone, which share only the lab's namespaces, processes and stores with ours, and are not kept here.
-Rings of 3 to 35 workers waited or skipped, at the default compression and at 32 bits, with up to 3% of packets lost, under 23 kinds of fault and a rollback every 83 steps.
+Rings of 3 to 35 workers waited or skipped, at the default compression and at 32 bits, with up to 3% of packets lost, under 25 kinds of fault and a rollback every 83 steps.
 
 | at | faults | steps | excused by a write-off or a launch's end | broken or late |
 |---|--:|--:|--:|--:|

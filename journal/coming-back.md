@@ -123,3 +123,14 @@ The small shards did not stay. Siblings pass on one shard to a request, and in t
 (`2d0cf86`) still made 1% of that script's seeds late. So a result of over 128 KiB now has three at least, which gives much of the gain back: on an idle machine the loss is
 [1.2 to 1.4 s](../docs/stragglers.md#measured), and misses its aim of 1.0. Asking a sibling for several shards at once might allow small ones. It was not tried.
 The script is late in 2 of 4,000 seeds, and was in 1 with the old rule for a seat. A full-size result has hundreds of shards, and was never affected.
+
+**The three shards did not stay either.** The test of four workers behind one link, cut off for 10 s, then failed once with `TooFarBehind`. History reaches only as far as
+the fullest member's does, and a shard keeps its holder for eight rounds, so the load is uneven. With three shards a cut of 11 s was too long, and with two, one of 12 s. One run each:
+
+| | longest cut that was replayed | against |
+|---|--:|---|
+| 24 MiB for a small model, not 11 | 18 s, the longest tried | breaks the bound on memory |
+| a holder for 2 rounds, or 4 | 15 s, or 12 | siblings replay too slowly in the simulator's script |
+| **the shards as they were** | 11 s, in two runs of three | little slack, and the published freezes were timed with three |
+
+Short spans are the better design, once a request to a sibling carries several shards.

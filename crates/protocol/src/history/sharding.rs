@@ -16,11 +16,6 @@ const SMALLEST_SHARD_BYTES: usize = 256 << 10;
 pub(crate) const LARGEST_SHARD_BYTES: usize = 2 << 20;
 /// Enough shards that no one member's link feels a replay.
 const ENOUGH_SHARDS: usize = 16;
-/// A round that one holder sent alone would hold the ring up for about half a step. More shards
-/// than this would slow a replay that goes from sibling to sibling, a shard to a request.
-const FEWEST_SHARDS: usize = 3;
-/// A smaller round is not cut at all.
-const SMALLEST_CUT_BYTES: usize = 128 << 10;
 /// What a round costs to keep and to send, besides its result.
 const ROUND_OVERHEAD_BYTES: usize = 512;
 const SHARDED_SPAN_ROUNDS: u64 = 8;
@@ -34,8 +29,7 @@ pub struct Sharding {
 
 impl Sharding {
     pub fn new(result_bytes: usize) -> Self {
-        let fewest = if result_bytes < SMALLEST_CUT_BYTES { 1 } else { FEWEST_SHARDS };
-        let wanted = (result_bytes / SMALLEST_SHARD_BYTES).clamp(fewest, ENOUGH_SHARDS);
+        let wanted = (result_bytes / SMALLEST_SHARD_BYTES).clamp(1, ENOUGH_SHARDS);
         let count = wanted.max(result_bytes.div_ceil(LARGEST_SHARD_BYTES));
         Self { count, round_bytes: result_bytes + ROUND_OVERHEAD_BYTES }
     }

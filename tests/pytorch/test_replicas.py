@@ -641,9 +641,10 @@ def test_a_buffer_that_rank_0_alone_sets_is_refused_in_that_step(job, wrap, sett
 def test_tracked_objects_start_as_one_workers(job, wrap):
     def train(rank):
         module, average = copy.deepcopy(START), nn.Linear(2, 2)
-        model = wrap(module, torch.optim.SGD(module.parameters()), rank, 2, also=[average])
+        also = [average, counters := {"batches": rank, f"only of {rank}": 1.5}]
+        model = wrap(module, torch.optim.SGD(module.parameters()), rank, 2, also=also)
         model(torch.randn(8, WIDTH)).sum().backward()
-        return average.state_dict()
+        return average.state_dict(), counters
 
     assert_identical(job.each(range(2), train))
 

@@ -30,7 +30,7 @@ from ringsum.torch.exchange import Exchange, Outcome
 from ringsum.torch.flushes import Flushes
 from ringsum.torch.guard import DRY_RUN, NOT_SUMMED, NOT_SYNCHRONIZED, Guard
 from ringsum.torch.overflows import Bystanders, note_overflow
-from ringsum.torch.replica import Diverged, Replica, Stateful
+from ringsum.torch.replica import Diverged, Replica, Stateful, Tracked
 from ringsum.torch.signals import SignalHold
 from ringsum.torch.support import (
     Unsupported,
@@ -57,7 +57,7 @@ class DataParallel(nn.Module):
         optimizer: One, or several.
         scheduler: One, or several. By default, those that are made on the optimizers.
         scaler: By default, the process's only GradScaler, if it has one when training starts.
-        also: More for a joiner to copy, such as an average of the weights. Each has a `state_dict`.
+        also: More for a joiner to copy: an average with a `state_dict`, say, or a dict of counters.
         shared_buffers: Large buffers that the forward pass changes. Small ones are always shared.
         check_replicas: Raise `Diverged` on a worker whose replica differs from the majority's.
         quorum_timeout: Seconds for which a step waits while too few workers are within reach.
@@ -79,7 +79,7 @@ class DataParallel(nn.Module):
         *,
         scheduler: Stateful | Sequence[Stateful] = (),
         scaler: GradScaler | None = None,
-        also: Sequence[Stateful] = (),
+        also: Sequence[Tracked] = (),
         shared_buffers: Iterable[str] = (),
         check_replicas: bool = True,
         quorum_timeout: float = 300.0,
@@ -273,7 +273,7 @@ class DataParallel(nn.Module):
             )
         self._weight, self._is_weighed = float(weight), True
 
-    def track(self, part: Stateful) -> None:
+    def track(self, part: Tracked) -> None:
         """Adds to `also`, for what is made after the model is wrapped."""
         self._replica.track(part)
 

@@ -50,6 +50,23 @@ class Stateful(Protocol):
     def load_state_dict(self, state: Any, /) -> object: ...
 
 
+Tracked = Stateful | dict[str, Any]
+
+
+class Dict:
+    """A script's dict, such as its counters, which a copy fills in place."""
+
+    def __init__(self, entries: dict[str, Any]) -> None:
+        self._entries = entries
+
+    def state_dict(self) -> dict[str, Any]:
+        return dict(self._entries)
+
+    def load_state_dict(self, state: dict[str, Any]) -> None:
+        self._entries.clear()
+        self._entries.update(state)
+
+
 class _Copy:
     """A running job's state, most of which lies in this worker's own tensors."""
 
@@ -73,7 +90,7 @@ class Replica:
         optimizers: Sequence[Optimizer],
         schedulers: Sequence[Stateful],
         scaler: GradScaler | None,
-        others: Sequence[Stateful],
+        others: Sequence[Tracked],
         is_checked: bool,
     ) -> None:
         self.progress = Progress(optimizers)
@@ -84,7 +101,7 @@ class Replica:
         """None, once a pass has begun, unless it is enabled."""
         self.was_replaced = False
         """It differed from that of the first worker by name, when the job began."""
-        self._module, self._buffers, self._others = module, buffers, list(others)
+        self._module, self._buffers, self._others = module, buffers, [*map(_stateful, others)]
         self._parameters = dict(module.named_parameters())
         self._names = {parameter: name for name, parameter in self._parameters.items()}
         self._weights = [p for p in self._names if p.requires_grad]
@@ -129,10 +146,10 @@ class Replica:
             return False
         return not self.progress.in_loop or self.progress.passes_owed > 0
 
-    def track(self, part: Stateful) -> None:
+    def track(self, part: Tracked) -> None:
         if self.started:
             raise Unsupported(f"make the {type(part).__name__} before the training loop")
-        self._others.append(part)
+        self._others.append(part := _stateful(part))
         key = [*_keyed(self._others)][-1]
         if self._copy is not None and key in self._copy.state["parts"]:
             part.load_state_dict(private.in_new_containers(self._copy.state["parts"][key]))
@@ -318,6 +335,10 @@ class Replica:
         if not self._parameters.keys() >= set(names):
             raise Unsupported("the job's optimizer holds parameters that are not in this model")
         return [self._parameters[name] for name in names]
+
+
+def _stateful(part: Any) -> Any:
+    return Dict(part) if isinstance(part, dict) and not hasattr(part, "state_dict") else part
 
 
 def _saved(part: Stateful) -> Any:

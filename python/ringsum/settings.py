@@ -111,6 +111,14 @@ def resolve(*, shares_model: bool = False, **given: Any) -> Settings:
         return value
 
     rank, size = launcher_rank()
+    if replica := os.environ.get("RINGSUM_REPLICA"):
+        if given.get("name") is None:
+            raise SettingError(
+                "RINGSUM_REPLICA says that this process is one of a replica's, and only "
+                "ringsum.replicas.DataParallel can train so. The integrations, ddp_hook and the "
+                "ringsum backend need each process to be a worker: see docs/replicas.md"
+            )
+        rank, size = replica, None  # The launcher counts only this replica's processes.
     coordinator = required("coordinator", str)
     workers = required("workers", _whole, size)
     bits, compression = resolve_width(given)

@@ -9,6 +9,7 @@ import torch
 from torch import Tensor
 
 from ringsum.step import Array
+from ringsum.torch import private
 from ringsum.torch.packing import bytes_of
 
 PARTS = 12
@@ -56,7 +57,7 @@ def _describe(value: object, tensors: list[Tensor]) -> str:
     """The same after a copy, which may reorder a dict, or fill in an optimizer's defaults."""
     if isinstance(value, Tensor):
         if value.layout == torch.strided:
-            tensors.append(value)
+            tensors.append(private.local(value))
         return "tensor"
     if isinstance(value, np.generic):
         value = value.item()

@@ -7,7 +7,7 @@ memory, on whatever device, so neither saving nor loading copies them.
 import json
 from collections import Counter, deque
 from collections.abc import Callable, Container, Mapping
-from functools import reduce
+from functools import partial, reduce
 from typing import Any
 
 import numpy as np
@@ -15,6 +15,7 @@ import torch
 from torch import Tensor
 
 from ringsum.state import Buffer, Bytes
+from ringsum.torch import private
 from ringsum.torch.support import Unsupported
 
 _DTYPES = {str(kind): kind for kind in vars(torch).values() if isinstance(kind, torch.dtype)}
@@ -46,6 +47,8 @@ def pack(state: object) -> tuple[bytes, list[Buffer]]:
             value = value.item()
         if value is None or isinstance(value, bool | int | float | str):
             return value
+        if (shard := private.local(value)) is not value:
+            return ["shard", describe(shard), *private.sharding_of(value)]
         if isinstance(value, Tensor):
             dense = value.detach().to_dense()
             order = _memory_order(dense)
@@ -83,7 +86,7 @@ class Unpacking:
         self._tensors: dict[Path, Tensor] = {}
 
         def find_room(path: Path, kind: str, shape: list[int], order: list[int], _: bool) -> None:
-            tensor = _at(ours, path)
+            tensor = private.local(_at(ours, path))
             if not _fits(tensor, _DTYPES[kind], shape, order):
                 device = place(path) if shape else "cpu"
                 tensor = torch.empty_permuted(shape, order, dtype=_DTYPES[kind], device=device)
@@ -91,7 +94,8 @@ class Unpacking:
             # Through `data`, so that a graph which has saved the tensor can still run backward.
             self._raw.append(bytes_of(tensor.data.permute(order)))
 
-        _build(self._tree, (), find_room)
+        self._as_shard = private.shard_maker(ours)
+        _build(self._tree, (), find_room, lambda *_: None)
 
     @property
     def buffers(self) -> list[Buffer]:
@@ -104,7 +108,7 @@ class Unpacking:
             is_sparse = fields[-1]
             return self._tensors[path].to_sparse(1) if is_sparse else self._tensors[path]
 
-        return _build(self._tree, (), tensor)
+        return _build(self._tree, (), tensor, self._as_shard)
 
     def checksums(self, ignored: Container[int] = ()) -> list[int]:
         """Tell whether the script has since changed a tensor, but for those at these addresses."""
@@ -124,18 +128,21 @@ def checksum(tensor: Tensor) -> Tensor:
     return reduce(torch.add, map(of_piece, bytes_of(tensor).split(_CHECKSUM_PIECE_BYTES)))
 
 
-def _build(node: Any, path: Path, tensor: Callable[..., Any]) -> Any:
+def _build(node: Any, path: Path, tensor: Callable[..., Any], shard: Callable[..., Any]) -> Any:
     if not isinstance(node, list):
         return node
     kind, *items = node
     if kind == "tensor":
         return tensor(path, *items)
+    build = partial(_build, tensor=tensor, shard=shard)
+    if kind == "shard":
+        return shard(build(items[0], path), *items[1:])
     if kind in ("list", "tuple", "deque"):
-        built = [_build(item, (*path, index), tensor) for index, item in enumerate(items)]
+        built = [build(item, (*path, index)) for index, item in enumerate(items)]
     else:
-        keys = [_build(key, path, tensor) for _, key, _ in items]
+        keys = [build(key, path) for _, key, _ in items]
         values = (value for _, _, value in items)
-        built = [(k, _build(v, (*path, k), tensor)) for k, v in zip(keys, values, strict=True)]
+        built = [(k, build(v, (*path, k))) for k, v in zip(keys, values, strict=True)]
     return _CONTAINERS[kind](built)
 
 

@@ -72,6 +72,11 @@ class DataParallel(nn.Module):
         last_step: The latest step, for its `members` and `report`. None if that was refused.
     """
 
+    # What `ringsum.replicas` replaces.
+    _Exchange, _RingsumState = Exchange, RingsumState
+    _check_parameters = staticmethod(check_parameters)
+    _collectives_for = staticmethod(backend.collectives_for)
+
     def __init__(
         self,
         module: nn.Module,
@@ -94,7 +99,7 @@ class DataParallel(nn.Module):
             raise Unsupported(f"DataParallel sets {sorted(taken)} itself; add state with also=")
         check_only_model()
         check_layers(module)
-        check_parameters(parameters)
+        self._check_parameters(parameters)
         check_optimizers(optimizers, set(self._summed))
 
         self.module = module
@@ -135,12 +140,14 @@ class DataParallel(nn.Module):
         settings |= {"state": self._replica, "same_start": True}
         settings["bits"] = choose_bits(parameters, optimizers, settings)
         settings["tuning"] = choose_tuning(optimizers, settings)
-        self._exchange = Exchange(module, parameters, metadata, quorum_timeout, settings)
+        self._exchange = self._Exchange(module, parameters, metadata, quorum_timeout, settings)
         self.ring = self._exchange.ring
         try:
             self._signals = SignalHold()
-            self.ringsum_state = RingsumState(self.ring, module, self._progress, self._is_mid_step)
-            self.collectives = backend.collectives_for(self.ring, quorum_timeout)
+            self.ringsum_state = self._RingsumState(
+                self.ring, module, self._progress, self._is_mid_step
+            )
+            self.collectives = self._collectives_for(self.ring, quorum_timeout)
             self._check_start()
             self._hooks = [
                 self.ringsum_state.hook,

@@ -118,7 +118,7 @@ def set_gradients(
 
     `own_users` says how many of the tensors in a gradient's memory are ringsum's.
     """
-    olds = {p: p.grad for p in gradients if p.grad is not None and not p.grad.is_sparse}
+    olds = {p: p.grad for p in gradients if p.grad is not None and is_plain(p.grad)}
     # Autograd may give several parameters one gradient's memory.
     sharers = Counter(old.untyped_storage().data_ptr() for old in olds.values())
     for parameter, gradient in gradients.items():
@@ -181,6 +181,35 @@ def is_plain(tensor: Tensor) -> bool:
     """Whether its values are simply its bytes."""
     is_dense = type(tensor.data) is Tensor and tensor.layout == torch.strided
     return is_dense and not (tensor.is_quantized or tensor.is_meta)
+
+
+def local(tensor: Any) -> Any:
+    """This process's part of a DTensor. Anything else is left as it is."""
+    return getattr(tensor, "_local_tensor", tensor)
+
+
+def sharding_of(tensor: Any) -> tuple[list[int], int | None]:
+    """A DTensor's whole shape, and the dimension that is cut, if any."""
+    (placement,) = tensor.placements
+    if not (placement.is_shard() or placement.is_replicate()):
+        raise Unsupported(f"a state_dict holds a DTensor that is {placement}, and cannot be sent")
+    return list(tensor.shape), getattr(placement, "dim", None)
+
+
+def shard_maker(state: object) -> Callable[[Tensor, list[int], int | None], Tensor]:
+    """Undoes `local` and `sharding_of`, on the mesh of the DTensors in `state`."""
+    mesh = next((x.device_mesh for x in tree_leaves(state) if local(x) is not x), None)
+
+    def make(shard: Tensor, shape: list[int], dimension: int | None) -> Tensor:
+        from torch.distributed.tensor import DTensor, Replicate, Shard
+
+        placement = Replicate() if dimension is None else Shard(dimension)
+        whole = torch.empty(shape, device="meta")
+        return DTensor.from_local(
+            shard, mesh, [placement], shape=whole.shape, stride=whole.stride()
+        )
+
+    return make
 
 
 def version(tensor: Tensor) -> int:

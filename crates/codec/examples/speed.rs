@@ -2,9 +2,10 @@
 //!
 //! ```text
 //! cargo run --release -p ringsum-codec --example speed -- [values=1.2e9] [threads=1] [bits=2] \
-//!     [columns=4096] [children=1] [dtype=bfloat16] [any key of Settings::tune=...]
+//!     [columns=4096] [children=1] [owned=0] [dtype=bfloat16] [any key of Settings::tune=...]
 //! ```
 //!
+//! `owned` is the share of chunks that have a holdback: one over the number of workers.
 //! At full size this needs 16 GB of memory.
 
 use std::error::Error;
@@ -17,7 +18,7 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use rand_distr::StandardNormal;
 use ringsum_codec::{
-    Codec, Dtype, Encode, Message, Settings, Sink, Source, TensorSpec, simd_level,
+    Codec, Dtype, Encode, Holdback, Message, Settings, Sink, Source, TensorSpec, simd_level,
 };
 
 const TENSOR_LEN: usize = 4 << 20;
@@ -30,17 +31,19 @@ struct Options {
     threads: usize,
     columns: usize,
     children: usize,
+    owned: f64,
     dtype: Dtype,
     settings: Settings,
 }
 
 fn options() -> Result<Options, Box<dyn Error>> {
-    let settings = Settings::new(2)?;
+    let settings = Settings { early_steps: 0, ..Settings::new(2)? };
     let mut options = Options {
         values: 1_200_000_000,
         threads: 1,
         columns: 4096,
         children: 1,
+        owned: 0.0,
         dtype: Dtype::Float32,
         settings,
     };
@@ -51,6 +54,7 @@ fn options() -> Result<Options, Box<dyn Error>> {
             "threads" => options.threads = value.parse()?,
             "columns" => options.columns = value.parse()?,
             "children" => options.children = value.parse()?,
+            "owned" => options.owned = value.parse()?,
             "dtype" if value == "bfloat16" => options.dtype = Dtype::Bfloat16,
             "bits" => options.settings.bits = Settings::new(value.parse()?)?.bits,
             _ => options.settings.tune(key, value)?,
@@ -75,6 +79,7 @@ struct Stripe {
     /// Also takes the sums, as in a worker that keeps two model-shaped buffers.
     staged: MmapMut,
     result: MmapMut,
+    holdbacks: Vec<Holdback>,
 }
 
 struct Worker {
@@ -85,7 +90,7 @@ struct Worker {
 }
 
 impl Worker {
-    fn stripe(&self, blocks: Range<usize>) -> Stripe {
+    fn stripe(&self, blocks: Range<usize>, owned: f64) -> Stripe {
         let layout = self.codec.layout();
         let chunk = |start: usize| start..blocks.end.min(start + CHUNK_BLOCKS);
         let bytes = layout.values(blocks.clone()).len() * size_of::<f32>();
@@ -93,6 +98,12 @@ impl Worker {
             chunks: blocks.clone().step_by(CHUNK_BLOCKS).map(chunk).collect(),
             residual: buffer(bytes),
             staged: buffer(bytes),
+            holdbacks: blocks
+                .clone()
+                .step_by(CHUNK_BLOCKS)
+                .take((blocks.len() as f64 * owned) as usize / CHUNK_BLOCKS)
+                .map(|start| Holdback::new(layout.values(chunk(start)).len()))
+                .collect(),
             result: buffer(layout.result_len(blocks)),
         }
     }
@@ -114,7 +125,7 @@ impl Worker {
 
     /// The children's messages are real ones: the last step's result.
     fn encode(&self, step: u64, stripe: &mut Stripe) {
-        let mut received = Vec::new();
+        let (mut received, mut holdbacks) = (Vec::new(), stripe.holdbacks.iter_mut());
         for [blocks, values, bytes] in self.places(&stripe.chunks) {
             let tensors = &self.gradients[self.codec.layout().tensors_in(blocks.clone())];
             let source = |bytes| Some(Source { dtype: self.dtype, bytes, factor: 1.0 });
@@ -127,13 +138,14 @@ impl Worker {
                 children: &vec![Message { extra_bits: 0, bytes: &received }; self.children],
                 residual: &cast_slice(&stripe.residual)[values.clone()],
                 staged: &mut cast_slice_mut(&mut stripe.staged)[values],
-                holdback: None,
+                holdback: holdbacks.next(),
                 extra_bits: 0,
                 message: &mut stripe.result[bytes],
             };
             self.codec.encode(job).expect("finite gradients");
         }
         std::mem::swap(&mut stripe.residual, &mut stripe.staged);
+        stripe.holdbacks.iter_mut().for_each(Holdback::commit);
     }
 
     fn decode(&self, step: u64, stripe: &mut Stripe) {
@@ -165,7 +177,7 @@ fn seconds_on_threads(stripes: &mut [Stripe], work: impl Fn(&mut Stripe) + Sync)
 }
 
 fn main() -> Result<(), Box<dyn Error>> {
-    let Options { values, threads, columns, children, dtype, settings } = options()?;
+    let Options { values, threads, columns, children, owned, dtype, settings } = options()?;
     let spec = TensorSpec {
         name: "weight".into(),
         shape: vec![TENSOR_LEN / columns, columns],
@@ -184,7 +196,8 @@ fn main() -> Result<(), Box<dyn Error>> {
 
     let mut worker = Worker { codec: Codec::new(tensors, settings, 0), gradients, children, dtype };
     let blocks = worker.codec.layout().block_count();
-    let stripe = |thread| worker.stripe(blocks * thread / threads..blocks * (thread + 1) / threads);
+    let stripe =
+        |thread| worker.stripe(blocks * thread / threads..blocks * (thread + 1) / threads, owned);
     let mut stripes: Vec<_> = (0..threads).map(stripe).collect();
 
     let mut times = [const { Vec::new() }; 4];

@@ -13,7 +13,7 @@ use crate::matrix::Dimensions;
 use crate::measure::{Measure, Measures};
 use crate::random::Key;
 use crate::rotation::Tables;
-use crate::settings::{EARLY_STEPS, PLAIN_BITS, Settings};
+use crate::settings::{PLAIN_BITS, Settings};
 use crate::simd::{self, Level, with_standard_floats};
 use crate::sink::Sink;
 use crate::state::{SharedState, StateError};
@@ -204,7 +204,7 @@ impl Codec {
     }
 
     fn current_settings(&self) -> &Settings {
-        if self.state.steps < EARLY_STEPS { &self.early } else { &self.settings }
+        if self.state.steps < self.settings.early_steps { &self.early } else { &self.settings }
     }
 
     fn load(&self) -> Load {

@@ -6,7 +6,6 @@ use std::thread;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::random::Key;
-use crate::settings::EARLY_STEPS;
 use crate::simd::{LANES, Level, Line};
 use crate::{Codec, Encode, Holdback, Message, Settings, TensorSpec};
 
@@ -51,7 +50,7 @@ fn skewed_transcript(level: Level, bits: u8, chunk_blocks: usize, skew: usize) -
     let (mut transcript, mut room) = (Vec::new(), Vec::new());
     let empty = |blocks: &Range<usize>| Holdback::new(layout.values(blocks.clone()).len());
     let mut holdbacks = Vec::from_iter(chunks.iter().map(empty));
-    (0..EARLY_STEPS).for_each(|_| codec.commit(false));
+    (0..codec.settings().early_steps).for_each(|_| codec.commit(false));
 
     for (step, size) in (0..).zip(SIZES) {
         codec.begin();

@@ -7,9 +7,6 @@ use serde::{Deserialize, Serialize};
 /// The width at which values travel as plain float32.
 pub(crate) const PLAIN_BITS: u8 = 32;
 
-/// A job takes this many steps with [`Settings::early`].
-pub(crate) const EARLY_STEPS: u64 = 100;
-
 /// How a block's scale is chosen, for values `x` that were quantized to the levels `q`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Scale {
@@ -34,6 +31,8 @@ pub struct Settings {
     pub shrink: f32,
     /// The fraction of what shrinking has kept back that a step delivers.
     pub release: f32,
+    /// A job takes this many steps with less feedback, and nothing held back.
+    pub early_steps: u64,
     /// A tensor is flushed when its residuals reach about this many times the noise of one step.
     pub flush_above: f32,
     /// Whether matrices are divided by row and column scales before they are rotated.
@@ -53,7 +52,8 @@ pub enum SettingsError {
     Bits(u8),
     #[error(
         "there is no codec setting {0:?}; there are scale, feedback, feedback_cap, shrink, \
-         release, flush_above, row_column_scales, scales_rate, scales_floor and turns"
+         release, early_steps, flush_above, row_column_scales, scales_rate, scales_floor and \
+         turns"
     )]
     UnknownKey(String),
     #[error("the codec setting {key} must be {expected}, not {value:?}")]
@@ -71,6 +71,7 @@ impl Settings {
             feedback_cap: 0.6,
             shrink: 4.0,
             release: 0.02,
+            early_steps: 100,
             flush_above: 7.0,
             row_column_scales: true,
             scales_rate: 0.02,
@@ -124,6 +125,7 @@ impl Settings {
             "feedback_cap" => self.feedback_cap = multiple()?,
             "shrink" => self.shrink = number(0.0, 16.0, "between 0 and 16")?,
             "release" => self.release = number(0.001, 0.2, "between 0.001 and 0.2")?,
+            "early_steps" => self.early_steps = value.parse().or(Err(bad("a whole number")))?,
             "flush_above" => self.flush_above = multiple()?,
             "row_column_scales" => self.row_column_scales = switch()?,
             "scales_rate" => self.scales_rate = fraction()?,

@@ -80,7 +80,9 @@ class BenchJob:
     def ring_settings(self) -> dict[str, Any]:
         workers = {"workers": self.workers, "min_workers": self.min_workers or self.workers}
         width = {"compression": self.compression} if self.bits is None else {"bits": self.bits}
-        return {**workers, **width, "schedule": self.schedule, "threads": self.threads}
+        # A job's first steps cost less, and are too few to matter.
+        codec = {**width, "tuning": {"early_steps": 0}, "threads": self.threads}
+        return {**workers, **codec, "schedule": self.schedule}
 
     @property
     def float32_ring_bytes(self) -> float:

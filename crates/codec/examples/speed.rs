@@ -79,7 +79,8 @@ struct Stripe {
     /// Also takes the sums, as in a worker that keeps two model-shaped buffers.
     staged: MmapMut,
     result: MmapMut,
-    holdbacks: Vec<Holdback>,
+    /// Held and staged, for the first chunks.
+    holdbacks: [MmapMut; 2],
 }
 
 struct Worker {
@@ -98,12 +99,7 @@ impl Worker {
             chunks: blocks.clone().step_by(CHUNK_BLOCKS).map(chunk).collect(),
             residual: buffer(bytes),
             staged: buffer(bytes),
-            holdbacks: blocks
-                .clone()
-                .step_by(CHUNK_BLOCKS)
-                .take((blocks.len() as f64 * owned) as usize / CHUNK_BLOCKS)
-                .map(|start| Holdback::new(layout.values(chunk(start)).len()))
-                .collect(),
+            holdbacks: [(); 2].map(|()| buffer((bytes as f64 * owned) as usize)),
             result: buffer(layout.result_len(blocks)),
         }
     }
@@ -125,12 +121,17 @@ impl Worker {
 
     /// The children's messages are real ones: the last step's result.
     fn encode(&self, step: u64, stripe: &mut Stripe) {
-        let (mut received, mut holdbacks) = (Vec::new(), stripe.holdbacks.iter_mut());
+        let (mut received, [held, next_held]) = (Vec::new(), &mut stripe.holdbacks);
         for [blocks, values, bytes] in self.places(&stripe.chunks) {
             let tensors = &self.gradients[self.codec.layout().tensors_in(blocks.clone())];
             let source = |bytes| Some(Source { dtype: self.dtype, bytes, factor: 1.0 });
             let gradients: Vec<_> = tensors.iter().map(|tensor| source(&tensor[..])).collect();
             stripe.result[bytes.clone()].clone_into(&mut received);
+            let place = 4 * values.start..4 * values.end;
+            let holdback = held.get(place.clone()).map(|held| Holdback {
+                held: cast_slice(held),
+                staged: cast_slice_mut(&mut next_held[place]),
+            });
             let job = Encode {
                 step,
                 blocks,
@@ -138,14 +139,14 @@ impl Worker {
                 children: &vec![Message { extra_bits: 0, bytes: &received }; self.children],
                 residual: &cast_slice(&stripe.residual)[values.clone()],
                 staged: &mut cast_slice_mut(&mut stripe.staged)[values],
-                holdback: holdbacks.next(),
+                holdback,
                 extra_bits: 0,
                 message: &mut stripe.result[bytes],
             };
             self.codec.encode(job).expect("finite gradients");
         }
         std::mem::swap(&mut stripe.residual, &mut stripe.staged);
-        stripe.holdbacks.iter_mut().for_each(Holdback::commit);
+        stripe.holdbacks.reverse();
     }
 
     fn decode(&self, step: u64, stripe: &mut Stripe) {

@@ -3,19 +3,20 @@
 use crate::block::{BlockCodec, Compressor, Outgoing};
 use crate::feedback::Feedback;
 use crate::header::{Content, Header};
-use crate::holdback::Pacing;
+use crate::holdback::{Holdback, Pacing};
 use crate::hop::{Hop, Outcome};
 use crate::input::Input;
 use crate::message;
-use crate::simd::{Kernel, LANES, Vector, inlined, prefetch, rarely};
+use crate::simd::{Kernel, LANES, PREFETCH_BLOCKS, Vector, inlined, rarely};
 use crate::stage::{Ledger, Stage};
-use crate::vectors::{Aligned, ORDINARY_ENERGY, Values, blocks, blocks_mut, energy, stream, zeros};
+use crate::vectors::{
+    Aligned, ORDINARY_ENERGY, blocks, blocks_mut, energy, prefetch_ahead, stream, zeros,
+};
 use crate::weights::Weigher;
 
 /// A message is stale if it has this many times the energy of its fresh input. A stale child's
 /// gradients count as stale too, so at 2 one such leaf could mark all that lie above it.
 const STALE_ABOVE: f64 = 3.0;
-const PREFETCH_BLOCKS: usize = 2;
 
 /// A hop over blocks of `N` vectors. It gives `None` if any value is not finite.
 pub struct Sum<'a, const N: usize>(pub Hop<'a>);
@@ -49,7 +50,7 @@ impl<const N: usize> Kernel for Sum<'_, N> {
         let (mut scratch, mut sum) = (zeros::<V, N>(), Aligned([[0.0; LANES]; N]));
 
         let pacing = Pacing::new(context.settings, bits);
-        let mut holdback = self.0.holdback.map(|(held, staged)| {
+        let mut holdback = self.0.holdback.map(|Holdback { held, staged }| {
             (blocks::<N>(held), blocks_mut::<N>(staged), Aligned([[[0.0; LANES]; N]; 2]))
         });
 
@@ -122,13 +123,5 @@ impl<const N: usize> Kernel for Sum<'_, N> {
             }
         }
         ledger.close()
-    }
-}
-
-/// A core tracks 16 misses at a time, so the two calls for a block are kept apart.
-#[inline(always)]
-fn prefetch_ahead<const N: usize>(block: &Values<N>) {
-    for i in 0..N {
-        prefetch(block.as_ptr().wrapping_add(PREFETCH_BLOCKS * N + i));
     }
 }

@@ -26,7 +26,7 @@ pub struct Encode<'a> {
     /// The residual to keep if the step commits. Written in full, and fenced.
     pub staged: &'a mut [f32],
     /// Only for the owner. Without one, its result is unbiased.
-    pub holdback: Option<&'a mut Holdback>,
+    pub holdback: Option<Holdback<'a>>,
     /// How many more bits a value our message has than the result. Zero for the owner.
     pub extra_bits: i8,
     /// `partial_sum_len(blocks, extra_bits)` long.
@@ -61,13 +61,13 @@ pub(crate) fn encode(
         let gradient = job.gradients[run.tensor - first_tensor];
         let gradient = gradient.map_or(Source::ABSENT, |tensor| tensor.part(run.values()));
         let values = offset.values_of(&run);
-        let holdback = match job.holdback.as_deref_mut().filter(|_| holds_back) {
+        let holdback = match job.holdback.as_mut().filter(|_| holds_back) {
             Some(Holdback { staged, .. }) if run.is_flush => {
                 staged[values.clone()].fill(0.0);
                 None
             }
             Some(Holdback { held, staged }) => {
-                Some((&held[values.clone()], &mut staged[values.clone()]))
+                Some(Holdback { held: &held[values.clone()], staged: &mut staged[values.clone()] })
             }
             None => None,
         };

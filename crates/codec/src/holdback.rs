@@ -18,8 +18,8 @@
 use crate::grid;
 use crate::input::Input;
 use crate::settings::Settings;
-use crate::simd::Vector;
-use crate::vectors::{Values, energy, power_of_two};
+use crate::simd::{Vector, inlined, rarely};
+use crate::vectors::{Dot, Values, energy, power_of_two, prefetch_ahead, with_lines};
 
 /// A holdback empties faster once it has this many times the energy that independent sums leave:
 /// gradients have then fallen, or point one way.
@@ -30,23 +30,12 @@ const MOST_ERROR: f64 = 0.6;
 /// Beyond this energy, a holdback might not fit in float32.
 const HUGE_ENERGY: f64 = power_of_two(240);
 
-/// Of the blocks of one `Encode`.
-#[derive(Clone, Debug)]
-pub struct Holdback {
-    pub(crate) held: Vec<f32>,
-    pub(crate) staged: Vec<f32>,
-}
-
-impl Holdback {
-    /// An empty one, as long as the blocks' residual.
-    pub fn new(values: usize) -> Self {
-        Self { held: vec![0.0; values], staged: vec![0.0; values] }
-    }
-
-    /// Keeps what the latest `encode` staged.
-    pub fn commit(&mut self) {
-        std::mem::swap(&mut self.held, &mut self.staged);
-    }
+/// Both are as long as the blocks' residual, and zero at first.
+#[derive(Debug)]
+pub struct Holdback<'a> {
+    pub held: &'a [f32],
+    /// To hold if the step commits. Left alone until the codec begins to hold back.
+    pub staged: &'a mut [f32],
 }
 
 /// The rule at one result's width.
@@ -78,23 +67,47 @@ impl Pacing {
         [paced, rest]: &'a mut [Values<N>; 2],
     ) -> [(&'a Values<N>, f64); 2] {
         let carried = f64::from(share * share) * energy::<V, N>(held);
-        let release = if input.fresh_energy == 0.0 {
-            1.0
+        let full = self.full_above * input.fresh_energy;
+        // As a branch, this need not wait for the energies.
+        let release = if carried < full {
+            self.release
         } else {
-            let fullness = (carried / (self.full_above * input.fresh_energy)).max(1.0) as f32;
-            // A release must not drown the input, from which `spikes` sizes a flush.
-            let fastest = ((input.fresh_energy / carried).sqrt() as f32).min(FASTEST_RELEASE);
-            (self.release * fullness * fullness).min(fastest).max(self.release)
+            rarely();
+            self.faster_release(carried, input.fresh_energy)
         };
-        let intake = V::splat(if input.energy < HUGE_ENERGY { self.intake } else { 0.0 });
-        let release = V::splat(share * release);
-        for i in 0..N {
-            let (input, held) = (V::load(&input.values[i]), V::load(&held[i]));
-            let change = intake.mul_sub(input, release.mul(held));
-            staged[i] = held.add(change).to_array();
-            paced[i] = input.sub(change).to_array();
-            rest[i] = V::load(&residual[i]).sub(held).to_array();
+        let intake = if input.energy < HUGE_ENERGY {
+            self.intake
+        } else {
+            rarely();
+            0.0
+        };
+        let (intake, release) = (V::splat(intake), V::splat(share * release));
+        let (mut paced_squares, mut rest_squares) = (Dot::new(), Dot::new());
+        with_lines(
+            staged,
+            inlined!(|staged| for i in 0..N {
+                let (input, held) = (V::load(&input.values[i]), V::load(&held[i]));
+                let change = intake.mul_sub(input, release.mul(held));
+                let (sent, fed) = (input.sub(change), V::load(&residual[i]).sub(held));
+                // Last, or the loads would wait for it whenever the buffers are aligned alike.
+                held.add(change).stream(&mut staged[i]);
+                (paced[i], rest[i]) = (sent.to_array(), fed.to_array());
+                paced_squares.add(sent, sent);
+                rest_squares.add(fed, fed);
+            }),
+        );
+        prefetch_ahead(held);
+        [(paced, paced_squares.energy_of(paced)), (rest, rest_squares.energy_of(rest))]
+    }
+
+    #[cold]
+    fn faster_release(self, carried: f64, fresh_energy: f64) -> f32 {
+        if fresh_energy == 0.0 {
+            return 1.0;
         }
-        [(paced, energy::<V, N>(paced)), (rest, energy::<V, N>(rest))]
+        let fullness = (carried / (self.full_above * fresh_energy)).max(1.0) as f32;
+        // A release must not drown the input, from which `spikes` sizes a flush.
+        let fastest = ((fresh_energy / carried).sqrt() as f32).min(FASTEST_RELEASE);
+        (self.release * fullness * fullness).min(fastest).max(self.release)
     }
 }

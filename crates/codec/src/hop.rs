@@ -1,6 +1,7 @@
 //! One worker's work on one run of blocks, which `compressed` or `plain` performs.
 
 use crate::context::Context;
+use crate::holdback::Holdback;
 use crate::layout::{Offset, Run};
 use crate::measure::Measure;
 use crate::message::Message;
@@ -16,8 +17,7 @@ pub struct Hop<'a> {
     pub offset: Offset,
     pub residual: &'a [f32],
     pub staged: &'a mut [f32],
-    /// As it is held, and as it is to be staged.
-    pub holdback: Option<(&'a [f32], &'a mut [f32])>,
+    pub holdback: Option<Holdback<'a>>,
     pub extra_bits: i8,
     pub message: &'a mut [u8],
 }

@@ -48,13 +48,14 @@ fn skewed_transcript(level: Level, bits: u8, chunk_blocks: usize, skew: usize) -
     let chunks: Vec<_> = (0..layout.block_count()).step_by(chunk_blocks).map(chunk).collect();
     let mut residuals = vec![vec![0.0; layout.buffer_len()]; EXTRA_BITS.len()];
     let (mut transcript, mut room) = (Vec::new(), Vec::new());
-    let empty = |blocks: &Range<usize>| Holdback::new(layout.values(blocks.clone()).len());
-    let mut holdbacks = Vec::from_iter(chunks.iter().map(empty));
+    let (mut held, mut holdback_room) = (vec![0.0; layout.buffer_len()], Vec::new());
     (0..codec.settings().early_steps).for_each(|_| codec.commit(false));
 
     for (step, size) in (0..).zip(SIZES) {
         codec.begin();
         let layout = codec.layout().clone();
+        let next_held = skewed(&mut holdback_room, layout.buffer_len(), skew);
+        next_held.fill(0.0);
         let mut received: Option<(i8, Vec<Vec<u8>>)> = None;
         for (worker, extra_bits) in EXTRA_BITS.into_iter().enumerate() {
             let gradient = gradient(Key(step).child(worker as u64), size, layout.buffer_len());
@@ -76,7 +77,10 @@ fn skewed_transcript(level: Level, bits: u8, chunk_blocks: usize, skew: usize) -
                     children: child.as_slice(),
                     residual: &residuals[worker][layout.values(blocks.clone())],
                     staged: &mut staged[layout.values(blocks.clone())],
-                    holdback: (worker == EXTRA_BITS.len() - 1).then_some(&mut holdbacks[chunk]),
+                    holdback: (worker == EXTRA_BITS.len() - 1).then_some(Holdback {
+                        held: &held[layout.values(blocks.clone())],
+                        staged: &mut next_held[layout.values(blocks.clone())],
+                    }),
                     extra_bits,
                     message: &mut message,
                 };
@@ -101,7 +105,7 @@ fn skewed_transcript(level: Level, bits: u8, chunk_blocks: usize, skew: usize) -
             }
         });
         codec.commit(false);
-        holdbacks.iter_mut().for_each(Holdback::commit);
+        held.copy_from_slice(next_held);
         transcript.extend(bytemuck::cast_slice::<f32, u8>(sums));
         transcript.extend(codec.save_state());
         transcript.extend(codec.state_digest().to_le_bytes());

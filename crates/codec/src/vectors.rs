@@ -4,7 +4,7 @@
 
 use std::ops::Range;
 
-use crate::simd::{LANES, Line, Vector, fence, inlined, rarely};
+use crate::simd::{LANES, Line, PREFETCH_BLOCKS, Vector, fence, inlined, prefetch, rarely};
 
 /// Energies that float32 adds up accurately, with room for weights and a rotation's gain.
 pub const ORDINARY_ENERGY: Range<f64> = power_of_two(-80)..power_of_two(60);
@@ -61,6 +61,14 @@ pub fn store<V: Vector, const N: usize>(block: &[V; N]) -> Values<N> {
         values[i] = block[i].to_array();
     }
     values
+}
+
+/// A core tracks 16 misses at a time, so the calls for a block are kept apart.
+#[inline(always)]
+pub fn prefetch_ahead<const N: usize>(block: &Values<N>) {
+    for i in 0..N {
+        prefetch(block.as_ptr().wrapping_add(PREFETCH_BLOCKS * N + i));
+    }
 }
 
 /// Gives `write` lines to stream to, which it must fill: `to` itself, unless that is misaligned.
@@ -135,6 +143,17 @@ impl<V: Vector> Dot<V> {
     pub fn total(&self) -> f32 {
         self.0[0].add(self.0[1]).sum()
     }
+
+    /// The [`energy`] of `values`, whose squares have been added in order.
+    #[inline(always)]
+    pub fn energy_of<const N: usize>(&self, values: &Values<N>) -> f64 {
+        let energy = f64::from(self.total());
+        if ORDINARY_ENERGY.contains(&energy) {
+            return energy;
+        }
+        rarely();
+        V::call(inlined!(|| energy_extreme(values)))
+    }
 }
 
 /// The sum of squares. It is finite if every value is, and zero only if every value is.
@@ -144,12 +163,7 @@ pub fn energy<V: Vector, const N: usize>(values: &Values<N>) -> f64 {
     for i in 0..N {
         squares.add(V::load(&values[i]), V::load(&values[i]));
     }
-    let energy = f64::from(squares.total());
-    if ORDINARY_ENERGY.contains(&energy) {
-        return energy;
-    }
-    rarely();
-    V::call(inlined!(|| energy_extreme(values)))
+    squares.energy_of(values)
 }
 
 /// In as many running sums as there are lanes, which the compiler can make vectors of.

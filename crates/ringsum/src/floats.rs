@@ -22,10 +22,12 @@ pub struct Floats {
 
 impl Floats {
     pub(crate) fn zeroed(len: usize) -> io::Result<Self> {
-        let floats = Self::reserve(len)?;
-        floats.advise(Advice::LinuxHugepage);
-        floats.advise(Advice::LinuxPopulateWrite);
-        Ok(floats)
+        Self::on_demand(len).inspect(|floats| floats.advise(Advice::LinuxPopulateWrite))
+    }
+
+    /// Zeros that take their memory a huge page at a time, as they are written.
+    pub(crate) fn on_demand(len: usize) -> io::Result<Self> {
+        Self::reserve(len).inspect(|floats| floats.advise(Advice::LinuxHugepage))
     }
 
     /// Zeros that take no memory until they are written.

@@ -89,7 +89,7 @@ pub fn energy(values: &[f32]) -> f64 {
 pub struct Ring {
     pub codec: Codec,
     pub residuals: Vec<Vec<f32>>,
-    holdback: Holdback,
+    holdback: Vec<f32>,
     tree: Tree,
     step: u64,
     random: SmallRng,
@@ -99,7 +99,7 @@ impl Ring {
     pub fn new(tree: Tree, tensors: Vec<TensorSpec>, settings: Settings) -> Self {
         let codec = Codec::new(tensors, settings, 7);
         let residuals = vec![vec![0.0; codec.layout().buffer_len()]; tree.workers()];
-        let holdback = Holdback::new(codec.layout().buffer_len());
+        let holdback = vec![0.0; codec.layout().buffer_len()];
         Self { codec, residuals, holdback, tree, step: 0, random: SmallRng::seed_from_u64(1) }
     }
 
@@ -119,7 +119,7 @@ impl Ring {
     /// As after a view change: each residual is now that of another position in the tree.
     pub fn change_roles(&mut self) {
         self.residuals.reverse();
-        self.holdback = Holdback::new(self.codec.layout().buffer_len());
+        self.holdback.fill(0.0);
     }
 
     /// Commits a step, and returns its sums.
@@ -130,6 +130,7 @@ impl Ring {
         let owner = self.tree.workers() - 1;
         let mut inboxes = vec![Vec::<(i8, Vec<u8>)>::new(); owner + 2];
         let mut staged = vec![vec![f32::NAN; layout.buffer_len()]; owner + 1];
+        let mut holdback = vec![0.0; layout.buffer_len()];
         for worker in 0..=owner {
             let result = (owner + 1, self.codec.settings().bits);
             let (parent, bits) = self.tree.0.get(worker).copied().unwrap_or(result);
@@ -146,7 +147,8 @@ impl Ring {
                 children: &children.collect::<Vec<_>>(),
                 residual: &self.residuals[worker],
                 staged: &mut staged[worker],
-                holdback: (worker == owner && owner > 0).then_some(&mut self.holdback),
+                holdback: (worker == owner && owner > 0)
+                    .then_some(Holdback { held: &self.holdback, staged: &mut holdback }),
                 extra_bits,
                 message: &mut message,
             })?;
@@ -156,7 +158,7 @@ impl Ring {
         self.codec.decode(self.step, blocks, &inboxes[owner + 1][0].1, &mut sums);
         self.codec.commit(false);
         self.residuals = staged;
-        self.holdback.commit();
+        self.holdback = holdback;
         self.step += 1;
         Ok(sums)
     }

@@ -1,6 +1,7 @@
 //! The values, for the protocol's `Backend`: the CPU codec, the residual's files and the sums.
 
 mod deferred;
+mod holdbacks;
 mod outputs;
 mod result;
 #[cfg(test)]

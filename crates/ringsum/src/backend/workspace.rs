@@ -2,13 +2,11 @@
 //!
 //! Jobs share it for reading, and each writes only its own chunk.
 
-use std::collections::BTreeMap;
 use std::io;
 use std::ops::Range;
 use std::sync::{Arc, Weak};
 
-use parking_lot::Mutex;
-use ringsum_codec::{Cause, Codec, Encode, Holdback, Layout, Measure, Message, Sink, Source};
+use ringsum_codec::{Cause, Codec, Encode, Layout, Measure, Message, Sink, Source};
 use ringsum_engine::{Chunk, Few, Routing, Shape};
 use ringsum_plan::{Plan, Schedule, Site};
 use ringsum_protocol::encoding::digest;
@@ -18,6 +16,7 @@ use ringsum_protocol::{
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::deferred::DeferredCodec;
+use super::holdbacks::Holdbacks;
 use super::result::{begin, decode_all};
 use super::upload_queue::Room;
 use super::{Outputs, StepResult};
@@ -100,8 +99,8 @@ pub struct Workspace {
     pub step_offset: u64,
     pub residual: Residual,
     pub outputs: Arc<Outputs>,
-    /// Of the chunks that we own in `owner_in`, by their first blocks.
-    holdbacks: BTreeMap<usize, Mutex<Holdback>>,
+    /// Of the chunks that we own in `owner_in`.
+    holdbacks: Holdbacks,
     /// Reset whenever the residual may have been replaced.
     owner_in: Weak<Routing>,
     narrow_first_hops: bool,
@@ -123,7 +122,7 @@ impl Workspace {
             step_offset,
             residual,
             outputs,
-            holdbacks: BTreeMap::new(),
+            holdbacks: Holdbacks::new(&[]),
             owner_in: Weak::new(),
             narrow_first_hops: config.codec.narrow_first_hops,
             delivers: false,
@@ -168,13 +167,7 @@ impl Backend for Workspace {
         self.residual.begin_staging();
         if self.owner_in.as_ptr() != Arc::as_ptr(routing) {
             self.owner_in = Arc::downgrade(routing);
-            // A member that is alone has too little error to make up for.
-            let owned = routing
-                .chunks
-                .iter()
-                .filter(|chunk| chunk.route.parent.is_none() && !chunk.route.children.is_empty());
-            let empty = |chunk: &Chunk| (chunk.blocks.start, Holdback::new(chunk.values).into());
-            self.holdbacks = owned.map(empty).collect();
+            self.holdbacks = Holdbacks::new(&routing.chunks);
         }
         self.delivers = delivers;
         if delivers {
@@ -207,7 +200,6 @@ impl Backend for Workspace {
         let messages = messages
             .map(|(hop, child)| Message { extra_bits: hop.extra_bits, bytes: child.body() });
         let gradients = gradients.iter().map(|gradient| gradient.as_deref().map(Readable::source));
-        let mut holdback = self.holdbacks.get(&chunk.blocks.start).map(Mutex::lock);
         let encoded = self.codec.encode(Encode {
             step: self.codec_step(step),
             blocks: chunk.blocks.clone(),
@@ -216,7 +208,8 @@ impl Backend for Workspace {
             residual: &self.residual.values(values.clone()),
             // SAFETY: chunks are disjoint, and a run gives out only one job that encodes this one.
             staged: unsafe { self.residual.staged().slice_mut(values) },
-            holdback: holdback.as_deref_mut(),
+            // SAFETY: the same.
+            holdback: unsafe { self.holdbacks.of(chunk) },
             extra_bits: chunk.extra_bits(),
             message,
         });
@@ -252,7 +245,7 @@ impl Backend for Workspace {
         failpoint::reach("decided", at.step);
         sums.result = self.keep(at, result, self.delivers);
         self.residual.commit();
-        self.holdbacks.values_mut().for_each(|holdback| holdback.get_mut().commit());
+        self.holdbacks.commit();
         self.codec.commit(is_partial);
         failpoint::reach("committed", at.step);
     }

@@ -142,8 +142,11 @@ class _Loader(Loader):
             if not index:
                 self._is_last_step = self._dealer.has_steps_left(1)
                 # Only an undisturbed epoch ends with the repeats that gather_for_metrics drops.
-                is_padded = self._dealer.plan._is_usual and not self._dealer.rules.drop_last
-                self.remainder = len(self.dataset) % self.total_batch_size if is_padded else -1  # type: ignore[arg-type]
+                dealer: Any = self._dealer
+                is_padded = (
+                    not self._reader and dealer.plan._is_usual and not dealer.rules.drop_last
+                )
+                self.remainder = len(self.dataset) % self.total_batch_size if is_padded else -1
             yield batch
 
 

@@ -365,7 +365,7 @@ class _Measured:
     def __len__(self) -> int:
         """A worker that has restarted begins in the middle of an epoch, so its count is no use."""
         model, length = self._job.model, len(self._loader)
-        has_short_step = length % self._loader._dealer.rules.accumulation
+        has_short_step = length % self._loader.accumulation
         self.is_endless = model is not None and (model._replica.joined_late or not has_short_step)
         return sys.maxsize if self.is_endless else length
 

@@ -33,8 +33,8 @@ logger = logging.getLogger("ringsum")
 Indices = NDArray[np.int64]
 
 # A worker that is skipped for being late is absent for a step or two, and keeps its place.
-_ABSENT_STEPS = 4
-_SMALLEST_STEP = 1 / 8
+ABSENT_STEPS = 4
+SMALLEST_STEP = 1 / 8
 """Of a full one. The noise in a gradient grows as its samples get fewer."""
 TRIES = 4
 """A sample is dropped when so many workers in a row have gone while they had it."""
@@ -95,7 +95,7 @@ class Rules:
 
     def are_too_few(self, count: int, workers: int) -> bool:
         """For a step of their own."""
-        return count < _SMALLEST_STEP * min(workers * self.share, self.samples)
+        return count < SMALLEST_STEP * min(workers * self.share, self.samples)
 
 
 class Pass:
@@ -214,6 +214,20 @@ class Dealer:
             return None
         return (self.last_epoch + 1) * self.steps_per_epoch + self.surplus
 
+    @property
+    def batch_count(self) -> int:
+        """In the next step."""
+        return self.plan.batch_count(self.position)
+
+    @property
+    def batches_per_epoch(self) -> int:
+        rules = self.rules
+        return rules.shard_batches if rules.sharding else self.steps_per_epoch * rules.accumulation
+
+    @property
+    def progress(self) -> float:
+        return self.epoch + 1 - min(1, self.samples_left / self.rules.samples)
+
     def has_steps_left(self, steps: int) -> bool:
         """Just so many in this epoch, if nothing more is lost."""
         return self.position == len(self.plan.rows) - steps and not self._lost
@@ -326,7 +340,7 @@ class Dealer:
     def _next_workers(self) -> list[str]:
         latest = max(self._last_seen.values())
         self._last_seen = {
-            name: step for name, step in self._last_seen.items() if step > latest - _ABSENT_STEPS
+            name: step for name, step in self._last_seen.items() if step > latest - ABSENT_STEPS
         }
         # Those that surely count come first, since a short pass may reach no others.
         return sorted(

@@ -3,7 +3,7 @@
 import json
 import logging
 import zlib
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from dataclasses import replace
 from typing import Any
 
@@ -16,11 +16,17 @@ from ringsum.errors import BadInput
 from ringsum.step import Step
 from ringsum.torch import shards
 from ringsum.torch.dealing import Dealer, Pass, Rules
+from ringsum.torch.lanes import LAST, RESTARTED, Lanes
 from ringsum.torch.parallel import DataParallel
 from ringsum.torch.prefetch import Prefetcher
+from ringsum.torch.reading import Reader, is_stream
 from ringsum.torch.support import Unsupported
 
 logger = logging.getLogger("ringsum")
+
+_Turn = tuple[int, float, Callable[[int], tuple[list[Any], Any] | None]]
+"""A worker's part in a step: its number of batches, its weight, and what loads a batch with its
+samples, unless that is not worth waiting for."""
 
 
 class Loader:
@@ -31,20 +37,24 @@ class Loader:
     One that has nothing in some step, or is replaying it, is given a copy of an old batch, whose
     gradient is ignored.
 
+    A sampler or stream of the script's own is followed as it is under DDP. If others cannot name a
+    worker's batches, those that it never gives are let go, and counted in `lost`.
+
     Args:
         model: A `DataParallel`, or a wrapper of one, that has not begun to train.
-        loader: Gives the dataset, `batch_size`, `shuffle`, `drop_last`, and how batches are loaded.
+        loader: The DataLoader that the script has under DDP, or any other iterable of batches.
         accumulation: How many batches the script takes for each step.
         lengths: Each sample's frames. A step then has samples of like length, and every worker
             about the same number of frames, so `batch_size` is only an average.
         seed: For shuffling, and the same on every worker. By default a DistributedSampler's, or 0.
         transform: Is applied to each batch in this process, such as `fabric.to_device`.
         flush_epochs: Flush at each epoch's last step, so that a checkpoint made there is exact.
-        is_whole: The dataset is no shard, even if its paths or rows differ between workers. A
-            DistributedSampler says so too.
+        is_whole: True if the dataset is no shard, even if its paths or rows differ between workers.
+            A DistributedSampler says so too. False if each worker's loader is its own.
 
     Attributes:
-        samples: The indices in the batch that was yielded last. Empty if it is to be ignored.
+        samples: The indices in the batch that was yielded last, or in a stream its number. Empty if
+            it is to be ignored.
         counted: This worker's samples in the last step, or none if they did not count.
     """
 
@@ -58,20 +68,22 @@ class Loader:
     def __init__(
         self,
         model: nn.Module,
-        loader: "data.DataLoader[Any]",
+        loader: Iterable[Any],
         *,
         accumulation: int = 1,
         lengths: Sequence[float] | None = None,
         seed: int | None = None,
         transform: Callable[[Any], Any] | None = None,
         flush_epochs: bool = False,
-        is_whole: bool = False,
+        is_whole: bool | None = None,
     ) -> None:
         wrapper = next((m for m in model.modules() if isinstance(m, DataParallel)), None)
         if wrapper is None:
             raise Unsupported("a Loader follows a ringsum.torch.DataParallel; wrap the model first")
         self._plan(wrapper.collectives, loader, accumulation, lengths, seed, is_whole)
         self._transform, self.flush_epochs = transform, flush_epochs
+        if flush_epochs and self._dealer.batches_per_epoch is None:
+            raise Unsupported("flush_epochs needs a sampler or stream with a len()")
         self.follow(wrapper)
 
     def follow(self, model: DataParallel) -> None:
@@ -79,7 +91,7 @@ class Loader:
             raise Unsupported("a model can follow only one Loader; join the datasets into one")
         model.track(self._dealer)
         self._model, model._listener = model, self._note
-        self._joined_late = model.ring.joined_late
+        self._joined_late = self._is_unannounced = model.ring.joined_late
 
     def epochs(self, total: int) -> Iterator[int]:
         """`range(total)`, except that a worker that joins or resumes starts where the job is.
@@ -116,8 +128,12 @@ class Loader:
     @property
     def progress(self) -> float:
         """Epochs so far, by the samples that have counted. Faults do not hurry it."""
-        dealer = self._dealer
-        return dealer.epoch + 1 - min(1, dealer.samples_left / dealer.rules.samples)
+        return self._dealer.progress
+
+    @property
+    def lost(self) -> int:
+        """The script's own batches that have been let go, since training began."""
+        return self._dealer.lost if isinstance(self._dealer, Lanes) else 0
 
     @property
     def postponed(self) -> list[int]:
@@ -127,7 +143,7 @@ class Loader:
     @property
     def dropped(self) -> list[int]:
         """Samples that are dealt out no more, since their readers kept dying."""
-        return self._dealer.dropped
+        return list(self._dealer.dropped)
 
     @property
     def steps_per_epoch(self) -> int:
@@ -135,8 +151,9 @@ class Loader:
         return self._dealer.steps_per_epoch
 
     def __len__(self) -> int:
-        rules = self._dealer.rules
-        return rules.shard_batches if rules.sharding else self.steps_per_epoch * rules.accumulation
+        if (batches := self._dealer.batches_per_epoch) is None:
+            raise TypeError("the loader's sampler or stream has no len()")
+        return batches if self._sharding else self.steps_per_epoch * self.accumulation
 
     def __iter__(self) -> Iterator[Any]:
         """What is left of the job's current epoch."""
@@ -149,6 +166,8 @@ class Loader:
                 if self._epoch_of_step > epoch:
                     return self._leave_old_epoch(epoch)
         finally:
+            if self._reader is not None and self._epoch_has_ended:
+                self._reader.close()
             self._end_look()
 
     def state_dict(self) -> dict[str, Any]:
@@ -159,7 +178,15 @@ class Loader:
         """The batch size may differ. A worker that is joining a running job loads nothing."""
         self._end_look()
         self._loads += 1
-        if self._has_dealt or not self._joined_late:
+        if self._joined_late and not self._has_dealt:
+            return
+        if ("layout" in state) != (self._reader is not None):
+            raise ValueError("the state is of another kind of loader; call resume_at() instead")
+        if isinstance(self._dealer, Lanes):
+            assert self._reader is not None
+            self._reader.close()
+            self._dealer.resume(state, self._reader.can_name)
+        else:
             self._dealer.resume(state)
 
     def resume_at(self, steps: int) -> None:
@@ -172,28 +199,47 @@ class Loader:
     def _plan(
         self,
         collectives: Collectives,
-        loader: "data.DataLoader[Any]",
+        loader: Any,
         accumulation: int,
         lengths: Sequence[float] | None,
         seed: int | None,
-        is_whole: bool,
+        is_whole: bool | None,
     ) -> None:
-        rules = _rules(loader, accumulation, lengths, seed)
-        self._name = collectives.name
-        is_whole = is_whole or isinstance(loader.sampler, data.DistributedSampler)
-        digest = 0 if is_whole else shards.digest(loader.dataset)
-        workers = _agree(collectives, rules, loader.dataset, digest)
-        if self._sharding and lengths is None:
-            is_trimmed = self._sharding == "padded" and getattr(loader.sampler, "drop_last", False)
-            sharding = "trimmed" if is_trimmed else self._sharding
-            rules = replace(rules, sharding=sharding, workers=len(workers), tail=self._tail)
-            if not rules.shard:
-                raise ValueError(f"{rules.samples} samples are too few for one step")
-        self._dealer = Dealer(rules, workers)
-        self.dataset, self.batch_size = loader.dataset, rules.batch_size
-        self.samples: list[int] = []
-        self.counted: list[int] = []
-        self._prefetcher = Prefetcher(loader, accumulation)
+        if accumulation < 1:
+            raise ValueError(f"a loader cannot have accumulation={accumulation}")
+        self._name, self.accumulation = collectives.name, accumulation
+        self.dataset: Any = getattr(loader, "dataset", loader)
+        self.batch_size: int | None = getattr(loader, "batch_size", None)
+        self.sampler: Any = getattr(loader, "sampler", None)
+        self.batch_sampler: Any = getattr(loader, "batch_sampler", None)
+        self._dealer: Dealer | Lanes
+        self._reader: Reader | None = None
+        if _is_plain(loader) and is_whole is not False:
+            rules = _rules(loader, accumulation, lengths, seed)
+            is_whole = is_whole or isinstance(loader.sampler, data.DistributedSampler)
+            digest = 0 if is_whole else shards.digest(loader.dataset)
+            workers = _agree(collectives, rules, loader.dataset, digest)
+            if self._sharding and lengths is None:
+                is_trimmed = self._sharding == "padded" and getattr(
+                    self.sampler, "drop_last", False
+                )
+                sharding = "trimmed" if is_trimmed else self._sharding
+                rules = replace(rules, sharding=sharding, workers=len(workers), tail=self._tail)
+                if not rules.shard:
+                    raise ValueError(f"{rules.samples} samples are too few for one step")
+            self._dealer, self._prefetcher = (
+                Dealer(rules, workers),
+                Prefetcher(loader, accumulation),
+            )
+        elif lengths is not None:
+            raise Unsupported("this loader makes its own batches, so leave out lengths=")
+        else:
+            self._reader = Reader(loader, accumulation if self._tail == "dropped" else 1)
+            layout = self._reader.agree(collectives, accumulation, is_whole)
+            self._dealer = Lanes(layout, accumulation, is_fixed=self._tail == "fixed")
+        self.samples: list[Any] = []
+        self.counted: list[Any] = []
+        self._offered: list[Any] = []
         self._prefetched: Pass | None = None
         self._last_outcome: Step | BadInput | None = None
         self._has_dealt = self._has_dealt_this_step = False
@@ -242,6 +288,8 @@ class Loader:
     def _end_look(self) -> None:
         if self._is_look:
             self._is_look = self._has_dealt = self._has_dealt_this_step = False
+            if self._reader is not None:
+                self._reader.close()
             self._model._resume_set_up()
 
     def _next_step(self) -> Iterator[Any]:
@@ -251,43 +299,83 @@ class Loader:
             raise self._out_of_step("made a step on none")
         model.collectives.begin_step()
         self._check_schedules()
-        steps, plan = dealer.steps, dealer.plan
-        accumulation = plan.batch_count(dealer.position)
-        share = dealer.share_of(self._name, dealer.position)
-        own = plan.batches(share, dealer.position) if len(share) else []
         self._has_dealt = self._has_dealt_this_step = True
-        model._weight, model._is_weighed = len(share) / dealer.rules.share, False
+        turn = self._read(dealer) if isinstance(dealer, Lanes) else self._deal(dealer)
+        count, model._weight, load = turn
+        steps, plan, model._is_weighed, self._offered = dealer.steps, dealer.plan, False, []
         if self.flush_epochs and dealer.has_steps_left(2):
             model.flush_at(model.step + 2)
-        for index in range(accumulation):
+        is_real = model._weight > 0
+        for index in range(count):
             if dealer.plan is plan and dealer.steps != steps:
                 raise self._out_of_step(f"made a step after {index}")
             # A copy of the job's model brings another plan.
-            loaded = self._load(index) if own and dealer.plan is plan else []
-            own = own if loaded else []
-            model._is_idle, self.samples = not own, own[index] if own else []
-            batch = loaded.pop() if loaded else self._prefetcher.spare(self._safe_batch)
-            self._batches_left = accumulation - 1 - index
+            is_real = is_real and dealer.plan is plan and not model._is_behind()
+            loaded = load(index) if is_real else None
+            self.samples, batch = loaded or ([], self._spare())
+            is_real, self._batches_left = loaded is not None, count - 1 - index
+            model._is_idle = not (is_real or model._is_empty)
             yield batch if self._transform is None else self._transform(batch)
         if self._has_dealt_this_step:
-            raise self._out_of_step(f"made no step after {accumulation}")
+            raise self._out_of_step(f"made no step after {count}")
 
-    def _load(self, index: int) -> list[Any]:
-        """This step's batch of that index, or nothing if it is not worth waiting for."""
-        dealer, is_behind = self._dealer, self._model._is_behind
-        if is_behind():
-            return []
-        if self._prefetched is not dealer.plan:
-            self._check_length()
-            plan, place = dealer.plan, dealer.workers.index(self._name)
+    def _deal(self, dealer: Dealer) -> _Turn:
+        plan, position = dealer.plan, dealer.position
+        share = dealer.share_of(self._name, position)
+        own = plan.batches(share, position) if len(share) else []
 
-            def batches(position: int) -> list[list[int]]:
-                share = plan.shares(position)[place]
-                return plan.batches(share, position) if len(share) else []
+        def batches(position: int) -> list[list[int]]:
+            share = plan.shares(position)[dealer.workers.index(self._name)]
+            return plan.batches(share, position) if len(share) else []
 
-            self._prefetcher.plan(batches, len(plan.rows))
-            self._prefetched = plan
-        return self._prefetcher.take(dealer.position, index, is_behind)
+        def load(index: int) -> tuple[list[int], Any] | None:
+            if self._prefetched is not plan:
+                _check_length(self.dataset, dealer.rules)
+                self._prefetcher.plan(batches, len(plan.rows))
+                self._prefetched = plan
+            loaded = self._prefetcher.take(position, index, self._model._is_behind)
+            self._offered = share.tolist()
+            return (own[index], loaded.pop()) if loaded else None
+
+        return dealer.batch_count, len(share) / dealer.rules.share, load
+
+    def _read(self, lanes: Lanes) -> _Turn:
+        """A last step that is short of batches repeats some, and weighs less."""
+        reader, model, count, real = self._reader, self._model, lanes.batch_count, 0
+        assert reader is not None
+        if self._tail == "fixed":
+            lanes.order = lanes.epoch
+        elif not lanes.position or lanes.order is None:
+            lanes.order = reader.order if lanes.layout.is_named else None
+        task = lanes.task_of(self._name)
+        if task is not None and self._name in lanes.workers and not model._is_behind():
+            note = RESTARTED
+            if not self._is_unannounced:
+                real, is_last = reader.look(lanes, task, count)
+                note = LAST * is_last
+            model._notes, model._is_empty = lanes.write(self._name, note), not real
+        if self._sharding and self._tail == "short":
+            count = max(real, min(count, lanes.batches_left or count))
+
+        def load(index: int) -> tuple[list[Any], Any]:
+            samples, batch = reader.take(index % real)
+            self._offered += samples * (index < real)
+            return samples, batch
+
+        return count, real / count, load
+
+    def _spare(self) -> Any:
+        """Before any has counted, another worker's: ours may be what killed our last process."""
+        if isinstance(dealer := self._dealer, Lanes):
+            assert self._reader is not None
+            return self._reader.spare(dealer)
+
+        def safe_batch() -> list[int]:
+            shares = zip(dealer.workers, dealer.plan.shares(dealer.position), strict=True)
+            _, share = min(shares, key=lambda each: (not len(each[1]), each[0] == self._name))
+            return dealer.readable or dealer.plan.batches(share, dealer.position)[0]
+
+        return self._prefetcher.spare(safe_batch)
 
     def _check_schedules(self) -> None:
         """Past the end that it was made for, a cosine climbs again."""
@@ -299,24 +387,10 @@ class Loader:
                 "on past that many. Stop stepping it there, or have it follow loader.progress"
             )
 
-    def _check_length(self) -> None:
-        if (length := len(self.dataset)) != self._dealer.rules.samples:  # type: ignore[arg-type]
-            raise Unsupported(
-                f"the dataset had {self._dealer.rules.samples} samples, and now has {length}. A "
-                "Loader deals out a fixed number: run a job for each size, or use a plain loop"
-            )
-
-    def _safe_batch(self) -> list[int]:
-        """Before any has counted, another worker's: ours may be what killed our last process."""
-        dealer = self._dealer
-        shares = zip(dealer.workers, dealer.plan.shares(dealer.position), strict=True)
-        _, share = min(shares, key=lambda each: (not len(each[1]), each[0] == self._name))
-        return dealer.readable or dealer.plan.batches(share, dealer.position)[0]
-
     def _out_of_step(self, what: str) -> Unsupported:
         return Unsupported(
             f"the script {what} of this loader's batches, and accumulation is "
-            f"{self._dealer.rules.accumulation}. Give accumulation= the number of batches in a "
+            f"{self.accumulation}. Give accumulation= the number of batches in a "
             "step, sum all of a step's losses in one backward pass or inside no_sync(), and "
             "evaluate with an ordinary DataLoader"
         )
@@ -328,14 +402,17 @@ class Loader:
         if outcome is self._last_outcome or not (self._has_dealt or self._joined_late):
             return
         self._last_outcome, dealer = outcome, self._dealer
-        self._epoch_of_step, self.counted = dealer.epoch, []
-        if isinstance(outcome, BadInput):
-            dealer.advance(None)
+        step = outcome if isinstance(outcome, Step) else None
+        members, skipped = (step.members, step.skipped) if step else (None, ())
+        has_counted = self._name in (members or ())
+        self._epoch_of_step, self.counted = dealer.epoch, self._offered if has_counted else []
+        is_stray = self._has_dealt and not (was_dealt or self._model._is_idle)
+        self._has_strayed |= has_counted and is_stray
+        self._is_unannounced &= not has_counted
+        if isinstance(dealer, Lanes):
+            dealer.advance(members, skipped, dealer.read(step.sums["(notes)"]) if step else {})
         else:
-            if self._name in outcome.members:
-                self.counted = dealer.share_of(self._name, dealer.position).tolist()
-                self._has_strayed |= self._has_dealt and not (was_dealt or self._model._is_idle)
-            dealer.advance(outcome.members, outcome.skipped)
+            dealer.advance(members, skipped)
         self._epoch_has_ended |= dealer.epoch != self._epoch_of_step
 
 
@@ -349,15 +426,16 @@ class EndlessLoader(Loader):
     def __init__(
         self,
         collectives: Collectives,
-        loader: "data.DataLoader[Any]",
+        loader: Iterable[Any],
         *,
         accumulation: int = 1,
         lengths: Sequence[float] | None = None,
         seed: int | None = None,
         sharding: str,
+        is_whole: bool = True,
     ) -> None:
         self._sharding, self._tail = sharding, "fixed"
-        self._plan(collectives, loader, accumulation, lengths, seed, is_whole=True)
+        self._plan(collectives, loader, accumulation, lengths, seed, is_whole)
 
     @property
     def steps(self) -> int:
@@ -371,6 +449,8 @@ class EndlessLoader(Loader):
     def warn_of_samples_left(self) -> None:
         """Once the framework has made its last step."""
         dealer = self._dealer
+        if dealer.batches_per_epoch is None:
+            return
         epochs, position = divmod(dealer.steps, dealer.steps_per_epoch)
         if not position and dealer.epoch < epochs:
             logger.warning(
@@ -385,49 +465,45 @@ class EndlessLoader(Loader):
             yield from self._next_step()
 
 
-def _rules(
-    loader: "data.DataLoader[Any]",
-    accumulation: int,
-    lengths: Sequence[float] | None,
-    seed: int | None,
-) -> Rules:
-    if not isinstance(loader, data.DataLoader) or isinstance(loader.dataset, data.IterableDataset):
-        raise Unsupported(
-            "samples can be dealt out again only from a DataLoader over a dataset with indices. "
-            "Read a stream in a plain loop, `for step in model.steps(n)`, and let lost batches go"
-        )
+def _is_plain(loader: Any) -> bool:
+    """Whether it only shuffles and cuts a dataset with indices, which ringsum can do as well."""
+    if is_stream(loader):
+        return False
     if type(loader).__iter__ is not data.DataLoader.__iter__:
         raise Unsupported(
             f"ringsum loads the batches itself, so {type(loader).__name__}.__iter__ would never "
             "run. Give a plain DataLoader, and do that work in its collate_fn or in transform="
         )
-    sampler: Any = loader.sampler
-    is_distributed = type(sampler).__iter__ is data.DistributedSampler.__iter__
-    if is_distributed and sampler.dataset is loader.dataset:
-        shuffle, seed = sampler.shuffle, sampler.seed if seed is None else seed
-    elif (
-        type(sampler) is data.RandomSampler
-        and not sampler.replacement
-        and len(sampler) == len(loader.dataset)  # type: ignore[arg-type]
-    ):
-        shuffle = True
-    elif type(sampler) is data.SequentialSampler and loader.batch_size is not None:
-        shuffle = False
-    else:
-        custom = type(
-            sampler if loader.batch_size or loader.batch_sampler is None else loader.batch_sampler
-        ).__name__
+    sampler = loader.sampler
+    if loader.batch_size is None:
+        return False
+    if type(sampler).__iter__ is data.DistributedSampler.__iter__:
+        return sampler.dataset is loader.dataset
+    if type(sampler) is data.RandomSampler:
+        return not sampler.replacement and len(sampler) == len(loader.dataset)
+    return type(sampler) is data.SequentialSampler
+
+
+def _check_length(dataset: Any, rules: Rules) -> None:
+    if len(dataset) != rules.samples:
         raise Unsupported(
-            f"ringsum deals out the samples itself, so it cannot use a {custom}. Give the "
-            "DataLoader batch_size= and shuffle=, and to group by length give ringsum lengths="
+            f"the dataset had {rules.samples} samples, and now has {len(dataset)}. A Loader "
+            "deals out a fixed number: run a job for each size, or use a plain loop"
         )
-    samples = len(loader.dataset)  # type: ignore[arg-type]
-    if not samples or accumulation < 1:
-        raise ValueError(f"a loader cannot have {samples} samples and accumulation={accumulation}")
+
+
+def _rules(
+    loader: Any, accumulation: int, lengths: Sequence[float] | None, seed: int | None
+) -> Rules:
+    sampler, samples = loader.sampler, len(loader.dataset)
+    shuffle = type(sampler) is data.RandomSampler
+    if isinstance(sampler, data.DistributedSampler):
+        shuffle, seed = sampler.shuffle, sampler.seed if seed is None else seed
+    if not samples:
+        raise ValueError("a loader cannot have 0 samples")
     frames = None if lengths is None else np.asarray(lengths, np.float64)
     if frames is not None and not (frames.shape == (samples,) and (frames >= 0).all()):
         raise ValueError(f"lengths must be {samples} numbers, one for each sample, none negative")
-    assert loader.batch_size is not None
     drop_last = loader.drop_last
     return Rules(samples, loader.batch_size, accumulation, shuffle, drop_last, seed or 0, frames)
 
@@ -441,13 +517,12 @@ def _agree(collectives: Collectives, rules: Rules, dataset: object, digest: int)
         if differing := {key: (ours[key], theirs[key]) for key in ours if ours[key] != theirs[key]}:
             raise Unsupported(
                 f"the loaders of {collectives.name} and {name} differ in {differing}. Every worker "
-                "must give the whole dataset, with the same settings"
+                "must give the whole dataset with the same settings, or its own with is_whole=False"
             )
         # A restart may have unpacked the same files in another place.
         if digest != theirs["rows"] and not collectives._set_up.is_complete:
             raise Unsupported(
                 f"{collectives.name} and {name} have other samples, as if each had a shard, of "
-                "which most would then never be read. Give every worker the whole dataset. If it "
-                "has, as under another path, give is_whole=True or a DistributedSampler"
+                f"which most would then never be read. {shards.ADVICE}"
             )
     return list(gathered)

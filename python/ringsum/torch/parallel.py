@@ -12,6 +12,7 @@ from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import contextmanager
 from typing import Any, NoReturn
 
+import numpy as np
 import torch
 from torch import Tensor, nn
 from torch.amp.grad_scaler import GradScaler
@@ -29,6 +30,7 @@ from ringsum.torch.discovery import unwrap
 from ringsum.torch.exchange import Exchange, Outcome
 from ringsum.torch.flushes import Flushes
 from ringsum.torch.guard import DRY_RUN, NOT_SUMMED, NOT_SYNCHRONIZED, Guard
+from ringsum.torch.lanes import NOTE_FLOATS
 from ringsum.torch.overflows import Bystanders, note_overflow
 from ringsum.torch.replica import Diverged, Replica, Stateful, Tracked
 from ringsum.torch.signals import SignalHold
@@ -44,6 +46,7 @@ from ringsum.torch.widths import choose_bits, choose_tuning
 logger = logging.getLogger("ringsum")
 
 _MOST_REPEATS = 1000
+_NO_NOTES: Array = np.zeros(NOTE_FLOATS, np.float32)
 
 
 class DataParallel(nn.Module):
@@ -132,10 +135,13 @@ class DataParallel(nn.Module):
         """A Loader's, which is told of each outcome."""
         self._is_idle = False
         """The gradient must not count: its graph was cut, or its batch is not the Loader's."""
+        self._notes, self._is_empty = _NO_NOTES, False
+        """What a Loader tells the others in this step, and whether it has no batch besides."""
 
         metadata = {
             "(buffers)": self._buffer_sync.float_count,
             "(fingerprint)": fingerprint.FLOAT_COUNT,
+            "(notes)": NOTE_FLOATS,
         }
         settings |= {"state": self._replica, "same_start": True}
         settings["bits"] = choose_bits(parameters, optimizers, settings)
@@ -367,6 +373,7 @@ class DataParallel(nn.Module):
     def _resume_set_up(self) -> None:
         """The loop that was entered has made no step, and was only a look at a batch."""
         self._progress.undo_loop()
+        self._notes, self._is_empty = _NO_NOTES, False
         self.collectives.resume_set_up()
         self._weight, self._is_idle, self._has_looped = 1.0, False, False
 
@@ -484,7 +491,8 @@ class DataParallel(nn.Module):
         if self._takes_part:
             self._flushes.request(self.ring, self._progress.step_after_next_pass)
             is_void = self._is_stale or self._is_idle or self._progress.is_untried
-            self._exchange.begin(None if is_void else self._weight, self._replica.loss_scale())
+            weight = 0.0 if self._is_empty else self._weight
+            self._exchange.begin(None if is_void else weight, self._replica.loss_scale())
 
     @torch.compiler.disable
     def _finish_dry_run(self) -> None:
@@ -516,7 +524,11 @@ class DataParallel(nn.Module):
             return self._replica.fingerprint() if self._is_stale else taken
 
         outcome = self._exchange.finish(
-            lambda: {"(fingerprint)": ours(), **self._buffer_sync.metadata(self.ring)}
+            lambda: {
+                "(fingerprint)": ours(),
+                "(notes)": self._notes,
+                **self._buffer_sync.metadata(self.ring),
+            }
         )
         self._deliver(outcome, ours())
 
@@ -560,6 +572,7 @@ class DataParallel(nn.Module):
         self._progress.count(self.ring.last_outcome)
         self.collectives.pin(is_training=self._progress.first_step is None)
         self._weight, self._is_weighed = 1.0, False
+        self._notes, self._is_empty = _NO_NOTES, False
         was_stale = self._is_stale
         self._is_stale = self._is_idle = self._sits_out = False
         self._buffer_sync.adopt(outcome, self.collectives, was_stale)

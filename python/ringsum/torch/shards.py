@@ -4,17 +4,49 @@ Loading one may be random, may open a file that the loader's processes must not 
 kill its reader. So we look for what the dataset holds a row of for each sample, such as its paths.
 """
 
+import json
 import os
+import random
+import traceback
 import zlib
-from collections.abc import Iterator, Mapping, Sized
+from collections.abc import Callable, Iterator, Mapping, Sized
 from itertools import islice
 from typing import Any
 
 import numpy as np
+import torch
 from torch import Tensor
 from torch.utils.data import Dataset
 
+from ringsum.errors import Error
+
+ADVICE = (
+    "If each has a shard, give is_whole=False. If each has the whole dataset, as under another "
+    "path, give is_whole=True or a DistributedSampler"
+)
 _DEPTH, _SAMPLED = 5, 16
+
+
+def in_a_child(look: Callable[[], Any]) -> Any:
+    """Its result, as JSON. The script's objects and random numbers are left as they were."""
+    state, (reader, writer) = random.getstate(), os.pipe()
+    if not (child := os.fork()):
+        try:
+            torch.set_num_threads(1)
+            random.setstate(state)
+            with open(writer, "w") as pipe:
+                json.dump(look(), pipe)
+        except BaseException:
+            traceback.print_exc()
+        finally:
+            os._exit(0)
+    os.close(writer)
+    with open(reader) as pipe:
+        answer = pipe.read()
+    os.waitpid(child, 0)
+    if not answer:
+        raise Error("a child process that looked at the loader's first batches failed; see above")
+    return json.loads(answer)
 
 
 def digest(dataset: Any) -> int:

@@ -1,0 +1,343 @@
+"""Which of a script's own batches each worker trains on in each step.
+
+A lane is the batches that one rank would get in an epoch under DDP. A worker goes through its lane
+in order, and offers a batch again until it has counted, so a fault only makes it lag. Once half the
+workers have run out, they share what is left of the other lanes, if they can name those batches.
+
+Every worker runs the same `Lanes` on the same committed steps. Nobody need know a lane's length,
+since its worker says in the step that it has come to the end.
+"""
+
+import dataclasses
+import logging
+import math
+from collections.abc import Callable, Collection, Mapping, Sequence
+from dataclasses import dataclass
+from typing import Any, Literal
+
+import numpy as np
+
+from ringsum.exchanges import by_number
+from ringsum.step import Array
+from ringsum.torch.dealing import ABSENT_STEPS, SMALLEST_STEP, TRIES
+from ringsum.torch.support import Unsupported
+
+logger = logging.getLogger("ringsum")
+
+LAST, RESTARTED = 1, 2
+"""A worker's note in a step: it has no batch after these, or it is a new process and gives none."""
+NOTE_FLOATS = 96
+_NOTES_IN_A_FLOAT = 12
+"""Sums of float32 are exact to 24 bits."""
+_SAVED = "steps epoch position length order _front _lost _planned _has_waited".split()  # noqa: SIM905
+
+
+@dataclass(frozen=True)
+class Layout:
+    """What the first workers found their loaders to be."""
+
+    kind: Literal["whole", "ranked", "own", "random", "stream"]
+    """A "whole" sampler is the same everywhere, and is one lane. A "ranked" one gives any rank's
+    batches, once its attribute is set. The rest give only their worker's: the same ones again,
+    other ones each time, or none without loading them."""
+    ranks: dict[str, int]
+    batches: int | None
+    """In the longest lane, if the loader has a length."""
+    sizes: dict[str, int]
+    """The attributes in which a ranked sampler keeps the number of workers, and what follows."""
+    digest: int
+    """Of rank 0's first batches."""
+
+    @property
+    def is_named(self) -> bool:
+        return self.kind in ("whole", "ranked")
+
+    @property
+    def is_repeatable(self) -> bool:
+        return self.kind not in ("random", "stream")
+
+
+@dataclass
+class Task:
+    """A lane's batches `next`, `next + stride` and so on, to its end."""
+
+    worker: str
+    lane: str
+    next: int = 0
+    stride: int = 1
+    waited: int = 0
+    """Steps since one of them counted."""
+    tries: int = 0
+    """Workers that have restarted, or been relieved, since then."""
+
+
+class Lanes:
+    postponed: Sequence[int] = ()
+    dropped: Sequence[int] = ()
+
+    def __init__(self, layout: Layout, accumulation: int, is_fixed: bool) -> None:
+        """If `is_fixed`, a framework counts the epochs by their usual length."""
+        self.layout = self._ours = layout
+        """An epoch that resumes keeps that of its checkpoint."""
+        self.accumulation, self._is_fixed = accumulation, is_fixed
+        self.workers = sorted(layout.ranks, key=by_number)
+        """Those in the last step's ring."""
+        self.steps = self.epoch = self._limit = self._lost = self._planned = 0
+        self.length = layout.batches
+        """Of the longest lane that has ended, in this epoch or else in the last."""
+        self.forecast = layout.batches
+        """This worker's `len()`, which some samplers change with the epoch."""
+        self.last_epoch: int | None = None
+        self._has_waited = False
+        self._ends: dict[str, int] = {}
+        """For some lanes, a batch that they do not have."""
+        self._slow: list[str] = []
+        """Workers that have been relieved of a task in this epoch."""
+        self._start_epoch()
+
+    @property
+    def steps_per_epoch(self) -> int:
+        if (batches := self.batches_per_epoch) is None:
+            raise TypeError("the loader's sampler or stream has no len()")
+        return self._limit or -(-batches // self.accumulation)
+
+    @property
+    def batches_per_epoch(self) -> int | None:
+        """A first worker's, without faults."""
+        ours = self._ours
+        return ours.batches and -(-ours.batches // (len(ours.ranks) if ours.kind == "whole" else 1))
+
+    @property
+    def batch_count(self) -> int:
+        """In the next step."""
+        batches, steps = self.batches_per_epoch, self.steps + 1
+        if self._is_fixed and batches and not self._limit and steps % self.steps_per_epoch == 0:
+            return (batches - 1) % self.accumulation + 1
+        return self.accumulation
+
+    @property
+    def planned_steps(self) -> int | None:
+        """Up to the end of the last epoch, had there been no fault. None until there is one."""
+        if self.last_epoch is None or not (self._has_waited and self.batches_per_epoch):
+            return None
+        return self._planned + (self.last_epoch + 1 - self.epoch) * self.steps_per_epoch
+
+    @property
+    def progress(self) -> float:
+        if self.layout.batches is None:
+            raise Unsupported("progress needs a sampler or stream with a len(); use model.step")
+        lanes = 1 if self.layout.kind == "whole" else len(self.layout.ranks)
+        left = sum(self._left(task, self.layout.batches) for task in self.plan)
+        return self.epoch + 1 - min(1, left / (lanes * self.layout.batches))
+
+    @property
+    def lost(self) -> int:
+        """Counts those of a stream whose worker is away, since its epoch may never end."""
+        away = (task for task in self.plan if task.worker not in self.workers)
+        return self._lost + (0 if self.layout.is_repeatable else sum(map(self._lag, away)))
+
+    @property
+    def batches_left(self) -> int | None:
+        """The most that any worker has yet to give. A forecast, on which workers may differ."""
+        return self.forecast and max(self._left(task, self.forecast) for task in self.plan)
+
+    def has_steps_left(self, steps: int) -> bool:
+        return -(-(self.batches_left or 0) // self.accumulation) == steps
+
+    def task_of(self, worker: str) -> Task | None:
+        return next((task for task in self.plan if task.worker == worker), None)
+
+    def write(self, worker: str, note: int) -> Array:
+        at, digit = divmod(self.workers.index(worker), _NOTES_IN_A_FLOAT)
+        if len(self.workers) > NOTE_FLOATS * _NOTES_IN_A_FLOAT:
+            raise Unsupported(f"a Loader serves {NOTE_FLOATS * _NOTES_IN_A_FLOAT} workers at most")
+        values = np.zeros(NOTE_FLOATS, np.float32)
+        values[at] = note / 4 ** (digit + 1)
+        return values
+
+    def read(self, sums: Array) -> dict[str, int]:
+        digits = sums[:, None].astype(np.float64) * 4.0 ** np.arange(1, _NOTES_IN_A_FLOAT + 1)
+        return dict(zip(self.workers, (digits.astype(np.int64) % 4).ravel().tolist(), strict=False))
+
+    def limit(self, steps: int) -> None:
+        """Ends every epoch after so many steps, if it has more."""
+        if self.batches_per_epoch is None or steps < self.steps_per_epoch:
+            self._limit = steps
+
+    def advance(
+        self, members: Collection[str] | None, skipped: Collection[str], notes: Mapping[str, int]
+    ) -> None:
+        """A refused step has no members. Its batches are skipped, as under DDP."""
+        count, counted = self.batch_count, set(self.workers if members is None else members)
+        self.steps += 1
+        self.position += 1
+        self._front += count
+        self.workers = sorted({*counted, *skipped}, key=by_number) or self.workers
+        for task in [*self.plan]:
+            if notes.get(task.worker) == RESTARTED:
+                self._restart(task)
+            elif task.worker in counted:
+                task.next, task.waited, task.tries = task.next + count * task.stride, 0, 0
+                if notes.get(task.worker) == LAST:
+                    self._end(task)
+            else:
+                task.waited, self._has_waited = task.waited + 1, True
+        if self._limit and self.steps % self._limit == 0:
+            self.cut_epoch_short()
+        elif self.layout.is_named:
+            self._go_on_with_any_lane()
+        else:
+            self._go_on_with_own_lanes()
+
+    def cut_epoch_short(self) -> None:
+        is_cut = self._has_waited and self.batches_per_epoch
+        self._planned += min(self.position, self.steps_per_epoch) if is_cut else self.position
+        self.epoch += 1
+        self._start_epoch()
+
+    def skip(self, steps: int) -> None:
+        """As if that many steps had gone by without a fault."""
+        has_length = self._limit or self.batches_per_epoch
+        if steps and not has_length and self._ours.kind != "stream":
+            raise Unsupported(
+                f"the sampler has no len(), so where step {steps} falls is unknown. Load the "
+                "loader's state_dict(), or call resume_at(0) to begin the data afresh"
+            )
+        self.epoch, position = divmod(steps, self.steps_per_epoch) if has_length else (0, steps)
+        self.steps, self._planned = steps, steps - position
+        self._start_epoch(position * self.accumulation * len(self._ours.ranks))
+        self.position = position
+
+    def resume(self, state: Mapping[str, Any], can_name: Callable[[Layout], bool]) -> None:
+        """From a checkpoint, which other workers may have made. Ours `can_name` their batches."""
+        ours, founders = self._ours, sorted(self._ours.ranks, key=by_number)
+        self.load_state_dict(state)
+        theirs, position, self.workers, self._slow = self.layout, self.position, founders, []
+        if not position:
+            self.length = self.length if theirs.ranks == ours.ranks else ours.batches
+            self._start_epoch()
+        elif theirs != ours and can_name(theirs):
+            self._share()
+        elif theirs != ours:
+            logger.warning(
+                "the checkpoint's epoch had other workers or batches, which cannot be named again. "
+                "The rest of it is as long as it was, and may repeat some samples and miss others"
+            )
+            self._lost += sum(map(self._lag, self.plan)) * (not theirs.is_named)
+            scaled = self.length and self.length * len(theirs.ranks) // len(ours.ranks)
+            self.length = ours.batches or scaled
+            self._start_epoch(self._front * len(theirs.ranks))
+            self.position = position
+
+    def fingerprint(self) -> bytes:
+        place = sum(task.next for task in self.plan)
+        return repr((self.steps, self.epoch, self.order, len(self.plan), place)).encode()
+
+    def state_dict(self) -> dict[str, Any]:
+        """Text and numbers, a few for each worker."""
+        return {
+            **{name: getattr(self, name) for name in _SAVED},
+            "layout": dataclasses.asdict(self.layout),
+            "plan": [[*vars(task).values()] for task in self.plan],
+            "ends": dict(self._ends),
+            "workers": [*self.workers],
+            "slow": [*self._slow],
+        }
+
+    def load_state_dict(self, state: Mapping[str, Any]) -> None:
+        vars(self).update({name: state[name] for name in _SAVED})
+        self.layout, self.plan = Layout(**state["layout"]), [Task(*each) for each in state["plan"]]
+        self._ends, self._slow = dict(state["ends"]), [*state["slow"]]
+        self.workers = [*state["workers"]]
+
+    def _start_epoch(self, done: int = 0) -> None:
+        """`done` batches are left out, as if they had been handed round by rank."""
+        layout = self.layout = self._ours
+        ranks, size = layout.ranks, len(layout.ranks)
+        if layout.kind == "whole":
+            places = enumerate(self.workers)
+            self.plan = [Task(name, "", done + at, len(self.workers)) for at, name in places]
+        else:
+            self.plan = [Task(name, name, -((rank - done) // size)) for name, rank in ranks.items()]
+        self.position, self._front = 0, -(-done // size)
+        """The next step in this epoch, and the next batch of a lane that has not lagged."""
+        self.order: int | None = None
+        """For the `set_epoch` of a named sampler, or of any in a framework."""
+        self._ends, self._slow = {}, []
+        if layout.kind == "ranked" and not ranks.keys() >= set(self.workers):
+            self._share()
+
+    def _left(self, task: Task, length: int | None) -> int:
+        end = min(self._ends.get(task.lane, 1 << 60), length or 1 << 60)
+        return max(1, -((task.next - end) // task.stride))
+
+    def _lag(self, task: Task) -> int:
+        length = self.length if self._ends and self.length else self._front
+        return max(0, min(self._front, length) - task.next)
+
+    def _end(self, task: Task) -> None:
+        self.plan.remove(task)
+        self._ends[task.lane] = min(task.next, self._ends.get(task.lane, task.next))
+        self.length = max(self._ends.values())
+
+    def _restart(self, task: Task) -> None:
+        self._has_waited, task.waited = True, 0
+        if self.layout.is_repeatable:
+            self._blame(task)
+        else:
+            self._let_go(lag := self._lag(task), f"{task.worker} restarted, and cannot seek")
+            task.next += lag
+
+    def _blame(self, task: Task) -> None:
+        task.tries += 1
+        if task.tries == TRIES:
+            where = f"batch {task.next} of {task.lane or 'the sampler'} in epoch {self.epoch}"
+            self._let_go(self.accumulation, f"{TRIES} workers in a row went at {where}")
+            task.next, task.tries = task.next + self.accumulation * task.stride, 0
+
+    def _let_go(self, batches: int, why: str) -> None:
+        self._lost += batches
+        logger.warning("%d batches are let go, %d so far: %s", batches, self._lost, why)
+
+    def _is_stuck(self, task: Task, steps: int) -> bool:
+        return task.worker not in self.workers or task.waited >= steps
+
+    def _go_on_with_own_lanes(self) -> None:
+        known = {*self._ends, *(task.lane for task in self.plan)}
+        self.plan += [Task(name, name, self._front) for name in self.workers if name not in known]
+        going = sum(not self._is_stuck(task, ABSENT_STEPS) for task in self.plan)
+        if self._ends and going < SMALLEST_STEP * len(self.workers):
+            if self.plan:
+                names = ", ".join(task.worker for task in self.plan)
+                left = sum(self._left(task, self.length) for task in self.plan)
+                self._let_go(left, f"epoch {self.epoch} ends without the last ones of {names}")
+            self.cut_epoch_short()
+
+    def _go_on_with_any_lane(self) -> None:
+        """To come to another's batch takes a pass over the sampler, so all do that at once."""
+        if not self.plan:
+            self.cut_epoch_short()
+        elif self._ends and 2 * sum(not task.waited for task in self.plan) <= len(self.workers):
+            self._share()
+
+    def _share(self) -> None:
+        busy = {task.worker for task in self.plan}
+        idle = [name for name in self.workers if name not in busy]
+        free = [name for name in idle if name not in self._slow] or idle
+        for task in self.plan:
+            if free and self._is_stuck(task, 1):
+                self._slow.append(task.worker)
+                task.worker, task.waited = free.pop(0), 0
+                self._blame(task)
+        # Each worker that is still free helps where most is left.
+        left = np.array([self._left(task, self.length) for task in self.plan], np.float64)
+        helpers: Sequence[list[str]] = [[] for _ in self.plan]
+        ways = np.ones(len(left))
+        for name in free:
+            if math.ceil((shares := left / ways).max()) > self.accumulation:
+                helpers[most := int(shares.argmax())].append(name)
+                ways[most] += 1
+        for task, names in zip([*self.plan], helpers, strict=True):
+            step, task.stride = task.stride, task.stride * (len(names) + 1)
+            for at, name in enumerate(names, 1):
+                self.plan.append(Task(name, task.lane, task.next + at * step, task.stride))

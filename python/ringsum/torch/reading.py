@@ -1,0 +1,256 @@
+"""Reads a lane of the script's own sampler or stream, and finds out which kind that is."""
+
+import copy
+import json
+import logging
+import random
+import zlib
+from collections.abc import Iterable, Iterator, Mapping
+from itertools import islice, tee
+from typing import Any
+
+from torch.utils import data
+
+from ringsum.collectives import Collectives
+from ringsum.exchanges import by_number
+from ringsum.torch import shards
+from ringsum.torch.lanes import Lanes, Layout, Task
+from ringsum.torch.prefetch import loading_settings
+from ringsum.torch.support import Unsupported
+
+logger = logging.getLogger("ringsum")
+
+_RANKS = ("rank", "process_index")
+_SIZES = ("num_replicas", "world_size", "num_processes", "num_samples", "total_size")
+_COMPARED, _COMPARED_IF_LAZY = 100_000, 4
+"""Batches. Some samplers shuffle themselves only once they have been through them all."""
+
+
+class Reader:
+    """Holds each batch until it has counted. A batch's *name* is what the sampler yields for it."""
+
+    def __init__(self, loader: Any, is_trimmed_to: int) -> None:
+        """A sampler's last batches are left out, unless they make that many."""
+        self._loader, self._unit = loader, is_trimmed_to
+        self.sampler: Any = None
+        if isinstance(loader, data.DataLoader) and not is_stream(loader):
+            self.sampler = loader.sampler if loader.batch_sampler is None else loader.batch_sampler
+        self._layers = _layers(loader if self.sampler is None else self.sampler)
+        self._ranked = next(((x, a) for x in self._layers for a in _RANKS if hasattr(x, a)), None)
+        self._seeded = next((x for x in self._layers if hasattr(x, "set_epoch")), None)
+        self._own = self._attributes(*_RANKS, *_SIZES)
+        self._spare: list[Any] = []
+        self._place: tuple[int, str, int] | None = None
+        self._next, self._is_reseeded = 0, False
+        self.close()
+
+    @property
+    def length(self) -> int | None:
+        try:
+            length = len(self._loader if self.sampler is None else self.sampler)
+        except (TypeError, NotImplementedError):
+            return None
+        return length - length % self._unit
+
+    @property
+    def order(self) -> int | None:
+        """What the sampler's `set_epoch` was last given."""
+        values = (getattr(self._seeded, name, None) for name in ("epoch", "_epoch"))
+        return next((value for value in values if isinstance(value, int)), None)
+
+    def set_epoch(self, epoch: int) -> None:
+        if self._seeded is not None:
+            self._seeded.set_epoch(epoch)
+
+    def agree(self, collectives: Collectives, accumulation: int, is_whole: bool | None) -> Layout:
+        """A restarted worker is given the first workers' answers, and need not look itself."""
+        ours: dict[str, Any] = {"accumulation": accumulation, "batches": self.length}
+        ours |= {"own": self._own, "digests": [0, 1, 2], "rows": 0}
+        if self.sampler is not None and not collectives._set_up.is_complete:
+            ours["digests"] = shards.in_a_child(self._digests)
+            is_sized = is_whole is None and hasattr(self._loader.dataset, "__len__")
+            ours["rows"] = shards.digest(self._loader.dataset) if is_sized else 0
+        gathered = collectives.gather_bytes(json.dumps(ours).encode(), "Loader")
+        theirs = {name: json.loads(gathered[name]) for name in sorted(gathered, key=by_number)}
+        if any(each["accumulation"] != accumulation for each in theirs.values()):
+            raise Unsupported("the workers' loaders differ in accumulation")
+        layout = _layout(theirs, self.sampler is None, is_whole)
+        if layout.batches == 0:
+            raise ValueError("the loader has too few batches for a step")
+        return layout
+
+    def can_name(self, layout: Layout) -> bool:
+        """Whether the sampler gives the batches that it gave to a checkpoint's workers."""
+        if self.sampler is None or not layout.is_named:
+            return False
+        return bool(shards.in_a_child(lambda: self._digest(layout.sizes, 0)) == layout.digest)
+
+    def look(self, lanes: Lanes, task: Task, count: int) -> tuple[int, bool]:
+        """How many of the task's next `count` batches there are, and whether they are its last."""
+        place, done = (lanes.epoch, task.lane, task.stride), (task.next - self._next) / task.stride
+        if place == self._place and done in range(len(self._batches) + 1):
+            del self._names[: int(done)], self._batches[: int(done)]
+        else:
+            self._open(lanes, task)
+        self._place, self._next = None, task.next  # After an exception, it starts again.
+        for name in islice(self._unnamed, max(0, count + 1 - len(self._names))):
+            if self.sampler is None:
+                self._batches.append(name)
+            self._names.append([task.next + len(self._names)] if self.sampler is None else name)
+        self._place = place
+        # A stream that has begun again would otherwise make the epoch longer.
+        is_over = self._is_reseeded and task.next + count >= (lanes.length or 1 << 60)
+        return min(count, len(self._names)), len(self._names) <= count or is_over
+
+    def take(self, index: int) -> tuple[list[Any], Any]:
+        """The samples of one of those batches, and a copy of it, which the script may change."""
+        place, self._place = self._place, None
+        self._batches += islice(self._unloaded, max(0, index + 1 - len(self._batches)))
+        self._place, name = place, self._names[index]
+        self._spare = self._spare or [self._batches[index]]
+        return [*name] if isinstance(name, Iterable) else [name], copy.deepcopy(
+            self._batches[index]
+        )
+
+    def spare(self, lanes: Lanes) -> Any:
+        """The first batch that was loaded. Until one has counted, that may be what killed us."""
+        self._spare = self._spare or self._batches[:1]
+        if not self._spare:
+            self.close()
+            if self.sampler is None:
+                self._spare = [*islice(self._loader, 1)]
+            else:
+                is_safe = not any(task.next < task.stride for task in lanes.plan)
+                names = [*islice(self.sampler, 1 if is_safe else 8)]
+                self._spare = [*self._load(random.SystemRandom().sample(names, min(1, len(names))))]
+        if not self._spare:
+            raise Unsupported("this worker's loader has no batch. Give every worker some shards")
+        return copy.deepcopy(self._spare[0])
+
+    def close(self) -> None:
+        self._place = None
+        self._unnamed: Iterator[Any] = iter(())
+        self._unloaded: Iterator[Any] = iter(())
+        self._names: list[Any] = []
+        self._batches: list[Any] = []
+        self._set(self._own)
+
+    def _open(self, lanes: Lanes, task: Task) -> None:
+        self.close()
+        if getattr(self.sampler, "_just_restored_state", False):
+            raise Unsupported("load the loader's state_dict() in place of its sampler's")
+        if lanes.layout.kind == "ranked":
+            self._set(lanes.layout.sizes, lanes.layout.ranks[task.lane])
+        if lanes.order is not None:
+            self.set_epoch(lanes.order)
+        self._is_reseeded = self.sampler is None and task.next > 0
+        if self._is_reseeded:
+            self._reseed(zlib.crc32(f"{task.worker} {lanes.steps}".encode()) >> 2)
+        if self.sampler is None:
+            self._unnamed = iter(self._loader)
+            return
+        if lanes.layout.is_named:
+            lanes.forecast = self.length
+
+        def names() -> Iterator[Any]:
+            """A DataLoader draws its own seed before its sampler draws any."""
+            stop = self.length if self._unit > 1 else None
+            yield from islice(self.sampler, task.next, stop, task.stride)
+
+        self._unnamed, to_load = tee(names())
+        self._unloaded = self._load(to_load)
+
+    def _load(self, names: Iterable[Any]) -> Iterator[Any]:
+        loader = self._loader
+        order: dict[str, Any] = {"batch_sampler": names}
+        if loader.batch_sampler is None:
+            order = {"sampler": names, "batch_size": None}
+        return iter(data.DataLoader(loader.dataset, **order, **loading_settings(loader)))
+
+    def _reseed(self, seed: int) -> None:
+        """WebDataset's stages count their epochs themselves."""
+        self.set_epoch(seed)
+        for stage in self._layers:
+            if self._seeded is None and isinstance(getattr(stage, "epoch", None), int):
+                stage.epoch = seed
+        logger.warning(
+            "a stream cannot seek, so this worker's begins again, with another seed if it has "
+            "set_epoch() or is a WebDataset. It may repeat samples of this epoch"
+        )
+
+    def _attributes(self, *names: str) -> dict[str, int]:
+        held = vars(self._ranked[0]) if self._ranked and self.sampler is not None else {}
+        return {name: held[name] for name in names if isinstance(held.get(name), int)}
+
+    def _set(self, attributes: Mapping[str, int], rank: int | None = None) -> None:
+        if self._ranked is not None:
+            layer, name = self._ranked
+            vars(layer).update(attributes, **({} if rank is None else {name: rank}))
+
+    def _digest(self, sizes: Mapping[str, int], rank: int | None) -> int:
+        self._set(sizes, rank)
+        self.set_epoch(0)
+        digest = 0
+        for name in islice(self.sampler, _COMPARED if self.length else _COMPARED_IF_LAZY):
+            samples = name if isinstance(name, Iterable) else [name]
+            digest = zlib.crc32(repr([getattr(x, "id", x) for x in samples]).encode(), digest)
+        return digest
+
+    def _digests(self) -> list[int]:
+        """Of this rank's batches, of the same again, and of the next rank's."""
+        digests = [self._digest({}, None), self._digest({}, None)]
+        rank, size = _place_in(self._own)
+        return [*digests, self._digest({}, (rank + 1) % size) if size > 1 else digests[0]]
+
+
+def is_stream(loader: object) -> bool:
+    if isinstance(loader, data.DataLoader):
+        return isinstance(loader.dataset, data.IterableDataset)
+    if isinstance(loader, Iterator) or not isinstance(loader, Iterable):
+        raise Unsupported(f"a Loader needs batches that it can read again, not a {type(loader)}")
+    return True
+
+
+def _layers(outer: Any) -> list[Any]:
+    """A sampler or stream, and those that it wraps."""
+    held = getattr(outer, "__dict__", {})
+    inner = [held.get("sampler"), held.get("batch_sampler")]
+    if isinstance(held.get("dataset"), data.IterableDataset):
+        inner = [held["dataset"]]
+    inner += held["pipeline"] if isinstance(held.get("pipeline"), list) else []
+    return [outer, *(layer for each in inner if each is not None for layer in _layers(each))]
+
+
+def _place_in(attributes: Mapping[str, int]) -> tuple[int, int]:
+    rank = next((attributes[name] for name in _RANKS if name in attributes), 0)
+    return rank, next((attributes[name] for name in _SIZES[:3] if name in attributes), 0)
+
+
+def _layout(theirs: Mapping[str, Any], is_stream: bool, is_whole: bool | None) -> Layout:
+    """A sampler may keep a rank that it no longer looks at, so each has tried the next one's."""
+    lengths = [each["batches"] for each in theirs.values()]
+    batches = None if None in lengths else max(lengths)
+    first, again, of_next = zip(*(each["digests"] for each in theirs.values()), strict=True)
+    size, places = len(theirs), [_place_in(each["own"]) for each in theirs.values()]
+    ranks = {name: rank for rank, name in enumerate(theirs)}
+    if is_stream:
+        return Layout("stream", ranks, batches, {}, 0)
+    by_rank = dict(zip(places, first, strict=True))
+    following = [by_rank.get(((rank + 1) % size, size)) for rank, _ in places]
+    is_ranked = sorted(places) == [(rank, size) for rank in range(size)]
+    is_shared = is_whole is not False and len(set(first)) == 1 and not (is_ranked and size > 1)
+    if is_whole is not False and first == again and is_ranked and following == [*of_next]:
+        own = next(iter(theirs.values()))["own"]
+        ranks = {name: rank for name, (rank, _) in zip(theirs, places, strict=True)}
+        sizes = {name: own[name] for name in _SIZES if name in own}
+        return Layout("ranked", ranks, batches, sizes, by_rank[0, size])
+    if is_shared and len({each["rows"] for each in theirs.values()}) > 1:
+        raise Unsupported(f"the workers have one sampler and other samples. {shards.ADVICE}")
+    if is_shared and first == again:
+        return Layout("whole", ranks, batches, {}, first[0])
+    if is_shared and size > 1:
+        raise Unsupported(
+            "the sampler gives every worker the same batches, and other ones each time, so they "
+            "cannot be dealt out. Have its order depend on set_epoch() alone, or seed it by rank"
+        )
+    return Layout("own" if first == again else "random", ranks, batches, {}, first[0])

@@ -1,0 +1,119 @@
+"""A script's own sampler or stream: DDP's batches without faults, and an account of them with."""
+
+import json
+import random
+from collections import Counter
+
+import pytest
+from launching import command
+from own_batches import EPOCHS, SAMPLES, plain_loader, prepare
+from ringsum.lab import Fleet
+from ringsum.torch.lanes import LAST, RESTARTED, Lanes, Layout
+
+ONCE = list(range(SAMPLES))
+
+
+@pytest.fixture
+def folder(tmp_path):
+    prepare(tmp_path)
+    return tmp_path
+
+
+def train(kind, folder, what, workers=3, restarts=0, **env):
+    """Each rank's records."""
+    env |= {"OMP_NUM_THREADS": "1", "RINGSUM_BITS": "32"}
+    with Fleet(command("own_batches.py", kind, folder, what), workers, env=env) as fleet:
+        fleet.start()
+        assert fleet.wait(restarts) == 0
+    paths = (folder / f"{what}-{rank}.jsonl" for rank in range(workers))
+    return [[*map(json.loads, path.read_text().splitlines())] for path in paths]
+
+
+def counted(records, epoch):
+    return sorted(
+        sample for each in records if each["epoch"] == epoch for sample in each["counted"]
+    )
+
+
+@pytest.mark.parametrize("kind", ["whole", "sharded", "lhotse", "webdataset"])
+def test_a_rank_gets_the_batches_of_ddp_and_other_workers_resume_with_the_rest(
+    kind, folder, monkeypatch
+):
+    """The lists give rank 0 a batch more than the others."""
+    before, after = train(kind, folder, "stop"), train(kind, folder, "resume", workers=2)
+    for records, size, epoch in [(before, 3, 0), (after, 2, 1)]:
+        for rank in range(size):
+            monkeypatch.setenv("RANK", str(rank))
+            monkeypatch.setenv("WORLD_SIZE", str(size))
+            plain = plain_loader(kind.replace("whole", "sharded"), folder, rank, size)
+            if kind == "lhotse":
+                plain.sampler.set_epoch(epoch + 1)
+            own = [each["own"] for each in records[rank] if each["epoch"] == epoch and each["own"]]
+            assert own == [batch.tolist() for batch in plain][: None if epoch else 11]
+    first = counted(before[0] + after[0], 0)
+    assert first == ONCE or (kind == "webdataset" and len(first) >= SAMPLES)
+    assert counted(after[0], 1) == ONCE
+
+
+@pytest.mark.parametrize("kind", ["whole", "sharded", "lhotse", "webdataset"])
+def test_each_sample_counts_once_or_is_reported_through_a_kill_and_a_freeze(kind, folder):
+    w0, w1, w2 = train(kind, folder, "faults", restarts=1)
+    assert [each["counted"] for each in w1] == [each["counted"] for each in w2]
+    assert all((folder / f"back in epoch {epoch}").exists() for epoch in range(EPOCHS))
+    assert counted(w2, 1) == ONCE
+    restarted = [each for each in w0 if each["pid"] != w0[0]["pid"]]
+    if kind == "webdataset":
+        assert 0 < w2[-1]["lost"] == (SAMPLES - len(counted(w2, 0))) / 4
+        return
+    assert counted(w2, 0) == ONCE
+    assert w2[-1]["lost"] == 0
+    # It has read one batch to replay with, and none of those that it passed over.
+    at = next(at for at, each in enumerate(restarted) if each["own"])
+    sizes = (1, 1) if kind == "lhotse" else (len(restarted[at]["own"]), 25)
+    assert restarted[at]["reads"] <= sum(sizes)
+    replayed = [at for at, each in enumerate(w1) if "w1" not in each["members"]]
+    assert len({w1[at]["reads"] for at in replayed if w1[at]["epoch"] and at < len(w1) - 30}) <= 2
+
+
+def test_a_batch_that_kills_its_reader_is_let_go(folder):
+    batches = plain_loader("whole", folder, 0, 3).batch_sampler
+    records = train("whole", folder, "plain", restarts=20, UNREADABLE=str(batches[40][0]))
+    steps = {each["step"]: each for rank in records for each in rank}
+    assert steps[max(steps)]["lost"] == EPOCHS
+    assert counted(steps.values(), 1) == sorted({*ONCE} - {*batches[40]})
+
+
+@pytest.mark.parametrize("kind", ["whole", "ranked", "own"])
+@pytest.mark.parametrize("seed", range(20))
+def test_no_batch_counts_twice_and_only_reported_ones_never(kind, seed):
+    """Workers are late, die, restart and are replaced, and lanes are of unknown length."""
+    rng = random.Random(seed)
+    size, accumulation = rng.choice([2, 3, 8, 64]), rng.choice([1, 1, 3])
+    names = [f"w{rank}" for rank in range(size)]
+    lengths = {"": 40 * size + seed} if kind == "whole" else dict.fromkeys(names, 40 + seed)
+    layout = Layout(kind, {name: rank for rank, name in enumerate(names)}, None, {}, 0)
+    lanes, counts, away, new = Lanes(layout, accumulation, False), Counter(), {}, set()
+    while not lanes.epoch:
+        away = {name: steps - 1 for name, steps in away.items() if steps}
+        if rng.random() < 0.1 and len(away) < size - 1:
+            away[name := rng.choice(names)] = rng.choice([1, 10, 1000])
+            new.add(name)
+        present, notes = [name for name in names if name not in away], {}
+        for task in lanes.plan:
+            if task.worker in present and task.worker in lanes.workers and rng.random() > 0.05:
+                left = range(task.next, lengths[task.lane], task.stride)
+                notes[task.worker] = RESTARTED if task.worker in new else 0
+                if task.worker not in new:
+                    counts.update((task.lane, batch) for batch in left[:accumulation])
+                    notes[task.worker] = LAST * (len(left) <= accumulation)
+                new.discard(task.worker)
+        sums = sum((lanes.write(*each) for each in notes.items()), lanes.write(lanes.workers[0], 0))
+        lanes.advance(notes, set(present) - notes.keys(), lanes.read(sums))
+        state, lanes = (
+            json.loads(json.dumps(lanes.state_dict())),
+            Lanes(layout, accumulation, False),
+        )
+        lanes.load_state_dict(state)
+    missing = sum(lengths.values()) - len(counts)
+    assert set(counts.values()) == {1}
+    assert missing == 0 if kind != "own" else missing <= lanes.lost < missing + size * accumulation

@@ -1,7 +1,7 @@
 """Trains on a sampler or stream of the script's own, and records what the committed sums hold.
 
-A step's gradient is non-zero just at its samples. With "faults", rank 0 is killed in the first epoch
-and w1 freezes in the second, and the others crawl until each has counted again.
+A step's gradient is non-zero just at its samples. With "faults", rank 0 is killed in the first
+epoch and w1 freezes in the second, and the others crawl until each has counted again.
 """
 
 import json
@@ -10,6 +10,7 @@ import random
 import signal
 import sys
 import time
+from itertools import pairwise
 from pathlib import Path
 
 import ringsum.torch
@@ -50,7 +51,7 @@ def plain_loader(kind, folder, rank, size):
         cuts = lhotse.load_manifest_lazy(folder / "cuts.jsonl")
         place = {"world_size": size, "rank": rank}
         sampler = lhotse.dataset.DynamicBucketingSampler(
-            cuts, max_duration=16, num_buckets=3, shuffle=True, **place
+            cuts, max_duration=16, num_buckets=3, shuffle=True, drop_last=True, **place
         )
         return DataLoader(Numbers(), sampler=sampler, batch_size=None)
     if kind == "webdataset":
@@ -62,22 +63,22 @@ def plain_loader(kind, folder, rank, size):
         )
         return DataLoader(stream.decode().map(lambda row: row["cls"]), 4, num_workers=1)
     cuts = [0, *sorted(random.Random(0).sample(range(1, SAMPLES), 150)), SAMPLES]
-    batches = [[*range(*ends)] for ends in zip(cuts, cuts[1:], strict=False)]
+    batches = [[*range(*ends)] for ends in pairwise(cuts)]
     return DataLoader(Numbers(), batch_sampler=batches if kind == "whole" else batches[rank::size])
 
 
-def disturb(model, loader, folder, position):
+def disturb(model, folder, epoch, position):
     name, killed, frozen = model.ring.name, folder / "killed", folder / "frozen"
-    if (name, loader.epoch, position) == ("w0", 0, 5) and not killed.exists():
+    if (name, epoch, position) == ("w0", 0, 5) and not killed.exists():
         killed.touch()
         os.kill(os.getpid(), signal.SIGKILL)
-    if (name, loader.epoch, position) == ("w1", 1, 5):
+    if (name, epoch, position) == ("w1", 1, 5):
         frozen.write_text(str(os.getpid()))
         os.kill(os.getpid(), signal.SIGSTOP)
-    if (name, loader.epoch, position) == ("w2", 1, 12):
+    if (name, epoch, position) == ("w2", 1, 12):
         os.kill(int(frozen.read_text()), signal.SIGCONT)
     # Ever slower, so that however long a return takes, it comes in this epoch.
-    back, since = folder / f"back in epoch {loader.epoch}", position - (12 if loader.epoch else 6)
+    back, since = folder / f"back in epoch {epoch}", position - (12 if epoch else 6)
     if name == "w2" and since > 0 and not back.exists():
         if len(model.last_step.members) == 3:
             back.touch()
@@ -111,7 +112,7 @@ def main(kind, folder, what):
             with (folder / f"{what}-{rank}.jsonl").open("a") as file:
                 print(json.dumps(record), file=file)
             if what == "faults":
-                disturb(model, loader, folder, position)
+                disturb(model, folder, epoch, position)
             if what == "stop" and model.step == 11:
                 return torch.save(loader.state_dict(), folder / "loader.pt") if not rank else None
     if model.is_leader:

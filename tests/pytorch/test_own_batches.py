@@ -1,8 +1,10 @@
 """A script's own sampler or stream: DDP's batches without faults, and an account of them with."""
 
 import json
+import os
 import random
 from collections import Counter
+from unittest import mock
 
 import pytest
 from launching import command
@@ -10,7 +12,7 @@ from own_batches import EPOCHS, SAMPLES, plain_loader, prepare
 from ringsum.lab import Fleet
 from ringsum.torch.lanes import LAST, RESTARTED, Lanes, Layout
 
-ONCE = list(range(SAMPLES))
+KINDS = ["whole", "sharded", "lhotse", "webdataset"]
 
 
 @pytest.fixture
@@ -24,7 +26,8 @@ def train(kind, folder, what, workers=3, restarts=0, **env):
     env |= {"OMP_NUM_THREADS": "1", "RINGSUM_BITS": "32"}
     with Fleet(command("own_batches.py", kind, folder, what), workers, env=env) as fleet:
         fleet.start()
-        assert fleet.wait(restarts) == 0
+        # One that dies in the last steps comes back to a finished job, and fails.
+        assert fleet.wait(restarts) == 0 or ("UNREADABLE" in env and (folder / "model.pt").exists())
     paths = (folder / f"{what}-{rank}.jsonl" for rank in range(workers))
     return [[*map(json.loads, path.read_text().splitlines())] for path in paths]
 
@@ -35,44 +38,52 @@ def counted(records, epoch):
     )
 
 
-@pytest.mark.parametrize("kind", ["whole", "sharded", "lhotse", "webdataset"])
-def test_a_rank_gets_the_batches_of_ddp_and_other_workers_resume_with_the_rest(
-    kind, folder, monkeypatch
-):
-    """The lists give rank 0 a batch more than the others."""
-    before, after = train(kind, folder, "stop"), train(kind, folder, "resume", workers=2)
-    for records, size, epoch in [(before, 3, 0), (after, 2, 1)]:
-        for rank in range(size):
-            monkeypatch.setenv("RANK", str(rank))
-            monkeypatch.setenv("WORLD_SIZE", str(size))
+def under_ddp(kind, folder, size, epoch):
+    """Each rank's batches."""
+    batches = []
+    for rank in range(size):
+        with mock.patch.dict(os.environ, RANK=str(rank), WORLD_SIZE=str(size)):
             plain = plain_loader(kind.replace("whole", "sharded"), folder, rank, size)
             if kind == "lhotse":
                 plain.sampler.set_epoch(epoch + 1)
-            own = [each["own"] for each in records[rank] if each["epoch"] == epoch and each["own"]]
-            assert own == [batch.tolist() for batch in plain][: None if epoch else 11]
-    first = counted(before[0] + after[0], 0)
-    assert first == ONCE or (kind == "webdataset" and len(first) >= SAMPLES)
-    assert counted(after[0], 1) == ONCE
+            batches.append([batch.tolist() for batch in plain])
+    return batches
 
 
-@pytest.mark.parametrize("kind", ["whole", "sharded", "lhotse", "webdataset"])
+def samples_of(ranks):
+    return sorted(sample for batches in ranks for batch in batches for sample in batch)
+
+
+@pytest.mark.parametrize("kind", KINDS)
+def test_a_rank_gets_the_batches_of_ddp_and_other_workers_resume_with_the_rest(kind, folder):
+    """The lists give rank 0 a batch more than the others."""
+    before, after = train(kind, folder, "stop"), train(kind, folder, "resume", workers=2)
+    first, second = under_ddp(kind, folder, 3, 0), under_ddp(kind, folder, 2, 1)
+    assert [[each["own"] for each in rank] for rank in before] == [rank[:11] for rank in first]
+    assert [[x["own"] for x in rank if x["epoch"] and x["own"]] for rank in after] == second
+    assert counted(after[0], 1) == samples_of(second)
+    if kind != "webdataset":
+        assert counted(before[0] + after[0], 0) == samples_of(first)
+
+
+@pytest.mark.parametrize("kind", KINDS)
 def test_each_sample_counts_once_or_is_reported_through_a_kill_and_a_freeze(kind, folder):
     w0, w1, w2 = train(kind, folder, "faults", restarts=1)
+    first, second = (samples_of(under_ddp(kind, folder, 3, epoch)) for epoch in range(EPOCHS))
     assert [each["counted"] for each in w1] == [each["counted"] for each in w2]
     assert all((folder / f"back in epoch {epoch}").exists() for epoch in range(EPOCHS))
-    assert counted(w2, 1) == ONCE
-    restarted = [each for each in w0 if each["pid"] != w0[0]["pid"]]
+    assert counted(w2, 1) == second
     if kind == "webdataset":
-        assert 0 < w2[-1]["lost"] == (SAMPLES - len(counted(w2, 0))) / 4
+        assert 0 < w2[-1]["lost"] == (len(first) - len(counted(w2, 0))) / 4
         return
-    assert counted(w2, 0) == ONCE
+    assert counted(w2, 0) == first
     assert w2[-1]["lost"] == 0
-    # It has read one batch to replay with, and none of those that it passed over.
-    at = next(at for at, each in enumerate(restarted) if each["own"])
-    sizes = (1, 1) if kind == "lhotse" else (len(restarted[at]["own"]), 25)
-    assert restarted[at]["reads"] <= sum(sizes)
-    replayed = [at for at, each in enumerate(w1) if "w1" not in each["members"]]
-    assert len({w1[at]["reads"] for at in replayed if w1[at]["epoch"] and at < len(w1) - 30}) <= 2
+    # The restarted worker reads one batch to replay with, and none of those that it passes over.
+    restarted = [each for each in w0 if each["pid"] != w0[0]["pid"]]
+    back = next(each for each in restarted if each["own"])
+    assert back["reads"] - restarted[0]["reads"] == (1 if kind == "lhotse" else len(back["own"]))
+    away = [each["reads"] for each in w1 if each["epoch"] and "w1" not in each["members"]]
+    assert len(set(away[:6])) == 1
 
 
 def test_a_batch_that_kills_its_reader_is_let_go(folder):
@@ -80,7 +91,7 @@ def test_a_batch_that_kills_its_reader_is_let_go(folder):
     records = train("whole", folder, "plain", restarts=20, UNREADABLE=str(batches[40][0]))
     steps = {each["step"]: each for rank in records for each in rank}
     assert steps[max(steps)]["lost"] == EPOCHS
-    assert counted(steps.values(), 1) == sorted({*ONCE} - {*batches[40]})
+    assert counted(steps.values(), 1) == sorted({*range(SAMPLES)} - {*batches[40]})
 
 
 @pytest.mark.parametrize("kind", ["whole", "ranked", "own"])

@@ -69,6 +69,8 @@ class Task:
     """Steps since one of them counted."""
     tries: int = 0
     """Workers that have restarted, or been relieved, since then."""
+    is_reseeded: bool = False
+    """Its stream has begun again, and must not make the epoch longer."""
 
 
 class Lanes:
@@ -207,6 +209,7 @@ class Lanes:
         self.steps, self._planned = steps, steps - position
         self._start_epoch(position * self.accumulation * len(self._ours.ranks))
         self.position = position
+        self._note_reseeds()
 
     def resume(self, state: Mapping[str, Any], can_name: Callable[[Layout], bool]) -> None:
         """From a checkpoint, which other workers may have made. Ours `can_name` their batches."""
@@ -228,6 +231,7 @@ class Lanes:
             self.length = ours.batches or scaled
             self._start_epoch(self._front * len(theirs.ranks))
             self.position = position
+        self._note_reseeds()
 
     def fingerprint(self) -> bytes:
         place = sum(task.next for task in self.plan)
@@ -267,6 +271,10 @@ class Lanes:
         if layout.kind == "ranked" and not ranks.keys() >= set(self.workers):
             self._share()
 
+    def _note_reseeds(self) -> None:
+        for task in self.plan:
+            task.is_reseeded = self.layout.kind == "stream" and task.next > 0
+
     def _left(self, task: Task, length: int | None) -> int:
         end = min(self._ends.get(task.lane, 1 << 60), length or 1 << 60)
         return max(1, -((task.next - end) // task.stride))
@@ -286,7 +294,7 @@ class Lanes:
             self._blame(task)
         else:
             self._let_go(lag := self._lag(task), f"{task.worker} restarted, and cannot seek")
-            task.next += lag
+            task.next, task.is_reseeded = task.next + lag, True
 
     def _blame(self, task: Task) -> None:
         task.tries += 1
@@ -303,6 +311,9 @@ class Lanes:
         return task.worker not in self.workers or task.waited >= steps
 
     def _go_on_with_own_lanes(self) -> None:
+        for task in [*self.plan]:
+            if task.is_reseeded and task.next >= (self.length or math.inf):
+                self._end(task)
         known = {*self._ends, *(task.lane for task in self.plan)}
         self.plan += [Task(name, name, self._front) for name in self.workers if name not in known]
         going = sum(not self._is_stuck(task, ABSENT_STEPS) for task in self.plan)

@@ -41,7 +41,7 @@ class Reader:
         self._own = self._attributes(*_RANKS, *_SIZES)
         self._spare: list[Any] = []
         self._place: tuple[int, str, int] | None = None
-        self._next, self._is_reseeded = 0, False
+        self._next = 0
         self.close()
 
     @property
@@ -98,9 +98,7 @@ class Reader:
                 self._batches.append(name)
             self._names.append([task.next + len(self._names)] if self.sampler is None else name)
         self._place = place
-        # A stream that has begun again would otherwise make the epoch longer.
-        is_over = self._is_reseeded and task.next + count >= (lanes.length or 1 << 60)
-        return min(count, len(self._names)), len(self._names) <= count or is_over
+        return min(count, len(self._names)), len(self._names) <= count
 
     def take(self, index: int) -> tuple[list[Any], Any]:
         """The samples of one of those batches, and a copy of it, which the script may change."""
@@ -143,8 +141,7 @@ class Reader:
             self._set(lanes.layout.sizes, lanes.layout.ranks[task.lane])
         if lanes.order is not None:
             self.set_epoch(lanes.order)
-        self._is_reseeded = self.sampler is None and task.next > 0
-        if self._is_reseeded:
+        if self.sampler is None and task.next:
             self._reseed(zlib.crc32(f"{task.worker} {lanes.steps}".encode()) >> 2)
         if self.sampler is None:
             self._unnamed = iter(self._loader)
@@ -235,6 +232,8 @@ def _layout(theirs: Mapping[str, Any], is_stream: bool, is_whole: bool | None) -
     ranks = {name: rank for rank, name in enumerate(theirs)}
     if is_stream:
         return Layout("stream", ranks, batches, {}, 0)
+    if any(first) and not any(again):
+        raise Unsupported("the sampler can be read only once; give one that each epoch can read")
     by_rank = dict(zip(places, first, strict=True))
     following = [by_rank.get(((rank + 1) % size, size)) for rank, _ in places]
     is_ranked = sorted(places) == [(rank, size) for rank in range(size)]

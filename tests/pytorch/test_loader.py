@@ -22,7 +22,6 @@ from torch.utils.data import (
     DistributedSampler,
     Subset,
     TensorDataset,
-    WeightedRandomSampler,
 )
 
 
@@ -572,11 +571,6 @@ def test_a_script_that_accumulates_otherwise_than_it_said_is_refused(model, accu
             model(batch).sum().backward()
 
 
-class Repeating(DistributedSampler):
-    def __iter__(self):
-        return iter([0, 0, 1, 1])
-
-
 class Augmenting(DataLoader):
     def __iter__(self):
         return (-batch for batch in super().__iter__())
@@ -585,15 +579,12 @@ class Augmenting(DataLoader):
 @pytest.mark.parametrize(
     "loader",
     [
-        DataLoader(four := range(4), sampler=Repeating(four, 1, 0)),
         Augmenting(range(4)),
-        DataLoader(range(4), sampler=WeightedRandomSampler([1.0] * 4, 4)),
-        DataLoader(range(4), batch_sampler=[[0, 1], [2, 3]]),
-        DataLoader(torch.utils.data.ChainDataset([])),
-        DataLoader(torch.utils.data.Dataset(), sampler=iter([[0, 1]]), batch_size=None),  # lhotse's
+        iter([torch.ones(1)]),
+        DataLoader(torch.utils.data.Dataset(), sampler=iter([[0, 1]]), batch_size=None),
     ],
 )
-def test_a_loader_whose_samples_cannot_be_dealt_out_is_refused(model, loader):
+def test_a_loader_whose_batches_cannot_be_followed_is_refused(model, loader):
     with pytest.raises(Unsupported):
         Loader(model, loader)
 

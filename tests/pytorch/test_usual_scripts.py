@@ -109,10 +109,10 @@ def test_a_leader_that_set_up_keeps_is_rank_0(run, tmp_path, restarts, codes):
     assert (tmp_path / "final.pt").exists() == bool(restarts)
 
 
-def test_a_restarted_rank_0_does_not_lead_in_set_up_if_the_loop_asks_again(run, tmp_path, capfd):
-    assert run("set_up_keeps_who_leads", 1, STAY="3", ASKS="1") == [0, 0, 0]
+def test_a_job_fails_if_a_restarted_rank_0_keeps_that_it_does_not_lead(run, tmp_path, capfd):
+    assert run("set_up_keeps_who_leads", 1, STAY="3", ASKS="1") == [70, 70, 70]
     assert not (tmp_path / "final.pt").exists()
-    assert "under a kept answer will be missing" in capfd.readouterr().err
+    assert "an answer that was kept" in capfd.readouterr().err
 
 
 def test_a_leader_that_may_have_written_over_its_successors_last_save_fails(run, tmp_path):

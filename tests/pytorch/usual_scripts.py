@@ -161,6 +161,8 @@ def rank_0_dies_and_the_next_leader_is_late():
         if number in (1, 7):
             dist.broadcast(sent := torch.tensor(RANK), model.leader)
             assert sent == (number == 7)
+    if model.is_leader:
+        torch.save(model.state_dict(), FINAL)
 
 
 def a_worker_restarts_among_averages(marks_top=True):
@@ -231,6 +233,7 @@ def rank_0_restarts_in_a_later_epoch():
             step(model)
         if model.is_leader if "LEADS" in os.environ else RANK == 0:
             (FOLDER / f"epoch-{epoch}").write_text(str(model.step))
+            torch.save(model.module, FINAL)
 
 
 def rank_0_restarts_and_counts_from_0():
@@ -265,6 +268,7 @@ def the_leader_is_evicted_while_it_saves():
             while model.step == 2 and not FINAL.exists():
                 time.sleep(0.05)
             FINAL.write_text(str(model.step))
+            torch.save(model.state_dict(), FOLDER / "model.pt")
 
 
 def a_broadcast_opens_each_epoch():

@@ -119,15 +119,23 @@ Finishing is one more collective, under an index that no other has, so it matche
 since rank 0 may die while it saves. `destroy_process_group()` does not finish, because scripts call it before they save, and in `finally:`.
 The exit code is set by `Py_AtExit`. `os._exit` in an `atexit` handler would lose whatever the script had not flushed.
 
-Three ways to exit 0 without the result were found later.
+We first took a script that "used the leader" to save under it, and then mended that guess four times: for a rank 0 that counted from 0, for an answer that set-up kept,
+for one that was kept and also asked again, and back, since that mend let a restart clear its folder. Three scripts still exited 0 with no model: one that logs under `is_leader` and
+saves under `rank == 0`, one that keeps each epoch's first answer, and one that keeps set-up's. Asking says nothing of saving.
 
-- A restarted rank 0 that counted from 0 was still training, so the others took the job to be going on. It now goes on only if enough workers do.
-- `master = model.is_leader` in set-up told us that the script could do without rank 0, and was false on a restarted one. Only a use after a step counts now. Demanding
-  one after the *last* step would fail scripts that save every so many steps.
-- A leader that froze while saving wrote over its successor's last file. We cannot stop the write, so that worker fails, if no step came after it woke.
+| without rank 0, the job succeeds if | verdict |
+|---|---|
+| the script has asked for the leader | All three are lost. It was the rule until `e942c79`. |
+| the leader was told so after the last step | Two of the three log in every step, and so pass. |
+| it was told so after the loop | The end of a `while` loop cannot be seen, and a save before `break` would fail. |
+| `is_leader` is an object that answers when it is tested | Kept answers would be right, but not `rank == 0`, and `master and x` freezes it again. |
+| **it was last told so, and took a `state_dict()` after the last step** | All three exit 70. |
 
-A script may ask in its set-up and in its loop. `17bfa0b` told its restarted rank 0 that it led, so that a kept answer would still save. But a set-up that cleared
-its folder under `is_leader` then deleted the job's checkpoints. We cannot tell the two apart, so the answer is false again, with a warning.
+Only the first and the last were built. The price is a false alarm: a script that saves only its best model, or nothing, exits 70 once rank 0 has been told that it does not lead.
+Three of our own test scripts did. The message gives the line to add.
+
+A leader that froze while saving wrote over its successor's last file. We cannot stop the write, so that worker fails if no step came after it woke. If it woke earlier and nothing
+was saved after the last step, the rule above fails the job. If something was, the result is safe, and the earlier file is only warned of: we do not see its name.
 
 ### Restarts
 

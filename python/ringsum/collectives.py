@@ -112,10 +112,17 @@ class Collectives:
         self.name = self._set_up.name
         self.members: tuple[str, ...] = ()
         """The workers that contributed to the last collective."""
+        self.unless_it_trains: str | None = None
+        """For wrappers: why `finish` must raise, if no step comes before it."""
         self._place = _Place()
-        self._is_pinned = self._is_over_present = self._uses_leader = False
+        self._is_pinned = self._is_over_present = False
         self._first_round: int | None = None
-        self._saved_round: int | None = None
+        self._leads: bool | None = None
+        """What the script was last told of that, if it has asked."""
+        self._was_denied = False
+        """It has been told no, and may have kept that answer."""
+        self._read_round: int | None = None
+        """When the script last took the model's state."""
         self._has_led = False
         """Since the last step."""
         self._woke_at: int | None = None
@@ -136,7 +143,7 @@ class Collectives:
     def leader(self) -> str:
         """The first worker that counted in the last step. All agree on it."""
         leader = self._leader()
-        self._uses_leader |= self._set_up.has_ended  # What set-up asks says nothing of the end.
+        self._tell(leader == self.name)
         return leader
 
     @property
@@ -154,17 +161,17 @@ class Collectives:
     @property
     def is_leader(self) -> bool:
         """Whether this worker is the `leader`, and is not replaying. It holds for the step."""
-        is_named, place, ring = self.leader == self.name, self._place, self._set_up.ring
+        is_named, place, ring = self._leader() == self.name, self._place, self._set_up.ring
+        if ring is None:
+            return self._tell(is_named and not self._set_up.is_complete)
         if place.is_leader is None:
-            if ring is None:
-                return is_named and not self._set_up.is_complete
             is_current = ring._core.rounds_known() <= place.round
             is_current &= not (place.is_copy and place.round > 0)
             if is_named and not is_current and place.leader:
                 logger.warning("%s: it is replaying, so this step has no leader", self.name)
             self._place = replace(place, is_leader=is_named and is_current)
         self._has_led |= bool(self._place.is_leader)
-        return bool(self._place.is_leader)
+        return self._tell(bool(self._place.is_leader))
 
     def attach(self, ring: Ring) -> None:
         """Calls go over `ring` from now on. Every worker does this between the same two calls."""
@@ -216,31 +223,39 @@ class Collectives:
         finally:
             self._is_over_present = before
 
+    def note_read(self) -> None:
+        """For wrappers: the script takes the model's state, as it must in order to save it."""
+        self._read_round = self._place.round
+
     def note_saved(self) -> None:
-        """For wrappers: this worker writes the model. After the last step, that replaces rank 0."""
-        self._saved_round, self._has_led = self._locate().round, True
+        """For wrappers: this worker has been chosen to write the model."""
+        self._read_round, self._leads, self._has_led = self._locate().round, True, True
 
     def note_step(self, *, was_evicted: bool) -> None:
         """For wrappers. A leader that stalled may have gone on to write after its successor."""
         if self._has_led and was_evicted and (ring := self._set_up.ring) is not None:
             self._woke_at = ring._core.rounds_known()
             logger.warning("%s: %s", self.name, _OVERTAKEN)
-        self._has_led = False
+        self._has_led, self.unless_it_trains = False, None
 
     def finish(self) -> None:
         """Waits until every live worker has finished too. No step or call may follow.
 
         Raises:
-            Unfinished: Rank 0 did not, or the leader if the script has used that. Or this worker
+            Unfinished: Nobody who finished can be taken to have saved the result. Or this worker
                 was evicted while it led, and ran again only after the last step.
         """
         place, ring = self._locate(), self._set_up.ring
         if ring is not None and not place.is_copy:
             wait = Wait(True, self.timeout, self.quorum_timeout)
-            uses_leader = self._uses_leader or self._saved_round == place.round
-            ending.finish(ring, place.round, self._leader(), uses_leader, wait)
+            has_saved = bool(self._leads) and self._read_round == place.round
+            has_saved |= (ring._rank == 0 or self.name == "w0") and not self._was_denied
+            asks = self._leads is not None
+            ending.finish(ring, place.round, self._leader(), has_saved, asks, wait)
             if self._woke_at is not None and self._woke_at >= place.round:
                 raise Unfinished(f"{self.name}: {_OVERTAKEN}", (self.name,))
+            if self.unless_it_trains:
+                raise Unfinished(f"{self.name} made no step: {self.unless_it_trains}")
 
     def close(self) -> None:
         """Needed only if no ring was attached. It leaves an attached one open."""
@@ -359,6 +374,13 @@ class Collectives:
             self._place = _Place(round, leader)
             self._set_up.end()
         return self._place
+
+    def _tell(self, leads: bool) -> bool:
+        """Without a wrapper no save can be seen, and so a worker that asks is taken to make one."""
+        self._leads, self._was_denied = leads, self._was_denied or not leads
+        if not self._is_pinned:
+            self.note_read()
+        return leads
 
     def _mark_top(self) -> None:
         if (place := self._locate()).since_top is None:

@@ -1,7 +1,6 @@
 """The end of a job: workers wait for one another, and fail if its result cannot have been saved."""
 
 import atexit
-import json
 import logging
 import os
 import sys
@@ -16,18 +15,29 @@ logger = logging.getLogger("ringsum")
 
 UNFINISHED = 70
 """The exit code of a worker that did its part, in a job whose result was not saved."""
+_SAVE_AS_LEADER = (
+    "To survive the loss of rank 0, save a state_dict() of the model after the last step, under "
+    "`if model.is_leader:`, and not under `rank == 0` or an answer that was kept"
+)
+_STILL_TRAINING = (
+    "It is still training. If it has restarted and counts from 0, loop over model.steps(). If "
+    "this worker was meant to end early, call leave()"
+)
 
 _unfinished: dict[Ring, Callable[[], None]] = {}
 """It keeps a worker alive once the script's `main()` has returned, so that it can still finish."""
 os.register_at_fork(after_in_child=_unfinished.clear)
 
 
-def finish(ring: Ring, round: int, leader: str, uses_leader: bool, wait: Wait) -> None:
-    """Meets the others before `round`, and checks that the worker that saves is among them."""
+def finish(ring: Ring, round: int, leader: str, has_saved: bool, asks: bool, wait: Wait) -> None:
+    """Meets the others before `round`, and checks that one of them `has_saved` the result.
+
+    If no script `asks` who leads, it is rank 0 that was to do so.
+    """
     try:
-        answer = exchange(ring, round, None, json.dumps([ring._rank, uses_leader]).encode(), wait)
+        answer = exchange(ring, round, None, bytes([has_saved, asks]), wait)
     except StepAborted as error:
-        if (leader == ring.name) if uses_leader else (ring._rank == 0):
+        if has_saved:
             return logger.warning("%s: it ends without word of the others: %s", ring.name, error)
         raise Unfinished(f"{ring.name} cannot tell whether the job finished: {error}") from None
     except Error:
@@ -40,26 +50,18 @@ def finish(ring: Ring, round: int, leader: str, uses_leader: bool, wait: Wait) -
             "%s: it ends, though %s has not finished within %g s",
             *(ring.name, some_of(late), wait.timeout),
         )
-    ranks, uses = zip(
-        *map(json.loads, answer.parts.values()), (ring._rank, uses_leader), strict=True
-    )
-    saver = leader if any(uses) else "w0"
-    if saver in (ring.name, *answer.parts, *answer.that_are("late")):
+    has_saved, asks = map(any, zip((has_saved, asks), *answer.parts.values(), strict=True))
+    saver = leader if asks else "w0"
+    if has_saved or saver in answer.that_are("late"):
         return
-    if any(uses):
-        who, advice = f"the leader, {saver},", ""
-    elif 0 not in ranks:
-        who, advice = "rank 0", ". To survive that, save under `if model.is_leader:`"
+    if saver in (ring.name, *answer.parts):
+        what = f"rank 0 has been away, and {saver}, which led at the end, took no state_dict()"
     else:
-        return
-    if saver in passed:
-        advice += (
-            ". It is still training. If it has restarted and counts from 0, loop over "
-            "model.steps(). If this worker was meant to end early, call leave()"
-        )
+        what = f"{f'the leader, {saver},' if asks else 'rank 0'} did not finish"
+    advice = _STILL_TRAINING if saver in passed else _SAVE_AS_LEADER
     raise Unfinished(
-        f"{ring.name}: {who} did not finish, so whatever it was to save at the end is missing. "
-        f"Resume from the last checkpoint{advice}",
+        f"{ring.name}: {what}, so the job's result may not have been saved. Resume from the last "
+        f"checkpoint. {advice}",
         (saver,),
     )
 

@@ -414,6 +414,21 @@ def test_steps_counts_turns_as_range_does_and_flushes_at_their_end(wrap, kind):
     assert flushed == [8, 16]
 
 
+@pytest.mark.parametrize("reads_step", [False, True])
+def test_a_loop_over_range_does_not_go_on_with_a_later_model(job, wrap, reads_step):
+    class Counting(Script):
+        def loop(self, total):
+            return DryRunBeforeAWhileLoop.loop(self, total) if reads_step else range(total)
+
+        def before(self, step):
+            if (self.rank, len(self.made)) == (2, 2):
+                self.model.ring._reload()
+
+    scripts = job.each(range(3), lambda rank: Counting(wrap, rank, 3, straggler_wait=0.1))
+    *others, last = job.errors(scripts, lambda script: script.run(30))
+    assert others == [None, None] and (not last if reads_step else "lags" in str(last))
+
+
 def test_a_step_that_is_always_left_out_is_refused(wrap):
     with pytest.raises(Unsupported, match="step 0 has come 1000 times"):
         for turn, _ in enumerate(Script(wrap, 0, 1).model.steps(2)):

@@ -115,6 +115,24 @@ def test_a_job_fails_if_a_restarted_rank_0_keeps_that_it_does_not_lead(run, tmp_
     assert "an answer that was kept" in capfd.readouterr().err
 
 
+@pytest.mark.parametrize("env", [{}, {"KEEPS": "1"}], ids=["rank == 0", "an earlier answer"])
+def test_a_job_whose_saver_is_gone_fails_though_it_uses_the_leader(run, env):
+    assert run("the_leader_only_logs", **env) == [-9, 70, 70]
+
+
+@pytest.mark.parametrize("env", [{}, {"TRACKS": "1"}], ids=["untracked", "tracked"])
+def test_a_restarted_worker_does_not_train_against_its_own_copy_of_the_model(start, capfd, env):
+    with start("a_reference_is_copied_after_wrapping", **env) as fleet:
+        (last := fleet.workers["w2"]).wait()
+        assert ("no worker will be able to restart" in capfd.readouterr().err) == (not env)
+        last.start()
+        assert last.wait() == (0 if env else 1)
+
+
+def test_a_job_fails_if_a_warm_start_leaves_it_no_step(run):
+    assert run("a_warm_start_is_past_its_last_step", workers=2) == [70, 70]
+
+
 def test_a_leader_that_may_have_written_over_its_successors_last_save_fails(run, tmp_path):
     codes = run("the_leader_is_evicted_while_it_saves", RINGSUM_STEP_TIMEOUT="2")
     assert (tmp_path / "final.pt").read_text() == "2" and codes[0] == 70

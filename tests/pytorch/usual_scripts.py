@@ -1,5 +1,6 @@
 """What DDP scripts do around their steps, each with a fault. Usage: usual_scripts.py FOLDER NAME"""
 
+import copy
 import json
 import os
 import signal
@@ -258,6 +259,37 @@ def set_up_keeps_who_leads():
             break
     if is_master:
         FINAL.touch()
+
+
+def the_leader_only_logs():
+    model = wrap()
+    for number in model.steps(6):
+        was_leader = model.is_leader
+        if RANK == 0 and number == 5:
+            die_once()
+        step(model)
+        if "KEEPS" not in os.environ and model.is_leader:
+            (FOLDER / "log").touch()
+    if was_leader if "KEEPS" in os.environ else RANK == 0:
+        torch.save(model.state_dict(), FINAL)
+
+
+def a_reference_is_copied_after_wrapping():
+    model = wrap(min_workers=3)
+    reference = copy.deepcopy(model.module)
+    if "TRACKS" in os.environ:
+        model.track(reference)
+    for number in model.steps(6):
+        if RANK == 2 and number == 3:
+            die_once()
+        step(model)
+
+
+def a_warm_start_is_past_its_last_step():
+    layer = torch.nn.Linear(4, 4)
+    optimizer = torch.optim.SGD([{"params": layer.parameters(), "ringsum_step": 9}], 0.01)
+    for _ in ringsum.torch.DataParallel(layer, optimizer).steps(5):
+        raise AssertionError
 
 
 def the_leader_is_evicted_while_it_saves():

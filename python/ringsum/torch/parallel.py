@@ -41,12 +41,17 @@ from ringsum.torch.support import (
     check_optimizers,
     check_parameters,
 )
+from ringsum.torch.uses import Uses
 from ringsum.torch.widths import choose_bits, choose_tuning
 
 logger = logging.getLogger("ringsum")
 
 _MOST_REPEATS = 1000
 _NO_NOTES: Array = np.zeros(NOTE_FLOATS, np.float32)
+_COPIED = (
+    "since the script copies the model after wrapping it, and would then get the weights of that "
+    "time. Make the copy before wrapping, or give it to model.track()"
+)
 
 
 class DataParallel(nn.Module):
@@ -117,7 +122,7 @@ class DataParallel(nn.Module):
         self._graph_cutter = private.GraphCutter()
         self._guard, self._flushes, self._bystanders = Guard(self._summed), Flushes(), Bystanders()
 
-        self._has_looped = False
+        self._has_looped = self._is_step_read = self._has_jumped = False
         self._first_stop = -1
         """Of a loop over `steps()` that has run from step 0 to its end."""
         self._refetched_at = -1
@@ -155,7 +160,11 @@ class DataParallel(nn.Module):
             )
             self.collectives = self._collectives_for(self.ring, quorum_timeout)
             self._check_start()
+            self._uses = Uses(self.collectives.note_read)
+            for part in (module, *also):
+                self._uses.watch(part)
             self._hooks = [
+                self._uses,
                 self.ringsum_state.hook,
                 *self._replica.hooks,
                 *self._progress.attach(),
@@ -175,6 +184,7 @@ class DataParallel(nn.Module):
         Every worker may set it, between the same two steps. On one that has just joined a running
         job, that does nothing.
         """
+        self._is_step_read |= self._progress.first_step is None
         return self._progress.step
 
     @step.setter
@@ -191,7 +201,7 @@ class DataParallel(nn.Module):
             if self.ring._rank == 0:
                 self._progress.warn_once(
                     "is_leader is false in a restarted rank 0's set-up, so that it clears no "
-                    "files. Whatever the script saves under a kept answer will be missing"
+                    "files. If the script saves under that answer, the job will fail at its end"
                 )
         self._progress.uses_leader = True
         return self.collectives.is_leader
@@ -220,7 +230,8 @@ class DataParallel(nn.Module):
         self._enter_loop()
         start, repeats = self.step, 0
         try:
-            progress.begin_turns(stop)
+            progress.begin_turns()
+            self._check_warm_start(stop)
             while (step := self.step) < stop:
                 self._note_top()
                 yield step
@@ -289,6 +300,7 @@ class DataParallel(nn.Module):
     def track(self, part: Tracked) -> None:
         """Adds to `also`, for what is made after the model is wrapped."""
         self._replica.track(part)
+        self._uses.watch(part)
 
     def replay(self) -> bool:
         """If this worker is behind, fills `.grad` as `backward()` would have, and returns True.
@@ -350,13 +362,22 @@ class DataParallel(nn.Module):
             raise Unsupported(why)
         if self._replica.started:  # Several loops may have shared one stop on purpose.
             self._progress.warn_once(why)
-        is_saver = self.ring._rank == 0 and not self._progress.uses_leader
-        if is_saver and self._replica.joined_late and self.step > stop:
+        if self._saves_as_rank_0 and self._replica.joined_late and self.step > stop:
             raise Unsupported(
                 f"rank 0 has restarted at step {self.step}, and would repeat what follows "
                 f"model.steps({stop}), such as a save, with later weights. Leave out the loops "
                 "that end before model.step, or save under `if model.is_leader:`"
             )
+
+    def _check_warm_start(self, stop: int) -> None:
+        """A later loop may train, and a job that died after its last save must be able to end."""
+        if stop <= self.step == self._progress.saved_step:
+            why = (
+                f"the optimizer was saved at step {self.step}, so model.steps({stop}) has none to "
+                "make. To count afresh, give it a start"
+            )
+            self._progress.warn_once(why)
+            self.collectives.unless_it_trains = why if stop < self.step else None
 
     def _has_only_accumulated(self) -> bool:
         """In this turn. A copy has its own step, and a script that gives up clears `.grad`."""
@@ -387,11 +408,6 @@ class DataParallel(nn.Module):
         return self._missed is not None or self._progress.is_update_due
 
     def _on_load(self) -> None:
-        if self._progress.last_outcome is not None and not self._progress.in_loop:
-            self._progress.warn_once(
-                "this worker was too far behind, and has been given a copy of the model. Unless "
-                "the script counts by model.step, it now lags: loop over model.steps() or a Loader"
-            )
         self.ringsum_state.note_copy()
         self._is_stale = True
         self._exchange.discard()
@@ -401,6 +417,10 @@ class DataParallel(nn.Module):
         """The next outcome, if the ring has given it to us, and we have yet to give it on."""
         outcome = self.ring.last_outcome
         return None if outcome is self._progress.last_outcome else outcome
+
+    @property
+    def _saves_as_rank_0(self) -> bool:
+        return self.ring._rank == 0 and not self._progress.uses_leader
 
     @property
     def _takes_part(self) -> bool:
@@ -477,9 +497,19 @@ class DataParallel(nn.Module):
                 "a turn of model.steps() has room for one step of a Loader; sum all its losses in "
                 "one backward pass, and count epochs with loader.epochs()"
             )
+        if self._has_jumped and not (self._progress.in_loop or self._is_step_read):
+            raise Unsupported(
+                f"{self.ring.name} was too far behind to replay, and has been given a later model, "
+                "so the script's own count of steps lags. Loop over model.steps() or a Loader"
+            )
         self._bystanders.clear()
         self._progress.begin_pass()
+        is_first = not self._replica.has_made_a_pass
         self._replica.before_pass(self.ring._reload)
+        if is_first and self._uses.has_copy_outside(self._replica._others):
+            if self._progress.is_new:
+                raise Unsupported(f"{self.ring.name} cannot restart, {_COPIED}")
+            logger.warning("%s: no worker will be able to restart, %s", self.ring.name, _COPIED)
         self.ringsum_state.check_weights()
 
     def _begin(self) -> None:
@@ -536,13 +566,14 @@ class DataParallel(nn.Module):
         self._guard.objection = NOT_SUMMED
         if self._progress.passes_owed:
             return self._start_over("the job's model came from another backward pass of the loop")
+        self._has_jumped |= self._is_stale and self._replica.started
         gradients: dict[Tensor, Tensor] = {}
         scaler = self._replica.scaler
         if isinstance(outcome, Step):
             try:
                 self._replica.check(ours, outcome.sums["(fingerprint)"], len(outcome.members))
             except Diverged:
-                if not self._progress.is_untried or self._refetched_at == self.step:
+                if not self._progress.is_untried or self._refetched_at == self._progress.step:
                     raise
                 # A dry run has taken a step that the others applied, and looked like training.
                 return self._start_over(
@@ -586,7 +617,7 @@ class DataParallel(nn.Module):
         self._exchange.abandon()
         self._progress.last_outcome, self._sits_out = self.ring.last_outcome, True
         self.ring._reload()
-        self._refetched_at = self.step
+        self._refetched_at = self._progress.step
         self._finish()
 
 

@@ -227,6 +227,10 @@ def in_new_containers(state: Any) -> Any:
     return tree_map(lambda value: value, state)
 
 
+def leaves(state: Any) -> list[Any]:
+    return tree_leaves(state)
+
+
 def parts_of(scheduler: object) -> Sequence[object]:
     """The schedulers inside a SequentialLR or a ChainedScheduler."""
     return getattr(scheduler, "_schedulers", ())

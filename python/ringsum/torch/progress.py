@@ -159,16 +159,10 @@ class Progress:
             self.step = self.first_step
         self.in_loop, self.yet_to_update = True, set()
 
-    def begin_turns(self, stop: int) -> None:
+    def begin_turns(self) -> None:
         self.passes, self.top = 0, self.step
         if self.source == "nowhere":
             raise Unsupported(_NO_STEP)
-        if self.step >= stop and self.step == self.saved_step:
-            logger.warning(
-                "the optimizer was saved at step %d, so model.steps(%d) has none to make. To count "
-                "afresh, give it a start",
-                *(self.step, stop),
-            )
 
     def leave_loop(self, was_in_loop: bool) -> None:
         """A script that joins later may skip this loop, and must not wait to come to it."""

@@ -17,6 +17,7 @@ from loader_training import EPOCHS, SAMPLES
 from ringsum.lab import Fleet
 from ringsum.torch import DataParallel, Loader, Unsupported
 from ringsum.torch.dealing import MISSES, TRIES, Dealer, Rules
+from torch.optim import lr_scheduler
 from torch.utils.data import (
     DataLoader,
     DistributedSampler,
@@ -515,18 +516,27 @@ def test_a_share_of_fewer_samples_than_batches_keeps_its_weight_and_batch_size(m
     assert "restart" not in caplog.text
 
 
-@pytest.mark.parametrize("loses_a_batch", [False, True])
-def test_a_schedule_that_a_fault_takes_past_its_end_is_warned_of(model, loses_a_batch, caplog):
-    loader = Loader(model, DataLoader(torch.arange(4.0)[:, None]))
-    scheduler = torch.optim.lr_scheduler.CosineAnnealingLR(model._replica.optimizers[0], 4)
+@pytest.mark.parametrize(
+    ("make", "is_held"),
+    [
+        (lambda optimizer: lr_scheduler.CosineAnnealingLR(optimizer, 8), True),
+        (lambda optimizer: lr_scheduler.OneCycleLR(optimizer, 0.1, 8), True),
+        (lambda optimizer: lr_scheduler.CosineAnnealingLR(optimizer, 50), False),
+        (lambda optimizer: lr_scheduler.LinearLR(optimizer, total_iters=50), False),
+    ],
+)
+def test_a_rate_does_not_turn_round_in_the_steps_that_faults_add(model, make, is_held):
+    loader, rates = Loader(model, DataLoader(torch.arange(8.0)[:, None])), []
+    scheduler = make(optimizer := model._replica.optimizers[0])
     for _ in loader.epochs(1):
         for batch in loader:
+            rates.append(optimizer.param_groups[0]["lr"])
+            model._is_idle = model.step in (1, 3, 5)  # As if it were late.
             trained(model, batch)
             scheduler.step()
-            if loses_a_batch and model.step == 1:
-                loader._dealer.advance([])
-                scheduler.step()
-    assert ("a scheduler goes on past" in caplog.text) == loses_a_batch
+    assert len(rates) == 11
+    assert len(set(rates[8:])) == (1 if is_held else 3)
+    assert rates[-1] == min(rates) or not is_held
 
 
 def test_a_dataset_that_grows_is_refused(model):

@@ -113,17 +113,6 @@ class _Loader(Loader):
             )
         return super().epochs(total)
 
-    def is_overdue(self, steps: int) -> bool:
-        """Whether a schedule, after so many steps, has had all that the epochs were to have."""
-        if (planned := self._dealer.planned_steps) is None:
-            return False
-        if is_overdue := steps >= planned and self._dealer.steps > planned:
-            self._model._progress.warn_once(
-                f"faults have added steps to the {planned} that the schedule was made for, so its "
-                "last rate holds from here on"
-            )
-        return is_overdue
-
     def __getattr__(self, name: str) -> Any:
         if name in ("set_epoch", "total_batch_size", "total_dataset_length"):
             return getattr(self.usual, name)
@@ -234,20 +223,6 @@ class Accelerator(Gathering):
                 "leave out shuffle=, and give a stream DataLoaderConfiguration(dispatch_batches="
                 "False). Prepare the training loader in one call with the model"
             )
-        return prepared
-
-    def prepare_scheduler(self, scheduler: Any) -> Any:
-        """Past the end of its schedule, a cosine would climb again."""
-        prepared = super().prepare_scheduler(scheduler)
-        usual = prepared.step
-
-        def step(*args: Any, **kwargs: Any) -> None:
-            loader, turns = self._job.loader, getattr(scheduler, "last_epoch", 0)
-            if not (isinstance(loader, _Loader) and loader.is_overdue(turns // self.num_processes)):
-                usual(*args, **kwargs)
-
-        if prepared is not scheduler and prepared.step_with_optimizer:
-            prepared.step = step
         return prepared
 
     def register_load_state_pre_hook(self, hook: Any) -> Any:

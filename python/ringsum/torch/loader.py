@@ -20,6 +20,7 @@ from ringsum.torch.lanes import LAST, RESTARTED, Lanes
 from ringsum.torch.parallel import DataParallel
 from ringsum.torch.prefetch import Prefetcher
 from ringsum.torch.reading import Reader, is_stream
+from ringsum.torch.schedules import RateHold
 from ringsum.torch.support import Unsupported
 
 logger = logging.getLogger("ringsum")
@@ -89,7 +90,9 @@ class Loader:
     def follow(self, model: DataParallel) -> None:
         if model._listener is not None:
             raise Unsupported("a model can follow only one Loader; join the datasets into one")
+        self._rate_hold = RateHold(model._replica)
         model.track(self._dealer)
+        model.track(self._rate_hold)
         self._model, model._listener = model, self._note
         self._joined_late = self._is_unannounced = model.ring.joined_late
 
@@ -276,8 +279,9 @@ class Loader:
         """Or the script would train on, and save, with that epoch's variables."""
         model = self._model
         what = f"{self._name} was in epoch {epoch}, and has been given the model of a later one"
-        if len(model._replica._others) > 1:
-            raise Unsupported(f"{what}, whose tracked objects it would change again. Restart it")
+        tracked = (x for x in model._replica._others if x not in (self._dealer, self._rate_hold))
+        if kinds := " and ".join(type(each).__name__ for each in tracked):
+            raise Unsupported(f"{what}, whose tracked {kinds} it would change again. Restart it")
         if model.ring._rank == 0 and not model._progress.uses_leader:
             raise Unsupported(
                 f"{what}, which it would save as that epoch's. Restart it, or save under "
@@ -298,7 +302,8 @@ class Loader:
         if self._has_strayed:
             raise self._out_of_step("made a step on none")
         model.collectives.begin_step()
-        self._check_schedules()
+        if self._overrun() is not None:
+            self._rate_hold.hold()
         self._has_dealt = self._has_dealt_this_step = True
         turn = self._read(dealer) if isinstance(dealer, Lanes) else self._deal(dealer)
         count, model._weight, load = turn
@@ -377,15 +382,10 @@ class Loader:
 
         return self._prefetcher.spare(safe_batch)
 
-    def _check_schedules(self) -> None:
-        """Past the end that it was made for, a cosine climbs again."""
-        steps, planned = self._dealer.steps, self._dealer.planned_steps
-        counts = (getattr(each, "last_epoch", 0) for each in self._model._replica._schedulers)
-        if planned is not None and any(planned <= count <= steps for count in counts):
-            self._model._progress.warn_once(
-                f"faults have added steps to the {planned} of these epochs, and a scheduler goes "
-                "on past that many. Stop stepping it there, or have it follow loader.progress"
-            )
+    def _overrun(self) -> int | None:
+        """The steps that the epochs were to have, once they have had them."""
+        planned = self._dealer.planned_steps
+        return planned if planned is not None and self._dealer.steps >= planned else None
 
     def _out_of_step(self, what: str) -> Unsupported:
         return Unsupported(
@@ -413,6 +413,7 @@ class Loader:
             dealer.advance(members, skipped, dealer.read(step.sums["(notes)"]) if step else {})
         else:
             dealer.advance(members, skipped)
+        self._rate_hold.note_step(self._overrun())
         self._epoch_has_ended |= dealer.epoch != self._epoch_of_step
 
 

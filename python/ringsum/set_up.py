@@ -36,6 +36,7 @@ _AT_TOP = (
     "since the script makes a collective before an epoch's first batch, and that answer is not "
     "kept. Derive the value from the epoch, or make the call at the epoch's end"
 )
+_IF_ONCE = ". If it is made only once, make it before asking for loader.epoch"
 _LOG_BYTES = 1 << 26
 _POLL_SECONDS = 0.25
 
@@ -103,6 +104,14 @@ class SetUp:
             self._log, self._entries = self._log + entry, [*self._entries, answer]
             self._publish()
         self.cursor += 1
+
+    def check_calls_since(self, cursor: int, epoch: int) -> None:
+        """For calls that turn out to have been made at an epoch's top."""
+        if all(entry.kind in (BARRIER, _TOP) for entry in self._entries[cursor : self.cursor]):
+            return
+        if self.is_complete and epoch:
+            raise CallMismatch(f"{self.name} cannot restart in epoch {epoch}, {_AT_TOP}{_IF_ONCE}")
+        logger.warning("%s: no worker can restart after epoch 0, %s", self.name, _AT_TOP + _IF_ONCE)
 
     def note_top(self) -> None:
         if self.has_top:

@@ -539,6 +539,40 @@ def test_a_rate_does_not_turn_round_in_the_steps_that_faults_add(model, make, is
     assert rates[-1] == min(rates) or not is_held
 
 
+@pytest.mark.parametrize("drop_last", [False, True])
+def test_a_distributed_samplers_set_epoch_and_drop_last_are_followed(job, drop_last):
+    place = {"coordinator": job.coordinator.url, "state_dir": job.state_dir, "workers": 2}
+
+    def train(rank):
+        module, samples = torch.nn.Linear(1, 1), torch.arange(8.0 + drop_last)[:, None]
+        optimizer = torch.optim.SGD(module.parameters())
+        model = DataParallel(module, optimizer, name=f"w{rank}", **place)
+        sampler = DistributedSampler(samples, 2, rank, drop_last=drop_last)
+        loader = Loader(model, plain := DataLoader(samples, 2, sampler=sampler))
+        ours, theirs = [], []
+        for epoch in loader.epochs(2):
+            sampler.set_epoch(100 + epoch)
+            for batch in loader:
+                model(batch).sum().backward()
+                optimizer.step()
+                ours.append(batch.tolist())
+            theirs += [batch.tolist() for batch in plain]
+        model.close()
+        return ours == theirs
+
+    assert all(job.each(range(2), train))
+
+
+def test_a_restart_is_not_given_an_earlier_epochs_answer_in_a_loop_over_range(tmp_path):
+    lines, script = [], command("loader_faults.py", "top", tmp_path)
+    with Fleet(script, 3, output=lambda _, line, __: lines.append(line)) as fleet:
+        fleet.start()
+        (w2 := fleet.workers["w2"]).wait()
+        w2.start()
+        assert w2.wait() != 0
+    assert "w2 cannot restart in epoch" in str(lines)
+
+
 def test_a_dataset_that_grows_is_refused(model):
     loader = Loader(model, DataLoader(samples := [torch.ones(1)]))
     with pytest.raises(Unsupported, match="now has 2"):
@@ -599,6 +633,14 @@ def test_a_loader_whose_batches_cannot_be_followed_is_refused(model, loader):
         Loader(model, loader)
 
 
+class Archive(torch.utils.data.Dataset):
+    def __init__(self, path):
+        self.path = path
+
+    def __len__(self):
+        return 40
+
+
 class Clips(torch.utils.data.Dataset):
     def __init__(self, rank, numbers):
         self.rank, self.clips = rank, [{"path": Path(f"{number}.wav")} for number in numbers]
@@ -616,6 +658,8 @@ class Clips(torch.utils.data.Dataset):
         (lambda rank: Clips(0, range(4)) + Clips(0, range(rank, 80, 2)), "had a shard"),
         (lambda rank: TensorDataset(torch.arange(80).view(40, 2)[rank::2]), "had a shard"),
         (lambda rank: Clips(rank, range(40)), None),
+        (lambda rank: Archive(f"part-{rank}.h5"), "had a shard"),
+        (lambda rank: Archive("all.h5"), None),
     ],
 )
 def test_workers_whose_datasets_differ_are_refused_before_they_train(job, dataset, what):

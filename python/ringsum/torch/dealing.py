@@ -191,6 +191,8 @@ class Dealer:
         self._misses: dict[int, int] = {}
         """For some samples, how often they have been dealt out again and lost."""
         self._limit = 0
+        self._shift = 0
+        """From the epoch to what the script gives its sampler's `set_epoch`."""
         self._start_pass(_Deal(0, self._founders))
         self.steps_per_epoch = len(self.plan.rows)
         """If the first workers all count in every step."""
@@ -237,6 +239,12 @@ class Dealer:
         if steps < self.steps_per_epoch:
             self.steps_per_epoch = self._limit = steps
 
+    def set_epoch(self, epoch: int) -> None:
+        """An epoch that has begun keeps its order."""
+        if epoch != self.epoch + self._shift and self._is_order_open:
+            self._shift = epoch - self.epoch
+            self._start_pass(self._deal, self.position)
+
     def share_of(self, worker: str, position: int) -> Indices:
         if worker not in self.workers:
             return np.empty(0, np.int64)
@@ -247,7 +255,7 @@ class Dealer:
 
         A refused step has neither. Its samples are skipped, or one bad one would come for ever.
         """
-        self.steps += 1
+        self.steps, self._is_order_open = self.steps + 1, False
         present, dropped = {*(members or ()), *skipped}, self.dropped
         if members is not None:
             self._settle(set(members), present)
@@ -270,7 +278,7 @@ class Dealer:
         self._last_seen, self.surplus = dict.fromkeys(self._founders, steps), 0
         self.postponed, self._first_miss, self._tries, self._misses = [], {}, {}, {}
         self._start_pass(_Deal(0, self._founders), position)
-        self.samples_left = sum(map(len, self.plan.rows[position:]))
+        self._is_order_open = True
 
     def resume(self, state: Mapping[str, Any]) -> None:
         """From a checkpoint, which other workers may have made, with other batches."""
@@ -293,7 +301,7 @@ class Dealer:
     def fingerprint(self) -> bytes:
         """Differs between two dealers that have come apart."""
         place = (self.steps, self.epoch, self._deal.number, self.position, self.samples_left)
-        return repr(place).encode()
+        return repr((place, self._shift)).encode()
 
     def state_dict(self) -> dict[str, Any]:
         """Text and numbers: at most a bit for each sample, and a number for each lost share."""
@@ -301,6 +309,7 @@ class Dealer:
             "rules": dict(self.rules.summary),
             "steps": self.steps,
             "epoch": self.epoch,
+            "shift": self._shift,
             "steps_per_epoch": self.steps_per_epoch,
             "surplus": self.surplus,
             "deal": dataclasses.asdict(self._deal),
@@ -329,7 +338,7 @@ class Dealer:
                 "cannot be told. Give those lengths, or call resume_at() in place of loading it"
             )
         self.rules = Rules(**{**theirs, "lengths": None if theirs["lengths"] is None else lengths})
-        self.steps, self.epoch = state["steps"], state["epoch"]
+        self.steps, self.epoch, self._shift = state["steps"], state["epoch"], state["shift"]
         self._start_pass(_Deal(**state["deal"]), state["position"])
         self._lost = dict(state["lost"])
         self._last_seen, self.samples_left = dict(state["last_seen"]), state["samples_left"]
@@ -431,7 +440,7 @@ class Dealer:
         rules, workers = self.rules, len(deal.workers)
         if rules.shuffle:
             # The order of DistributedSampler, and of Accelerate's and Trainer's samplers.
-            generator = torch.Generator().manual_seed(rules.seed + self.epoch)
+            generator = torch.Generator().manual_seed(rules.seed + self.epoch + self._shift)
             order = torch.randperm(rules.samples, generator=generator, device="cpu").numpy()
         else:
             order = np.arange(rules.samples)
@@ -454,14 +463,14 @@ class Dealer:
         full = workers * rules.batch_size
         if deal.left is None and rules.drop_last and not rules.sharding and len(order) >= full:
             order = order[: len(order) // full * full]
-        self._deal = deal
+        self._deal, self._is_order_open = deal, not (deal.number or position)
         seed = (rules.seed, self.epoch, deal.number)
         is_fixed = rules.sharding and rules.tail == "fixed"
         place = (self.steps - position) % (self._limit or rules.shard_steps) if is_fixed else 0
         self.plan = Pass(rules, order, deal, seed, place)
         self.position = position
         """The next step, within the pass."""
-        self.samples_left = len(order)
+        self.samples_left = sum(map(len, self.plan.rows[position:]))
         """In this epoch."""
         self._lost = {}
 

@@ -63,6 +63,8 @@ class Loader:
     _sharding, _tail = "", "short"
     """An integration's loader cuts its epochs as its framework does. See `Rules`."""
     flush_epochs = False
+    _asked_at: int | None = None
+    """The place in the set-up's log at which the script first asked for the epoch."""
     _first_total = 0
     """Of a loop over `epochs()` that this process has run from epoch 0 to its end."""
 
@@ -126,6 +128,8 @@ class Loader:
 
     @property
     def epoch(self) -> int:
+        if self._asked_at is None and hasattr(self, "_model"):
+            self._asked_at = self._model.collectives._set_up.cursor
         return self._dealer.epoch
 
     @property
@@ -162,7 +166,11 @@ class Loader:
         """What is left of the job's current epoch."""
         self._end_look()
         self._epoch_has_ended, self._is_look = False, not self._model._replica.started
-        self._epoch_of_step = epoch = self.epoch
+        self._epoch_of_step = epoch = self._dealer.epoch
+        self._check_top(epoch)
+        # Zero may be a script that never calls set_epoch(), which gets a new order all the same.
+        if isinstance(self._dealer, Dealer) and (told := getattr(self._distributed, "epoch", 0)):
+            self._dealer.set_epoch(told)
         try:
             while not self._epoch_has_ended:
                 yield from self._next_step()
@@ -213,29 +221,32 @@ class Loader:
         self._name, self.accumulation = collectives.name, accumulation
         self.dataset: Any = getattr(loader, "dataset", loader)
         self.batch_size: int | None = getattr(loader, "batch_size", None)
-        self.sampler: Any = getattr(loader, "sampler", None)
+        sampler: Any = getattr(loader, "sampler", None)
+        self.sampler = sampler
         self.batch_sampler: Any = getattr(loader, "batch_sampler", None)
         self._dealer: Dealer | Lanes
         self._reader: Reader | None = None
-        if _is_plain(loader) and is_whole is not False:
+        is_distributed = isinstance(sampler, data.DistributedSampler)
+        self._distributed = sampler if is_distributed and not self._sharding else None
+        is_trimmed = getattr(self._distributed, "drop_last", False)
+        if _is_plain(loader) and is_whole is not False and not is_trimmed:
             rules = _rules(loader, accumulation, lengths, seed)
-            is_whole = is_whole or isinstance(loader.sampler, data.DistributedSampler)
+            is_whole = is_whole or is_distributed
             digest = 0 if is_whole else shards.digest(loader.dataset)
             workers = _agree(collectives, rules, loader.dataset, digest)
             if self._sharding and lengths is None:
-                is_trimmed = self._sharding == "padded" and getattr(
-                    self.sampler, "drop_last", False
-                )
-                sharding = "trimmed" if is_trimmed else self._sharding
+                drops = self._sharding == "padded" and getattr(sampler, "drop_last", False)
+                sharding = "trimmed" if drops else self._sharding
                 rules = replace(rules, sharding=sharding, workers=len(workers), tail=self._tail)
                 if not rules.shard:
                     raise ValueError(f"{rules.samples} samples are too few for one step")
-            self._dealer, self._prefetcher = (
-                Dealer(rules, workers),
-                Prefetcher(loader, accumulation),
-            )
+            self._dealer = Dealer(rules, workers)
+            self._prefetcher = Prefetcher(loader, accumulation)
         elif lengths is not None:
-            raise Unsupported("this loader makes its own batches, so leave out lengths=")
+            raise Unsupported(
+                "with lengths= ringsum makes the batches, so give it the whole dataset, and no "
+                "sampler of your own or DistributedSampler(drop_last=True)"
+            )
         else:
             self._reader = Reader(loader, accumulation if self._tail == "dropped" else 1)
             layout = self._reader.agree(collectives, accumulation, is_whole)
@@ -274,6 +285,12 @@ class Loader:
                 f"epochs({total}), such as a save, with later weights. Leave out the loops that "
                 "end before loader.epoch, or save under `if model.is_leader:`"
             )
+
+    def _check_top(self, epoch: int) -> None:
+        """`range(loader.epoch, n)` is the top of the loop over epochs, as `epochs()` is."""
+        set_up = self._model.collectives._set_up
+        if self._asked_at is not None and set_up.epoch is None and not self._has_dealt:
+            set_up.check_calls_since(self._asked_at, epoch)
 
     def _leave_old_epoch(self, epoch: int) -> None:
         """Or the script would train on, and save, with that epoch's variables."""

@@ -50,7 +50,10 @@ def in_a_child(look: Callable[[], Any]) -> Any:
 
 
 def digest(dataset: Any) -> int:
-    return zlib.crc32(repr([*_values(dataset, len(dataset), _DEPTH)]).encode())
+    """With no row for each sample, any attribute may choose the shard, such as a rank or a path."""
+    attributes = [*getattr(dataset, "__dict__", {}).values()]
+    values = [*_values(dataset, len(dataset), _DEPTH)] or [*_values(attributes, None, 3)]
+    return zlib.crc32(repr(values).encode())
 
 
 def _values(thing: Any, samples: int | None, depth: int) -> Iterator[object]:

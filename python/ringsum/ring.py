@@ -57,7 +57,6 @@ class Ring:
     ) -> None:
         self.name = settings.name
         self._rank, self._min_workers = settings.rank, settings.min_workers
-        self._straggler_wait = settings.straggler_wait
         self.bits = settings.bits
         self.tensor_bits = {name: own_bits.get(name, self.bits) for name in shapes}
         """The width of each tensor's sum, whether it was given or chosen."""

@@ -66,6 +66,11 @@ impl Ring {
         self.node.state.lock().worker.seen().round
     }
 
+    /// How long a step now waits for a late worker, if it may close without one.
+    pub fn patience(&self) -> Option<Duration> {
+        self.node.state.lock().worker.consensus().patience()
+    }
+
     /// Whether the next step goes on without the caller, which has been given all before it.
     pub fn is_sitting_out(&self) -> bool {
         self.node.state.lock().worker.is_sitting_out(self.node.now())

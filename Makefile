@@ -12,7 +12,7 @@ TEST_JOBS ?= $(shell echo $$(( $$(nproc) / 4 )))
 
 .PHONY: build demo test lint bench accuracy bench-codec wheel toolchain everything
 .PHONY: simulate planted-bugs fuzz uneven faults recovery transfer returns
-.PHONY: rehearsal bench-pytorch gpu speech overload averaged-loss differential transformers-4
+.PHONY: rehearsal bench-pytorch gpu speech overload averaged-loss differential oldest-frameworks
 
 # A release build, in .venv.
 build: toolchain
@@ -114,12 +114,16 @@ uneven: build
 	scripts/install-debian $(LAB_PACKAGES)
 	$(PYTHON) -m benchmarks.uneven $(ROWS)
 
-# Trainer's tests, on the last release of version 4.
-transformers-4: everything
-	$(PYTHON) -m pip install -q --upgrade --no-deps --target build/transformers-4 'transformers==4.57.*' \
+# The integrations' tests, on the oldest release of each framework. `TESTS=lightning` picks some.
+# SpeechBrain 1.0 cannot be imported beside torchaudio 2.9 or later, so its check of that is cut out.
+oldest-frameworks: everything
+	$(PYTHON) -m pip install -q --upgrade --no-deps --target build/oldest accelerate==1.3.0 \
+		lightning==2.4.0 pytorch_lightning==2.4.0 speechbrain==1.0.3 transformers==4.57.1 \
 		'tokenizers>=0.22,<=0.23.0' 'huggingface_hub<1' requests urllib3 charset_normalizer
-	PYTHONPATH=$(CURDIR)/build/transformers-4 $(PYTHON) -m pytest -n $(TEST_JOBS) -p no:huggingface_hub \
-		tests/pytorch/test_frameworks.py tests/pytorch/test_framework_faults.py -k "transformers or trainer"
+	sed -i 's/torchaudio.list_audio_backends()/["soundfile"]/' \
+		build/oldest/speechbrain/utils/torch_audio_backend.py
+	PYTHONPATH=$(CURDIR)/build/oldest $(PYTHON) -m pytest -n $(TEST_JOBS) -p no:huggingface_hub \
+		tests/pytorch/test_frameworks.py tests/pytorch/test_framework_faults.py -k "$(TESTS)"
 
 # Needs an idle machine with 16 GiB. `OPTIONS="--workers 8 --straggler-wait 0.2"` needs less.
 averaged-loss: everything

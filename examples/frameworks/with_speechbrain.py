@@ -23,7 +23,8 @@ from speechbrain.utils.epoch_loop import EpochCounter
 class LanguageId(Brain):
     def compute_forward(self, batch, stage):
         features = self.modules.features(batch["input_values"].to(self.device))
-        features = self.modules.normalize(features, epoch=self.hparams.counter.current)
+        whole = torch.ones(len(features))
+        features = self.modules.normalize(features, whole, epoch=self.hparams.counter.current)
         hidden, _ = self.modules.encoder(self.modules.embed(features[:, ::2]))
         return self.modules.classify(hidden.mean(1))
 

@@ -11,9 +11,9 @@ import pytest
     ("package", "release"),
     [
         ("transformers", "4.56.2"),
-        ("transformers", "5.3.0"),
-        ("lightning", "2.4.0"),
-        ("speechbrain", "1.0.3"),
+        ("transformers", "5.28.0"),
+        ("lightning", "2.3.3"),
+        ("speechbrain", "1.0.2"),
         ("accelerate", "2.0.0"),
     ],
 )

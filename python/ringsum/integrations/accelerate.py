@@ -104,15 +104,6 @@ class _Loader(Loader):
             return self._epoch_has_ended
         return self._is_last_step and not self._batches_left
 
-    def epochs(self, total: int) -> Iterator[int]:
-        if self.epoch >= total and self._loads:
-            logger.warning(
-                "the loaded state is of epoch %d, so epochs(%d) has nothing to do. To begin the "
-                "data afresh, call the loader's resume_at(0)",
-                *(self.epoch, total),
-            )
-        return super().epochs(total)
-
     def __getattr__(self, name: str) -> Any:
         if name in ("set_epoch", "total_batch_size", "total_dataset_length"):
             return getattr(self.usual, name)
@@ -292,7 +283,8 @@ class Accelerator(Gathering):
 
 def check_accelerator(accelerator: accelerate.Accelerator) -> None:
     config = accelerator.dataloader_config
-    if accelerator.distributed_type not in _PLAIN or accelerator.parallelism_config is not None:
+    is_sharded = getattr(accelerator, "parallelism_config", None) is not None
+    if is_sharded or accelerator.distributed_type not in _PLAIN:
         raise Unsupported(
             "ringsum needs the whole model in every worker, so use plain data parallelism, and "
             f"not {accelerator.distributed_type.value} or a parallelism_config"

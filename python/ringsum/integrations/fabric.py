@@ -107,10 +107,10 @@ class RingsumStrategy(Following, fabric.strategies.DDPStrategy):
         self._backward_sync_control = _NoSync()
 
     def setup_module_and_optimizers(
-        self, module: nn.Module, optimizers: list[Optimizer], scheduler: Any = None
+        self, module: nn.Module, optimizers: list[Optimizer], *scheduler: Any
     ) -> Any:
         scaler = getattr(self.precision, "scaler", None)
-        return self._job.wrap(module, optimizers, scaler=scaler), optimizers, scheduler
+        return self._job.wrap(module, optimizers, scaler=scaler), optimizers, *scheduler
 
     def setup_module(self, module: nn.Module) -> Any:
         if any(parameter.requires_grad for parameter in module.parameters()):

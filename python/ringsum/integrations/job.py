@@ -24,19 +24,15 @@ from ringsum.torch import DataParallel, Loader, Unsupported, backend, private
 
 logger = logging.getLogger("ringsum")
 
-TESTED = {
-    "accelerate": ["1.16"],
-    "lightning": ["2.6"],
-    "speechbrain": ["1.1"],
-    "transformers": ["4.57", "5.27"],
+SUPPORTED = {
+    "accelerate": ("1.3", "1.16"),
+    "lightning": ("2.4", "2.6"),
+    "speechbrain": ("1.0.3", "1.1"),
+    "transformers": ("4.57", "5.27"),
 }
-"""The oldest and the newest are those of the package's extras."""
-
+"""The oldest and the newest release, as in the package's extras. Both are tested."""
 
 T = TypeVar("T")
-
-_AUTO_WORKERS, _AUTO_WAIT = 34, 0.2
-"""The smallest ring that skips under `straggler_wait="auto"`, and its shortest wait."""
 
 _NUMBER, _PICKLE = "ringsum number", "ringsum pickle"
 STATE_FILE = "ringsum.pt"
@@ -167,13 +163,10 @@ class Job:
     def sum_of_the_punctual(self, values: Sequence[float]) -> list[float]:
         """Before a backward pass. It waits for a late worker only about as long as a step does."""
         assert self.model is not None
-        ring, data = self.model.ring, json.dumps(values).encode()
-        wait, workers = ring._straggler_wait, len(ring.members)
-        skips = workers > ring._min_workers and (wait is not None or workers >= _AUTO_WORKERS)
-        timeout = min(_AUTO_WAIT if wait is None else wait, self.collectives.timeout)
+        wait, data = self.model.ring._core.patience(), json.dumps(values).encode()
         # The ring reports the workers that it goes on to skip.
         with self.over_present(), overriding(self.collectives, _log_missing=lambda *_: None):
-            parts = self.collectives.gather_bytes(data, "sum of tokens", timeout if skips else None)
+            parts = self.collectives.gather_bytes(data, "sum of tokens", wait)
         return [sum(each) for each in zip(*map(json.loads, parts.values()), strict=True)]
 
     def is_training(self) -> bool:
@@ -288,16 +281,16 @@ def start_backend_early() -> None:
 
 def check_version(extra: str, package: str | None = None) -> None:
     """Call it before importing the package, which in another release may lack what we import."""
-    version, tested = metadata.version(package := package or extra), TESTED[extra]
-    theirs, *ours = ([*map(int, re.findall(r"\d+", each)[:2])] for each in (version, *tested))
-    advice = (
-        f"ringsum is tested with {' and '.join(tested)}, and `pip install 'ringsum[{extra}]' "
-        f"'{package}=={tested[-1]}.*'` gets the latest of those"
-    )
-    if theirs not in ours:
-        if theirs < ours[-1] or theirs[0] != ours[-1][0]:
-            raise Unsupported(f"{package} {version} is not supported: {advice}")
-        logger.warning("%s %s may not work: %s", package, version, advice)
+    version, (oldest, newest) = metadata.version(package := package or extra), SUPPORTED[extra]
+    if not (release(oldest) <= release(version) and release(version)[:2] <= release(newest)):
+        raise Unsupported(
+            f"{package} {version} is not supported: ringsum overrides private parts of it, and "
+            f"knows those of {oldest} to {newest}. `pip install 'ringsum[{extra}]'` gets one"
+        )
+
+
+def release(version: str) -> list[int]:
+    return [*map(int, re.findall(r"\d+", version))]
 
 
 @contextmanager

@@ -7,10 +7,11 @@ import math
 import re
 import sys
 import time
+from collections import ChainMap
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import contextmanager, nullcontext
 from dataclasses import fields
-from functools import partial
+from functools import cache, partial
 from pathlib import Path
 from typing import Any
 
@@ -19,14 +20,15 @@ from torch.optim import Optimizer
 from torchmetrics import Metric
 
 from ringsum.integrations.fabric import STATE_KEY, Following
-from ringsum.integrations.job import Job, check_sharded, overriding, received, sendable
+from ringsum.integrations.job import Job, check_sharded, overriding, portable, received, sendable
 from ringsum.integrations.lightning_names import fabric, pl
 from ringsum.torch import DataParallel, Unsupported
 from ringsum.torch.loader import EndlessLoader
 from ringsum.torch.packing import checksum
 
 ModelCheckpoint, Timer = pl.callbacks.ModelCheckpoint, pl.callbacks.Timer
-WeightAveraging, TrainerFn = pl.callbacks.WeightAveraging, pl.trainer.states.TrainerFn
+TrainerFn = pl.trainer.states.TrainerFn
+WeightAveraging: Any = getattr(pl.callbacks, "WeightAveraging", ())  # It is new in 2.6.
 
 _UNSAVED = ("_last_global_step_saved", "_last_checkpoint_saved", "_defer_save_until_validation")
 """They decide when a `ModelCheckpoint` saves, and are not in its `state_dict`."""
@@ -57,6 +59,8 @@ class RingsumStrategy(Following, pl.strategies.DDPStrategy):
         super().__init__(**settings)
         self._lengths = lengths
         self._loader: EndlessLoader | None = None
+        self._log_dir = cache(self._of_any)
+        """Scripts take it for a constant, and read it where a joiner can make no collective."""
         self._owes_epoch_start = False
         self._before_idling: Any = None
         """If this batch does not count, each metric's number of updates and its state."""
@@ -67,6 +71,7 @@ class RingsumStrategy(Following, pl.strategies.DDPStrategy):
         connector.pop("resume_start", None)
         if self._trainer().state.fn == TrainerFn.FITTING:
             _keep_log_folders(self._trainer(), self._job)
+            _ = self._trainer().log_dir
             if self._job.joined_late:
                 connector["resume_start"] = lambda *_, **__: None
 
@@ -106,6 +111,7 @@ class RingsumStrategy(Following, pl.strategies.DDPStrategy):
                     vars(each).update(
                         file_exists=partial(self._as_rank_0, lambda: True, each.file_exists),
                         _link_checkpoint=partial(self._as_rank_0, links, each._link_checkpoint),
+                        _monitor_candidates=partial(self._scores, each._monitor_candidates),
                     )
             trainer.fit_loop.setup_data()  # Or the sanity check would run first.
             if self._loader is not None:
@@ -188,10 +194,10 @@ class RingsumStrategy(Following, pl.strategies.DDPStrategy):
 
     def broadcast(self, obj: Any, src: int = 0) -> Any:
         """Lightning's own, as of whether time is up, may be any worker's, unlike a script's."""
-        if not sys._getframe(1).f_globals["__name__"].startswith((pl.__name__, fabric.__name__)):
+        caller = sys._getframe(1)
+        if not caller.f_globals["__name__"].startswith((pl.__name__, fabric.__name__)):
             return super().broadcast(obj, src)
-        with self._job.over_present():
-            return self._job.collectives.broadcast_object(obj)
+        return (self._log_dir if caller.f_code.co_name == "log_dir" else self._of_any)(obj)
 
     def optimizer_step(
         self, optimizer: Optimizer, closure: Callable[[], Any], *args: Any, **kwargs: Any
@@ -228,10 +234,22 @@ class RingsumStrategy(Following, pl.strategies.DDPStrategy):
         assert self.lightning_module is not None
         return self.lightning_module.trainer
 
+    def _of_any(self, own: Any) -> Any:
+        with self._job.over_present():
+            return self._job.collectives.broadcast_object(own)
+
     def _as_rank_0(self, acts: Callable[[], bool], method: Callable[..., Any], *args: Any) -> Any:
         """Rank 0 may be gone."""
         with overriding(type(self), is_global_zero=acts()):
             return method(*args)
+
+    def _scores(self, usual: Callable[[Any], Any], trainer: pl.Trainer) -> dict[str, Any]:
+        """A restarted worker lacks those that were logged before it came, and would name its
+        checkpoints by 0. A copy of the model cannot bring them, since they differ by worker."""
+        own = usual(trainer)
+        with self._job.over_present():
+            parts = self._job.collectives.gather_objects({k: portable(v) for k, v in own.items()})
+        return {**ChainMap(own, *parts.values())}
 
     def _steps_per_epoch(self) -> int:
         trainer = self._trainer()
@@ -378,7 +396,7 @@ class _Callbacks:
                 {key: each for key, each in weights if _place(each) != places.get(key)}
             ),
             "unsaved": {
-                each.state_key: {key: getattr(each, key) for key in _UNSAVED}
+                each.state_key: {key: getattr(each, key, None) for key in _UNSAVED}
                 for each in self._callbacks
                 if isinstance(each, ModelCheckpoint)
             },
@@ -492,7 +510,7 @@ def _check(trainer: pl.Trainer, module: pl.LightningModule) -> None:
             trainer.reload_dataloaders_every_n_epochs
         ),
         "each worker has its own clock, so give val_check_interval in batches and not as a time": (
-            trainer._val_check_time_interval is not None
+            getattr(trainer, "_val_check_time_interval", None) is not None
         ),
     }
     for reason, applies in refusals.items():

@@ -3,7 +3,6 @@
 import base64
 import functools
 import logging
-import os
 import sys
 import tempfile
 import time
@@ -23,15 +22,14 @@ from speechbrain.dataio.batch import PaddedBatch
 from speechbrain.dataio.dataset import DynamicItemDataset
 from speechbrain.nnet.schedulers import NoamScheduler
 from speechbrain.processing.features import InputNormalization
-from speechbrain.utils import checkpoints
-from speechbrain.utils.distributed import MainProcessContext, ddp_prevent_block
+from speechbrain.utils import checkpoints, distributed
 from speechbrain.utils.epoch_loop import EpochCounter
 from speechbrain.utils.train_logger import TrainLogger
 from torch.nn.modules.batchnorm import _BatchNorm
 from torch.utils.data import DataLoader, DistributedSampler, IterableDataset
 
 from ringsum.errors import BadInput
-from ringsum.integrations.job import Job, Registered, check_sharded, start_backend_early
+from ringsum.integrations.job import Job, Registered, check_sharded, overriding, start_backend_early
 from ringsum.torch import Loader, Unsupported
 
 start_backend_early()  # Recipes prepare their data with run_on_main, before they make a Brain.
@@ -202,11 +200,12 @@ class Brain(sb.Brain):
         self, name: str, method: Callable[..., Any], /, *args: Any, **kwargs: Any
     ) -> Any:
         """SpeechBrain has rank 0 write, and sends the others what it did, so needs it alive."""
-        if ddp_prevent_block():
+        is_chosen = distributed.MAIN_PROC_ONLY or getattr(distributed, "NODE_ONCE_ONLY", 0)
+        if is_chosen or not distributed.is_distributed_initialized():
             return method(*args, **kwargs)  # The script has chosen the worker.
         result = None
         if self._job.writes(is_model=name == "save_checkpoint"):
-            with _alone_as_rank_0():
+            with _alone():
                 result = method(*args, **kwargs)
         with self._job.over_present():
             self._job.collectives.barrier()  # The recipe may go on to read the checkpoints.
@@ -236,7 +235,7 @@ class _ByItsHooks:
         )
 
     def state_dict(self) -> str:
-        with tempfile.TemporaryDirectory() as folder, _alone_as_rank_0():
+        with tempfile.TemporaryDirectory() as folder, _alone():
             self.save(self._part, path := Path(folder, "part.ckpt"))
             return base64.b64encode(path.read_bytes()).decode()
 
@@ -309,10 +308,7 @@ def _is_scheduler(thing: object) -> bool:
 
 
 @contextmanager
-def _alone_as_rank_0() -> Iterator[None]:
-    rank, os.environ["RANK"] = os.environ["RANK"], "0"
-    try:
-        with MainProcessContext():
-            yield
-    finally:
-        os.environ["RANK"] = rank
+def _alone() -> Iterator[None]:
+    """SpeechBrain then takes this worker for the main one, and makes no call to the others."""
+    with overriding(distributed, is_distributed_initialized=lambda: False):
+        yield

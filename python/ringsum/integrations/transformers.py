@@ -32,7 +32,7 @@ from transformers.trainer_pt_utils import LengthGroupedSampler
 
 from ringsum.exchanges import TooLarge
 from ringsum.integrations.accelerate import Gathering, check_accelerator, check_buffers
-from ringsum.integrations.job import Job, overriding, start_backend_early
+from ringsum.integrations.job import Job, overriding, release, start_backend_early
 from ringsum.torch import Unsupported
 from ringsum.torch.loader import EndlessLoader
 from ringsum.torch.prefetch import loading_settings
@@ -41,7 +41,8 @@ start_backend_early()  # Scripts make their TrainingArguments first.
 
 logger = logging.getLogger("ringsum")
 
-_IS_4 = transformers.__version__.startswith("4.")
+_COUNTS_BATCHES = release(transformers.__version__) < [5, 27]
+"""It makes an epoch's last, shorter step by its own count of batches. See `_Measured`."""
 _COPIED = ("best_metric", "best_global_step", "total_flos", "num_input_tokens_seen")
 _LOSSES = ("_total_loss_scalar", "_globalstep_last_logged", "_initial_global_step")
 _KNOWN_OPTIONS = re.compile(
@@ -142,11 +143,11 @@ class Trainer(transformers.Trainer):
         )
         self._set_epoch = prepared.set_epoch  # It may tell the dataset.
         self._measured = _Measured(self._loader, self._job)
-        return self._measured if _IS_4 else self._loader
+        return self._loader if hasattr(transformers.Trainer, "_run_epoch") else self._measured
 
     def _run_epoch(self, *args: Any, **kwargs: Any) -> None:
         """It ends when the job's does, and not after a set number of this worker's steps."""
-        kwargs |= dict.fromkeys(("steps_in_epoch", "num_update_steps_per_epoch"), sys.maxsize)
+        kwargs |= {"steps_in_epoch": len(self._measured), "num_update_steps_per_epoch": sys.maxsize}
         super()._run_epoch(*args, **kwargs)
 
     def get_resumed_dataloader(self, dataloader: Any, *args: Any, **kwargs: Any) -> Any:
@@ -161,7 +162,7 @@ class Trainer(transformers.Trainer):
         # Trainer steps by its own count too. Where a fault has put that out, no gradient is given.
         accumulation = self.args.gradient_accumulation_steps
         room = accumulation - self._batches_in_epoch % accumulation
-        if len(batches) > room or (len(batches) < room and self._measured.is_endless):
+        if len(batches) > room or (len(batches) < room and self._measured.misses_short_steps):
             batches = [copy.copy(batches[0]) for _ in range(room)]
             loader.samples, model._is_idle = [], True
         self._batches_in_epoch += len(batches)
@@ -177,9 +178,8 @@ class Trainer(transformers.Trainer):
         # Gradients are weighed by their samples, so with all there, and even, this is their total.
         own = model._weight
         total, samples = self._job.sum_of_the_punctual(self._if_real(float(tokens), own))
-        if loader.samples and total:
-            tokens = torch.full_like(tokens, total * own / samples)
-        return batches, tokens * self.accelerator.num_processes
+        share = total * own / samples if loader.samples and total else float(tokens)
+        return batches, torch.full_like(tokens, round(share * self.accelerator.num_processes))
 
     def evaluation_loop(self, dataloader: Any, *args: Any, **kwargs: Any) -> Any:
         """The workers that are there share all the samples. If one goes, they start again."""
@@ -252,7 +252,7 @@ class Trainer(transformers.Trainer):
             and type(model).__module__.startswith("transformers.")
             and type(model).__name__ in MODEL_FOR_CAUSAL_LM_MAPPING_NAMES.values()
             and bool(_PASSES_THE_COUNT.search(inspect.getsource(type(model).forward)))
-            and not (_IS_4 and self.label_smoother)
+            and not self.label_smoother
             and not getattr(model.config, "output_router_logits", False)
         )
 
@@ -294,8 +294,10 @@ class Trainer(transformers.Trainer):
             loss.zero_().add_(self._loss_before + step)
         history, collectives = self.state.log_history, self._job.collectives
         before, logs = len(history), self.control.should_log or self.control.should_evaluate
-        owner, name = (self, "_nested_gather") if _IS_4 else (hugging_face, "nested_gather")
-        with overriding(owner, **{name: self._loss_since_logging}):
+        with (
+            overriding(self, _nested_gather=self._loss_since_logging),  # Until release 5.2.
+            overriding(hugging_face, nested_gather=self._loss_since_logging),
+        ):
             super()._maybe_log_save_evaluate(loss, *args, **kwargs)
         self._loss_before, self._loss_scale = loss.clone(), 1.0
         if logs:
@@ -353,11 +355,11 @@ class Seq2SeqTrainer(Trainer, transformers.Seq2SeqTrainer):
 
 
 class _Measured:
-    """Version 4 measures its loader as each epoch begins, and makes a step at that many batches."""
+    """Trainer measures its loader as each epoch begins, and makes a step at that many batches."""
 
     def __init__(self, loader: EndlessLoader, job: Job) -> None:
         self._loader, self._job, self.dataset = loader, job, loader.dataset
-        self.is_endless = False
+        self.is_counted = self.misses_short_steps = False
 
     def __iter__(self) -> Iterator[Any]:
         return iter(self._loader)
@@ -365,9 +367,12 @@ class _Measured:
     def __len__(self) -> int:
         """A worker that has restarted begins in the middle of an epoch, so its count is no use."""
         model, length = self._job.model, len(self._loader)
-        has_short_step = length % self._loader.accumulation
-        self.is_endless = model is not None and (model._replica.joined_late or not has_short_step)
-        return sys.maxsize if self.is_endless else length
+        if model is None:
+            return length
+        needs_count = _COUNTS_BATCHES and bool(length % self._loader.accumulation)
+        self.misses_short_steps = needs_count and model._replica.joined_late
+        self.is_counted = needs_count and not self.misses_short_steps
+        return length if self.is_counted else sys.maxsize
 
 
 class _SharerGone(Exception):
@@ -433,11 +438,10 @@ class _Follower(transformers.TrainerCallback):
     def on_step_end(
         self, args: Any, state: TrainerState, control: TrainerControl, **_: Any
     ) -> None:
-        has_jumped = state.global_step != self._loader.steps
-        if _IS_4 and has_jumped and not self._trainer._measured.is_endless:
+        if state.global_step != self._loader.steps and self._trainer._measured.is_counted:
             raise Unsupported(
-                "this worker has been given the model of a later step, and transformers 4 would "
-                "miss the epoch's last, shorter one. Restart it"
+                "this worker has been given the model of a later step, and transformers before "
+                "5.27 would miss the epoch's last, shorter one. Restart it"
             )
         self._follow(state)
         if (epoch := (state.global_step - 1) // self._loader.steps_per_epoch) != self._epoch:

@@ -216,7 +216,8 @@ def with_speechbrain():
 
         def compute_forward(self, batch, stage):
             self.seen += tuple(batch["labels"]) * (stage == Stage.VALID)
-            return self.modules.model(self.modules.normalize(batch["x"]), batch["labels"])
+            features = self.modules.normalize(batch["x"], torch.ones(len(batch["x"])))
+            return self.modules.model(features, batch["labels"])
 
         def compute_objectives(self, outputs, batch, stage):
             return outputs["loss"]

@@ -51,7 +51,7 @@ def with_transformers():
 
     (net := Model(2048, 2048)).forward = lambda x: {"loss": net.loss(x, trainer.model_wrapped)}
     options = {"use_cpu": True, "disable_tqdm": True, "save_strategy": "no", "optim": "sgd"}
-    arguments = TrainingArguments(".", 1, max_steps=10**6, **options)
+    arguments = TrainingArguments(".", per_device_train_batch_size=1, max_steps=10**6, **options)
     (trainer := Trainer(net, arguments, train_dataset=SAMPLES, callbacks=[Hooked()])).train()
 
 

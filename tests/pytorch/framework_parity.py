@@ -42,7 +42,7 @@ def with_transformers(is_ours, samples=27, mixin=object, is_bart=False, resume=N
     else:
         Trainer, options["ddp_backend"] = transformers.Trainer, "gloo"
     sizes = {"vocab_size": 16, "n_positions": 8, "n_embd": 8, "n_layer": 1, "n_head": 1}
-    config = transformers.GPT2Config(**sizes, resid_pdrop=0, embd_pdrop=0, attn_pdrop=0)
+    config = transformers.GPT2Config(**sizes, resid_pdrop=0.0, embd_pdrop=0.0, attn_pdrop=0.0)
     rows = [
         {"input_ids": tokens, "labels": tokens.where(torch.arange(8) < 2 + index % 6, -100)}
         for index, tokens in enumerate(torch.randint(16, (samples, 8)))
@@ -57,7 +57,7 @@ def with_transformers(is_ours, samples=27, mixin=object, is_bart=False, resume=N
     kind = Trainer if mixin is object else type("Own", (mixin, Trainer), {})
     model = transformers.GPT2LMHeadModel(config)
     if is_bart:
-        sizes |= {"d_model": 16, "decoder_layers": 1, "decoder_ffn_dim": 8, "dropout": 0}
+        sizes |= {"d_model": 16, "decoder_layers": 1, "decoder_ffn_dim": 8, "dropout": 0.0}
         model = transformers.BartForCausalLM(transformers.BartConfig(**sizes))
     (trainer := kind(model, arguments, train_dataset=rows)).train(
         resume and f"../False/{resume}" if is_ours else None

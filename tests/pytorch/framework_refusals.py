@@ -53,8 +53,10 @@ with refused("RINGSUM_JOB"):
     Accelerator(cpu=True, ringsum={"job": "other"})
 with tempfile.TemporaryDirectory() as folder, refused("auto_find_batch_size"):
     transformers.Trainer(model, TrainingArguments(folder, use_cpu=True, auto_find_batch_size=True))
-with tempfile.TemporaryDirectory() as folder, refused("use save_steps"):
-    transformers.Trainer(model, TrainingArguments(folder, use_cpu=True, enable_jit_checkpoint=True))
+if hasattr(TrainingArguments, "enable_jit_checkpoint"):  # From release 5.
+    with tempfile.TemporaryDirectory() as folder, refused("use save_steps"):
+        arguments = TrainingArguments(folder, use_cpu=True, enable_jit_checkpoint=True)
+        transformers.Trainer(model, arguments)
 with refused("plain EpochCounter"):
     brain = speechbrain.Brain({"model": model}, torch.optim.SGD)
     brain.fit(EpochCounterWithStopper(5, 2, 1, "min"), loader)

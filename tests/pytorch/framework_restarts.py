@@ -94,7 +94,7 @@ def with_transformers():
 def with_lightning():
     """With no sanity check, Lightning sets validation up only when it first comes to it."""
     import lightning
-    from lightning.pytorch.callbacks import EMAWeightAveraging, Timer
+    from lightning.pytorch.callbacks import ModelCheckpoint, Timer
     from lightning.pytorch.loggers import CSVLogger
     from ringsum.integrations.lightning import RingsumStrategy
 
@@ -123,6 +123,9 @@ def with_lightning():
             assert "loops" in checkpoint
             self.count = min(checkpoint["count"], checkpoint["state_dict"].pop("count").item())
 
+        def on_train_epoch_start(self):
+            assert self.trainer.log_dir.endswith("version_0")
+
         def on_train_epoch_end(self):
             assert abs(self.trainer.callback_metrics["one"] - 1) < 1e-6
 
@@ -132,6 +135,7 @@ def with_lightning():
 
         def validation_step(self, batch):
             self.log("loss", self.layer(batch).square().mean(), sync_dist=True)
+            self.log("valid", 1.0)
 
         def on_train_batch_end(self, *_):
             self.count += 1
@@ -142,11 +146,14 @@ def with_lightning():
             return torch.optim.AdamW(self.parameters())
 
     options = {"check_val_every_n_epoch": 2, "num_sanity_val_steps": 0, "max_epochs": -1}
+    each_step = {"every_n_train_steps": 1, "save_weights_only": True}
     options["callbacks"] = [
         counting := Counting(),
-        EMAWeightAveraging(decay=0.98),
         timer := Timer(),
+        ModelCheckpoint("saved", "{step}-{valid}", save_top_k=-1, **each_step),
     ]
+    if averaging := getattr(lightning.pytorch.callbacks, "EMAWeightAveraging", None):  # From 2.6.
+        options["callbacks"].append(averaging(decay=0.98))
     options |= {"logger": CSVLogger(".", flush_logs_every_n_steps=1), "log_every_n_steps": 1}
     trainer = lightning.Trainer(strategy=RingsumStrategy(), enable_progress_bar=False, **options)
     trainer.fit(module := Module(), *[DataLoader(torch.ones(3 * PERIOD, 64))] * 2)

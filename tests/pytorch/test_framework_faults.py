@@ -110,6 +110,8 @@ def test_a_restarted_rank_0_of_lightning_validates_and_has_the_callbacks_state(t
     with (tmp_path / "lightning_logs/version_0/metrics.csv").open() as table:
         logged = [int(row["step"]) for row in csv.DictReader(table)]
     assert logged[0] < KILL_STEP < logged[-1]
+    for step in range(KILL_STEP + 1, steps + 1):
+        assert (tmp_path / f"saved/step={step}-valid=1.0.ckpt").exists()
 
 
 @pytest.mark.parametrize("framework", ["lightning", "transformers"])

@@ -16,6 +16,7 @@ use tokio::sync::Notify;
 
 use super::frame::{self, Incoming, RECORD_BYTES};
 use super::meter::Meter;
+use super::tail_probe::TailProbe;
 
 /// The kernel holds no more than this unsent. It keeps a link busy while we wait for a core, and is
 /// all that a vote or a failed attempt's leftovers can hold up.
@@ -114,14 +115,24 @@ impl Link {
     }
 
     /// Carries frames both ways until the connection ends.
-    pub(super) async fn carry(&self, stream: Stream, listener: &impl Listen) {
+    pub(super) async fn carry(
+        &self,
+        stream: Stream,
+        tail_probe: &TailProbe,
+        listener: &impl Listen,
+    ) {
         *self.heard.lock() = Instant::now();
         self.open.store(true, Relaxed);
         // SAFETY: the halves of the stream keep the socket open until this function ends.
         let socket =
             unsafe { BorrowedFd::borrow_raw(ringsum_secure::socket_of(&stream).as_raw_fd()) };
         let (mut reader, mut writer) = tokio::io::split(stream);
+        // Before the timeout has had time to sink: see `Links::adapt_to_losses`.
+        ringsum_secure::resend_soon(socket.as_raw_fd(), false);
         let _metered = self.meter.attach(socket);
+        if tail_probe.is_enabled() {
+            self.meter.resend_soon();
+        }
         let socket = SockRef::from(&socket);
         // This only tunes, as does the priority, so a refusal is no error.
         _ = socket.set_tcp_notsent_lowat(UNSENT_BYTES);

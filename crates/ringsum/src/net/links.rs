@@ -14,7 +14,7 @@ use tokio::task::AbortHandle;
 use super::acceptor::{DialError, Identity, Purpose};
 use super::frame;
 use super::link::{Link, Listen};
-use super::meter::Reading;
+use super::meter::{Meter, Reading};
 use super::tail_probe::TailProbe;
 
 /// A link to a worker that is no longer a neighbour is closed once unused for this long.
@@ -23,16 +23,11 @@ const LINGER: Duration = Duration::from_secs(5);
 const DIAL_IS_STALE_AFTER: Duration = Duration::from_millis(300);
 /// Reading round trips costs system calls, and they seldom matter to a shorter silence.
 const READ_ROUND_TRIPS_AFTER: Duration = Duration::from_millis(400);
-/// A lost packet is remembered for one to two of these.
-const LOSS_EPOCH: Duration = Duration::from_secs(60);
 
 struct Watched {
     link: Arc<Link>,
     task: AbortHandle,
     used: Instant,
-    /// The packets that it had lost when the last epoch began, and when this one did.
-    lost_before: [u32; 2],
-    resends_soon: bool,
 }
 
 impl Drop for Watched {
@@ -47,7 +42,6 @@ pub struct Links<L> {
     /// Those that we send chunks to in this ring.
     sinks: HashSet<Incarnation>,
     pub tail_probe: Arc<TailProbe>,
-    loss_epoch: Instant,
     identity: Identity,
     listener: Weak<L>,
     runtime: Handle,
@@ -56,7 +50,7 @@ pub struct Links<L> {
 impl<L: Listen> Links<L> {
     pub fn new(identity: Identity, listener: Weak<L>, runtime: Handle) -> Self {
         let (peers, sinks, tail_probe) = Default::default();
-        Self { peers, sinks, tail_probe, loss_epoch: Instant::now(), identity, listener, runtime }
+        Self { peers, sinks, tail_probe, identity, listener, runtime }
     }
 
     pub fn accept(&mut self, peer: Incarnation, stream: Stream) {
@@ -80,12 +74,12 @@ impl<L: Listen> Links<L> {
     ) {
         let Some(listener) = self.listener.upgrade() else { return };
         let link = Arc::new(Link::new(peer, self.sinks.contains(&peer)));
-        let carried = link.clone();
+        let (carried, tail_probe) = (link.clone(), self.tail_probe.clone());
         let task = self.runtime.spawn(async move {
             let _alarm = listener.alarm();
             let fault = match opening.await {
                 Ok(stream) => {
-                    carried.carry(stream, &*listener).await;
+                    carried.carry(stream, &tail_probe, &*listener).await;
                     Fault::Broken
                 }
                 Err(DialError::Silent) => Fault::Silent,
@@ -93,8 +87,7 @@ impl<L: Listen> Links<L> {
             };
             listener.on_end(&carried, fault);
         });
-        let (task, used) = (task.abort_handle(), Instant::now());
-        let watched = Watched { link, task, used, lost_before: [0; 2], resends_soon: true };
+        let watched = Watched { link, task: task.abort_handle(), used: Instant::now() };
         self.peers.entry(peer).or_default().push(watched);
     }
 
@@ -170,26 +163,18 @@ impl<L: Listen> Links<L> {
         });
     }
 
-    /// Probes and a short retransmission timeout are only for a network that has lately lost
-    /// something. Linux restarts slow start after a pause as long as that timeout, which would be
-    /// after most chunks.
-    pub fn adapt_to_losses(&mut self) {
-        let (is_new_epoch, mut is_lossy) = (self.loss_epoch.elapsed() > LOSS_EPOCH, false);
-        for Watched { link, lost_before: [older, newer], .. } in self.peers.values_mut().flatten() {
-            let lost = link.meter.lost_packets();
-            is_lossy |= lost > *older;
-            if is_new_epoch {
-                (*older, *newer) = (*newer, lost);
-            }
+    /// Probes and a short retransmission timeout are only for a network that loses packets. Linux
+    /// restarts slow start after a pause as long as that timeout, which would be after most chunks.
+    ///
+    /// There is no way back: Linux lets a connection's timeout sink to its least, but never lifts it.
+    pub fn adapt_to_losses(&self) {
+        if self.tail_probe.is_enabled() {
+            return;
         }
-        if is_new_epoch {
-            self.loss_epoch = Instant::now();
-        }
-        self.tail_probe.enable(is_lossy);
-        for Watched { link, resends_soon, .. } in self.peers.values_mut().flatten() {
-            if link.is_open() && std::mem::replace(resends_soon, is_lossy) != is_lossy {
-                link.meter.resend_soon(is_lossy);
-            }
+        let meters = || self.peers.values().flatten().map(|watched| &watched.link.meter);
+        if meters().any(Meter::has_lost_packets) {
+            self.tail_probe.enable();
+            meters().for_each(Meter::resend_soon);
         }
     }
 

@@ -2,6 +2,7 @@
 //! call.
 
 use std::os::fd::{AsRawFd, BorrowedFd, RawFd};
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
 use linux_raw_sys::net::tcp_info;
@@ -16,20 +17,24 @@ pub struct Reading {
 }
 
 #[derive(Default)]
-pub struct Meter(Mutex<Option<(RawFd, Reading)>>);
+pub struct Meter {
+    socket: Mutex<Option<(RawFd, Reading)>>,
+    /// As `has_lost_packets` last saw.
+    resent: AtomicU32,
+}
 
 /// The meter reads the socket for as long as this lives.
 pub struct Attached<'a>(&'a Meter);
 
 impl Meter {
     pub fn attach<'a>(&'a self, socket: BorrowedFd<'a>) -> Attached<'a> {
-        *self.0.lock() = Some((socket.as_raw_fd(), Reading::default()));
+        *self.socket.lock() = Some((socket.as_raw_fd(), Reading::default()));
         Attached(self)
     }
 
     /// What has been sent since the last call.
     pub fn take(&self) -> Option<Reading> {
-        let mut attached = self.0.lock();
+        let mut attached = self.socket.lock();
         let (socket, last) = attached.as_mut()?;
         let info = read(*socket)?;
         let busy_us = info.tcpi_busy_time.saturating_sub(info.tcpi_rwnd_limited);
@@ -42,23 +47,24 @@ impl Meter {
     }
 
     pub fn awaits_ack(&self) -> bool {
-        self.0.lock().and_then(|(socket, _)| read(socket)).is_some_and(|i| i.tcpi_unacked > 0)
+        self.socket.lock().and_then(|(socket, _)| read(socket)).is_some_and(|i| i.tcpi_unacked > 0)
     }
 
-    /// Those that it has resent, and that the peer did not then report as duplicates.
-    pub fn lost_packets(&self) -> u32 {
-        let info = self.0.lock().and_then(|(socket, _)| read(socket));
-        info.map_or(0, |info| info.tcpi_total_retrans.saturating_sub(info.tcpi_dsack_dups))
+    /// Whether a packet had been resent by the last call, and the peer has still not reported it as
+    /// a duplicate.
+    pub fn has_lost_packets(&self) -> bool {
+        let info = self.socket.lock().and_then(|(socket, _)| read(socket));
+        info.is_some_and(|i| self.resent.swap(i.tcpi_total_retrans, Relaxed) > i.tcpi_dsack_dups)
     }
 
-    pub fn resend_soon(&self, is_soon: bool) {
-        self.0.lock().inspect(|(socket, _)| ringsum_secure::resend_soon(*socket, is_soon));
+    pub fn resend_soon(&self) {
+        self.socket.lock().inspect(|(socket, _)| ringsum_secure::resend_soon(*socket, true));
     }
 
     /// The longest round trip that TCP expects. Only acknowledgements move it, so a partition does
     /// not.
     pub fn longest_round_trip(&self) -> Duration {
-        let info = self.0.lock().and_then(|(socket, _)| read(socket));
+        let info = self.socket.lock().and_then(|(socket, _)| read(socket));
         let micros = info.map_or(0, |i| u64::from(i.tcpi_rtt) + 4 * u64::from(i.tcpi_rttvar));
         Duration::from_micros(micros)
     }
@@ -66,7 +72,7 @@ impl Meter {
 
 impl Drop for Attached<'_> {
     fn drop(&mut self) {
-        *self.0.0.lock() = None;
+        *self.0.socket.lock() = None;
     }
 }
 

@@ -29,12 +29,16 @@ pub struct TailProbe {
 }
 
 impl TailProbe {
-    pub fn enable(&self, is_enabled: bool) {
-        self.is_enabled.store(is_enabled, Relaxed);
+    pub fn enable(&self) {
+        self.is_enabled.store(true, Relaxed);
+    }
+
+    pub fn is_enabled(&self) -> bool {
+        self.is_enabled.load(Relaxed)
     }
 
     pub fn note_send(&self, link: &Arc<Link>) {
-        if !self.is_enabled.load(Relaxed) {
+        if !self.is_enabled() {
             return;
         }
         let mut recent = self.recent.lock();

@@ -12,7 +12,7 @@ use crate::random::Key;
 use crate::simd::{LANES, Vector};
 use crate::vectors::power_of_two;
 
-/// Threads that can decode at once without waiting. A sheet costs no memory until it is used.
+/// Threads that can decode at once without waiting.
 const SHEETS: usize = 16;
 
 /// Rows are tallied in units of the last step's peak energy over this.
@@ -189,23 +189,33 @@ fn add_rounded<V: Vector>(totals: &mut [f32; LANES], parts: V) {
 pub type Sheet = Vec<Option<MatrixTally>>;
 
 /// Each thread tallies on a sheet of its own: an atomic add would wait for its streaming stores.
-pub struct Tallies([Mutex<Sheet>; SHEETS]);
+pub struct Tallies {
+    /// Each is empty until a thread needs it.
+    sheets: [Mutex<Sheet>; SHEETS],
+    dimensions: Vec<Option<Dimensions>>,
+}
 
 impl Tallies {
     pub fn new(dimensions: &[Option<Dimensions>]) -> Self {
-        let sheet = || dimensions.iter().map(|matrix| matrix.map(MatrixTally::new)).collect();
-        Self(std::array::from_fn(|_| Mutex::new(sheet())))
+        let tallies = Self { sheets: Default::default(), dimensions: dimensions.to_vec() };
+        drop(tallies.sheet());
+        tallies
     }
 
     /// The first free sheet, so that few are touched.
     pub fn sheet(&self) -> MutexGuard<'_, Sheet> {
-        let free = self.0.iter().find_map(|sheet| sheet.try_lock().ok());
-        free.unwrap_or_else(|| self.0[0].lock().unwrap_or_else(PoisonError::into_inner))
+        let free = self.sheets.iter().find_map(|sheet| sheet.try_lock().ok());
+        let mut sheet =
+            free.unwrap_or_else(|| self.sheets[0].lock().unwrap_or_else(PoisonError::into_inner));
+        if sheet.is_empty() {
+            sheet.extend(self.dimensions.iter().map(|matrix| matrix.map(MatrixTally::new)));
+        }
+        sheet
     }
 
     /// The total for a tensor, unless its sums were all zero.
     pub fn merged(&mut self, tensor: usize) -> Option<&MatrixTally> {
-        let tallies = self.sheets().filter_map(|sheet| sheet[tensor].as_mut());
+        let tallies = self.sheets().filter_map(|sheet| sheet.get_mut(tensor)?.as_mut());
         let mut tallies = tallies.filter(|tally| !tally.is_empty());
         let total = tallies.next()?;
         tallies.for_each(|tally| total.absorb(tally));
@@ -217,6 +227,6 @@ impl Tallies {
     }
 
     fn sheets(&mut self) -> impl Iterator<Item = &mut Sheet> {
-        self.0.iter_mut().map(|sheet| sheet.get_mut().unwrap_or_else(PoisonError::into_inner))
+        self.sheets.iter_mut().map(|sheet| sheet.get_mut().unwrap_or_else(PoisonError::into_inner))
     }
 }

@@ -21,9 +21,7 @@ impl Consensus {
         if findings.was_paused {
             self.backoff.note_pause(now);
         }
-        if findings.should_ping {
-            self.outputs.push_back(Output::Ping);
-        }
+        self.outputs.push_back(Output::Ping { idle_for: findings.ping_if_idle_for });
         self.outputs.extend(findings.silent.into_iter().map(Output::Silent));
         // This only names them, in case a slow round wonders why.
         if let Some(lateness) = &mut self.lateness {

@@ -75,8 +75,10 @@ pub enum Output {
     Commit(Commit),
     /// There is a new view. Any attempt of an earlier ring that has not committed is void.
     Ring(Arc<View>),
-    /// Send something on every open connection, so that its other end has a sample.
-    Ping,
+    /// Ping each open link that has sent nothing for this long, and close those no longer needed.
+    Ping {
+        idle_for: Duration,
+    },
     /// Close the connections to this peer, and report [`Fault::Silent`](crate::Fault::Silent).
     Silent(Incarnation),
     /// Close the connections to this peer, and report nothing.

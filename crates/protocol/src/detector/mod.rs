@@ -23,7 +23,7 @@ const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(50);
 /// their cost. There are always this many to a timeout.
 const HEARTBEATS_PER_TIMEOUT: u32 = 5;
 const MOST_OMITTED: u8 = 3;
-/// All other links are only pinged, this often in each `heartbeat_timeout`.
+/// Every link carries something, if only a ping, this often in each `heartbeat_timeout`.
 const PINGS_PER_TIMEOUT: u32 = 10;
 /// However long the timeout, a peer that is silent for twice this can be named in the log.
 const LONGEST_PING_INTERVAL: Duration = Duration::from_secs(1);
@@ -63,7 +63,8 @@ struct Silence {
 #[derive(Debug, Default)]
 pub struct Findings {
     pub silent: Vec<Incarnation>,
-    pub should_ping: bool,
+    /// A link that has sent nothing for this long cannot wait until the next look for its ping.
+    pub ping_if_idle_for: Duration,
     /// This process stood still for so long that it could have been bypassed.
     pub was_paused: bool,
 }
@@ -86,7 +87,6 @@ pub struct Detector {
     warm_from: Option<Duration>,
     heartbeats_to_omit: u8,
     looked: Duration,
-    pinged: Duration,
 }
 
 impl Detector {
@@ -103,7 +103,6 @@ impl Detector {
             warm_from: None,
             heartbeats_to_omit: 0,
             looked: now,
-            pinged: now,
         }
     }
 
@@ -190,11 +189,8 @@ impl Detector {
             false => self.step_jitter.record(delay, now),
         }
 
-        let should_ping = self.next_look() > self.pinged + self.ping_interval();
-        if should_ping {
-            self.pinged = now;
-        }
-        Findings { silent, should_ping, was_paused: own_delay >= jitter::LEAST_TIMEOUT }
+        let ping_if_idle_for = self.ping_interval() - self.look_interval();
+        Findings { silent, ping_if_idle_for, was_paused: own_delay >= jitter::LEAST_TIMEOUT }
     }
 
     pub fn note_stop(&mut self) {

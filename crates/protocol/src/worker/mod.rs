@@ -262,7 +262,7 @@ impl<B: Backend> Worker<B> {
                 Asked::Send { to, message } => self.outbox.push(Output::Send { to, message }),
                 Asked::Commit(commit) => self.commit(commit, now),
                 Asked::Ring(view) => self.enter_ring(view, now)?,
-                Asked::Ping => self.outbox.push(Output::Ping),
+                Asked::Ping { idle_for } => self.outbox.push(Output::Ping { idle_for }),
                 Asked::Silent(peer) => {
                     self.outbox.push(Output::Disconnect(peer));
                     self.link_failed(peer, Fault::Silent, now);

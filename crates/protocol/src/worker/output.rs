@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
 use crate::catch_up::{CallId, Query};
 use crate::collective::{self, Key, Wait};
@@ -28,8 +29,10 @@ pub enum Output {
     },
     /// The chunks that have yet to leave are of an attempt that has been given up.
     DropChunks,
-    /// Send something on every open link, so that its other end has a sample.
-    Ping,
+    /// Ping each open link that has sent nothing for this long, and close those no longer needed.
+    Ping {
+        idle_for: Duration,
+    },
     /// Close the links to this worker, and report nothing.
     Disconnect(Incarnation),
     /// There is a new view, in which we send chunks to `sinks`. Those that have yet to leave are void.

@@ -63,6 +63,8 @@ pub struct Link {
     pub(super) carries_chunks: AtomicBool,
     /// When anything last arrived or, before that, when the link was dialled or opened.
     heard: Mutex<Instant>,
+    /// When we last began to write.
+    spoke: Mutex<Instant>,
     /// Set by all traffic but pings, and cleared by whoever watches the link.
     pub(super) used: AtomicBool,
 }
@@ -77,6 +79,7 @@ impl Link {
             open: AtomicBool::new(false),
             carries_chunks: AtomicBool::new(carries_chunks),
             heard: Mutex::new(Instant::now()),
+            spoke: Mutex::new(Instant::now()),
             used: AtomicBool::new(true),
         }
     }
@@ -87,6 +90,10 @@ impl Link {
 
     pub(super) fn silent_for(&self) -> Duration {
         self.heard.lock().elapsed()
+    }
+
+    pub(super) fn idle_for(&self) -> Duration {
+        self.spoke.lock().elapsed()
     }
 
     pub(super) fn send_control(&self, bytes: Vec<u8>) {
@@ -178,6 +185,7 @@ impl Link {
                 self.wake.notified().await;
                 continue;
             }
+            *self.spoke.lock() = Instant::now();
             let wanted = if self.carries_chunks.load(Relaxed) { 0 } else { URGENT };
             if priority.replace(wanted) != Some(wanted) {
                 _ = socket.set_priority(wanted);

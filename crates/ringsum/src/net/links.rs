@@ -23,6 +23,8 @@ const LINGER: Duration = Duration::from_secs(5);
 const DIAL_IS_STALE_AFTER: Duration = Duration::from_millis(300);
 /// Reading round trips costs system calls, and they seldom matter to a shorter silence.
 const READ_ROUND_TRIPS_AFTER: Duration = Duration::from_millis(400);
+/// Long enough for a peer to report that a packet was resent needlessly.
+const COUNT_LOSSES_EVERY: Duration = Duration::from_millis(250);
 
 struct Watched {
     link: Arc<Link>,
@@ -42,6 +44,7 @@ pub struct Links<L> {
     /// Those that we send chunks to in this ring.
     sinks: HashSet<Incarnation>,
     pub tail_probe: Arc<TailProbe>,
+    counted_losses: Instant,
     identity: Identity,
     listener: Weak<L>,
     runtime: Handle,
@@ -50,7 +53,15 @@ pub struct Links<L> {
 impl<L: Listen> Links<L> {
     pub fn new(identity: Identity, listener: Weak<L>, runtime: Handle) -> Self {
         let (peers, sinks, tail_probe) = Default::default();
-        Self { peers, sinks, tail_probe, identity, listener, runtime }
+        Self {
+            peers,
+            sinks,
+            tail_probe,
+            counted_losses: Instant::now(),
+            identity,
+            listener,
+            runtime,
+        }
     }
 
     pub fn accept(&mut self, peer: Incarnation, stream: Stream) {
@@ -150,13 +161,13 @@ impl<L: Listen> Links<L> {
         self.sinks.iter().filter_map(|&peer| Some((peer, self.link(peer)?.meter.take()?)))
     }
 
-    /// Pings every open link, and closes those that are no longer needed.
-    pub fn ping(&mut self, is_needed: impl Fn(Incarnation) -> bool) {
+    /// Pings the open links that are idle, and closes those that are no longer needed.
+    pub fn ping(&mut self, idle_for: Duration, is_needed: impl Fn(Incarnation) -> bool) {
         self.retain(|Watched { link, used, .. }| {
             if link.used.swap(false, Relaxed) || !link.is_open() || is_needed(link.peer) {
                 *used = Instant::now();
             }
-            if link.is_open() {
+            if link.is_open() && link.idle_for() >= idle_for {
                 link.ping();
             }
             used.elapsed() < LINGER
@@ -167,10 +178,11 @@ impl<L: Listen> Links<L> {
     /// restarts slow start after a pause as long as that timeout, which would be after most chunks.
     ///
     /// There is no way back: Linux lets a connection's timeout sink to its least, but never lifts it.
-    pub fn adapt_to_losses(&self) {
-        if self.tail_probe.is_enabled() {
+    pub fn adapt_to_losses(&mut self) {
+        if self.tail_probe.is_enabled() || self.counted_losses.elapsed() < COUNT_LOSSES_EVERY {
             return;
         }
+        self.counted_losses = Instant::now();
         let meters = || self.peers.values().flatten().map(|watched| &watched.link.meter);
         if meters().any(Meter::has_lost_packets) {
             self.tail_probe.enable();

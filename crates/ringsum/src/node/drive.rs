@@ -58,8 +58,8 @@ impl Node {
                 links.send_chunk(to, frame);
             }
             Output::DropChunks => links.drop_chunks(),
-            Output::Ping => {
-                links.ping(|peer| consensus.neighbours().any(|w| w.incarnation == peer));
+            Output::Ping { idle_for } => {
+                links.ping(idle_for, |peer| consensus.neighbours().any(|w| w.incarnation == peer));
                 links.adapt_to_losses();
             }
             Output::Disconnect(peer) => links.disconnect(peer),

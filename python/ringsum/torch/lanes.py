@@ -68,7 +68,7 @@ class Task:
     waited: int = 0
     """Steps since one of them counted."""
     tries: int = 0
-    """Workers that have restarted, or been relieved, since then."""
+    """Workers that have gone since then."""
     is_reseeded: bool = False
     """Its stream has begun again, and must not make the epoch longer."""
 
@@ -93,8 +93,6 @@ class Lanes:
         self._has_waited = False
         self._ends: dict[str, int] = {}
         """For some lanes, a batch that they do not have."""
-        self._slow: list[str] = []
-        """Workers that have been relieved of a task in this epoch."""
         self._start_epoch()
 
     @property
@@ -215,7 +213,7 @@ class Lanes:
         """From a checkpoint, which other workers may have made. Ours `can_name` their batches."""
         ours, founders = self._ours, sorted(self._ours.ranks, key=by_number)
         self.load_state_dict(state)
-        theirs, position, self.workers, self._slow = self.layout, self.position, founders, []
+        theirs, position, self.workers = self.layout, self.position, founders
         if not position:
             self.length = self.length if theirs.ranks == ours.ranks else ours.batches
             self._start_epoch()
@@ -245,14 +243,12 @@ class Lanes:
             "plan": [[*vars(task).values()] for task in self.plan],
             "ends": dict(self._ends),
             "workers": [*self.workers],
-            "slow": [*self._slow],
         }
 
     def load_state_dict(self, state: Mapping[str, Any]) -> None:
         vars(self).update({name: state[name] for name in _SAVED})
         self.layout, self.plan = Layout(**state["layout"]), [Task(*each) for each in state["plan"]]
-        self._ends, self._slow = dict(state["ends"]), [*state["slow"]]
-        self.workers = [*state["workers"]]
+        self._ends, self.workers = dict(state["ends"]), [*state["workers"]]
 
     def _start_epoch(self, done: int = 0) -> None:
         """`done` batches are left out, as if they had been handed round by rank."""
@@ -267,7 +263,7 @@ class Lanes:
         """The next step in this epoch, and the next batch of a lane that has not lagged."""
         self.order: int | None = None
         """For the `set_epoch` of a named sampler, or of any in a framework."""
-        self._ends, self._slow = {}, []
+        self._ends = {}
         if layout.kind == "ranked" and not ranks.keys() >= set(self.workers):
             self._share()
 
@@ -307,8 +303,8 @@ class Lanes:
         self._lost += batches
         logger.warning("%d batches are let go, %d so far: %s", batches, self._lost, why)
 
-    def _is_stuck(self, task: Task, steps: int) -> bool:
-        return task.worker not in self.workers or task.waited >= steps
+    def _is_stuck(self, task: Task) -> bool:
+        return task.worker not in self.workers or task.waited >= ABSENT_STEPS
 
     def _go_on_with_own_lanes(self) -> None:
         for task in [*self.plan]:
@@ -316,7 +312,7 @@ class Lanes:
                 self._end(task)
         known = {*self._ends, *(task.lane for task in self.plan)}
         self.plan += [Task(name, name, self._front) for name in self.workers if name not in known]
-        going = sum(not self._is_stuck(task, ABSENT_STEPS) for task in self.plan)
+        going = sum(not self._is_stuck(task) for task in self.plan)
         if self._ends and going < SMALLEST_STEP * len(self.workers):
             if self.plan:
                 names = ", ".join(task.worker for task in self.plan)
@@ -333,13 +329,12 @@ class Lanes:
 
     def _share(self) -> None:
         busy = {task.worker for task in self.plan}
-        idle = [name for name in self.workers if name not in busy]
-        free = [name for name in idle if name not in self._slow] or idle
+        free = [name for name in self.workers if name not in busy]
         for task in self.plan:
-            if free and self._is_stuck(task, 1):
-                self._slow.append(task.worker)
+            if free and self._is_stuck(task):
+                if task.worker not in self.workers:
+                    self._blame(task)
                 task.worker, task.waited = free.pop(0), 0
-                self._blame(task)
         # Each worker that is still free helps where most is left.
         left = np.array([self._left(task, self.length) for task in self.plan], np.float64)
         helpers: Sequence[list[str]] = [[] for _ in self.plan]

@@ -124,3 +124,49 @@ Found by trying ordinary scripts, with no fault.
 | every worker gives its own shard | Most of each was never read. | Refused, if their lists or arrays with a row for each sample differ. | Comparing loaded samples: they may be random, and may kill the reader. Comparing every attribute: datasets hold ranks and seeds. |
 | a collective before an epoch's first batch | A restart was given epoch 0's answer. | It raises, and the first step warns of that. | Logging each epoch's answers: only the first workers write that log, and it only grows. |
 | a copy from a later epoch | The worker trained and saved under its old `epoch`. | It ends the old epoch alone, or raises. | Always raising: a script with nothing at an epoch's end would lose a worker. Idling until the epoch ends, which may take days. |
+
+## A script's own sampler or stream
+
+Speech recipes batch by duration, with samplers that are lazy and split by rank already, or stream shards. All were refused. The dealer cannot serve them: it
+plans an epoch from its number of samples, and to count a lazy manifest of 1e8 cuts is a pass over it. Only the last option was built.
+
+| option | against |
+|---|---|
+| list the epoch's batches, and deal their numbers as samples | It needs a length, and every worker needs every rank's list. Streams would need a second mechanism. |
+| every worker runs one unsplit sampler | lhotse cuts an epoch's end by the number of ranks, so the batches would not be DDP's. A stream would be read 256 times. |
+| keep in step, and let a late batch go | With 2% of workers late, 2% of the data is lost, though it is in memory. |
+| **each rank's batches are a lane, and a batch is offered until it counts** | Workers lag, so an epoch's end is ragged. A copy of each batch. |
+
+A lane's place follows from `step.members`. Its end does not, so two bits for each worker ride in the step: "my last batch" and "I am a new process". They cost every
+job 384 bytes a step. The second is what lets an unreadable batch be counted in a ring that waits for its reader, and a reseeded stream end with the others.
+
+What lags is shared out by stride, which needs no length. Each round of that costs a lazy sampler a pass over its manifest, while the ring waits. These are from `Lanes` alone:
+256 workers with 2,000 batches each, 2% late, two restarts of 40 steps and one worker gone for good, as means of five seeds.
+
+| what lags is shared out | steps | rounds of seeking | steps with under an eighth of the workers |
+|---|--:|--:|--:|
+| never, but an absent worker's lane goes to one other | 3,160 | 1 | 1,111 |
+| whenever a worker is free | 2,047 | 21 | 0.2 |
+| **once half are free** | **2,050** | **1.8** | **0** |
+| the same, if more than four steps are left | 2,052 | 1 | 0.6 |
+
+The last is about as good, and has one more constant. No batch is lost in any. As streams, the same runs lose 1,349 of 512,000 batches, most of them the absent
+worker's, and `lost` reports just that number. The state is 15 kB.
+
+We first modelled seekers as being skipped, which gave 59 empty steps and 41 lost batches, and built a rule against that. The model was wrong: idle workers
+count towards the number that may be skipped, so at an epoch's end the ring waits. The rule was never committed.
+
+**A sampler's `rank` is not trusted.** One that cuts its list in `__init__` keeps the attribute and ignores it, and its helpers would repeat their own batches. So each worker lists
+the next rank's first batches, and they compare digests. That is done in a forked child, since listing moves generators, and SpeechBrain's sampler reshuffles itself afterwards.
+
+Not done:
+
+- **The dealer stays.** Lanes know batches and not samples, so they cannot balance `lengths=`, resume with another batch size, or drop one sample of a batch. The two
+  share the loop, and the three files grew from 1,058 lines to about 1,800.
+- **No seeking by `state_dict`**, which lhotse's indexed manifests and some streams have. That state is each rank's own and as large as its shuffle buffer, so it would have to be
+  stored somewhere in every step.
+
+## A schedule past its end
+
+Accelerate's integration stopped a prepared scheduler after the planned steps, and the loader only warned of others. Stopping every scheduler there would change one that was
+made for more steps, or a long warm-up, and replacing its `step` would get into its `state_dict`. So the step is taken back, and only if a rate that was falling rises or turns negative.

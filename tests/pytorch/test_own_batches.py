@@ -7,10 +7,14 @@ from collections import Counter
 from unittest import mock
 
 import pytest
+import torch
 from launching import command
+from loader_training import Marks
 from own_batches import EPOCHS, SAMPLES, plain_loader, prepare
 from ringsum.lab import Fleet
+from ringsum.torch import DataParallel, Loader, Unsupported
 from ringsum.torch.lanes import LAST, RESTARTED, Lanes, Layout
+from torch.utils import data
 
 KINDS = ["whole", "sharded", "lhotse", "webdataset"]
 
@@ -92,6 +96,74 @@ def test_a_batch_that_kills_its_reader_is_let_go(folder):
     steps = {each["step"]: each for rank in records for each in rank}
     assert steps[max(steps)]["lost"] == EPOCHS
     assert counted(steps.values(), 1) == sorted({*range(SAMPLES)} - {*batches[40]})
+
+
+class Stream(data.IterableDataset):
+    def __init__(self, samples):
+        self.samples, self.epoch, self.reads = samples, 0, 0
+
+    def set_epoch(self, epoch):
+        self.epoch = epoch
+
+    def __iter__(self):
+        for sample in self.samples:
+            self.reads += 1
+            yield sample
+
+
+@pytest.fixture
+def models(job):
+    place = {"coordinator": job.coordinator.url, "state_dir": job.state_dir, "workers": 2}
+
+    def wrap(rank):
+        optimizer = torch.optim.SGD((module := Marks()).parameters())
+        return DataParallel(module, optimizer, name=f"w{rank}", bits=32, **place)
+
+    yield (models := job.each(range(2), wrap))
+    job.each(models, DataParallel.close)
+
+
+@pytest.mark.parametrize("is_stream", [False, True])
+def test_shards_of_unequal_length_end_together_and_a_late_batch_comes_again(job, models, is_stream):
+    def train(rank):
+        model, shard, steps = models[rank], [range(7), range(10, 14)][rank], []
+        plain = data.DataLoader(Stream(shard) if is_stream else shard)
+        loader = Loader(model, plain, accumulation=2, is_whole=False)
+        for index, samples in enumerate(loader):
+            model.require_backward_grad_sync = index % 2
+            model.weigh(1)
+            model._is_idle |= (rank, model.step) == (1, 0)  # As if it were late.
+            model(samples.clone()).backward()
+            samples += 100
+            if index % 2:
+                steps.append(model.module.weight.grad.nonzero()[:, 0].tolist())
+                model._replica.optimizers[0].step()
+                model.zero_grad()
+        return steps, loader.epoch, loader.lost
+
+    steps = [[0, 1], [2, 3, 10, 11], [4, 5, 12, 13], [6]]
+    assert job.each(range(2), train) == [(steps, 1, 0)] * 2
+
+
+def test_a_stream_that_resumes_is_reseeded_and_not_read_up_to_its_place(job, models):
+    def look(rank):
+        loader = Loader(models[rank], data.DataLoader(Stream(range(1000))))
+        loader.resume_at(500)
+        next(iter(loader))
+        return loader.dataset
+
+    streams = job.each(range(2), look)
+    assert len({0, *(stream.epoch for stream in streams)}) == 3
+    assert [stream.reads for stream in streams] == [2, 2]
+
+
+def test_a_sampler_that_is_the_same_everywhere_and_never_twice_is_refused(job, models):
+    def make(rank):
+        sampler = data.RandomSampler(range(99), generator=torch.Generator().manual_seed(0))
+        batches = data.BatchSampler(sampler, 4, drop_last=False)
+        Loader(models[rank], data.DataLoader(range(99), batch_sampler=batches))
+
+    assert all(isinstance(error, Unsupported) for error in job.errors(range(2), make))
 
 
 @pytest.mark.parametrize("kind", ["whole", "ranked", "own"])

@@ -172,6 +172,7 @@ class Lanes:
         self.steps += 1
         self.position += 1
         self._front += count
+        before = set(self.workers)
         self.workers = sorted({*counted, *skipped}, key=by_number) or self.workers
         for task in [*self.plan]:
             if notes.get(task.worker) == RESTARTED:
@@ -185,7 +186,7 @@ class Lanes:
         if self._limit and self.steps % self._limit == 0:
             self.cut_epoch_short()
         elif self.layout.is_named:
-            self._go_on_with_any_lane()
+            self._go_on_with_any_lane(has_grown=not before >= set(self.workers))
         else:
             self._go_on_with_own_lanes()
 
@@ -320,11 +321,11 @@ class Lanes:
                 self._let_go(left, f"epoch {self.epoch} ends without the last ones of {names}")
             self.cut_epoch_short()
 
-    def _go_on_with_any_lane(self) -> None:
+    def _go_on_with_any_lane(self, has_grown: bool) -> None:
         """To come to another's batch takes a pass over the sampler, so all do that at once."""
         if not self.plan:
             self.cut_epoch_short()
-        elif self._ends and 2 * sum(not task.waited for task in self.plan) <= len(self.workers):
+        elif has_grown or 2 * sum(not task.waited for task in self.plan) <= len(self.workers):
             self._share()
 
     def _share(self) -> None:

@@ -22,6 +22,8 @@ logger = logging.getLogger("ringsum")
 
 _RANKS = ("rank", "process_index")
 _SIZES = ("num_replicas", "world_size", "num_processes", "num_samples", "total_size")
+_MOST_PASSED = 16
+"""Steps whose batches are read and dropped, if those steps were refused while we were away."""
 _COMPARED, _COMPARED_IF_LAZY = 100_000, 4
 """Batches. Some samplers shuffle themselves only once they have been through them all."""
 
@@ -88,27 +90,22 @@ class Reader:
     def look(self, lanes: Lanes, task: Task, count: int) -> tuple[int, bool]:
         """How many of the task's next `count` batches there are, and whether they are its last."""
         place, done = (lanes.epoch, task.lane, task.stride), (task.next - self._next) / task.stride
-        if place == self._place and done in range(len(self._batches) + 1):
+        if place == self._place and done in range(_MOST_PASSED * lanes.accumulation):
+            self._fill(int(done), int(done))
             del self._names[: int(done)], self._batches[: int(done)]
         else:
             self._open(lanes, task)
-        self._place, self._next = None, task.next  # After an exception, it starts again.
-        for name in islice(self._unnamed, max(0, count + 1 - len(self._names))):
-            if self.sampler is None:
-                self._batches.append(name)
-            self._names.append([task.next + len(self._names)] if self.sampler is None else name)
-        self._place = place
+        self._place, self._next = place, task.next
+        self._fill(count + 1, 0)
         return min(count, len(self._names)), len(self._names) <= count
 
     def take(self, index: int) -> tuple[list[Any], Any]:
-        """The samples of one of those batches, and a copy of it, which the script may change."""
-        place, self._place = self._place, None
-        self._batches += islice(self._unloaded, max(0, index + 1 - len(self._batches)))
-        self._place, name = place, self._names[index]
-        self._spare = self._spare or [self._batches[index]]
-        return [*name] if isinstance(name, Iterable) else [name], copy.deepcopy(
-            self._batches[index]
-        )
+        """One of those batches, with its samples. The script may change it, so a copy is kept."""
+        self._fill(0, index + 1)
+        name, batch = self._names[index], self._batches[index]
+        self._batches[index] = copy.deepcopy(batch)
+        self._spare = self._spare or [copy.deepcopy(batch)]
+        return [*name] if isinstance(name, Iterable) else [name], batch
 
     def spare(self, lanes: Lanes) -> Any:
         """The first batch that was loaded. Until one has counted, that may be what killed us."""
@@ -132,6 +129,16 @@ class Reader:
         self._names: list[Any] = []
         self._batches: list[Any] = []
         self._set(self._own)
+
+    def _fill(self, names: int, batches: int) -> None:
+        """Until so many are held. A stream's batch is named by its number, once it is loaded."""
+        place, self._place = self._place, None  # After an exception, it starts again.
+        for name in islice(self._unnamed, max(0, names - len(self._names))):
+            if self.sampler is None:
+                self._batches.append(name)
+            self._names.append(self._next + len(self._names) if self.sampler is None else name)
+        self._batches += islice(self._unloaded, max(0, batches - len(self._batches)))
+        self._place = place
 
     def _open(self, lanes: Lanes, task: Task) -> None:
         self.close()

@@ -162,7 +162,7 @@ the next rank's first batches, and they compare digests. That is done in a forke
 Not done:
 
 - **The dealer stays.** Lanes know batches and not samples, so they cannot balance `lengths=`, resume with another batch size, or drop one sample of a batch. The two
-  share the loop, and the three files grew from 1,058 lines to about 1,800.
+  share the loop, and the data layer grew from 1,100 lines to 1,920.
 - **No seeking by `state_dict`**, which lhotse's indexed manifests and some streams have. That state is each rank's own and as large as its shuffle buffer, so it would have to be
   stored somewhere in every step.
 

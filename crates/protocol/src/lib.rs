@@ -65,7 +65,8 @@ mod worker;
 pub use backend::{Backend, BadValue, Sums};
 pub use blocked::Blocked;
 pub use catch_up::{
-    Action, CallError, CallId, CatchUp, Failure, Local, Query, Reply, RingState, Unreplayable,
+    Action, CallError, CallId, CatchUp, Failure, Local, Offer, Query, Reply, RingState,
+    Unreplayable,
 };
 pub use commit_tree::{Summary, Vote};
 pub use consensus::{Commit, Consensus, Stored, Timing};

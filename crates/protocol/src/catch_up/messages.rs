@@ -1,12 +1,12 @@
 //! What a worker that is catching up asks of others, and what it asks of its driver.
 
 use std::fmt;
-use std::ops::Range;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
 use crate::decide::Candidate;
+use crate::history::Part;
 use crate::view::{Peer, Position, RingId, View};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -20,11 +20,7 @@ pub enum Query {
     Ping,
     /// To dial the asker. The driver answers this one, with `Done` or `Refused`.
     DialBack,
-    /// One shard of each of these rounds.
-    History {
-        rounds: Range<u64>,
-        shard: usize,
-    },
+    History(Vec<Part>),
     Admit {
         candidate: Candidate,
         ring: RingId,
@@ -36,31 +32,55 @@ pub enum Reply<S> {
     Done,
     Refused,
     Ring(RingState),
-    /// Those of the first rounds that were asked for. `next_round` is the answerer's.
+    /// For the first of the parts that were asked for. `next_round` is the answerer's.
     History {
-        shards: Vec<S>,
+        offers: Vec<Offer<S>>,
         next_round: u64,
     },
     /// It has the history, but is sending some to another worker.
     Busy,
-    /// It is on the asker's machine, and about to fetch that history itself.
+}
+
+/// What a worker has of one [`Part`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Offer<S> {
+    /// Those of its first rounds, or none.
+    Shards(Vec<S>),
+    /// It is the asker's sibling, and about to fetch that part itself.
     Coming,
+    /// It sent a shard that does not match its checksum.
+    Corrupt,
 }
 
 impl<S> Reply<S> {
-    /// Converts the shards, to or from their form on the wire.
-    pub fn try_map<T, E>(self, convert: impl Fn(S) -> Result<T, E>) -> Result<Reply<T>, E> {
-        Ok(match self {
+    /// Converts the shards, to or from their form on the wire. One that fails to is corrupt.
+    pub fn map<T>(self, convert: impl Fn(S) -> Option<T>) -> Reply<T> {
+        let convert = |offer| match offer {
+            Offer::Shards(shards) => {
+                let shards: Option<_> = shards.into_iter().map(&convert).collect();
+                shards.map_or(Offer::Corrupt, Offer::Shards)
+            }
+            Offer::Coming => Offer::Coming,
+            Offer::Corrupt => Offer::Corrupt,
+        };
+        match self {
             Self::Done => Reply::Done,
             Self::Refused => Reply::Refused,
             Self::Ring(state) => Reply::Ring(state),
-            Self::History { shards, next_round } => {
-                let shards = shards.into_iter().map(convert).collect::<Result<_, _>>()?;
-                Reply::History { shards, next_round }
+            Self::History { offers, next_round } => {
+                Reply::History { offers: offers.into_iter().map(convert).collect(), next_round }
             }
             Self::Busy => Reply::Busy,
-            Self::Coming => Reply::Coming,
-        })
+        }
+    }
+
+    pub fn offers(&self) -> &[Offer<S>] {
+        if let Self::History { offers, .. } = self { offers } else { &[] }
+    }
+
+    pub fn shard_count(&self) -> usize {
+        let count = |offer: &_| if let Offer::Shards(shards) = offer { shards.len() } else { 0 };
+        self.offers().iter().map(count).sum()
     }
 }
 
@@ -86,8 +106,6 @@ pub enum CallError {
     /// That incarnation has ended.
     Gone,
     Silent,
-    /// It sent a shard that does not match its checksum.
-    Corrupt,
 }
 
 #[derive(Debug)]

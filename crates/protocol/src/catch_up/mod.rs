@@ -21,6 +21,7 @@ mod replay;
 mod tracker;
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -29,14 +30,14 @@ use self::calls::Outbox;
 use self::followers::{Followers, siblings_of};
 use self::gap::Gap;
 pub use self::messages::{
-    Action, CallError, CallId, Failure, Query, Reply, RingState, Unreplayable,
+    Action, CallError, CallId, Failure, Offer, Query, Reply, RingState, Unreplayable,
 };
 use self::replay::{Obstacle, Replay, Sources};
 use self::tracker::Tracker;
 use crate::blocked::Blocked;
 use crate::consensus::Consensus;
 use crate::decide::Candidate;
-use crate::history::{History, Kept};
+use crate::history::{History, Kept, Part, fill_reply};
 use crate::reports::Fault;
 use crate::view::{Incarnation, Peer, Position, ResidualVersion, View};
 
@@ -224,7 +225,11 @@ impl<S: Kept> CatchUp<S> {
 
     /// The driver has applied [`CatchUp::next_missed`], and moved the worker past it.
     pub fn replayed(&mut self, worker: &Consensus) {
-        self.replay.pop();
+        let shards = self.replay.pop().into_iter().flatten();
+        let has_siblings = self.ring.as_ref().is_some_and(|ring| !ring.siblings.is_empty());
+        if has_siblings || self.may_gain_siblings(worker.view()) {
+            shards.enumerate().for_each(|(number, shard)| self.history.cache(number, shard));
+        }
         if worker.position().round >= self.target.round {
             self.tracker.poll_at_once();
         }
@@ -460,15 +465,7 @@ impl<S: Kept> CatchUp<S> {
             worker.backoff.hear_ring(now);
             return self.hear_ring(worker, RingState { view: None, ..state.clone() });
         }
-        let view = worker.view();
-        let has_siblings = self.ring.as_ref().is_some_and(|ring| !ring.siblings.is_empty());
-        let is_shared = has_siblings || self.may_gain_siblings(view);
-        let keep = |number, shard: &S| {
-            if is_shared {
-                self.history.cache(number, shard.clone());
-            }
-        };
-        self.replay.reply(id, reply, keep, &mut self.outbox);
+        self.replay.reply(id, reply, &mut self.outbox);
     }
 
     /// Whether another worker of our machine or rack is absent, and may come to catch up behind us.
@@ -517,12 +514,17 @@ impl<S: Kept> CatchUp<S> {
                 blocked: worker.blocked().map(ToString::to_string),
                 siblings: self.followers.poll(from, is_joiner, view, now),
             }),
-            Query::History { rounds, shard } => {
-                let shards = self.history.shards(rounds.clone(), shard);
-                if shards.is_empty() && self.will_fetch_for(from, rounds.start, worker, now) {
-                    return Reply::Coming;
-                }
-                Reply::History { shards, next_round: position.round }
+            Query::History(parts) => {
+                let will_fetch = self.will_fetch_for(from, worker, now);
+                let offer = |(shards, Part { rounds, .. }): (Vec<S>, &Part)| {
+                    let is_coming = shards.is_empty() && will_fetch.contains(&rounds.start);
+                    if is_coming { Offer::Coming } else { Offer::Shards(shards) }
+                };
+                let find = |round, shard| {
+                    self.history.find(round, shard).or_else(|| self.replay.find(round, shard))
+                };
+                let offers = fill_reply(&parts, find).into_iter().zip(&parts).map(offer);
+                Reply::History { offers: offers.collect(), next_round: position.round }
             }
             Query::Admit { candidate, ring } if worker.rank().is_some() => {
                 if ring == view.ring {
@@ -535,15 +537,15 @@ impl<S: Kept> CatchUp<S> {
         }
     }
 
-    /// Whether a sibling should wait for us to fetch `round`. Only the later of two ever waits.
-    fn will_fetch_for(&self, from: &Peer, round: u64, worker: &Consensus, now: Duration) -> bool {
+    /// The rounds that a sibling should wait for us to fetch. Only the later of two ever waits.
+    fn will_fetch_for(&self, from: &Peer, worker: &Consensus, now: Duration) -> Range<u64> {
         let (next, window) = (worker.position().round, self.replay.window());
         // Our window moves on only while our caller replays.
         let reach = if self.is_caller_present(now) { 4 * window } else { window / 2 };
-        let is_unfetched = (next + self.replay.rounds_ready()..next + reach).contains(&round);
-        let is_missed = worker.rank().is_none() || round < worker.view().start.round;
+        let missed_until = worker.rank().map_or(u64::MAX, |_| worker.view().start.round);
         let is_fetching = self.ring.is_some() && !(self.needs_snapshot() || self.replay.is_stuck());
-        self.me.incarnation < from.incarnation && is_unfetched && is_missed && is_fetching
+        let unfetched = next + self.replay.rounds_ready()..missed_until.min(next + reach);
+        if is_fetching && self.me.incarnation < from.incarnation { unfetched } else { 0..0 }
     }
 }
 

@@ -4,18 +4,21 @@
 //! before any member, and waits for one that is about to fetch the same shard. Together they then
 //! fetch each round once.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 
 use super::calls::Outbox;
-use super::messages::{CallError, CallId, Query, Reply, Unreplayable};
-use crate::history::{Kept, Sharding};
+use super::messages::{CallError, CallId, Offer, Query, Reply, Unreplayable};
+use crate::history::{Kept, Part, Sharding};
 use crate::view::{Incarnation, Peer, View, fingerprint};
 
 /// How far fetching runs ahead of the caller. It is never less than two rounds.
 const PREFETCH_BYTES: usize = 32 << 20;
+const PREFETCH_SPANS: u64 = 64;
 const CALLS_AT_ONCE: usize = 12;
+/// One keeps its link busy while the other is on its way. More would only queue.
+const CALLS_TO_A_SOURCE: usize = 2;
 /// Holders are first tried at random, since a rack that returns wants the same shards at once.
 const RANDOM_HOLDERS_TRIED: usize = 3;
 /// How far down the order a shard is looked for. Members that came later may precede its holders.
@@ -46,12 +49,13 @@ struct Source {
     is_sibling: bool,
 }
 
-/// One shard of each round of a batch.
+/// One shard of each round of a batch: a [`Part`].
 struct Fetch<S> {
     fetched: VecDeque<S>,
     /// Those yet to be asked in this pass. An open call is to the first.
     sources: VecDeque<Source>,
-    call: Option<CallId>,
+    /// With its place in the request.
+    call: Option<(CallId, usize)>,
     not_before: Duration,
     /// Of this pass, and of the last one that ended in vain.
     miss: Miss,
@@ -91,8 +95,22 @@ impl<S: Kept> Replay<S> {
         self.ready.front().map(Vec::as_slice)
     }
 
-    pub fn pop(&mut self) {
-        self.ready.pop_front();
+    pub fn pop(&mut self) -> Option<Vec<S>> {
+        self.ready.pop_front()
+    }
+
+    /// A shard that has come, and that the caller has yet to take.
+    pub fn find(&self, round: u64, shard: usize) -> Option<&S> {
+        let batch =
+            self.batches.get(self.batches.partition_point(|batch| batch.rounds.end <= round));
+        match batch.filter(|batch| batch.rounds.contains(&round)) {
+            Some(Batch { rounds, fetches }) => {
+                fetches.get(shard)?.fetched.get((round - rounds.start) as usize)
+            }
+            None => {
+                self.ready.get(round.checked_sub(self.front()?[0].round())? as usize)?.get(shard)
+            }
+        }
     }
 
     pub fn rounds_ready(&self) -> u64 {
@@ -101,7 +119,7 @@ impl<S: Kept> Replay<S> {
 
     /// How many rounds may be queued or on their way.
     pub fn window(&self) -> u64 {
-        self.sharding.rounds_in(PREFETCH_BYTES).clamp(2, 8 * self.sharding.span())
+        self.sharding.rounds_in(PREFETCH_BYTES).clamp(2, PREFETCH_SPANS * self.sharding.span())
     }
 
     /// Whether some shard has been asked for everywhere in vain.
@@ -129,41 +147,58 @@ impl<S: Kept> Replay<S> {
     /// Asks for as many of `missed` as there is room for. They begin with the caller's next round.
     pub fn advance(&mut self, missed: Range<u64>, sources: &Sources<'_>, outbox: &mut Outbox) {
         self.open_batches(missed);
-        let fetches = self.batches.iter().flat_map(|batch| &batch.fetches);
-        let mut open = fetches.filter(|fetch| fetch.call.is_some()).count();
+        let mut open = BTreeMap::new();
+        for fetch in self.batches.iter_mut().flat_map(|batch| &mut batch.fetches) {
+            // A sibling that has stopped polling may be frozen, and no view will say so.
+            let is_lost = |to: &Source| to.is_sibling && !sources.siblings.contains(&to.peer);
+            while fetch.sources.len() > 1 && fetch.sources.front().is_some_and(is_lost) {
+                fetch.sources.pop_front();
+                fetch.call = None;
+            }
+            open.extend(fetch.call.map(|(call, _)| (call, fetch.sources[0].peer.incarnation)));
+        }
+        let (mut callees, room) =
+            (Vec::from_iter(open.into_values()), self.sharding.parts_in_a_reply());
+        let mut requests: Vec<(Peer, Vec<_>)> = Vec::new();
         for Batch { rounds, fetches } in &mut self.batches {
             for (shard, fetch) in fetches.iter_mut().enumerate() {
                 let rounds = rounds.start + fetch.fetched.len() as u64..rounds.end;
-                // A sibling that has stopped polling may be frozen, and no view will say so.
-                let is_lost = |to: &Source| to.is_sibling && !sources.siblings.contains(&to.peer);
-                while fetch.sources.len() > 1 && fetch.sources.front().is_some_and(is_lost) {
-                    fetch.sources.pop_front();
-                    fetch.call = None;
-                }
                 let is_idle = fetch.call.is_none() && !rounds.is_empty() && !fetch.is_hopeless();
-                if !is_idle || open >= CALLS_AT_ONCE || !outbox.is_time(fetch.not_before) {
+                if !is_idle || !outbox.is_time(fetch.not_before) {
                     continue;
                 }
                 if fetch.sources.is_empty() {
                     fetch.sources = sources.list(self.sharding, rounds.start, shard, &self.silent);
                     fetch.miss = Miss::Forgotten;
                 }
-                let Some(source) = fetch.sources.front() else {
+                let Some(Source { peer, .. }) = fetch.sources.front() else {
                     fetch.last_miss = Some(Miss::Forgotten);
                     continue;
                 };
-                // Siblings pass on only whole replies, so long ones would wait at every hop.
-                let is_relayed = self.sharding.count > 1 && !sources.siblings.is_empty();
-                let rounds = if is_relayed { rounds.start..rounds.start + 1 } else { rounds };
-                fetch.call =
-                    Some(outbox.call(source.peer.clone(), Query::History { rounds, shard }));
-                open += 1;
+                let (part, callee) = (Part { rounds, shard }, peer.incarnation);
+                let request = requests.iter_mut().rfind(|(to, _)| to.incarnation == callee);
+                if let Some((_, parts)) = request.filter(|(_, parts)| parts.len() < room) {
+                    parts.push((part, fetch));
+                } else if callees.len() < CALLS_AT_ONCE
+                    && callees.iter().filter(|&&to| to == callee).count() < CALLS_TO_A_SOURCE
+                {
+                    callees.push(callee);
+                    requests.push((peer.clone(), vec![(part, fetch)]));
+                }
             }
+        }
+        for (to, parts) in requests {
+            let (parts, fetches): (Vec<_>, Vec<_>) = parts.into_iter().unzip();
+            let call = outbox.call(to, Query::History(parts));
+            fetches
+                .into_iter()
+                .zip(0..)
+                .for_each(|(fetch, index)| fetch.call = Some((call, index)));
         }
     }
 
     fn open_batches(&mut self, missed: Range<u64>) {
-        let len = self.sharding.span().min(1 << (self.window() / 2).ilog2());
+        let len = self.sharding.span();
         let after_ready = missed.start + self.rounds_ready();
         let mut start = self.batches.back().map_or(after_ready, |last| last.rounds.end);
         loop {
@@ -177,60 +212,59 @@ impl<S: Kept> Replay<S> {
         }
     }
 
-    /// Takes the outcome of a call, which may not be ours. `keep` is shown each new shard.
-    pub fn reply(
-        &mut self,
-        id: CallId,
-        reply: Result<Reply<S>, CallError>,
-        mut keep: impl FnMut(usize, &S),
-        outbox: &mut Outbox,
-    ) {
-        let found = self.batches.iter_mut().find_map(|Batch { rounds, fetches }| {
-            let shard = fetches.iter().position(|fetch| fetch.call == Some(id))?;
-            Some((rounds.clone(), shard, &mut fetches[shard]))
-        });
-        let Some((rounds, shard, fetch)) = found else { return };
-        let wanted = rounds.start + fetch.fetched.len() as u64..rounds.end;
-        let source = fetch.sources.pop_front().expect("a call is to the first source");
-        fetch.call = None;
-        let miss = match reply {
-            Ok(Reply::History { shards, .. }) if are_first_of(&shards, &wanted) => {
-                shards.iter().for_each(|fetched| keep(shard, fetched));
-                fetch.fetched.extend(shards);
-                // It is asked for the rest too, which spares a call to each sibling for each round.
-                // If it lacks them, those before it may not, so this pass proves nothing.
-                fetch.sources.push_front(source);
-                (fetch.miss, fetch.last_miss) = (Miss::Early, None);
-                return self.collect();
+    /// Takes the outcome of a call, which may not be ours.
+    pub fn reply(&mut self, id: CallId, reply: Result<Reply<S>, CallError>, outbox: &mut Outbox) {
+        let mut corrupt = None;
+        for Batch { rounds, fetches } in &mut self.batches {
+            for fetch in fetches {
+                let Some((_, index)) = fetch.call.take_if(|(call, _)| *call == id) else {
+                    continue;
+                };
+                let wanted = rounds.start + fetch.fetched.len() as u64..rounds.end;
+                let source = &fetch.sources[0];
+                let miss = match &reply {
+                    Ok(Reply::History { offers, next_round }) => match offers.get(index) {
+                        // The reply had no room for it.
+                        None => continue,
+                        Some(Offer::Shards(shards)) if are_first_of(shards, &wanted) => {
+                            fetch.fetched.extend(shards.iter().cloned());
+                            // It is asked for the rest too. If it lacks them, those before it may
+                            // not, so this pass proves nothing.
+                            (fetch.miss, fetch.last_miss) = (Miss::Early, None);
+                            continue;
+                        }
+                        Some(Offer::Coming) if source.is_sibling => {
+                            fetch.not_before = outbox.now + ASK_AGAIN_AFTER;
+                            continue;
+                        }
+                        Some(Offer::Coming) => Miss::Early,
+                        Some(Offer::Shards(_)) if *next_round <= wanted.start => Miss::Early,
+                        Some(Offer::Shards(_)) => Miss::Forgotten,
+                        Some(Offer::Corrupt) => {
+                            corrupt.get_or_insert((source.peer.name.clone(), wanted.start));
+                            Miss::Corrupt
+                        }
+                    },
+                    Ok(Reply::Busy) => {
+                        fetch.sources.rotate_left(1);
+                        continue;
+                    }
+                    Err(CallError::Gone) => Miss::Forgotten,
+                    Ok(_) | Err(CallError::Silent) => {
+                        self.silent.insert(source.peer.incarnation);
+                        Miss::Silent
+                    }
+                };
+                fetch.pass_over_source(miss, outbox.now);
             }
-            Ok(Reply::Coming) if source.is_sibling => {
-                fetch.not_before = outbox.now + ASK_AGAIN_AFTER;
-                return fetch.sources.push_front(source);
-            }
-            Ok(Reply::Busy) => return fetch.sources.push_back(source),
-            Ok(Reply::History { next_round, .. }) if next_round <= wanted.start => Miss::Early,
-            Ok(Reply::History { .. }) | Err(CallError::Gone) => Miss::Forgotten,
-            Err(CallError::Corrupt) => {
-                let (name, round) = (&source.peer.name, wanted.start);
-                outbox.warn(format!(
-                    "the history of round {round} that {name} sent is corrupt, so another holder \
-                     is asked; suspect the memory of {name}, or of this worker"
-                ));
-                Miss::Corrupt
-            }
-            Ok(_) | Err(CallError::Silent) => {
-                self.silent.insert(source.peer.incarnation);
-                Miss::Silent
-            }
-        };
-        if !source.is_sibling && miss > fetch.miss {
-            fetch.miss = miss;
         }
-        if fetch.sources.is_empty() {
-            let is_early = fetch.miss == Miss::Early;
-            let pause = if is_early { ASK_AGAIN_AFTER } else { SILENCE_RETRIED_AFTER };
-            (fetch.last_miss, fetch.not_before) = (Some(fetch.miss), outbox.now + pause);
+        if let Some((name, round)) = corrupt {
+            outbox.warn(format!(
+                "the history of round {round} that {name} sent is corrupt, so another holder is \
+                 asked; suspect the memory of {name}, or of this worker"
+            ));
         }
+        self.collect();
     }
 
     /// Moves the rounds that have all their shards to the caller's queue.
@@ -275,6 +309,18 @@ impl<S> Fetch<S> {
             not_before: Duration::ZERO,
             miss: Miss::Forgotten,
             last_miss: None,
+        }
+    }
+
+    fn pass_over_source(&mut self, miss: Miss, now: Duration) {
+        let source = self.sources.pop_front().expect("a call is to the first source");
+        if !source.is_sibling && miss > self.miss {
+            self.miss = miss;
+        }
+        if self.sources.is_empty() {
+            let is_early = self.miss == Miss::Early;
+            let pause = if is_early { ASK_AGAIN_AFTER } else { SILENCE_RETRIED_AFTER };
+            (self.last_miss, self.not_before) = (Some(self.miss), now + pause);
         }
     }
 

@@ -139,13 +139,10 @@ impl Job {
         }
         let (worker, catch_up) = &mut self.nodes[callee];
         let reply = catch_up.answer(worker, from, query, self.now);
-        match &reply {
-            Reply::History { shards, .. } if !shards.is_empty() => {
-                *self.served.entry(callee).or_default() += shards.len();
-                if self.corrupt.contains(&callee) { Err(CallError::Corrupt) } else { Ok(reply) }
-            }
-            _ => Ok(reply),
+        if reply.shard_count() > 0 {
+            *self.served.entry(callee).or_default() += reply.shard_count();
         }
+        Ok(reply.map(|shard| (!self.corrupt.contains(&callee)).then_some(shard)))
     }
 }
 

@@ -10,6 +10,8 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
+
 use self::sharding::LARGEST_SHARD_BYTES;
 pub use self::sharding::Sharding;
 use crate::consensus::Commit;
@@ -33,6 +35,13 @@ pub trait Kept: Clone {
     fn result(&self) -> ResultDigest;
     /// The memory that it holds.
     fn bytes(&self) -> usize;
+}
+
+/// One shard of each of these rounds.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Part {
+    pub rounds: Range<u64>,
+    pub shard: usize,
 }
 
 /// How much history a worker keeps.
@@ -130,7 +139,7 @@ impl<S: Kept> History<S> {
         self.trim(round + 1);
     }
 
-    /// Keeps a shard that we have fetched, for the other workers of our machine or rack.
+    /// Keeps a shard that we have replayed, for the other workers of our machine or rack.
     pub(crate) fn cache(&mut self, number: usize, shard: S) {
         let next_round = shard.round() + 1;
         self.spare.insert(number, shard);
@@ -174,21 +183,31 @@ impl<S: Kept> History<S> {
         (self.primary, self.spare) = (Tier::new(), Tier::new());
     }
 
-    /// One shard of as many of the first of `rounds` as we hold, and one reply has room for.
-    pub(crate) fn shards(&self, rounds: Range<u64>, number: usize) -> Vec<S> {
-        let find = |round| {
-            [&self.primary, &self.spare].iter().find_map(|tier| tier.shards.get(&(round, number)))
-        };
-        let (mut shards, mut bytes) = (Vec::new(), 0);
-        for shard in rounds.map_while(find) {
-            bytes += shard.bytes();
-            if bytes > LARGEST_SHARD_BYTES && !shards.is_empty() {
-                break;
+    pub(crate) fn find(&self, round: u64, number: usize) -> Option<&S> {
+        [&self.primary, &self.spare].iter().find_map(|tier| tier.shards.get(&(round, number)))
+    }
+}
+
+/// For the first of `parts`, as many as one reply has room for: the shards that `find` has, up to
+/// the first that it lacks.
+pub(crate) fn fill_reply<'a, S: Kept + 'a>(
+    parts: &[Part],
+    find: impl Fn(u64, usize) -> Option<&'a S>,
+) -> Vec<Vec<S>> {
+    let (mut reply, mut bytes) = (Vec::new(), 0);
+    for part in parts {
+        let mut shards = Vec::new();
+        for shard in part.rounds.clone().map_while(|round| find(round, part.shard)) {
+            if bytes > 0 && bytes + shard.bytes() > LARGEST_SHARD_BYTES {
+                reply.extend(Some(shards).filter(|shards| !shards.is_empty()));
+                return reply;
             }
+            bytes += shard.bytes();
             shards.push(shard.clone());
         }
-        shards
+        reply.push(shards);
     }
+    reply
 }
 
 #[cfg(test)]

@@ -8,7 +8,6 @@ use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
 use super::Sharding;
-use crate::catch_up::CallError;
 use crate::encoding::digest;
 use crate::frame::{Frame, Label, Pool};
 use crate::refusal::Refusal;
@@ -85,7 +84,8 @@ impl Shard {
         }
     }
 
-    pub fn from_wire(wire: WireShard, pool: &Arc<Pool>) -> Result<Self, CallError> {
+    /// `None` if it does not match its checksum.
+    pub fn from_wire(wire: WireShard, pool: &Arc<Pool>) -> Option<Self> {
         let WireShard { round, first_chunk, payloads, checksum: claimed } = wire;
         let frame = |(index, payload): (usize, ByteBuf)| {
             let (ring, chunk) = (round.ring, first_chunk.wrapping_add(index));
@@ -102,10 +102,8 @@ impl Shard {
             frame
         };
         let frames: Arc<[Frame]> = payloads.into_iter().enumerate().map(frame).collect();
-        if checksum(&round, frames.iter().map(Frame::digest)) != claimed {
-            return Err(CallError::Corrupt);
-        }
-        Ok(Self { round, frames, checksum: claimed })
+        let is_intact = checksum(&round, frames.iter().map(Frame::digest)) == claimed;
+        is_intact.then_some(Self { round, frames, checksum: claimed })
     }
 }
 

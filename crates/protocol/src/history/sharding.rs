@@ -11,14 +11,15 @@ use crate::view::View;
 
 const FEWEST_COPIES: usize = 3;
 /// A smaller shard would cost more in requests than in bytes.
-const SMALLEST_SHARD_BYTES: usize = 256 << 10;
+const SMALLEST_SHARD_BYTES: usize = 32 << 10;
+/// So much of each round is little for a member to hold, so a small round has many copies.
+const SMALLEST_HOLDING_BYTES: usize = 256 << 10;
 /// A larger one would keep its holder's link from the ring for too long.
 pub(crate) const LARGEST_SHARD_BYTES: usize = 2 << 20;
 /// Enough shards that no one member's link feels a replay.
 const ENOUGH_SHARDS: usize = 16;
 /// What a round costs to keep and to send, besides its result.
 const ROUND_OVERHEAD_BYTES: usize = 512;
-const SHARDED_SPAN_ROUNDS: u64 = 8;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Sharding {
@@ -48,20 +49,23 @@ impl Sharding {
         (bytes / self.round_bytes) as u64
     }
 
-    /// A shard has the same holders for this many rounds in a row, so that one request fetches
-    /// several. It is a power of two.
+    /// Rounds that are smaller than a shard have the same holders for this many in a row. Any more
+    /// would load members unevenly, and history reaches only as far as the fullest one's.
     pub(crate) fn span(self) -> u64 {
-        match self.count {
-            1 => 1 << self.rounds_in(SMALLEST_SHARD_BYTES).max(1).ilog2(),
-            _ => SHARDED_SPAN_ROUNDS,
-        }
+        self.rounds_in(SMALLEST_SHARD_BYTES).max(1)
+    }
+
+    /// How many spans of a shard one reply has room for.
+    pub(crate) fn parts_in_a_reply(self) -> usize {
+        (LARGEST_SHARD_BYTES * self.count / (self.round_bytes * self.span() as usize)).max(1)
     }
 
     /// How many members hold each shard. In a large ring everyone holds about one, so that many
     /// workers who return at once load all its links alike.
     pub(crate) fn copies(self, view: &View) -> usize {
         let members = view.members.len();
-        members.div_ceil(self.count).max(FEWEST_COPIES).min(members)
+        let holdings = (self.round_bytes / SMALLEST_HOLDING_BYTES).clamp(1, self.count);
+        members.div_ceil(holdings).max(FEWEST_COPIES).min(members)
     }
 
     /// The ranks of all members: the primary holder of this shard, its other holders, and the rest.

@@ -55,8 +55,7 @@ fn after(workers: usize, bits: usize, rounds: u64, kept: Option<u64>) -> (Vec<us
         (0..rounds).for_each(|round| commit(&mut history, &view, rank, round));
         history
     }));
-    let is_held =
-        |round, shard| histories.iter().any(|h| h.shards(round..round + 1, shard).len() == 1);
+    let is_held = |round, shard| histories.iter().any(|h| h.find(round, shard).is_some());
     let is_whole = |&round: &u64| (0..sharding.count).all(|shard| is_held(round, shard));
     (histories.iter().map(History::bytes).collect(), (0..rounds).rev().take_while(is_whole).count())
 }

@@ -1,6 +1,5 @@
 //! Carries the queries of catch-up, ours and other workers'.
 
-use std::convert::Infallible;
 use std::pin::pin;
 use std::time::Duration;
 
@@ -24,7 +23,7 @@ impl Node {
         }
         match self.rpc.call(to, &Request::CatchUp(query)).await {
             Ok(Response::CatchUp(reply)) => {
-                reply.try_map(|wire| Shard::from_wire(wire, &self.pool))
+                Ok(reply.map(|wire| Shard::from_wire(wire, &self.pool)))
             }
             Err(DialError::Gone) => Err(CallError::Gone),
             _ => Err(CallError::Silent),
@@ -46,9 +45,9 @@ impl Node {
             let reply = state.worker.answer(from, query, now);
             (reply, state.worker.consensus().view().rank_of(from.incarnation).is_some())
         });
-        let is_bulk = matches!(&reply, Reply::History { shards, .. } if !shards.is_empty());
+        let is_bulk = reply.shard_count() > 0;
         let send = async |line: &mut _| {
-            let Ok(reply) = reply.try_map(|shard| Ok::<_, Infallible>(shard.to_wire()));
+            let reply = reply.map(|shard| Some(shard.to_wire()));
             answer(line, &Response::CatchUp(reply)).await
         };
         // The ring is idle while it waits for a member to catch up.

@@ -41,9 +41,7 @@ impl RpcClient {
 
     pub async fn call(&self, whom: &Peer, request: &Request) -> Result<Response, DialError> {
         let stall = match request {
-            Request::CatchUp(Query::History { .. } | Query::DialBack) => {
-                2 * self.identity.dial_timeout
-            }
+            Request::CatchUp(Query::History(_) | Query::DialBack) => 2 * self.identity.dial_timeout,
             Request::Probe => BULK_STALL.max(2 * self.identity.dial_timeout),
             _ => self.identity.dial_timeout,
         };

@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use ringsum_protocol::transfer::{LONGEST_WAIT, Request, Response, Unreachable};
-use ringsum_protocol::{CallError, CallId, Peer, Query, Reply, Shard};
+use ringsum_protocol::{CallError, CallId, Offer, Peer, Query, Reply, Shard};
 
 use super::Process;
 use crate::agenda::{Event, Input};
@@ -54,16 +54,17 @@ impl Process {
         {
             self.asked_in = self.asked_in.max(Some(ring));
         }
-        let mut reply = Ok(self.worker.answer(from, query, env.now()));
-        if matches!(&reply, Ok(Reply::History { shards, .. }) if !shards.is_empty()) {
+        let mut reply = self.worker.answer(from, query, env.now());
+        if reply.shard_count() > 0 {
             if env.hosts[self.host()].corrupts_history {
-                reply = Err(CallError::Corrupt);
+                reply = reply.map(|_| None);
             } else if env.has_mishap(MISHAP_PERCENT) {
-                reply = if env.rng.percent(50) { Err(CallError::Corrupt) } else { Ok(Reply::Busy) };
+                reply = if env.rng.percent(50) { reply.map(|_| None) } else { Reply::Busy };
             }
         }
-        env.stats.waits_for_siblings += u64::from(matches!(reply, Ok(Reply::Coming)));
-        self.send_on_call(from, Input::Reply(id, reply), env);
+        let is_coming = |offer: &_| matches!(offer, Offer::Coming);
+        env.stats.waits_for_siblings += u64::from(reply.offers().iter().any(is_coming));
+        self.send_on_call(from, Input::Reply(id, Ok(reply)), env);
     }
 
     pub(super) fn hear_reply(

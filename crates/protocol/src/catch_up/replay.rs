@@ -4,7 +4,7 @@
 //! before any member, and waits for one that is about to fetch the same shard. Together they then
 //! fetch each round once.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -17,8 +17,9 @@ use crate::view::{Incarnation, Peer, View, fingerprint};
 const PREFETCH_BYTES: usize = 32 << 20;
 const PREFETCH_SPANS: u64 = 64;
 const CALLS_AT_ONCE: usize = 12;
-/// One keeps its link busy while the other is on its way. More would only queue.
-const CALLS_TO_A_SOURCE: usize = 2;
+/// Requests are sized to take this long. Siblings pass on only whole replies, so long ones would
+/// wait at every hop.
+const CALL_TIME: Duration = Duration::from_millis(200);
 /// Holders are first tried at random, since a rack that returns wants the same shards at once.
 const RANDOM_HOLDERS_TRIED: usize = 3;
 /// How far down the order a shard is looked for. Members that came later may precede its holders.
@@ -56,7 +57,8 @@ struct Fetch<S> {
     sources: VecDeque<Source>,
     /// With its place in the request.
     call: Option<(CallId, usize)>,
-    not_before: Duration,
+    /// When it was last asked for, or may next be.
+    due: Duration,
     /// Of this pass, and of the last one that ended in vain.
     miss: Miss,
     last_miss: Option<Miss>,
@@ -83,12 +85,22 @@ pub struct Replay<S> {
     batches: VecDeque<Batch<S>>,
     /// Workers that have failed to answer in this view. They are asked last.
     silent: BTreeSet<Incarnation>,
+    parts_in_a_request: usize,
+    /// A sibling has said that a part is coming, so it is no use asking for later ones before this.
+    siblings_due: Duration,
 }
 
 impl<S: Kept> Replay<S> {
     pub fn new(sharding: Sharding) -> Self {
         let (ready, batches) = (VecDeque::new(), VecDeque::new());
-        Self { sharding, ready, batches, silent: BTreeSet::new() }
+        Self {
+            sharding,
+            ready,
+            batches,
+            silent: BTreeSet::new(),
+            parts_in_a_request: 1,
+            siblings_due: Duration::ZERO,
+        }
     }
 
     pub fn front(&self) -> Option<&[S]> {
@@ -147,7 +159,7 @@ impl<S: Kept> Replay<S> {
     /// Asks for as many of `missed` as there is room for. They begin with the caller's next round.
     pub fn advance(&mut self, missed: Range<u64>, sources: &Sources<'_>, outbox: &mut Outbox) {
         self.open_batches(missed);
-        let mut open = BTreeMap::new();
+        let mut open = BTreeSet::new();
         for fetch in self.batches.iter_mut().flat_map(|batch| &mut batch.fetches) {
             // A sibling that has stopped polling may be frozen, and no view will say so.
             let is_lost = |to: &Source| to.is_sibling && !sources.siblings.contains(&to.peer);
@@ -155,45 +167,47 @@ impl<S: Kept> Replay<S> {
                 fetch.sources.pop_front();
                 fetch.call = None;
             }
-            open.extend(fetch.call.map(|(call, _)| (call, fetch.sources[0].peer.incarnation)));
+            open.extend(fetch.call.map(|(call, _)| call));
         }
-        let (mut callees, room) =
-            (Vec::from_iter(open.into_values()), self.sharding.parts_in_a_reply());
+        if open.len() >= CALLS_AT_ONCE {
+            return;
+        }
         let mut requests: Vec<(Peer, Vec<_>)> = Vec::new();
         for Batch { rounds, fetches } in &mut self.batches {
             for (shard, fetch) in fetches.iter_mut().enumerate() {
                 let rounds = rounds.start + fetch.fetched.len() as u64..rounds.end;
                 let is_idle = fetch.call.is_none() && !rounds.is_empty() && !fetch.is_hopeless();
-                if !is_idle || !outbox.is_time(fetch.not_before) {
+                if !is_idle || !outbox.is_time(fetch.due) {
                     continue;
                 }
                 if fetch.sources.is_empty() {
                     fetch.sources = sources.list(self.sharding, rounds.start, shard, &self.silent);
                     fetch.miss = Miss::Forgotten;
                 }
-                let Some(Source { peer, .. }) = fetch.sources.front() else {
+                let Some(Source { peer, is_sibling }) = fetch.sources.front() else {
                     fetch.last_miss = Some(Miss::Forgotten);
                     continue;
                 };
-                let (part, callee) = (Part { rounds, shard }, peer.incarnation);
-                let request = requests.iter_mut().rfind(|(to, _)| to.incarnation == callee);
-                if let Some((_, parts)) = request.filter(|(_, parts)| parts.len() < room) {
-                    parts.push((part, fetch));
-                } else if callees.len() < CALLS_AT_ONCE
-                    && callees.iter().filter(|&&to| to == callee).count() < CALLS_TO_A_SOURCE
-                {
-                    callees.push(callee);
-                    requests.push((peer.clone(), vec![(part, fetch)]));
+                if *is_sibling && !outbox.is_time(self.siblings_due) {
+                    continue;
+                }
+                let (part, has_room) =
+                    (Part { rounds, shard }, open.len() + requests.len() < CALLS_AT_ONCE);
+                match requests.iter_mut().rfind(|(to, _)| to == peer) {
+                    Some((_, parts)) if parts.len() < self.parts_in_a_request => {
+                        parts.push((part, fetch))
+                    }
+                    _ if has_room => requests.push((peer.clone(), vec![(part, fetch)])),
+                    _ => {}
                 }
             }
         }
         for (to, parts) in requests {
             let (parts, fetches): (Vec<_>, Vec<_>) = parts.into_iter().unzip();
             let call = outbox.call(to, Query::History(parts));
-            fetches
-                .into_iter()
-                .zip(0..)
-                .for_each(|(fetch, index)| fetch.call = Some((call, index)));
+            for (index, fetch) in fetches.into_iter().enumerate() {
+                (fetch.call, fetch.due) = (Some((call, index)), outbox.now);
+            }
         }
     }
 
@@ -214,7 +228,7 @@ impl<S: Kept> Replay<S> {
 
     /// Takes the outcome of a call, which may not be ours.
     pub fn reply(&mut self, id: CallId, reply: Result<Reply<S>, CallError>, outbox: &mut Outbox) {
-        let mut corrupt = None;
+        let (mut corrupt, mut fetched, mut took) = (None, 0, Duration::ZERO);
         for Batch { rounds, fetches } in &mut self.batches {
             for fetch in fetches {
                 let Some((_, index)) = fetch.call.take_if(|(call, _)| *call == id) else {
@@ -228,13 +242,14 @@ impl<S: Kept> Replay<S> {
                         None => continue,
                         Some(Offer::Shards(shards)) if are_first_of(shards, &wanted) => {
                             fetch.fetched.extend(shards.iter().cloned());
+                            (fetched, took) = (fetched + 1, outbox.now - fetch.due);
                             // It is asked for the rest too. If it lacks them, those before it may
                             // not, so this pass proves nothing.
                             (fetch.miss, fetch.last_miss) = (Miss::Early, None);
                             continue;
                         }
                         Some(Offer::Coming) if source.is_sibling => {
-                            fetch.not_before = outbox.now + ASK_AGAIN_AFTER;
+                            self.siblings_due = outbox.now + ASK_AGAIN_AFTER;
                             continue;
                         }
                         Some(Offer::Coming) => Miss::Early,
@@ -257,6 +272,11 @@ impl<S: Kept> Replay<S> {
                 };
                 fetch.pass_over_source(miss, outbox.now);
             }
+        }
+        if fetched > 0 {
+            let most = self.sharding.parts_in_a_reply().min(2 * self.parts_in_a_request);
+            let in_time = (CALL_TIME * fetched).div_duration_f32(took) as usize;
+            self.parts_in_a_request = in_time.clamp(1, most);
         }
         if let Some((name, round)) = corrupt {
             outbox.warn(format!(
@@ -306,7 +326,7 @@ impl<S> Fetch<S> {
             fetched: VecDeque::new(),
             sources: VecDeque::new(),
             call: None,
-            not_before: Duration::ZERO,
+            due: Duration::ZERO,
             miss: Miss::Forgotten,
             last_miss: None,
         }
@@ -320,7 +340,7 @@ impl<S> Fetch<S> {
         if self.sources.is_empty() {
             let is_early = self.miss == Miss::Early;
             let pause = if is_early { ASK_AGAIN_AFTER } else { SILENCE_RETRIED_AFTER };
-            (self.last_miss, self.not_before) = (Some(self.miss), now + pause);
+            (self.last_miss, self.due) = (Some(self.miss), now + pause);
         }
     }
 

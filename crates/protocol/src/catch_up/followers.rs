@@ -15,7 +15,7 @@ use crate::view::{Incarnation, Peer, Reason, RingId, View};
 const SIBLING_KEPT_FOR: Duration = Duration::from_secs(2);
 /// History is kept for a joiner until it has not polled for this long.
 const JOINER_KEPT_FOR: Duration = Duration::from_secs(20);
-const MOST_SIBLINGS: usize = 8;
+const MOST_SIBLINGS: usize = 16;
 /// A view change this soon after a commit is as good as one at the commit.
 const JUST_COMMITTED: Duration = Duration::from_millis(50);
 /// The shortest of their periods is taken for the ring's, since a fault may have stretched some.
@@ -56,7 +56,7 @@ pub struct Followers {
 }
 
 impl Followers {
-    /// Notes a poll, and returns the poller's siblings, those that it may wait for first.
+    /// Notes a poll, and returns the poller's siblings.
     pub fn poll(&mut self, from: &Peer, is_joiner: bool, view: &View, now: Duration) -> Vec<Peer> {
         self.followers.retain(|_, follower| now < follower.polled + JOINER_KEPT_FOR);
         // The ring commits nothing without a member, so it need keep nothing more for one.
@@ -67,7 +67,7 @@ impl Followers {
         let is_sibling = siblings_of(from, view);
         let recent = self.followers.values().filter(|f| now < f.polled + SIBLING_KEPT_FOR);
         let mut siblings = Vec::from_iter(recent.map(|f| &f.peer).filter(|peer| is_sibling(peer)));
-        // Each takes from the one just before it, so that no link in a rack sends a round twice.
+        // If they are too many, each is told of those just before it, which loads them all alike.
         siblings.sort_by_key(|peer| {
             let distance = from.incarnation.0.wrapping_sub(peer.incarnation.0);
             (peer.address.ip() != from.address.ip(), distance)

@@ -94,7 +94,7 @@ pub struct RingState {
     /// The next view is overdue, so the ring needs every absent worker.
     pub stalled: bool,
     pub blocked: Option<String>,
-    /// The others on the asker's machine or rack that are catching up, in the order to ask them.
+    /// The others on the asker's machine or rack that are catching up.
     pub siblings: Vec<Peer>,
 }
 

@@ -32,7 +32,7 @@ use self::gap::Gap;
 pub use self::messages::{
     Action, CallError, CallId, Failure, Offer, Query, Reply, RingState, Unreplayable,
 };
-use self::replay::{Obstacle, Replay, Sources};
+use self::replay::{Obstacle, Replay, Sources, turn};
 use self::tracker::Tracker;
 use crate::blocked::Blocked;
 use crate::consensus::Consensus;
@@ -92,6 +92,8 @@ pub struct CatchUp<S> {
     target: Position,
     /// The last answer to a poll in this view.
     ring: Option<RingState>,
+    /// How many have been answered since we were last caught up.
+    polls: u32,
     /// No member has answered since we last asked all that we know of.
     is_alone: bool,
     caller_seen: Option<Duration>,
@@ -118,6 +120,7 @@ impl<S: Kept> CatchUp<S> {
             useless_before: 0,
             target: Position::default(),
             ring: None,
+            polls: 0,
             is_alone: false,
             caller_seen: None,
             was_ever_member: false,
@@ -322,7 +325,7 @@ impl<S: Kept> CatchUp<S> {
         self.tracker.advance_search(&mut self.outbox);
         if self.is_caught_up(worker) {
             (self.base, self.gap, self.ring) = (Base::Own, Gap::default(), None);
-            self.outrun_snapshots = 0;
+            (self.outrun_snapshots, self.polls) = (0, 0);
             return;
         }
         let view = worker.view().clone();
@@ -378,8 +381,12 @@ impl<S: Kept> CatchUp<S> {
         let end = if worker.rank().is_some() { view.start.round } else { self.target.round };
         let siblings = self.ring.as_ref().map_or(&[][..], |ring| &ring.siblings);
         // Only a poll tells of siblings, who must not all fetch what a new view says they lack.
-        let may_share = || self.shares_machine(view) || self.may_gain_siblings(view);
-        if self.ring.is_some() || self.is_alone || !may_share() {
+        // The first tells only of those that came back before us.
+        let knows_siblings = match self.ring {
+            Some(_) => self.polls > 1 || !self.may_gain_siblings(view),
+            None => !self.shares_machine(view) && !self.may_gain_siblings(view),
+        };
+        if knows_siblings || self.is_alone {
             let sources = Sources { view, me: &self.me, siblings };
             self.replay.advance(round..end, &sources, &mut self.outbox);
         }
@@ -492,7 +499,7 @@ impl<S: Kept> CatchUp<S> {
         }
         self.target = self.target.max(ring.position);
         self.gap.observe(round + self.replay.rounds_ready()..self.target.round, self.outbox.now);
-        (self.ring, self.is_alone) = (Some(ring), false);
+        (self.ring, self.is_alone, self.polls) = (Some(ring), false, self.polls + 1);
     }
 
     /// Answers another worker's query.
@@ -515,9 +522,12 @@ impl<S: Kept> CatchUp<S> {
                 siblings: self.followers.poll(from, is_joiner, view, now),
             }),
             Query::History(parts) => {
-                let will_fetch = self.will_fetch_for(from, worker, now);
-                let offer = |(shards, Part { rounds, .. }): (Vec<S>, &Part)| {
-                    let is_coming = shards.is_empty() && will_fetch.contains(&rounds.start);
+                let will_fetch = self.will_fetch(worker, now);
+                let offer = |(shards, Part { rounds, shard }): (Vec<S>, &Part)| {
+                    let turn = |peer| turn(self.history.sharding(), peer, rounds.start, *shard);
+                    let is_coming = shards.is_empty()
+                        && will_fetch.contains(&rounds.start)
+                        && turn(&self.me) < turn(from);
                     if is_coming { Offer::Coming } else { Offer::Shards(shards) }
                 };
                 let find = |round, shard| {
@@ -537,15 +547,15 @@ impl<S: Kept> CatchUp<S> {
         }
     }
 
-    /// The rounds that a sibling should wait for us to fetch. Only the later of two ever waits.
-    fn will_fetch_for(&self, from: &Peer, worker: &Consensus, now: Duration) -> Range<u64> {
+    /// The rounds that a sibling should wait for us to fetch.
+    fn will_fetch(&self, worker: &Consensus, now: Duration) -> Range<u64> {
         let (next, window) = (worker.position().round, self.replay.window());
         // Our window moves on only while our caller replays.
         let reach = if self.is_caller_present(now) { 4 * window } else { window / 2 };
         let missed_until = worker.rank().map_or(u64::MAX, |_| worker.view().start.round);
         let is_fetching = self.ring.is_some() && !(self.needs_snapshot() || self.replay.is_stuck());
         let unfetched = next + self.replay.rounds_ready()..missed_until.min(next + reach);
-        if is_fetching && self.me.incarnation < from.incarnation { unfetched } else { 0..0 }
+        if is_fetching { unfetched } else { 0..0 }
     }
 }
 

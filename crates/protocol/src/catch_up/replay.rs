@@ -1,8 +1,8 @@
 //! Fetches missed rounds, shard by shard, and queues them in order for the caller.
 //!
-//! Workers of one machine share its link, and those of a rack its uplink. So each asks its *siblings*
-//! before any member, and waits for one that is about to fetch the same shard. Together they then
-//! fetch each round once.
+//! Workers of one machine share its link, and those of a rack its uplink. So for each shard such
+//! *siblings* draw an order. The first fetches it from a member, and the rest wait to take it from
+//! the first. Together they fetch each round once, and each passes on an equal share.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
@@ -17,8 +17,7 @@ use crate::view::{Incarnation, Peer, View, fingerprint};
 const PREFETCH_BYTES: usize = 32 << 20;
 const PREFETCH_SPANS: u64 = 64;
 const CALLS_AT_ONCE: usize = 12;
-/// Requests are sized to take this long. Siblings pass on only whole replies, so long ones would
-/// wait at every hop.
+/// Requests are sized to take this long, so that the rounds come in order on a slow link too.
 const CALL_TIME: Duration = Duration::from_millis(200);
 /// Holders are first tried at random, since a rack that returns wants the same shards at once.
 const RANDOM_HOLDERS_TRIED: usize = 3;
@@ -85,6 +84,8 @@ pub struct Replay<S> {
     batches: VecDeque<Batch<S>>,
     /// Workers that have failed to answer in this view. They are asked last.
     silent: BTreeSet<Incarnation>,
+    /// Those that the searches under way began with.
+    siblings: Vec<Peer>,
     parts_in_a_request: usize,
     /// A sibling has said that a part is coming, so it is no use asking for later ones before this.
     siblings_due: Duration,
@@ -98,6 +99,7 @@ impl<S: Kept> Replay<S> {
             ready,
             batches,
             silent: BTreeSet::new(),
+            siblings: Vec::new(),
             parts_in_a_request: 1,
             siblings_due: Duration::ZERO,
         }
@@ -143,9 +145,13 @@ impl<S: Kept> Replay<S> {
     /// Gives up on calls to workers that have gone, and starts every search afresh.
     pub fn enter_view(&mut self, view: &View) {
         self.silent.clear();
+        self.search_afresh(|source| view.rank_of(source.peer.incarnation).is_some());
+    }
+
+    fn search_afresh(&mut self, may_answer: impl Fn(&Source) -> bool) {
         for fetch in self.batches.iter_mut().flat_map(|batch| &mut batch.fetches) {
             let callee = fetch.sources.front().filter(|_| fetch.call.is_some());
-            if callee.is_none_or(|source| view.rank_of(source.peer.incarnation).is_none()) {
+            if !callee.is_some_and(&may_answer) {
                 fetch.call = None;
                 fetch.sources.clear();
             } else {
@@ -159,16 +165,13 @@ impl<S: Kept> Replay<S> {
     /// Asks for as many of `missed` as there is room for. They begin with the caller's next round.
     pub fn advance(&mut self, missed: Range<u64>, sources: &Sources<'_>, outbox: &mut Outbox) {
         self.open_batches(missed);
-        let mut open = BTreeSet::new();
-        for fetch in self.batches.iter_mut().flat_map(|batch| &mut batch.fetches) {
-            // A sibling that has stopped polling may be frozen, and no view will say so.
-            let is_lost = |to: &Source| to.is_sibling && !sources.siblings.contains(&to.peer);
-            while fetch.sources.len() > 1 && fetch.sources.front().is_some_and(is_lost) {
-                fetch.sources.pop_front();
-                fetch.call = None;
-            }
-            open.extend(fetch.call.map(|(call, _)| call));
+        // A sibling that has stopped polling may be frozen, and no view will say so.
+        if self.siblings != sources.siblings {
+            self.siblings = sources.siblings.to_vec();
+            self.search_afresh(|to| !to.is_sibling || sources.siblings.contains(&to.peer));
         }
+        let fetches = self.batches.iter().flat_map(|batch| &batch.fetches);
+        let open = BTreeSet::from_iter(fetches.filter_map(|fetch| Some(fetch.call?.0)));
         if open.len() >= CALLS_AT_ONCE {
             return;
         }
@@ -383,11 +386,25 @@ impl Sources<'_> {
         let holders = first.into_iter().chain(ranks).map(peer).filter(|&holder| holder != me);
         let mut holders = Vec::from_iter(holders.take(HOLDERS_TRIED));
         holders.sort_by_key(|holder| silent.contains(&holder.incarnation));
-        let siblings = self.siblings.iter().filter(|peer| !silent.contains(&peer.incarnation));
-        let siblings = siblings.filter(|_| !holders.is_empty());
+        let is_before_us =
+            |peer: &&Peer| turn(sharding, peer, round, shard) < turn(sharding, me, round, shard);
+        let mut siblings = Vec::from_iter(self.siblings.iter().filter(is_before_us));
+        siblings.retain(|peer| !silent.contains(&peer.incarnation) && !holders.is_empty());
+        siblings.sort_by_key(|peer| {
+            (peer.address.ip() != me.address.ip(), turn(sharding, peer, round, shard))
+        });
         let source = |is_sibling| move |peer: &Peer| Source { peer: peer.clone(), is_sibling };
-        siblings.map(source(true)).chain(holders.iter().copied().map(source(false))).collect()
+        siblings
+            .into_iter()
+            .map(source(true))
+            .chain(holders.iter().copied().map(source(false)))
+            .collect()
     }
+}
+
+/// Where a sibling comes in the order for a shard. Only the later of two ever waits for the other.
+pub fn turn(sharding: Sharding, peer: &Peer, round: u64, shard: usize) -> u32 {
+    fingerprint([peer.incarnation.0, round / sharding.span(), shard as u64])
 }
 
 fn are_first_of<S: Kept>(shards: &[S], rounds: &Range<u64>) -> bool {

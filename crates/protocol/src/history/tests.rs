@@ -49,9 +49,19 @@ const GRADIENT_BYTES: usize = 480_000_000;
 
 /// Every member's history after `rounds`, and how many of the last of those can be replayed.
 fn after(workers: usize, bits: usize, rounds: u64, kept: Option<u64>) -> (Vec<usize>, usize) {
-    let (view, sharding) = (ring(workers), Sharding::new(GRADIENT_BYTES / 32 * bits));
+    after_for(GRADIENT_BYTES, workers, bits, rounds, kept)
+}
+
+fn after_for(
+    gradient_bytes: usize,
+    workers: usize,
+    bits: usize,
+    rounds: u64,
+    kept: Option<u64>,
+) -> (Vec<usize>, usize) {
+    let (view, sharding) = (ring(workers), Sharding::new(gradient_bytes / 32 * bits));
     let histories = Vec::from_iter((0..workers).map(|rank| {
-        let mut history = History::new(sharding, Retention::new(GRADIENT_BYTES, kept));
+        let mut history = History::new(sharding, Retention::new(gradient_bytes, kept));
         (0..rounds).for_each(|round| commit(&mut history, &view, rank, round));
         history
     }));
@@ -72,6 +82,14 @@ fn history_is_at_most_one_gradient_at_any_worker_count_and_bits() {
 fn spare_copies_make_way_for_older_rounds() {
     // Three whole copies of each would be 12 rounds.
     assert!(after(3, 2, 150, None).1 >= 25);
+}
+
+#[test]
+fn members_are_loaded_alike_so_history_reaches_nearly_as_far_as_their_room_allows() {
+    // Eight have room for the only copies of 92 rounds.
+    for rounds in [100, 200, 300, 400] {
+        assert!(after_for(12_000_000, 8, 2, rounds, None).1 >= 75);
+    }
 }
 
 #[test]

@@ -7,7 +7,7 @@ use crate::gossip::Gossip;
 use crate::reports::Reports;
 use crate::set::MemberSet;
 use crate::succession::Successor;
-use crate::view::{Reason, View};
+use crate::view::{Reason, View, fingerprint};
 
 /// The head start that each group of writers gives the group before it. Groups double in size.
 const HEAD_START: Duration = Duration::from_millis(250);
@@ -131,15 +131,17 @@ impl ViewChange {
         self.complete_since.is_some_and(|since| now >= since + TIME_TO_ASK)
     }
 
-    /// A member to call on, since its own neighbours may all be dead. Every member looks the same
-    /// distance round the ring, so that no one is called by many at once.
+    /// A member to call on, since its own neighbours may all be dead. Each member begins at a
+    /// distance of its own. If all used the same, groups could miss one another for a dozen probes.
     pub fn probe(&mut self, now: Duration) -> Option<usize> {
         if now < self.probed + self.probe_interval() {
             return None;
         }
         (self.probed, self.probes) = (now, self.probes + 1);
         // Multiples of the golden ratio spread evenly, and in time reach every distance.
-        let distance = (self.probes as f64 * 0.618_033_988_75).fract() * self.members as f64;
+        let start = f64::from(fingerprint([self.me as u64])) / f64::from(u32::MAX);
+        let distance =
+            (start + self.probes as f64 * 0.618_033_988_75).fract() * self.members as f64;
         let member = (self.me + distance as usize) % self.members;
         // Whoever passed on a report may have died before it could pass on a successor.
         let heard = match &self.successor {

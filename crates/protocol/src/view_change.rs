@@ -127,8 +127,11 @@ impl ViewChange {
         self.blocked.is_some() || (is_overdue && !self.is_spreading(now))
     }
 
+    /// Only the member that was asked can admit one, so it is given as long again to write the view.
     pub fn absent_had_time(&self, now: Duration) -> bool {
-        self.complete_since.is_some_and(|since| now >= since + TIME_TO_ASK)
+        let has_asked_another = self.reports.proposers.iter().any(|member| member != self.me);
+        let time = TIME_TO_ASK * (1 + u32::from(has_asked_another));
+        self.complete_since.is_some_and(|since| now >= since + time)
     }
 
     /// A member to call on, since its own neighbours may all be dead. Each member begins at a

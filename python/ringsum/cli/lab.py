@@ -18,6 +18,7 @@ def lab(
     command: Annotated[list[str] | None, typer.Argument(help="What each worker runs.")] = None,
     store: options.Store = StoreKind.COORDINATOR,
     restarts: options.Restarts = 0,
+    processes: options.Processes = None,
     rate: options.Rate = None,
     rack_size: options.RackSize = Topology.rack_size,
     oversubscription: options.Oversubscription = Topology.oversubscription,
@@ -41,6 +42,9 @@ def lab(
     schedule: Annotated[
         str, typer.Option(help="auto, flat, nested or direct.", rich_help_panel=_FAULTS)
     ] = "auto",
+    layout: Annotated[
+        str, typer.Option(help="A replica's: sharded, whole or zero.", rich_help_panel=_FAULTS)
+    ] = "sharded",
     values: Annotated[
         float, typer.Option(min=1, help="In each gradient.", rich_help_panel=_FAULTS)
     ] = 1e5,
@@ -63,14 +67,14 @@ def lab(
         from ringsum.lab.faults.scene import RecordedJob
 
         job = RecordedJob(workers, store, topology, schedule, int(values), compute)
-        job = replace(job, signals=signals, forks=forks)
+        job = replace(job, signals=signals, forks=forks, processes=processes, layout=layout)
         kinds = [*filter(None, faults.split(",")), *nemesis.draw(job, random_faults, seed)]
         nemesis.run(job, kinds, record, seed, lambda line: typer.echo(line, err=True))
         return check(record, allowance)
     if not command or record or faults or random_faults:
         raise typer.BadParameter("give either a COMMAND, or --record and any faults")
 
-    with Fleet(command, workers, store=store, topology=topology) as fleet:
+    with Fleet(command, workers, processes=processes, store=store, topology=topology) as fleet:
         store_host = fleet.network.hosts[store.hosts[0]]
         typer.echo(
             f"[ringsum] job {fleet.env['RINGSUM_JOB']} at {fleet.store.url}; "

@@ -36,6 +36,12 @@ Coordinator = Annotated[
 JobName = Annotated[str | None, typer.Option(envvar="RINGSUM_JOB", help="As its workers have it.")]
 Command = Annotated[list[str], typer.Argument(help="What each worker runs.", show_default=False)]
 Workers = Annotated[int, typer.Option("--workers", "-n", min=1, help="How many workers to start.")]
+Processes = Annotated[
+    int | None,
+    typer.Option(
+        min=1, help="Each worker is a replica of so many processes. See ringsum.replicas."
+    ),
+]
 Store = Annotated[
     StoreKind, typer.Option(help="The embedded coordinator, or three members of a real etcd.")
 ]

@@ -11,6 +11,7 @@ def run(
     workers: options.Workers,
     store: options.Store = StoreKind.COORDINATOR,
     restarts: options.Restarts = 0,
+    processes: options.Processes = None,
 ) -> None:
     """Start a store and workers on this machine: ringsum run -n 8 -- python train.py
 
@@ -18,7 +19,7 @@ def run(
     and otherwise that of the first to fail for good. Workers exit with 70, and are not restarted,
     if the job ended without its rank 0.
     """
-    with Fleet(command, workers, store=store) as fleet:
+    with Fleet(command, workers, processes=processes, store=store) as fleet:
         fleet.start()
         local_jobs.publish(fleet)
         raise typer.Exit(fleet.wait(restarts))

@@ -4,6 +4,7 @@ import json
 import os
 import secrets
 import signal
+import sys
 from collections.abc import Mapping, Sequence
 from contextlib import ExitStack, closing, suppress
 from pathlib import Path
@@ -12,6 +13,7 @@ from typing import Any
 
 from ringsum import _core, set_up
 from ringsum.ending import UNFINISHED
+from ringsum.lab import replica
 from ringsum.lab.errors import LabError
 from ringsum.lab.network import Network
 from ringsum.lab.process import Process, kill_together
@@ -25,7 +27,8 @@ _LOOK_EVERY_SECONDS = 0.5
 class Fleet:
     """Workers w0, w1, ... all run `command`, on loopback or, given a `topology`, in a lab.
 
-    Nothing runs until `start`. Leaving the `with` block ends and removes everything.
+    With `processes`, each is a replica of so many. Nothing runs until `start`. Leaving the `with`
+    block ends and removes everything.
     """
 
     def __init__(
@@ -33,6 +36,7 @@ class Fleet:
         command: Sequence[str],
         workers: int,
         *,
+        processes: int | None = None,
         store: StoreKind = StoreKind.COORDINATOR,
         topology: Topology | None = None,
         env: Mapping[str, str] | None = None,
@@ -41,7 +45,9 @@ class Fleet:
         raise_descriptor_limit()
         names = [f"w{rank}" for rank in range(workers)]
         self.secret = os.environ.get("RINGSUM_SECRET") or secrets.token_urlsafe(32)
-        self._output = output
+        self._output, self._processes = output, processes
+        if processes:
+            command = [sys.executable, "-I", "-S", replica.__file__, str(processes), *command]
         with ExitStack() as stack:
             network = None
             if topology:
@@ -149,7 +155,9 @@ class Fleet:
     def _job_env(self, names: Sequence[str]) -> dict[str, str]:
         state_directory = self.directory / "state"
         state_directory.mkdir()
-        cores_each = str(max(1, len(os.sched_getaffinity(0)) // len(names)))
+        cores_each = str(
+            max(1, len(os.sched_getaffinity(0)) // len(names) // (self._processes or 1))
+        )
         defaults = {
             "RINGSUM_JOB": "run",
             "RINGSUM_STATE_DIR": str(state_directory),
@@ -173,6 +181,8 @@ class Fleet:
     def _worker_env(self, name: str, rank: int) -> dict[str, str]:
         env = {**self.env, "RINGSUM_NAME": name}
         env |= dict.fromkeys(["RINGSUM_RANK", "RANK", "LOCAL_RANK"], str(rank))
+        if self._processes:
+            env["RINGSUM_REPLICA"] = str(rank)
         if self.site.network:
             env["RINGSUM_RACK"] = self.site.network.hosts[name].rack
         return env

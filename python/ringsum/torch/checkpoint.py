@@ -4,7 +4,7 @@ import base64
 import logging
 import os
 import zlib
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from pathlib import Path
 from typing import Any
 from urllib.parse import quote
@@ -153,7 +153,11 @@ class RingsumState:
         self.note_copy()
 
     def _digest(self) -> int:
-        """Of a few values of every parameter."""
-        flat = (weight.detach().reshape(-1) for weight in self._parameters)
-        samples = [values[:: 1 + len(values) // _VALUES_SAMPLED].float() for values in flat]
-        return zlib.crc32(torch.cat(samples).cpu().numpy().data)
+        return digest(self._parameters)
+
+
+def digest(weights: Iterable[torch.Tensor]) -> int:
+    """Of a few values of each."""
+    flat = (weight.detach().reshape(-1) for weight in weights)
+    samples = [values[:: 1 + len(values) // _VALUES_SAMPLED].float() for values in flat]
+    return zlib.crc32(torch.cat(samples).cpu().numpy().data)

@@ -188,6 +188,22 @@ def local(tensor: Any) -> Any:
     return getattr(tensor, "_local_tensor", tensor)
 
 
+def is_fully_sharded(tensor: Any) -> bool:
+    """Whether it is a DTensor that is cut along one dimension, as `fully_shard` cuts it."""
+    return [type(each).__name__ for each in getattr(tensor, "placements", ())] == ["Shard"]
+
+
+def sharded_modules(module: torch.nn.Module) -> list[Any]:
+    return [each for each in module.modules() if hasattr(each, "_get_fsdp_state")]
+
+
+def reduces_gradients(sharded: Any) -> bool:
+    """Not after `set_requires_gradient_sync(False)`, or `set_requires_all_reduce(False)`."""
+    state = sharded._get_fsdp_state()
+    groups = getattr(state, "_fsdp_param_groups", None) or filter(None, [state._fsdp_param_group])
+    return all(group.reduce_grads and group.all_reduce_grads for group in groups)
+
+
 def sharding_of(tensor: Any) -> tuple[list[int], int | None]:
     """A DTensor's whole shape, and the dimension that is cut, if any."""
     (placement,) = tensor.placements

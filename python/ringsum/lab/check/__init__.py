@@ -3,7 +3,7 @@
 It knows only what callers submitted and got back, and nothing of how ringsum works.
 """
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 
 from ringsum.lab.check import checkpoints, conservation, recovery, steps
@@ -24,8 +24,23 @@ class Verdict:
 
 
 def check(folder: Path, allowance_s: float = recovery.BUSY_MACHINE_ALLOWANCE_S) -> Verdict:
-    """A recovery breaks its promise if it takes `allowance_s` longer than its bound."""
-    history = History.read(folder)
+    """A recovery breaks its promise if it takes `allowance_s` longer than its bound.
+
+    Replicas have a record for each of their processes, and each must keep every promise.
+    """
+    shards = sorted({path.name for path in folder.glob("shard-*")})
+    if not shards:
+        return _check(History.read(folder), allowance_s)
+    verdicts = {shard: _check(History.read(folder, shard), allowance_s) for shard in shards}
+    broken = {
+        promise: [f"{name}: {how}" for name, v in verdicts.items() for how in v.broken[promise]]
+        for promise in verdicts[shards[0]].broken
+    }
+    apart = steps.shards_commit_together({name: v.history for name, v in verdicts.items()})
+    return replace(verdicts[shards[0]], broken={**broken, "shards commit together": list(apart)})
+
+
+def _check(history: History, allowance_s: float) -> Verdict:
     ledger = conservation.Ledger(history)
     found = {
         "agreement": steps.agreement(history),

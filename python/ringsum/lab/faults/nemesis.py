@@ -9,7 +9,8 @@ from pathlib import Path
 
 from ringsum.lab.errors import LabError
 from ringsum.lab.faults import record
-from ringsum.lab.faults.catalogue import FAULTS, Promise
+from ringsum.lab.faults.catalogue import FAULTS, Fault, Promise
+from ringsum.lab.faults.replica_faults import REPLICA_FAULTS
 from ringsum.lab.faults.scene import RecordedJob, Scene, Stuck
 
 _FEWEST_WORKERS = 3
@@ -17,7 +18,7 @@ _FEWEST_WORKERS = 3
 
 def draw(job: RecordedJob, count: int, seed: int) -> list[str]:
     """Random faults that suit the job. Every kind comes once before any comes again."""
-    kinds = [kind for kind, fault in FAULTS.items() if fault.suits(job)]
+    kinds = list(_suitable(job))
     chance = random.Random(seed)
     rounds = (chance.sample(kinds, len(kinds)) for _ in itertools.count())
     return list(itertools.islice(itertools.chain.from_iterable(rounds), count))
@@ -31,7 +32,7 @@ def run(
     say: Callable[[str], object] = lambda line: None,
 ) -> None:
     """A job that gets stuck ends the run. That goes into the record, for the checker to report."""
-    suitable = [kind for kind, fault in FAULTS.items() if fault.suits(job)]
+    suitable = list(_suitable(job))
     if unknown := set(kinds) - set(suitable):
         raise LabError(f"this job cannot have {sorted(unknown)}; choose from {', '.join(suitable)}")
     if job.workers < _FEWEST_WORKERS:
@@ -49,8 +50,13 @@ def run(
             log.write("stuck", why=str(stuck))
 
 
+def _suitable(job: RecordedJob) -> dict[str, Fault]:
+    faults = REPLICA_FAULTS if job.processes else FAULTS
+    return {kind: fault for kind, fault in faults.items() if fault.suits(job)}
+
+
 def _strike(scene: Scene, kind: str, log: record.Writer) -> None:
-    fault = FAULTS[kind]
+    fault = _suitable(scene.job)[kind]
     _linger_within_a_step(scene)
     scene.victims, scene.struck = [], time.time()
     within = fault.bound(scene.job) if fault.promise is Promise.GOES_ON else None

@@ -1,0 +1,18 @@
+"""Several processes to a worker, as on a server with a process for each GPU. See docs/replicas.md.
+
+Every process of a replica runs the script, and holds a `DataParallel`. Only the first has a real
+ring. The others are told all that it says, at the same points of the script, so all decide alike.
+
+    processes   the calls that they make together, and their common end
+    ring        what each of them sees of the first one's ring
+    exchange    a step, as the replica takes it
+    gradients   the sum inside the replica, and the shared memory that the ring reads and writes
+    state       the shards of the model and its optimizer, as one state to copy
+    layout      who holds what, and what is refused
+    parallel    the wrapper
+"""
+
+from ringsum.replicas.layout import rank, world_size
+from ringsum.replicas.parallel import DataParallel
+
+__all__ = ["DataParallel", "rank", "world_size"]

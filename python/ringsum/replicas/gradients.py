@@ -1,0 +1,213 @@
+"""The sum inside a replica, and the shared memory in which the ring has it, and leaves the average.
+
+Each process puts a part of every gradient there: its shard under `fully_shard`, and otherwise its
+part of a reduce-scatter. The ring sees whole tensors in their true shapes, as its codec needs.
+"""
+
+import queue
+from collections import Counter
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from contextlib import contextmanager
+from functools import partial
+from typing import Any
+
+import torch
+import torch.distributed as dist
+from torch import Tensor
+
+from ringsum.replicas.processes import Processes
+from ringsum.torch import background, private
+
+_ALIGNMENT = 16
+"""In values. The codec is fastest on whole cache lines."""
+_BUCKETS, _LEAST_BUCKET_VALUES, _MOST_BUCKET_VALUES = 32, 1 << 16, 1 << 23
+
+_reduce_scatter = getattr(dist, "reduce_scatter_single", dist.reduce_scatter_tensor)
+
+HandIn = Callable[[int, Tensor], None]
+Bucket = list[tuple[int, int]]
+"""Each parameter's index, and where its sum begins."""
+
+
+def shared_bytes(parameters: Sequence[Tensor], processes: int) -> int:
+    """The averages, the sums, and the most that buckets can be padded by."""
+    values = sum(_round_up(parameter.numel()) for parameter in parameters)
+    return 4 * (2 * values + len(parameters) * processes * _ALIGNMENT)
+
+
+class Gradients:
+    """Buckets go in the same order on every process, whichever parameters each has used.
+
+    A thread carries them, so that the backward pass never waits for the other processes.
+    """
+
+    def __init__(self, processes: Processes, parameters: Sequence[Tensor], hand_in: HandIn) -> None:
+        self._processes, self._parameters, self._hand_in = processes, parameters, hand_in
+        self.is_sharded = private.local(parameters[0]) is not parameters[0]
+        self._group: Any = None if self.is_sharded else dist.new_group()
+        self._sizes = [_round_up(parameter.numel()) for parameter in parameters]
+        memory = torch.frombuffer(processes.memory, dtype=torch.float32)
+        *averages, self._sums = memory.split([*self._sizes, len(memory) - sum(self._sizes)])
+        self.averages = [_shaped(*each) for each in zip(averages, parameters, strict=True)]
+        self.arrived: dict[int, Tensor | None] = {}
+        """This pass's gradients, in the order in which they came. None once they are on the way."""
+        self.buckets_sent = 0
+        self._order: list[int] = []
+        self._buckets: list[Bucket] = []
+        self._next = self._missing = 0
+        self._staging = torch.empty(0)
+        self._jobs: queue.SimpleQueue[Callable[[], None] | None] = queue.SimpleQueue()
+        self._carrier: background.Completion | None = None
+        self._share = 0.0
+
+    def begin(self, order: list[int], share: float) -> None:
+        """`order` is that of an earlier pass. An unsharded gradient counts `share` times."""
+        order = [*dict.fromkeys([*order, *reversed(range(len(self._parameters)))])]
+        if order != self._order:
+            self._order, self._buckets = order, self._cut(order)
+        self.arrived, self._next, self._missing, self._share = {}, 0, 0, share
+        self._jobs = queue.SimpleQueue()
+        self._carrier = background.start(partial(_run, self._jobs))
+
+    def add(self, index: int, gradient: Tensor) -> None:
+        self.arrived[index] = gradient
+        while self._next < len(self._buckets):
+            bucket = self._buckets[self._next]
+            while self._missing < len(bucket) and bucket[self._missing][0] in self.arrived:
+                self._missing += 1
+            if self._missing < len(bucket):
+                return
+            self._send_next()
+
+    def flush(self) -> None:
+        while self._next < len(self._buckets):
+            self._send_next()
+        self.stop()
+
+    def stop(self) -> None:
+        """Waits for the buckets that are on their way."""
+        carrier, self._carrier = self._carrier, None
+        if carrier is not None:
+            self._jobs.put(None)
+            carrier.synchronize()
+
+    def take_averages(self, indices: Iterable[int]) -> dict[Tensor, Tensor]:
+        """Into `.grad`, where there is one, unless autograd has given its memory to several."""
+        plain = [p.grad for p in self._parameters if p.grad is not None and not self.is_sharded]
+        sharers = Counter(gradient.untyped_storage().data_ptr() for gradient in plain)
+        averages = {}
+        for index in indices:
+            parameter = self._parameters[index]
+            if (
+                (gradient := parameter.grad) is None
+                or gradient.requires_grad
+                or (sharers and sharers[gradient.untyped_storage().data_ptr()] > 1)
+            ):
+                gradient = torch.empty_like(parameter, dtype=getattr(parameter, "grad_dtype", None))
+            own = private.local(gradient)
+            own.copy_(self._own_part(self.averages[index], parameter).view_as(own))
+            averages[parameter] = gradient
+        return averages
+
+    def _cut(self, order: list[int]) -> list[Bucket]:
+        most = min(max(sum(self._sizes) // _BUCKETS, _LEAST_BUCKET_VALUES), _MOST_BUCKET_VALUES)
+        buckets: list[Bucket] = []
+        end = 0
+        for index in order:
+            if not buckets or end + self._sizes[index] - buckets[-1][0][1] > most:
+                end = _round_up(end, self._processes.size)
+                buckets.append([])
+            buckets[-1].append((index, end))
+            end += self._sizes[index]
+        return buckets
+
+    def _send_next(self) -> None:
+        bucket = self._buckets[self._next]
+        self._next, self._missing, self.buckets_sent = self._next + 1, 0, self.buckets_sent + 1
+        gradients = [self.arrived.get(index) for index, _ in bucket]
+        self.arrived.update((index, None) for index, _ in bucket if index in self.arrived)
+        device = private.local(self._parameters[0]).device
+        computed = (
+            torch.cuda.current_stream(device).record_event() if device.type == "cuda" else None
+        )
+        self._jobs.put(partial(self._carry, bucket, gradients, device, computed))
+
+    def _carry(
+        self, bucket: Bucket, gradients: list[Tensor | None], device: torch.device, computed: Any
+    ) -> None:
+        gradients = [each if self._share else None for each in gradients]
+        with torch.no_grad(), _beside_computation(device, computed):
+            if self.is_sharded:
+                for (index, start), gradient in zip(bucket, gradients, strict=True):
+                    parameter = self._parameters[index]
+                    own = self._own_part(_shaped(self._sums[start:], parameter), parameter)
+                    own.zero_() if gradient is None else own.copy_(
+                        private.local(gradient).view_as(own)
+                    )
+            else:
+                self._reduce_scatter(bucket, gradients, device)
+        # This also tells the first process that all have written their parts.
+        users = torch.tensor([gradient is not None for gradient in gradients], dtype=torch.int32)
+        dist.all_reduce(users, group=self._processes.group)
+        for (index, start), count in zip(bucket, users.tolist(), strict=True):
+            if count and self._processes.rank == 0:
+                self._hand_in(index, _shaped(self._sums[start:], self._parameters[index]))
+
+    def _reduce_scatter(
+        self, bucket: Bucket, gradients: list[Tensor | None], device: torch.device
+    ) -> None:
+        rank, size = self._processes.rank, self._processes.size
+        first, (last, last_start) = bucket[0][1], bucket[-1]
+        values = _round_up(last_start + self._sizes[last] - first, size)
+        if len(self._staging) < values or self._staging.device != device:
+            self._staging = torch.zeros(values, dtype=torch.float32, device=device)
+        for (index, start), gradient in zip(bucket, gradients, strict=True):
+            staged = _shaped(self._staging[start - first :], self._parameters[index])
+            if gradient is None:
+                staged.zero_()
+            elif gradient.dtype == torch.float32:
+                torch.mul(gradient, self._share, out=staged)
+            else:
+                staged.copy_(gradient).mul_(self._share)
+        own = self._sums[first : first + values].view(size, -1)[rank]
+        summed = own if device.type == "cpu" else torch.empty_like(own, device=device)
+        _reduce_scatter(summed, self._staging[:values], group=self._group)
+        own.copy_(summed)
+
+    def _own_part(self, whole: Tensor, parameter: Any) -> Tensor:
+        if not self.is_sharded:
+            return whole
+        dimension = parameter.placements[0].dim
+        rows = whole.shape[dimension]
+        each = -(-rows // self._processes.size)
+        start = min(self._processes.rank * each, rows)
+        return whole.narrow(dimension, start, min(each, rows - start))
+
+
+@contextmanager
+def _beside_computation(device: torch.device, computed: Any) -> Iterator[None]:
+    """A copy to the host returns when it is done, so nothing is left on the stream."""
+    if computed is None:
+        yield
+        return
+    torch.cuda.set_device(device)
+    stream = _streams.get(device) or _streams.setdefault(device, torch.cuda.Stream(device))
+    stream.wait_event(computed)
+    with torch.cuda.stream(stream):
+        yield
+
+
+_streams: dict[torch.device, Any] = {}
+
+
+def _run(jobs: "queue.SimpleQueue[Callable[[], None] | None]") -> None:
+    for job in iter(jobs.get, None):
+        job()
+
+
+def _shaped(flat: Tensor, like: Tensor) -> Tensor:
+    return flat[: like.numel()].view(like.shape)
+
+
+def _round_up(values: int, parts: int = 1) -> int:
+    return -(-values // (parts * _ALIGNMENT)) * parts * _ALIGNMENT

@@ -1,0 +1,128 @@
+"""What every process of a replica sees of the ring, which only the first one has.
+
+A question is answered as of the last call that they made together. So all get the same answer, and
+any may ask alone. The ring's own answers can be out of date too, and its callers allow for that.
+"""
+
+from collections.abc import Callable, Mapping
+from types import SimpleNamespace
+from typing import Any, TypeVar, cast
+
+from ringsum.errors import BadInput
+from ringsum.replicas.processes import Processes
+from ringsum.replicas.state import Shares
+from ringsum.ring import Ring
+from ringsum.step import Array, Step
+
+_FIXED = ("name", "bits", "tensor_bits", "shapes", "_rank", "_min_workers")
+_CHANGING = (
+    *("members", "behind", "is_sitting_out", "next_step", "joined_late"),
+    *("bytes_sent", "write_offs", "schedule"),
+)
+T = TypeVar("T")
+
+
+class SharedRing:
+    """As much of a `Ring` as `DataParallel` and its scripts use."""
+
+    name: str
+    members: tuple[str, ...]
+    behind: int
+
+    def __init__(self, processes: Processes, shares: Shares, join: Callable[[], Ring]) -> None:
+        self.processes, self._shares = processes, shares
+        self.last_outcome: Step | BadInput | None = None
+        self._core, self._is_closed = self, False
+        self._real = cast(Ring, None)
+        """On the first process."""
+        self._place: tuple[int, int | None, str | None] = (0, None, None)
+        self._rounds_known = 0
+
+        def start(_: object) -> dict[str, Any]:
+            self._real = join()
+            return {key: getattr(self._real, key) for key in _FIXED}
+
+        vars(self).update(self.call("the start", start))
+
+    def call(self, what: str, work: Callable[[list[Any]], T], own: object = None) -> T:
+        """As `Processes.call`, for what may move the ring, or copy the model."""
+
+        def work_and_look(parts: list[Any]) -> tuple[T, dict[str, Any]]:
+            return work(parts), self._look()
+
+        try:
+            result, seen = self.processes.call(what, work_and_look, own, self._shares)
+        finally:
+            self._shares.release()
+        vars(self).update(seen)
+        return result
+
+    def request_flush(self, step: int | None = None) -> None:
+        if self._real is not None:
+            self._real.request_flush(step)
+
+    def residuals(self) -> dict[str, Array]:
+        return self.call("residuals()", lambda _: self._real.residuals())
+
+    def state_dict(self) -> dict[str, Any]:
+        return self.processes.from_first("ringsum_state", lambda: self._real.state_dict())
+
+    def load_state_dict(self, state: Mapping[str, Any]) -> None:
+        self.processes.call("loading ringsum_state", lambda _: self._real.load_state_dict(state))
+
+    def leave(self, timeout: float = 60.0) -> bool:
+        return self.call("leave()", lambda _: self._real.leave(timeout))
+
+    def close(self) -> None:
+        self._end(Ring.close)
+
+    def go_alone(self) -> None:
+        """At exit, the first process waits for the job's end, and no process for another."""
+        self.processes.close()
+        self.call = lambda _, work, own=None: work([own])  # type: ignore[method-assign,assignment]
+
+    def _detach(self) -> None:
+        self._end(Ring._detach)
+
+    def _reload(self) -> None:
+        self.call("a copy of the model", lambda _: self._real._reload())
+
+    # The rest stands for `Ring._core`, as collectives use it.
+
+    def collective_place(self) -> tuple[int, int | None, str | None]:
+        return self._place
+
+    def rounds_known(self) -> int:
+        return self._rounds_known
+
+    def gather(self, *args: Any) -> Any:
+        return self.call("a collective", lambda _: self._real._core.gather(*args))
+
+    def fetch_set_up_log(self) -> Any:
+        return self.call("a collective", lambda _: self._real._core.fetch_set_up_log())
+
+    def publish_set_up_log(self, log: bytes) -> None:
+        if self._real is not None:
+            self._real._core.publish_set_up_log(log)
+
+    def _look(self) -> dict[str, Any]:
+        real = self._real
+        seen = {key: getattr(real, key) for key in _CHANGING}
+        seen |= {
+            "_place": real._core.collective_place(),
+            "_rounds_known": real._core.rounds_known(),
+        }
+        # It is known by its identity, so it must be sent only once.
+        if (outcome := real.last_outcome) is self.last_outcome:
+            return seen
+        if isinstance(outcome, Step):
+            raw = outcome.report._raw  # It is native, and cannot be pickled.
+            fields = {key: getattr(raw, key) for key in dir(raw) if key[0] != "_"}
+            outcome.report._raw = cast(Any, SimpleNamespace(**fields))
+        return seen | {"last_outcome": outcome}
+
+    def _end(self, end: Callable[[Ring], None]) -> None:
+        self._is_closed = True
+        self.processes.close()
+        if self._real is not None:
+            end(self._real)

@@ -1,0 +1,95 @@
+"""The states of a replica's processes, as one state that the first gives out and takes in.
+
+It is the first process's bytes, and then each other's, without those that are the same in all.
+"""
+
+import json
+from collections.abc import Callable, Sequence
+from typing import Any
+
+import numpy as np
+import torch
+import torch.distributed as dist
+
+from ringsum.replicas.processes import Processes
+from ringsum.state import Access, Buffer, Bytes, SharedState
+
+_PIECE_BYTES = 16 << 20
+
+
+class Shares:
+    """A `SharedState` on the first process. On all, it serves the methods named `_own`."""
+
+    def __init__(
+        self, processes: Processes, own: SharedState, common: Callable[[], int] | None
+    ) -> None:
+        """`common` counts the bytes that every process's state begins with. None stands for all."""
+        self._processes, self._access = processes, Access(own, is_in_place=True)
+        self._all = range(processes.size)
+        self._holders = range(1) if common is None else self._all
+        self._common, self._common_bytes = common, 0
+
+    def describe(self) -> tuple[bytes, Sequence[Buffer]]:
+        described = self.ask(self._holders, "describe_own")
+        common = described[0][1] if self._common is None else self._common()
+        return json.dumps([described, common]).encode(), self._parts(described, common)
+
+    def prepare(self, header: bytes) -> Sequence[Buffer]:
+        described, self._common_bytes = json.loads(header)
+        self.ask(self._all, "prepare_own", described)
+        return self._parts(described, self._common_bytes)
+
+    def loaded(self) -> None:
+        self.ask(self._all, "finish_own", self._common_bytes)
+
+    def release(self) -> None:
+        self._access.described = None
+
+    def ask(self, ranks: range, method: str, *args: object) -> list[Any]:
+        return self._processes.ask(ranks, self, method, *args)
+
+    def describe_own(self) -> tuple[str, int]:
+        header, size, _ = self._access.describe()
+        return header.decode(), size
+
+    def read_own(self, start: int, stop: int) -> Bytes:
+        return np.concatenate(self._access.read(start, stop))
+
+    def prepare_own(self, described: list[tuple[str, int]]) -> None:
+        header, size = described[self._processes.rank % len(described)]
+        self._access.prepare(header.encode(), size)
+
+    def write_own(self, start: int, values: Bytes) -> None:
+        self._access.write(start, values)
+
+    def finish_own(self, common: int) -> None:
+        self.release()
+        is_first = self._processes.rank == 0
+        for start in range(0, common, _PIECE_BYTES):
+            stop = min(start + _PIECE_BYTES, common)
+            piece = self.read_own(start, stop) if is_first else np.empty(stop - start, np.uint8)
+            dist.broadcast(torch.from_numpy(piece), 0, self._processes.group)
+            if not is_first:
+                self.write_own(start, piece)
+        self._access.finish()
+
+    def _parts(self, described: list[tuple[str, int]], common: int) -> list[Buffer]:
+        sizes = [size for _, size in described]
+        return [_Part(self, rank, common if rank else 0, size) for rank, size in enumerate(sizes)]
+
+
+class _Part:
+    """One process's bytes, from `first` to `last`."""
+
+    def __init__(self, shares: Shares, rank: int, first: int, last: int) -> None:
+        self._shares, self._rank, self._first = shares, range(rank, rank + 1), first
+        self.nbytes = last - first
+
+    def read(self, start: int, stop: int) -> Bytes:
+        (values,) = self._shares.ask(
+            self._rank, "read_own", self._first + start, self._first + stop
+        )
+        return values  # type: ignore[no-any-return]
+
+    def write(self, start: int, values: Bytes) -> None:
+        self._shares.ask(self._rank, "write_own", self._first + start, values)

@@ -67,7 +67,9 @@ def lab(
         from ringsum.lab.faults.scene import RecordedJob
 
         job = RecordedJob(workers, store, topology, schedule, int(values), compute)
-        job = replace(job, signals=signals, forks=forks, processes=processes, layout=layout)
+        job = replace(job, signals=signals, forks=forks)
+        if processes:
+            job = replace(job, processes=processes, layout=layout, flushes=0.05)
         kinds = [*filter(None, faults.split(",")), *nemesis.draw(job, random_faults, seed)]
         nemesis.run(job, kinds, record, seed, lambda line: typer.echo(line, err=True))
         return check(record, allowance)

@@ -217,7 +217,7 @@ class Trainer:
 def _digest(tensors: Iterable[Tensor]) -> str:
     digest = hashlib.sha1()
     for tensor in tensors:
-        digest.update(local(tensor).detach().numpy().tobytes())
+        digest.update(local(tensor).detach().clone().numpy().tobytes())
     return digest.hexdigest()[:12]
 
 

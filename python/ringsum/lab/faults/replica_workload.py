@@ -76,7 +76,7 @@ class Trainer:
         self.random = np.random.default_rng(seed)
         """The same on all of the replica's processes."""
         self.step = self.told = 0
-        self.done = False
+        self.done = self.has_updated = False
 
         rows = int(options.values) // (_LAYERS * _WIDTH) | 1
         self.module = Model(rows, self.size)
@@ -141,13 +141,16 @@ class Trainer:
         if asks_for_flush := self.random.random() * len(self.ring.members) < self.options.flushes:
             self.ring.request_flush(self.step + 1)
         loss = self.model(own, self.reach)
+        # A restarted wrapper adds no gradient until its optimizer has applied a step.
+        abstains = self.step > 0 and not self.has_updated
         self.note.write(
             "submit",
             step=self.step,
             model=" ".join(layer.seen for layer in self.module.layers),  # type: ignore[misc]
             tickets=summed[0][self.rank, :-1].tolist(),  # type: ignore[index]
             gradient=self.sample(summed[1:], self.first_row),
-            bad=bad,
+            bad=bad and not abstains,
+            abstains=abstains,
             behind=self.ring.behind or self.ring.last_outcome is not self.model.last_step,
             asks_for_flush=asks_for_flush,
         )
@@ -169,7 +172,7 @@ class Trainer:
         self.optimizer.step()
         self.reach("updated")
         self.scheduler.step()
-        self.step, self.done = self.step + 1, bool(stop)
+        self.step, self.done, self.has_updated = self.step + 1, bool(stop), True
         held = getattr(self.optimizer, "optim", self.optimizer).state
         moments = (held[w][key] for w in self.weights if w in held for key in sorted(held[w]))
         self.note.write(

@@ -125,3 +125,7 @@ def _variable(name: str, meaning: str) -> int:
     if not os.environ.get(name, "").isdigit():
         raise SettingError(f"set {name} to {meaning}, or use `ringsum run --processes`")
     return int(os.environ[name])
+
+
+if "RINGSUM_REPLICA" in os.environ:
+    private.keep_restarts_apart()

@@ -97,14 +97,15 @@ class Processes:
 
     def _lead(self, what: str, work: Callable[[list[Any]], T], own: object) -> tuple[Any, Any]:
         calls = {0: (what, own), **{rank: self._receive(rank) for rank in sorted(self._links)}}
-        for rank, (theirs, _) in calls.items():
-            if theirs != what:
-                self._out_of_step(
-                    f"the first process came to {what}, and process {rank} to {theirs}"
-                )
-        result = _attempt(work, [part for _, part in calls.values()])
+        if strays := [rank for rank, (theirs, _) in calls.items() if theirs != what]:
+            how = f"process 0 came to {what}, and process {strays[0]} to {calls[strays[0]][0]}"
+            result = _attempt(self._out_of_step, how)
+        else:
+            result = _attempt(work, [part for _, part in calls.values()])
         for rank in self._links:
             self._send(rank, "result", result)
+        if strays:
+            self.close()
         return result
 
     def _follow(self, what: str, own: object, servant: object) -> Any:

@@ -22,7 +22,7 @@ from urllib.parse import parse_qsl, urlparse
 import torch
 from torch import Tensor
 from torch._C._distributed_c10d import GradBucket as GradBucket
-from torch._C._distributed_c10d import Store, _create_work_from_future
+from torch._C._distributed_c10d import PrefixStore, Store, _create_work_from_future
 from torch.distributed import distributed_c10d
 from torch.futures import Future
 from torch.nn.parallel import DistributedDataParallel
@@ -297,6 +297,19 @@ def skip_rendezvous_for(backend: str) -> None:
 
     replace("env")
     replace("tcp")
+
+
+def keep_restarts_apart() -> None:
+    """torchrun keeps its store over a restart, so processes would dial their dead predecessors."""
+    handlers = importlib.import_module("torch.distributed.rendezvous")._rendezvous_handlers
+    usual, count = handlers["env"], os.environ.get("TORCHELASTIC_RESTART_COUNT", "0")
+
+    def handler(url: str, **options: Any) -> Iterator[tuple[Store, int, int]]:
+        for store, rank, size in usual(url, **options):
+            yield PrefixStore(f"restart-{count}", store), rank, size
+
+    if count != "0":
+        handlers["env"] = handler
 
 
 def rank_and_size(url: str = "") -> tuple[int, int]:

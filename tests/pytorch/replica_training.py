@@ -1,0 +1,143 @@
+"""A sharded or whole model in replicas, with accumulation, clipping, a schedule and checkpoints."""
+
+import os
+import signal
+import sys
+import time
+from pathlib import Path
+
+import ringsum.replicas
+import torch
+import torch.distributed as dist
+import torch.distributed.checkpoint as checkpoints
+from torch import nn
+from torch.distributed.checkpoint.state_dict import get_state_dict, set_state_dict
+from torch.distributed.device_mesh import init_device_mesh
+from torch.distributed.fsdp import fully_shard
+from torch.utils.data import DataLoader, DistributedSampler
+
+WIDTH, MICRO_BATCHES, FAULT_STEP, SAVE_STEP = 63, 2, 5, 4
+
+
+class Trainer:
+    def __init__(self, is_sharded):
+        torch.manual_seed(0)
+        layers = [nn.Linear(WIDTH, WIDTH), nn.Tanh(), nn.Linear(WIDTH, WIDTH), nn.Linear(WIDTH, 1)]
+        self.module = nn.Sequential(*layers)
+        if is_sharded:
+            mesh = init_device_mesh("cpu", (dist.get_world_size(),))
+            for part in (layers[0], layers[2], self.module):
+                fully_shard(part, mesh=mesh)
+        self.optimizer = torch.optim.SGD(self.module.parameters(), lr=0.05, momentum=0.8)
+        self.scheduler = torch.optim.lr_scheduler.CosineAnnealingWarmRestarts(self.optimizer, 7)
+
+    def loss(self, model, rank, step, micro):
+        generator = torch.Generator().manual_seed((step * 100 + rank) * MICRO_BATCHES + micro)
+        x = torch.randn(16, WIDTH, generator=generator)
+        return (model(x)[:, 0] - x[:, 0] - rank).square().mean()
+
+    def update(self):
+        nn.utils.clip_grad_norm_(self.module.parameters(), 0.5)
+        self.optimizer.step()
+        self.scheduler.step()
+        self.optimizer.zero_grad()
+
+    def step(self, model, step):
+        for micro in range(MICRO_BATCHES):
+            self.module.set_requires_gradient_sync(micro == MICRO_BATCHES - 1)
+            self.loss(model, ringsum.replicas.rank(), step, micro).backward()
+        self.update()
+
+    def save(self, model, path, **more):
+        weights = {key: value.full_tensor() for key, value in self.module.state_dict().items()}
+        write_offs = [*map(tuple, model.ring.write_offs)]
+        if dist.get_rank() == 0:
+            torch.save({"weights": weights, "write_offs": write_offs, **more}, path)
+
+
+def faults(directory, fault):
+    """Process 1 of replica 2 stops or dies, while its process 0 waits for it in Gloo."""
+    trainer, counted, backward = Trainer(True), {}, set()
+    model = ringsum.replicas.DataParallel(trainer.module, trainer.optimizer)
+    trainer.module[0].weight.register_post_accumulate_grad_hook(lambda _: backward.add(model.step))
+    for step in model.steps(10_000):
+        if step == FAULT_STEP and ringsum.replicas.rank() == 5 and fault == "die":
+            signal.raise_signal(signal.SIGKILL)
+        if step == FAULT_STEP and ringsum.replicas.rank() == 4 and fault == "freeze":
+            print("frozen", os.getpid(), flush=True)
+            signal.raise_signal(signal.SIGSTOP)
+        trainer.step(model, step)
+        counted[model.step - 1] = members = model.last_step.members
+        if model.is_leader:
+            print("step", step, len(members), flush=True)
+        if step > FAULT_STEP and len(members) == 3:
+            break
+        time.sleep(0.1 * (step > FAULT_STEP and model.ring.name in members))
+    trainer.save(model, directory / f"{model.ring.name}.pt", counted=counted, backward=backward)
+    if model.leads:
+        model.state_dict()
+
+
+def resume(directory, label):
+    trainer = Trainer(True)
+    model = ringsum.replicas.DataParallel(trainer.module, trainer.optimizer)
+
+    def state():
+        weights, optimizer = get_state_dict(trainer.module, trainer.optimizer)
+        others = {"scheduler": trainer.scheduler, "ringsum": model.ringsum_state}
+        return {"model": weights, "optimizer": optimizer, **others}
+
+    if (path := directory / "checkpoint").exists():
+        checkpoints.load(loaded := state(), checkpoint_id=path)
+        parts = {"model_state_dict": loaded["model"], "optim_state_dict": loaded["optimizer"]}
+        set_state_dict(trainer.module, trainer.optimizer, **parts)
+    first = model.step
+    model.flush_every(SAVE_STEP)
+    for step in model.steps(SAVE_STEP + 3):
+        trainer.step(model, step)
+        if model.step == SAVE_STEP and model.leads:
+            checkpoints.save(state(), checkpoint_id=path)
+    trainer.save(model, directory / f"{label}-{model.ring.name}.pt", first=first)
+
+
+def refusals(directory):
+    def refused(words, is_sharded=True, before=None, after=None, wrap=None):
+        trainer, model = Trainer(is_sharded), None
+        try:
+            kept = [before and before(trainer)]
+            wrap = wrap or ringsum.replicas.DataParallel
+            model = wrap(trainer.module, trainer.optimizer, job=words.replace(" ", "-"))
+            kept += [after and after(model)]
+            trainer.loss(model, 0, 0, 0).backward()
+        except ringsum.Error as error:
+            assert words in str(error), error
+        else:
+            raise AssertionError(f"nothing was refused with '{words}'")
+        finally:
+            if model is not None:
+                model.close()
+        (directory / words).touch()
+
+    def apart(model):
+        model.collectives.barrier() if dist.get_rank() else model.collectives.sum(1)
+
+    data = range(100)
+    refused("only ringsum.replicas.DataParallel", False, wrap=ringsum.torch.DataParallel)
+    refused("the same samples", after=lambda _: DistributedSampler(data))
+    refused("one weight", after=lambda model: model.weigh(1 + dist.get_rank()))
+    refused("Loader", after=lambda model: ringsum.torch.Loader(model, DataLoader(data)))
+    refused("sparse=False", False, lambda t: t.module.append(nn.Embedding(2, 2, sparse=True)))
+    refused("not sharded by fully_shard alone", before=lambda t: t.module.append(nn.Linear(1, 1)))
+    refused("must do the same", after=apart)
+    refused("GradScaler", after=lambda _: torch.amp.GradScaler("cpu"))
+
+
+def differ(directory):
+    trainer = Trainer(True)
+    ringsum.replicas.DataParallel(trainer.module, trainer.optimizer, join_timeout=5)
+
+
+if __name__ == "__main__":
+    dist.init_process_group("gloo")
+    globals()[sys.argv[1]](Path(sys.argv[2]), *sys.argv[3:])
+    dist.destroy_process_group()

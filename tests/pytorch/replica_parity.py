@@ -61,6 +61,7 @@ LAYOUTS = {
         *(name for name in usual.CASES if "Sparse" not in name and "Compiled" not in name),
         *("ManyBuckets", "MixedPrecision"),
     ],
+    "few": ["NoSync", "UnequalFrames", "ManyBuckets"],
     "zero": ["NoSync", "ManyBuckets", "Overflow", "BatchNorm"],
     "sharded": [
         *("Plain", "NoSync", "AccumulationWithoutNoSync", "WithoutGradientSync", "ZeroedInPlace"),

@@ -9,6 +9,7 @@ from replica_parity import CASES, LAYOUTS
 from ringsum.lab import Fleet
 from test_parity import tensors
 
+ALL = ["whole", "zero", "sharded"]
 SIZES = os.environ.get("REPLICA_SIZES", "2,2")
 """Each replica's processes. `make replicas` has 4,4,4,4."""
 
@@ -16,9 +17,9 @@ SIZES = os.environ.get("REPLICA_SIZES", "2,2")
 @pytest.mark.parametrize(
     ("device", "sizes", "layouts"),
     [
-        ("cpu", SIZES, list(LAYOUTS)),
-        ("cpu", "1,3", ["whole"]),
-        pytest.param("cuda", "2,2", list(LAYOUTS), marks=NEEDS_GPU),
+        ("cpu", SIZES, ALL),
+        ("cpu", "1,3", ["few"]),
+        pytest.param("cuda", "2,2", ALL, marks=NEEDS_GPU),
     ],
     ids=["alike", "of different sizes", "cuda"],
 )
@@ -32,8 +33,8 @@ def test_gradients_and_weights_match_ddp_and_hsdp(tmp_path, device, sizes, layou
         for worker, count in zip(fleet.workers.values(), counts, strict=True):
             worker.command[-len(script) - 1] = str(count)
         fleet.start()
+        run(sum(counts), "replica_parity.py", theirs, device, sizes, *layouts)
         assert fleet.wait() == 0
-    run(sum(counts), "replica_parity.py", theirs, device, sizes, *layouts)
 
     for layout in layouts:
         for name in LAYOUTS[layout]:

@@ -12,7 +12,7 @@ TEST_JOBS ?= $(shell echo $$(( $$(nproc) / 4 )))
 
 .PHONY: build demo test lint bench accuracy bench-codec wheel toolchain everything
 .PHONY: simulate planted-bugs fuzz uneven faults recovery transfer returns
-.PHONY: rehearsal bench-pytorch gpu speech overload averaged-loss differential oldest-frameworks
+.PHONY: replicas rehearsal bench-pytorch gpu speech overload averaged-loss differential oldest-frameworks
 
 # A release build, in .venv.
 build: toolchain
@@ -88,6 +88,16 @@ faults: build
 	scripts/install-debian $(LAB_PACKAGES)
 	$(PYTHON) -m benchmarks.planted
 	$(PYTHON) -m benchmarks.faults $(FAULTS)
+
+# Replicas of several processes: 4 of 4 against DDP and HSDP, 200 faults, accuracy and cost.
+# Needs an idle machine with 32 cores, and about an hour.
+replicas: everything
+	scripts/install-debian $(SPEECH_PACKAGES)
+	REPLICA_SIZES=4,4,4,4 REPLICA_LAYOUTS="whole zero sharded compiled compiled-sharded" \
+		$(PYTHON) -m pytest --timeout 3600 tests/pytorch/test_replica_parity.py
+	$(PYTHON) -m benchmarks.replicas.faults
+	$(PYTHON) -m benchmarks.replicas.accuracy
+	$(PYTHON) -m benchmarks.replicas.cost
 
 # Needs root, and an idle machine. `make transfer ROWS="256 pytorch"` picks rows.
 transfer: build

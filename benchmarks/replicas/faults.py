@@ -24,21 +24,26 @@ JOBS = [
 ]
 
 
-def run_lab(job: RecordedJob, count: int, seed: int, records: Path):
+def run_lab(job: RecordedJob, count: int, seed: int, records: Path, allowance: float):
     folder = records / f"{job.layout}-{job.processes}"
     shutil.rmtree(folder, ignore_errors=True)
     nemesis.run(job, nemesis.draw(job, count, seed), folder, seed)
-    verdict = check(folder, ALLOWANCE_S)
+    verdict = check(folder, allowance)
     lines = [line for line in report.summary(verdict) if not line.startswith("kept")]
     print(f"{folder} (seed {seed})", *lines, sep="\n  ", flush=True)
     return verdict.violations, verdict.recoveries
 
 
-def main(faults: int = 200, seed: int = 0, records: Path = Path("target/replica-faults")) -> None:
+def main(
+    faults: int = 200,
+    seed: int = 0,
+    records: Path = Path("target/replica-faults"),
+    allowance: float = ALLOWANCE_S,
+) -> None:
     count = -(-faults // len(JOBS))
     with ProcessPoolExecutor(len(JOBS)) as pool:
         seeds = enumerate(JOBS, seed * len(JOBS))
-        labs = [pool.submit(run_lab, job, count, each, records) for each, job in seeds]
+        labs = [pool.submit(run_lab, job, count, each, records, allowance) for each, job in seeds]
         violations, recoveries = zip(*(lab.result() for lab in labs), strict=True)
     trials = [trial for each in recoveries for trial in each]
     print(*report.recovery_table(trials), sep="\n")

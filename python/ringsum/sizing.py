@@ -5,6 +5,7 @@ from dataclasses import dataclass
 # All in gradients. After a spike, one step's messages are as large as the gradient itself.
 _RESIDUAL = 2
 _SUMS = 1
+_LOCAL_SUM = 1
 _WIDEST_MESSAGES = 1.3
 _HISTORY = 1
 _SKIPPED_STEPS = 2
@@ -32,7 +33,14 @@ class Memory:
         return sum(self.parts.values())
 
 
-def memory(values: float, workers: int, *, bits: int = 2, state: float | None = None) -> Memory:
+def memory(
+    values: float,
+    workers: int,
+    *,
+    bits: int = 2,
+    state: float | None = None,
+    is_replica: bool = False,
+) -> Memory:
     """`state` is the bytes of the model and its optimizer. By default they are AdamW's."""
     gradient = 4 * values
     state = ADAMW_STATE_BYTES_PER_VALUE * values if state is None else state
@@ -42,10 +50,11 @@ def memory(values: float, workers: int, *, bits: int = 2, state: float | None = 
     parts = {
         "residual": residual * gradient,
         "sums": _SUMS * gradient,
+        "local sum": is_replica * _LOCAL_SUM * gradient,
         "messages": _WIDEST_MESSAGES * gradient + _FIXED_BYTES,
         "history": max(_HISTORY * gradient, _LEAST_HISTORY_BYTES),
         "skipped steps": may_skip * max(_SKIPPED_STEPS * gradient, _LEAST_SKIPPED_BYTES),
         "snapshot": min(state, 2 * state / min(max(workers - 1, 1), _MOST_DONORS)),
     }
-    usual = (residual + _SUMS + 0.1 + bits / 32) * gradient
+    usual = (residual + _SUMS + is_replica * _LOCAL_SUM + 0.1 + bits / 32) * gradient
     return Memory(int(usual), {use: int(size) for use, size in parts.items() if size})

@@ -62,6 +62,8 @@ LAYOUTS = {
         *("ManyBuckets", "MixedPrecision"),
     ],
     "few": ["NoSync", "UnequalFrames", "ManyBuckets"],
+    "compiled": ["CompiledInside", "CompiledOutside"],
+    "compiled-sharded": ["CompiledInside", "CompiledOutside"],
     "zero": ["NoSync", "ManyBuckets", "Overflow", "BatchNorm"],
     "sharded": [
         *("Plain", "NoSync", "AccumulationWithoutNoSync", "WithoutGradientSync", "ZeroedInPlace"),
@@ -88,7 +90,7 @@ def switched_off(switch):
 
 
 def train(name, layout, rank, world, mesh, device):
-    is_ours, is_sharded = "RINGSUM_REPLICA" in os.environ, layout == "sharded"
+    is_ours, is_sharded = "RINGSUM_REPLICA" in os.environ, layout.endswith("sharded")
     torch.manual_seed(0 if is_sharded else rank)  # HSDP does not make its replicas alike.
     case = CASES[name]().to(device, CASES[name].dtype)
     torch.manual_seed(rank)
@@ -103,7 +105,7 @@ def train(name, layout, rank, world, mesh, device):
     scaler = torch.amp.GradScaler(device, 1024, growth_interval=2, enabled=case.is_scaled)
     if is_ours:
         model = ringsum.replicas.DataParallel(
-            case, optimizer, bits=32, quorum_timeout=30, job=f"{name}-{layout}"
+            case.before_wrapping(), optimizer, bits=32, quorum_timeout=30, job=f"{name}-{layout}"
         )
     elif is_sharded:
         model = case
@@ -113,7 +115,8 @@ def train(name, layout, rank, world, mesh, device):
     if name == "WithoutGradientSync":
         model.no_sync = lambda: switched_off(case.set_requires_gradient_sync)
 
-    gradients, scales = [], []
+    torch.compiler.reset()
+    forward, gradients, scales = case.after_wrapping(model) if is_ours else model, [], []
     for step in range(STEPS):
         frames = [case.frames(each, step) for each in range(world)]
         for micro in range(case.micro_batches):
@@ -122,7 +125,7 @@ def train(name, layout, rank, world, mesh, device):
                 x = torch.randn(frames[rank], WIDTH).to(device, case.dtype)
                 is_cast = hasattr(case, "is_mixed") and not is_sharded
                 with torch.autocast(device, torch.bfloat16, enabled=is_cast):
-                    loss = case.loss(model(x, rank, step, micro), rank, step)
+                    loss = case.loss(forward(x, rank, step, micro), rank, step)
                 if not is_ours:
                     loss = loss * (frames[rank] * world / sum(frames))
                 elif len(set(frames)) > 1:
@@ -164,9 +167,9 @@ def main(directory, device, sizes, *layouts):
     rank = dist.get_rank() + sum(sizes[: int(replica or 0)])
     for layout in layouts:
         mesh = None
-        if layout == "sharded" and replica:
+        if layout.endswith("sharded") and replica:
             mesh = init_device_mesh(device, (sizes[0],))
-        elif layout == "sharded":
+        elif layout.endswith("sharded"):
             mesh = init_device_mesh(device, (len(sizes), sizes[0]), mesh_dim_names=("r", "s"))
         for name in LAYOUTS[layout]:
             result = train(name, layout, rank, sum(sizes), mesh, device)

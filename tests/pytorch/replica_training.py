@@ -48,6 +48,17 @@ class Trainer:
             self.loss(model, ringsum.replicas.rank(), step, micro).backward()
         self.update()
 
+    def state(self, model):
+        weights, optimizer = get_state_dict(self.module, self.optimizer)
+        others = {"scheduler": self.scheduler, "ringsum": model.ringsum_state}
+        return {"model": weights, "optimizer": optimizer, **others}
+
+    def load(self, model, path):
+        if path.exists():
+            checkpoints.load(loaded := self.state(model), checkpoint_id=path)
+            parts = {"model_state_dict": loaded["model"], "optim_state_dict": loaded["optimizer"]}
+            set_state_dict(self.module, self.optimizer, **parts)
+
     def save(self, model, path, **more):
         weights = {key: value.full_tensor() for key, value in self.module.state_dict().items()}
         write_offs = [*map(tuple, model.ring.write_offs)]
@@ -60,7 +71,10 @@ def faults(directory, fault):
     trainer, counted, backward = Trainer(True), {}, set()
     model = ringsum.replicas.DataParallel(trainer.module, trainer.optimizer)
     trainer.module[0].weight.register_post_accumulate_grad_hook(lambda _: backward.add(model.step))
+    trainer.load(model, path := directory / "checkpoint")  # A restart must not go back to it.
     for step in model.steps(10_000):
+        if step == 2 and model.leads:
+            checkpoints.save(trainer.state(model), checkpoint_id=path)
         if step == FAULT_STEP and ringsum.replicas.rank() == 5 and fault == "die":
             signal.raise_signal(signal.SIGKILL)
         if step == FAULT_STEP and ringsum.replicas.rank() == 4 and fault == "freeze":
@@ -82,21 +96,13 @@ def resume(directory, label):
     trainer = Trainer(True)
     model = ringsum.replicas.DataParallel(trainer.module, trainer.optimizer)
 
-    def state():
-        weights, optimizer = get_state_dict(trainer.module, trainer.optimizer)
-        others = {"scheduler": trainer.scheduler, "ringsum": model.ringsum_state}
-        return {"model": weights, "optimizer": optimizer, **others}
-
-    if (path := directory / "checkpoint").exists():
-        checkpoints.load(loaded := state(), checkpoint_id=path)
-        parts = {"model_state_dict": loaded["model"], "optim_state_dict": loaded["optimizer"]}
-        set_state_dict(trainer.module, trainer.optimizer, **parts)
+    trainer.load(model, path := directory / "checkpoint")
     first = model.step
     model.flush_every(SAVE_STEP)
     for step in model.steps(SAVE_STEP + 3):
         trainer.step(model, step)
         if model.step == SAVE_STEP and model.leads:
-            checkpoints.save(state(), checkpoint_id=path)
+            checkpoints.save(trainer.state(model), checkpoint_id=path)
     trainer.save(model, directory / f"{label}-{model.ring.name}.pt", first=first)
 
 
@@ -121,7 +127,20 @@ def refusals(directory):
     def apart(model):
         model.collectives.barrier() if dist.get_rank() else model.collectives.sum(1)
 
+    def raising_alone(model):
+        hook = model.module[0].weight.register_hook(lambda _: 1 / dist.get_rank() * _)
+        try:
+            model(torch.ones(WIDTH)).backward()
+        except ZeroDivisionError:
+            hook.remove()
+
+    def asking_alone(model):
+        return dist.get_rank() and model.ringsum_state.state_dict()
+
     data = range(100)
+    refused("to the end of a backward pass", False, after=raising_alone)
+    refused("to ringsum_state", False, after=asking_alone)
+    refused("divide_factor", before=lambda t: t.module.set_gradient_divide_factor(1))
     refused("only ringsum.replicas.DataParallel", False, wrap=ringsum.torch.DataParallel)
     refused("the same samples", after=lambda _: DistributedSampler(data))
     refused("one weight", after=lambda model: model.weigh(1 + dist.get_rank()))

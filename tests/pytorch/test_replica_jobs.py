@@ -83,7 +83,7 @@ def test_a_distributed_checkpoint_resumes_exactly_and_on_other_replicas_and_shar
 
 def test_what_a_replica_cannot_do_is_refused(tmp_path):
     run(2, 2, "refusals", tmp_path)
-    assert len(list(tmp_path.iterdir())) == 8
+    assert len(list(tmp_path.iterdir())) == 11
 
 
 def test_different_shardings_are_refused_with_what_differs(tmp_path):

@@ -9,9 +9,9 @@ from replica_parity import CASES, LAYOUTS
 from ringsum.lab import Fleet
 from test_parity import tensors
 
-ALL = ["whole", "zero", "sharded"]
+ALL = os.environ.get("REPLICA_LAYOUTS", "whole zero sharded").split()
 SIZES = os.environ.get("REPLICA_SIZES", "2,2")
-"""Each replica's processes. `make replicas` has 4,4,4,4."""
+"""Each replica's processes. `make replicas` has 4,4,4,4, and the compiled layouts too."""
 
 
 @pytest.mark.parametrize(

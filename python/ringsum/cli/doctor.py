@@ -27,6 +27,7 @@ def doctor(
     values: Annotated[
         float | None, typer.Option(min=1, help="The model's parameters, such as 1.2e9.")
     ] = None,
+    processes: options.Processes = None,
     state_bytes: options.StateBytes = None,
     rehearse: Annotated[
         bool,
@@ -49,7 +50,8 @@ def doctor(
         *network.checks(observer, count),
         machine.retransmission(),
         machine.descriptors(workers),
-        machine.memory(count, workers, state_bytes),
+        machine.memory(count, workers, state_bytes, bool(processes)),
+        *([machine.replica(processes)] if processes else []),
         residuals.room(count),
         *residuals.leftovers(),
         machine.simd(),

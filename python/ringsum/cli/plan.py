@@ -14,6 +14,7 @@ def plan(
     workers: Annotated[int, typer.Option("--workers", "-n", min=2)],
     values: Annotated[float, typer.Option(min=1, help="In a gradient.")],
     rate: options.Rate,
+    processes: options.Processes = None,
     tensors: Annotated[int, typer.Option(min=1, help="In a gradient.")] = FleetSpec.tensors,
     rack_size: options.RackSize = FleetSpec.rack_size,
     oversubscription: options.Oversubscription = FleetSpec.oversubscription,
@@ -65,7 +66,9 @@ def plan(
         raise typer.BadParameter(str(error)) from None
     last_backward = backward / micro_batches
     cost, exposed = step.cost, step.exposed(last_backward)
-    memory = sizing.memory(values, workers, bits=bits, state=state_bytes)
+    memory = sizing.memory(
+        values, workers, bits=bits, state=state_bytes, is_replica=bool(processes)
+    )
     if as_json:
         figures = {"seconds": step.seconds, "exposed_seconds": exposed, "floor_seconds": step.floor}
         figures |= {"core_seconds": step.core_seconds, "slowness": slowness}
@@ -86,5 +89,10 @@ def plan(
         f"{memory.usual / 1e9:.3g} GB beside its gradient",
         "peak memory": f"{memory.peak / 1e9:.3g} GB through faults and restarts ({uses})",
     }
+    if processes:
+        lines["each replica"] = (
+            f"{processes} processes, which are one worker here. Their own sum, and copying "
+            f"{4e-9 * values:.3g} GB to shared memory and back, come on top"
+        )
     for name, text in lines.items():
         typer.echo(f"{name:>14}  {text}")

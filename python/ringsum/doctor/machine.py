@@ -36,12 +36,14 @@ def descriptors(workers: int) -> Check:
     return Check("descriptors", Grade.FAILED, found, fix)
 
 
-def memory(values: int | None, workers: int, state: float | None) -> Check:
+def memory(
+    values: int | None, workers: int, state: float | None, is_replica: bool = False
+) -> Check:
     free = _free_memory()
     if values is None:
         fix = "Give --values, the number of the model's parameters."
         return Check("memory", Grade.UNCHECKED, f"{decimal(free)} free", fix)
-    needed = sizing.memory(values, workers, state=state)
+    needed = sizing.memory(values, workers, state=state, is_replica=is_replica)
     found = (
         f"besides its gradient, a worker needs {decimal(needed.usual)}, and up to "
         f"{decimal(needed.peak)} through faults and restarts; {decimal(free)} is free"
@@ -49,6 +51,16 @@ def memory(values: int | None, workers: int, state: float | None) -> Check:
     if needed.peak <= free:
         return Check("memory", Grade.OK, found)
     return Check("memory", Grade.FAILED, found, "Free some, or raise this container's limit.")
+
+
+def replica(processes: int) -> Check:
+    """Its launcher counts only its own processes, so the job's size must come from elsewhere."""
+    names = ("RINGSUM_REPLICA", "RINGSUM_WORKERS")
+    index, count = (os.environ.get(name, "") for name in names)
+    if index.isdigit() and count.isdigit():
+        return Check("replica", Grade.OK, f"number {index} of {count}, with {processes} processes")
+    fix = "Set RINGSUM_REPLICA to this server's number, from 0, and RINGSUM_WORKERS to their count."
+    return Check("replica", Grade.FAILED, "it cannot tell which replica this is", fix)
 
 
 def simd() -> Check:

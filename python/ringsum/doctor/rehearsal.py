@@ -21,8 +21,12 @@ def rehearse(coordinator: str, job: str) -> Iterator[Check]:
     job = f"{job}-rehearsal"
     observer, gradients = Observer(coordinator, job), {"ones": np.ones(_VALUES, np.float32)}
     wait = float(os.environ.get("RINGSUM_JOIN_TIMEOUT", _JOIN_SECONDS))
+    replica = os.environ.get("RINGSUM_REPLICA")
+    name = os.environ.get("RINGSUM_NAME") or (f"w{replica}" if replica else None)
     try:
-        ring = ringsum.join({"ones": (_VALUES,)}, coordinator, job=job, bits=32, join_timeout=wait)
+        ring = ringsum.join(
+            {"ones": (_VALUES,)}, coordinator, name=name, job=job, bits=32, join_timeout=wait
+        )
         # Closed even if it fails, since no restart will want its residual.
         with closing(ring):
             seconds = [ring.allreduce(gradients).report.seconds for _ in range(_STEPS)]

@@ -36,7 +36,7 @@ class ReplicaExchange:
         self._layout: layout.Layout = settings.pop("layout")
         self._by_name, self._parameters = parameters, list(parameters.values())
         self._index: dict[Tensor, int] = {p: index for index, p in enumerate(self._parameters)}
-        self._is_open = False
+        self._is_open, self._abstains = False, True
         self._order: list[int] = []
         self._real: Any = None
         self.bridge = SimpleNamespace(own_users=lambda _: 0)
@@ -67,10 +67,7 @@ class ReplicaExchange:
     def begin(self, weight: float | None, loss_scale: float) -> None:
         self.discard()
 
-        def begin(parts: list[Any]) -> tuple[float | None, list[int]]:
-            weights, buckets_sent = zip(*parts, strict=True)
-            if len(set(buckets_sent)) > 1:
-                raise Unsupported("a backward pass raised on some of the replica's processes")
+        def begin(weights: list[Any]) -> tuple[float | None, list[int]]:
             total = None if None in weights else sum(weights)
             if total and self._gradients.is_sharded and len(set(weights)) > 1:
                 raise Unsupported(
@@ -84,20 +81,19 @@ class ReplicaExchange:
                 self._real.add(stand_in, None, average)
             return total, self._order
 
-        own = weight, self._gradients.buckets_sent
-        total, order = self._processes.call("a backward pass", begin, own)
+        total, order = self._processes.call("a backward pass", begin, weight)
         if total:
             self._gradients.begin(order, (weight or 0) / total)
         self._is_open, self._abstains = bool(total), total is None
 
     def abandon(self) -> None:
-        self._gradients.stop()
+        self._gradients.flush()
         self._is_open = False
         if self._real is not None:
             self._real.abandon()
 
     def discard(self) -> None:
-        self._gradients.stop()
+        self._gradients.flush()
         self._is_open, self._abstains = False, True
         if self._real is not None:
             self._real.discard()
@@ -105,15 +101,19 @@ class ReplicaExchange:
     def has(self, parameter: Tensor) -> bool:
         return self._is_open and self._index[parameter] in self._gradients.arrived
 
-    def add(self, parameter: Tensor, gradient: Tensor) -> None:
+    def lacking(self) -> list[Tensor]:
+        return [parameter for parameter in self._parameters if not self.has(parameter)]
+
+    def add(self, parameter: Tensor, gradient: Tensor | None) -> None:
+        if gradient is None or not self._is_open:
+            return
         if self.has(parameter) or gradient.is_sparse:
             name = [*self._by_name][self._index[parameter]]
             raise Unsupported(
                 f"parameter {name} got a sparse gradient, or two in one backward pass; give "
                 "embeddings sparse=False, and checkpoint() use_reentrant=False"
             )
-        if self._is_open:
-            self._gradients.add(self._index[parameter], gradient)
+        self._gradients.add(self._index[parameter], gradient)
 
     def finish(self, metadata: Callable[[], Metadata]) -> Outcome:
         if self._is_open:

@@ -51,7 +51,6 @@ class Gradients:
         self.averages = [_shaped(*each) for each in zip(averages, parameters, strict=True)]
         self.arrived: dict[int, Tensor | None] = {}
         """This pass's gradients, in the order in which they came. None once they are on the way."""
-        self.buckets_sent = 0
         self._order: list[int] = []
         self._buckets: list[Bucket] = []
         self._next = self._missing = 0
@@ -80,14 +79,11 @@ class Gradients:
             self._send_next()
 
     def flush(self) -> None:
-        while self._next < len(self._buckets):
-            self._send_next()
-        self.stop()
-
-    def stop(self) -> None:
-        """Waits for the buckets that are on their way."""
+        """Also after a backward pass that raised, since the others wait for each bucket."""
         carrier, self._carrier = self._carrier, None
         if carrier is not None:
+            while self._next < len(self._buckets):
+                self._send_next()
             self._jobs.put(None)
             carrier.synchronize()
 
@@ -123,7 +119,7 @@ class Gradients:
 
     def _send_next(self) -> None:
         bucket = self._buckets[self._next]
-        self._next, self._missing, self.buckets_sent = self._next + 1, 0, self.buckets_sent + 1
+        self._next, self._missing = self._next + 1, 0
         gradients = [self.arrived.get(index) for index, _ in bucket]
         self.arrived.update((index, None) for index, _ in bucket if index in self.arrived)
         device = private.local(self._parameters[0]).device
@@ -146,11 +142,9 @@ class Gradients:
                     )
             else:
                 self._reduce_scatter(bucket, gradients, device)
-        # This also tells the first process that all have written their parts.
-        users = torch.tensor([gradient is not None for gradient in gradients], dtype=torch.int32)
-        dist.all_reduce(users, group=self._processes.group)
-        for (index, start), count in zip(bucket, users.tolist(), strict=True):
-            if count and self._processes.rank == 0:
+        reports = self._processes.report([gradient is not None for gradient in gradients])
+        for (index, start), *users in zip(bucket, *reports, strict=True):
+            if any(users):
                 self._hand_in(index, _shaped(self._sums[start:], self._parameters[index]))
 
     def _reduce_scatter(

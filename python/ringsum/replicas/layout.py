@@ -55,6 +55,8 @@ class Layout:
         for optimizer in self.zero:
             _check_zero(optimizer, bool(self.sharded_modules))
         for name, layer in module.named_modules():
+            if type(layer).__name__ == "FullyShardedDataParallel":
+                raise Unsupported("a replica cannot use the first FSDP; shard with fully_shard")
             if isinstance(layer, nn.Embedding | nn.EmbeddingBag) and layer.sparse:
                 raise Unsupported(
                     f"a replica cannot sum sparse gradients; give {name} sparse=False"

@@ -91,7 +91,8 @@ class DataParallel(parallel.DataParallel):
     ) -> None:
         held = layout.Layout(module, optimizer if isinstance(optimizer, Sequence) else [optimizer])
         self._sharded = tuple(held.sharded_modules)
-        self._has_graph = self._is_checked = False
+        self._is_checked = False
+        self._has_graph = False
         """A forward pass of this step has kept its graph."""
         self._reshard()
         for each in held.zero:
@@ -128,6 +129,7 @@ class DataParallel(parallel.DataParallel):
     def replay(self) -> bool:
         return not (self._sharded and self._has_graph) and super().replay()
 
+    @torch.compiler.disable
     def _after_forward(self, outputs: Any, inputs: Any, marks: Any) -> Any:
         """FSDP keeps what it has accumulated and not reduced, until a whole backward pass."""
         if self._sharded and self._has_graph and not self._takes_part:
@@ -158,6 +160,11 @@ class DataParallel(parallel.DataParallel):
             raise Unsupported("a sharded replica cannot use a GradScaler; train in bfloat16")
         if not self._is_checked:
             layout.check_samplers()
+            if any(map(private.has_own_divisor, self._sharded)):
+                raise Unsupported(
+                    "ringsum averages over the processes that count in a step, so leave out "
+                    "set_gradient_divide_factor(), and scale the loss or use model.weigh()"
+                )
             self._is_checked = True
 
     def _deliver(self, *args: Any) -> None:

@@ -16,7 +16,7 @@ from collections.abc import Callable
 from contextlib import suppress
 from multiprocessing import connection, reduction
 from pathlib import Path
-from typing import Any, NoReturn, TypeVar
+from typing import Any, TypeVar
 
 import psutil
 import torch.distributed as dist
@@ -27,6 +27,7 @@ from ringsum.torch.support import Unsupported
 logger = logging.getLogger("ringsum")
 
 _LOOKS_PER_TIMEOUT = 10
+_ASIDE = ...
 T = TypeVar("T")
 
 
@@ -42,6 +43,8 @@ class Processes:
         """The first process has one to each of the others, and they have only that."""
         pids = self._connect(shared_bytes)
         self._inboxes = {rank: queue.SimpleQueue[tuple[str, Any]]() for rank in self._links}
+        self._reports = {rank: queue.SimpleQueue[tuple[str, Any]]() for rank in self._links}
+        self._sending, self._asides = threading.Lock(), 0
         _all.add(self)
         for rank in self._links:
             threading.Thread(target=self._listen, args=(rank,), daemon=True).start()
@@ -67,6 +70,13 @@ class Processes:
     def gather(self, what: str, own: T) -> list[T]:
         return self.call(what, lambda parts: parts, own)
 
+    def report(self, own: T) -> list[T]:
+        """For another thread than `call`'s. The first waits for all reports, and alone gets any."""
+        if self.rank:
+            self._send(0, "report", own)
+            return []
+        return [own, *(self._receive(rank, self._reports)[1] for rank in self._links)]
+
     def ask(self, ranks: range, servant: object, method: str, *args: object) -> list[Any]:
         """Those processes all run it at once."""
         others = [rank for rank in ranks if rank]
@@ -79,13 +89,12 @@ class Processes:
     def from_first(self, what: str, work: Callable[[], T]) -> T:
         """For what stays the same from one `call` to the next. The first may ask for it alone."""
         if self.rank == 0:
-            result = _attempt(work)
+            result, self._asides = _attempt(work), self._asides + 1
             for rank in self._links:
                 self._send(rank, "aside", result)
         else:
-            kind, result = self._receive(0)
-            if kind != "aside":
-                self._out_of_step(f"process {self.rank} asked for {what}, and the first did not")
+            self._send(0, what, _ASIDE)
+            _, result = self._receive(0)
         return _unwrap(result)  # type: ignore[no-any-return]
 
     def close(self) -> None:
@@ -96,10 +105,16 @@ class Processes:
             self.is_closed = True
 
     def _lead(self, what: str, work: Callable[[list[Any]], T], own: object) -> tuple[Any, Any]:
-        calls = {0: (what, own), **{rank: self._receive(rank) for rank in sorted(self._links)}}
+        calls, asides, self._asides = {0: (what, own)}, self._asides, 0
+        for rank in sorted(self._links):
+            for _ in range(1 + asides):  # Those have had their answers.
+                calls[rank] = self._receive(rank)
+                if calls[rank][1] is not _ASIDE:
+                    break
+        result: tuple[Any, Exception | None]
         if strays := [rank for rank, (theirs, _) in calls.items() if theirs != what]:
             how = f"process 0 came to {what}, and process {strays[0]} to {calls[strays[0]][0]}"
-            result = _attempt(self._out_of_step, how)
+            result = None, Unsupported(f"{self.name}: {how}. All must do the same")
         else:
             result = _attempt(work, [part for _, part in calls.values()])
         for rank in self._links:
@@ -117,15 +132,12 @@ class Processes:
             if kind == "request":
                 self._send(0, "reply", _attempt(getattr(servant, body[0]), *body[1]))
 
-    def _out_of_step(self, how: str) -> NoReturn:
-        raise Unsupported(f"{self.name}: {how}. All of a replica's processes must do the same")
-
     def _send(self, rank: int, kind: str, body: object) -> None:
-        with suppress(ConnectionError):  # The listener knows whether it died or said goodbye.
+        with self._sending, suppress(ConnectionError):  # The listener tells of a death.
             self._links[rank].send((kind, body))
 
-    def _receive(self, rank: int) -> tuple[str, Any]:
-        kind, body = self._inboxes[rank].get()
+    def _receive(self, rank: int, inboxes: Any = None) -> tuple[str, Any]:
+        kind, body = (inboxes or self._inboxes)[rank].get()
         if kind == "goodbye":
             raise Error(f"process {rank} of {self.name} has ended or was interrupted, so all must")
         return kind, body
@@ -133,8 +145,9 @@ class Processes:
     def _listen(self, rank: int) -> None:
         try:
             while (message := self._links[rank].recv())[0] != "goodbye":
-                self._inboxes[rank].put(message)
+                (self._reports if message[0] == "report" else self._inboxes)[rank].put(message)
             self._inboxes[rank].put(message)
+            self._reports[rank].put(message)
         except Exception as error:
             self._exit(
                 f"process {rank} "

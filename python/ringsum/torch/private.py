@@ -199,9 +199,16 @@ def sharded_modules(module: torch.nn.Module) -> list[Any]:
 
 def reduces_gradients(sharded: Any) -> bool:
     """Not after `set_requires_gradient_sync(False)`, or `set_requires_all_reduce(False)`."""
+    return all(group.reduce_grads and group.all_reduce_grads for group in _groups_of(sharded))
+
+
+def has_own_divisor(sharded: Any) -> bool:
+    return any(group.gradient_divide_factor is not None for group in _groups_of(sharded))
+
+
+def _groups_of(sharded: Any) -> Iterable[Any]:
     state = sharded._get_fsdp_state()
-    groups = getattr(state, "_fsdp_param_groups", None) or filter(None, [state._fsdp_param_group])
-    return all(group.reduce_grads and group.all_reduce_grads for group in groups)
+    return getattr(state, "_fsdp_param_groups", None) or filter(None, [state._fsdp_param_group])
 
 
 def sharding_of(tensor: Any) -> tuple[list[int], int | None]:

@@ -20,6 +20,8 @@ const HEALTHY_ABOVE: f64 = 0.5;
 /// A probe costs the ring about a second. So after one that finds nothing, bottlenecks that are no
 /// worse are looked into again only once rounds that had one have lasted this long.
 const INQUIRE_EVERY: Duration = Duration::from_secs(60);
+/// A few lost packets can keep a flow busy for less than this, but seldom in two rounds running.
+const CHANCE_BUSY_S: f32 = 1.0;
 const RETEST_EVERY: Duration = Duration::from_secs(2);
 /// A worker that is slow again within this time must pass four times as many probes in a row.
 const RELAPSE_WITHIN: Duration = Duration::from_secs(600);
@@ -32,6 +34,7 @@ pub struct SlowLink {
     /// The last bottleneck that anyone looked into. All members know it, so few probe at a time.
     inquiry: Option<Inquiry>,
     last_round: Duration,
+    had_bottleneck: bool,
     /// Whether the last round's bottleneck began or ended with us.
     implicated: bool,
     /// Set for as long as we hold our link to be slow.
@@ -93,7 +96,9 @@ impl SlowLink {
         self.inquiry.take_if(|inquiry| !inquiry.ends.into_iter().all(is_healthy));
         // A ring's first round also waits for its connections to open.
         let is_first = worker.position().round <= view.start.round + 1;
-        let Some(flow) = bottleneck.filter(|_| !is_first) else { return false };
+        let is_repeated = std::mem::replace(&mut self.had_bottleneck, bottleneck.is_some());
+        let counts = |flow: &Flow| !is_first && (is_repeated || flow.busy_s >= CHANCE_BUSY_S);
+        let Some(flow) = bottleneck.filter(counts) else { return false };
         let is_known = |rank| view.members.get(rank).is_none_or(|member: &Member| member.slow);
         self.inquiry.iter_mut().for_each(|inquiry| inquiry.held_up += period);
         let is_stale = self.inquiry.as_ref().is_some_and(|inquiry| inquiry.covers(flow));
@@ -214,6 +219,12 @@ mod tests {
         let always = probes(|_| Some(0.5), |_, _| {}).len();
         let now_and_then = probes(|round| (round % 7 == 0).then_some(0.5), |_, _| {}).len();
         assert!(always <= 3600 / 50 && now_and_then <= 3600 / 300, "{always}, {now_and_then}");
+    }
+
+    #[test]
+    fn one_round_that_is_held_up_briefly_is_not_worth_a_probe() {
+        assert_eq!(probes(|round| (round == 25).then_some(0.5), |_, _| {}), []);
+        assert_eq!(probes(|round| (round >= 25).then_some(0.5), |_, _| {})[0], 26);
     }
 
     #[test]

@@ -30,7 +30,7 @@ def parse_arguments():
     add("--num-epochs", type=int, default=8)
     add("--max-duration", type=float, default=20, help="seconds of speech in a worker's batch")
     add("--num-workers", type=int, default=0, help="processes that load a worker's batches")
-    add("--base-lr", type=float, default=0.04)
+    add("--base-lr", type=float, default=0.08)
     add("--lr-batches", type=float, default=250)
     add("--lr-epochs", type=float, default=3.5)
     add("--warmup-batches", type=float, default=100)

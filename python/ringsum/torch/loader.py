@@ -67,6 +67,9 @@ class Loader:
     """The place in the set-up's log at which the script first asked for the epoch."""
     _first_total = 0
     """Of a loop over `epochs()` that this process has run from epoch 0 to its end."""
+    _ended_order: int | None = None
+    """Between epochs: what the sampler's `set_epoch` was given for the last."""
+    _resumes_at_an_end = False
 
     def __init__(
         self,
@@ -88,6 +91,9 @@ class Loader:
         if flush_epochs and self._dealer.batches_per_epoch is None:
             raise Unsupported("flush_epochs needs a sampler or stream with a len()")
         self.follow(wrapper)
+        if self._reader is not None and hasattr(sampler := self._reader.sampler, "load_state_dict"):
+            # Its own state is one rank's, and knows nothing of faults.
+            sampler.state_dict, sampler.load_state_dict = self._sampler_state, self._load_sampler
 
     def follow(self, model: DataParallel) -> None:
         if model._listener is not None:
@@ -105,6 +111,7 @@ class Loader:
         """
         self._end_look()
         self._model._enter_loop()
+        self._resumes_at_an_end = False
         step = self._model._progress.first_step
         if step and not (self._loads or self._dealer.steps or self._joined_late):
             raise Unsupported(
@@ -165,6 +172,10 @@ class Loader:
     def __iter__(self) -> Iterator[Any]:
         """What is left of the job's current epoch."""
         self._end_look()
+        is_resumed, self._resumes_at_an_end = self._resumes_at_an_end, False
+        if is_resumed and self._reader is not None and self._reader.order == self._ended_order:
+            return  # The script is back in an epoch that it had finished.
+        self._ended_order = None
         self._epoch_has_ended, self._is_look = False, not self._model._replica.started
         self._epoch_of_step = epoch = self._dealer.epoch
         self._check_top(epoch)
@@ -206,6 +217,15 @@ class Loader:
         self._loads += 1
         if not (self._has_dealt or self._joined_late) and self._dealer.steps != steps:
             self._dealer.skip(steps)
+
+    def _sampler_state(self) -> dict[str, Any]:
+        return self.state_dict() | {"ended_order": self._ended_order}
+
+    def _load_sampler(self, state: Mapping[str, Any]) -> None:
+        self.load_state_dict(state)
+        if self._has_dealt or not self._joined_late:
+            self._ended_order = state.get("ended_order")
+            self._resumes_at_an_end = self._ended_order is not None
 
     def _plan(
         self,
@@ -432,6 +452,8 @@ class Loader:
             dealer.advance(members, skipped)
         self._rate_hold.note_step(self._overrun())
         self._epoch_has_ended |= dealer.epoch != self._epoch_of_step
+        if self._epoch_has_ended and self._reader is not None:
+            self._ended_order = self._reader.order
 
 
 class EndlessLoader(Loader):

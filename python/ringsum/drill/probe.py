@@ -57,6 +57,7 @@ class Probe:
         self.step: int | None = None
         """The ring's next, once the loop has begun."""
         self.steps = self.paused_steps = 0
+        self.has_looped = False
 
     def tell(self, kind: str, **event: Any) -> None:
         if os.getpid() == self.pid:
@@ -71,6 +72,11 @@ class Probe:
         (self.folder / f"{self.name}.away").unlink(missing_ok=True)
 
     def before_gradient(self, ring: Ring, *_: Any) -> None:
+        if self.model is not None and self.model._progress.in_loop and not self.has_looped:
+            self.has_looped = True
+            if self.model._progress.first_step is not None:  # No step so far was applied.
+                self.step, self.steps = None, 0
+                self.tell("dry run")
         self.look(ring.next_step)
         for step, _name, fault in self.faults[:1]:
             if step <= ring.next_step and (self.is_whole or fault == "preempted"):

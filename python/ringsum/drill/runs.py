@@ -115,7 +115,11 @@ class Run:
             self.looks[name, event["life"]][step] = event["values"]
             return
         self.events[kind].append(event)
-        if kind == "fault":
+        if kind == "dry run":
+            life = name, event["life"]
+            self.looks[life], self.counted[life] = {}, []
+            self.events["step"] = [e for e in self.events["step"] if (e["name"], e["life"]) != life]
+        elif kind == "fault":
             self._due[name] = now, event["fault"]
         elif kind == "step" and event["counted"]:
             self.counted[name, event["life"]].append(step)

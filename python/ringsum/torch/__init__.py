@@ -7,6 +7,7 @@ the data. Importing this package also adds the backend "ringsum" to `torch.distr
 
 from ringsum.torch.backend import joined_late
 from ringsum.torch.checkpoint import RingsumState
+from ringsum.torch.evaluation import EvalLoader
 from ringsum.torch.hook import HookState, ddp_hook
 from ringsum.torch.loader import Loader
 from ringsum.torch.parallel import DataParallel
@@ -16,6 +17,7 @@ from ringsum.torch.support import Unsupported
 __all__ = [
     "DataParallel",
     "Diverged",
+    "EvalLoader",
     "HookState",
     "Loader",
     "RingsumState",

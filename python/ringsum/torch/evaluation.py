@@ -1,0 +1,43 @@
+"""`EvalLoader`: keeps a validation set whole while workers are away."""
+
+from collections.abc import Iterator
+from typing import Any
+
+from torch.utils.data import DataLoader
+
+from ringsum.settings import rank_in
+from ringsum.torch.parallel import DataParallel
+from ringsum.torch.support import Unsupported
+
+
+class EvalLoader:
+    """The last step's members read their own batches, and then those of the absent ranks.
+
+    Any other worker reads none. So sum the metric and its count once, after the loop. The sampler
+    must look at its `rank` in each pass, as DistributedSampler and lhotse's do.
+    """
+
+    def __init__(self, model: DataParallel, loader: "DataLoader[Any]") -> None:
+        self._model, self._loader, self.dataset = model, loader, loader.dataset
+        self.sampler: Any = loader.sampler
+        self._rank = rank_in(model.ring.name)
+        self._size = getattr(self.sampler, "num_replicas", getattr(self.sampler, "world_size", 0))
+        if not self._size or getattr(self.sampler, "rank", -1) != self._rank:
+            raise Unsupported(
+                "an EvalLoader needs a sampler with this worker's `rank`, and `num_replicas` or "
+                "`world_size`, and workers with their default names"
+            )
+
+    def __iter__(self) -> Iterator[Any]:
+        step, ranks = self._model.last_step, range(self._size)
+        members = {*map(rank_in, step.members)} if step else set()
+        present = [rank for rank in ranks if rank in members] or [*ranks]
+        if self._rank not in present:
+            return
+        absent = [rank for rank in ranks if rank not in present]
+        try:
+            for rank in [self._rank, *absent[present.index(self._rank) :: len(present)]]:
+                self.sampler.rank = rank
+                yield from self._loader
+        finally:
+            self.sampler.rank = self._rank

@@ -17,7 +17,7 @@ from lhotse.dataset.sampling.utils import find_pessimistic_batches
 from lhotse.utils import fix_random_seed
 from model import Recognizer, count_errors, ctc_loss
 from optim import Eden, ScaledAdam
-from ringsum.torch import DataParallel as DDP, Loader
+from ringsum.torch import DataParallel as DDP, EvalLoader, Loader
 from torch.utils.data import DataLoader
 
 
@@ -187,7 +187,7 @@ def main():
 
     train_dl, valid_dl = make_loader(args, "train"), make_loader(args, "valid")
     scan_for_oom(model, optimizer, train_dl)
-    train_dl = Loader(model, train_dl)
+    train_dl, valid_dl = Loader(model, train_dl), EvalLoader(model, valid_dl)
     if checkpoint:
         # Every rank draws all ranks' batches and keeps its own, so rank 0's state serves for all.
         train_dl.sampler.load_state_dict({**checkpoint["sampler"], "rank": rank})

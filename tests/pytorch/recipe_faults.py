@@ -8,6 +8,8 @@ import sys
 import time
 from pathlib import Path
 
+import torch
+
 script, away = Path(sys.argv.pop(1)), Path(os.environ["AWAY"])
 
 
@@ -21,6 +23,12 @@ def on_line(record):
     return True
 
 
+def counted(totals, all_reduce=torch.distributed.all_reduce):
+    all_reduce(totals)
+    print(f"validated on {totals[2]:.0f} characters")
+
+
+torch.distributed.all_reduce = counted
 logging.getLogger().addFilter(on_line)
 sys.path.insert(0, str(script.parent))
 runpy.run_path(str(script), run_name="__main__")

@@ -61,7 +61,7 @@ def test_at_32_bits_it_saves_what_ddp_saves(data, tmp_path):
 
 
 def test_it_survives_a_kill_of_rank_0_a_freeze_and_a_resume_on_fewer_workers(data, tmp_path):
-    exp_dir, away = tmp_path / "exp", tmp_path / "away"
+    exp_dir, away, sizes = tmp_path / "exp", tmp_path / "away", set()
     arguments = [RECIPE / "train.py", *options(data, exp_dir, 7), "--average-period=10"]
     env = ONE_THREAD | {"AWAY": str(away), "RINGSUM_MIN_WORKERS": "2"}
     due = [
@@ -74,6 +74,9 @@ def test_it_survives_a_kill_of_rank_0_a_freeze_and_a_resume_on_fewer_workers(dat
 
     def watch(worker, line, _):
         print(worker, line)
+        sizes.update(re.findall(r"validated on (\d+)", line))
+        if "Traceback" in line:
+            fleet.workers["w1"].resume()  # Or a job that has failed would wait for it.
         if worker == "w2" and due and due[0][0] in line:
             due.pop(0)[1]()
 
@@ -81,6 +84,7 @@ def test_it_survives_a_kill_of_rank_0_a_freeze_and_a_resume_on_fewer_workers(dat
         fleet.start()
         assert fleet.wait(restarts=3) == 0
     assert not due
+    assert len(sizes) == 1, "every validation has the whole set, whoever is away"
     ends = check_files(exp_dir, epochs=7)
     assert load(exp_dir / "best-valid-loss.pt")["counters"] == ends[ends[-1]["best_valid_epoch"]]
 
@@ -116,7 +120,7 @@ def check_files(exp_dir, epochs):
 
     logs = "".join(path.read_text() for path in exp_dir.glob("log-*.txt"))
     losses = map(float, re.findall(r"\d validation: loss (\S+),", logs))
-    assert ends[-1]["best_valid_loss"] <= min(losses) + 1e-5
+    assert all(ends[-1]["best_valid_loss"] <= loss + 1e-5 for loss in losses)
     for epoch, batch, rate in re.findall(r"epoch (\d+), batch (\d+): .* lr (\S+)", logs):
         epoch, batch = int(epoch), int(batch)
         assert epoch == sum(counters["batches"] < batch for counters in ends)

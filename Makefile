@@ -7,12 +7,14 @@ PYTHON := .venv/bin/python
 DEVELOP := .venv/bin/maturin develop --release
 LAB_PACKAGES := etcd-server iproute2 nftables openmpi-bin
 SPEECH_PACKAGES := $(foreach language,en es fr it ru,asterisk-core-sounds-$(language)-wav)
+SPEECH_PACKAGES += $(SPEECH_PACKAGES:-wav=)
 # A test starts several processes of its own. Below 4 cores this is 0: one test at a time.
 TEST_JOBS ?= $(shell echo $$(( $$(nproc) / 4 )))
 
 .PHONY: build demo test lint bench accuracy bench-codec wheel toolchain everything
 .PHONY: simulate planted-bugs fuzz uneven faults recovery transfer returns
 .PHONY: replicas rehearsal bench-pytorch gpu speech overload averaged-loss differential oldest-frameworks
+.PHONY: recipe recipe-gate
 
 # A release build, in .venv.
 build: toolchain
@@ -55,6 +57,18 @@ gpu: everything
 speech: everything
 	scripts/install-debian $(SPEECH_PACKAGES)
 	.venv/bin/ringsum run -n 8 --restarts 1 -- $(PYTHON) examples/speech/train.py
+
+build/recipe/data/valid.jsonl: | everything
+	scripts/install-debian $(SPEECH_PACKAGES)
+	$(PYTHON) examples/recipe/prepare.py $(@D)
+
+recipe: build/recipe/data/valid.jsonl
+	.venv/bin/ringsum run -n 8 --restarts 3 -- $(PYTHON) examples/recipe/train.py
+	$(PYTHON) examples/recipe/decode.py build/recipe/exp
+
+# About 3 core-hours, and resumes if stopped. `OPTIONS="--forms default,no-holdback,16x"` adds rows.
+recipe-gate: build/recipe/data/valid.jsonl
+	$(PYTHON) -m benchmarks.recipe build/recipe/gate-$$(git describe --always --dirty) $(OPTIONS)
 
 # Takes hours, and resumes if stopped. docs/accuracy.md lists the values of STUDY.
 # BLAS gets one thread because the benchmark has its own.

@@ -16,7 +16,7 @@ import pytest
 ROOT = Path(__file__).parents[1]
 DOCUMENTS = ["README.md", "docs/collectives.md", "docs/interface.md", "docs/pytorch.md"]
 BLOCK = re.compile(r"^(<!-- not run: .+? -->\n+)?```(\w*)\n((?s:.*?))^```$", re.MULTILINE)
-NOT_CODE = {"text", "mermaid"}
+NOT_CODE = {"text", "mermaid", "diff"}
 
 
 def snippets():

@@ -112,8 +112,6 @@ class Collectives:
         self.name = self._set_up.name
         self.members: tuple[str, ...] = ()
         """The workers that contributed to the last collective."""
-        self.unless_it_trains: str | None = None
-        """For wrappers: why `finish` must raise, if no step comes before it."""
         self._place = _Place()
         self._is_pinned = self._is_over_present = False
         self._first_round: int | None = None
@@ -125,8 +123,8 @@ class Collectives:
         """When the script last took the model's state."""
         self._has_led = False
         """Since the last step."""
-        self._woke_at: int | None = None
-        """The job's round when this worker found that it had been evicted while it led."""
+        self._doubt = -1, ""
+        """Unless the job gets past that round, `finish` raises with that message."""
         self._known: set[str] = set()
         self._logged_missing: tuple[str, ...] = ()
         self._start()
@@ -233,17 +231,21 @@ class Collectives:
 
     def note_step(self, *, was_evicted: bool) -> None:
         """For wrappers. A leader that stalled may have gone on to write after its successor."""
-        if self._has_led and was_evicted and (ring := self._set_up.ring) is not None:
-            self._woke_at = ring._core.rounds_known()
-            logger.warning("%s: %s", self.name, _OVERTAKEN)
-        self._has_led, self.unless_it_trains = False, None
+        if self._has_led and was_evicted:
+            self.doubt(_OVERTAKEN)
+        self._has_led = False
+
+    def doubt(self, why: str, *, is_fatal: bool = True) -> None:
+        """For wrappers: logs that the result may be wrong, and fails if no later step follows."""
+        logger.warning("%s: %s", self.name, why)
+        if (ring := self._set_up.ring) is not None:
+            self._doubt = ring._core.rounds_known() if is_fatal else -1, why
 
     def finish(self) -> None:
         """Waits until every live worker has finished too. No step or call may follow.
 
         Raises:
-            Unfinished: Nobody who finished can be taken to have saved the result. Or this worker
-                was evicted while it led, and ran again only after the last step.
+            Unfinished: Nobody who finished can be taken to have saved the result, or see `doubt`.
         """
         place, ring = self._locate(), self._set_up.ring
         if ring is not None and not place.is_copy:
@@ -252,10 +254,8 @@ class Collectives:
             has_saved |= (ring._rank == 0 or self.name == "w0") and not self._was_denied
             asks = self._leads is not None
             ending.finish(ring, place.round, self._leader(), has_saved, asks, wait)
-            if self._woke_at is not None and self._woke_at >= place.round:
-                raise Unfinished(f"{self.name}: {_OVERTAKEN}", (self.name,))
-            if self.unless_it_trains:
-                raise Unfinished(f"{self.name} made no step: {self.unless_it_trains}")
+            if self._doubt[0] >= place.round:
+                raise Unfinished(f"{self.name}: {self._doubt[1]}", (self.name,))
 
     def close(self) -> None:
         """Needed only if no ring was attached. It leaves an attached one open."""

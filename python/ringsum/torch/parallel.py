@@ -372,12 +372,11 @@ class DataParallel(nn.Module):
     def _check_warm_start(self, stop: int) -> None:
         """A later loop may train, and a job that died after its last save must be able to end."""
         if stop <= self.step == self._progress.saved_step:
-            why = (
+            self.collectives.doubt(
                 f"the optimizer was saved at step {self.step}, so model.steps({stop}) has none to "
-                "make. To count afresh, give it a start"
+                "make. To count afresh, give it a start",
+                is_fatal=stop < self.step,
             )
-            self._progress.warn_once(why)
-            self.collectives.unless_it_trains = why if stop < self.step else None
 
     def _has_only_accumulated(self) -> bool:
         """In this turn. A copy has its own step, and a script that gives up clears `.grad`."""

@@ -89,7 +89,7 @@ The 8 failures were open when this was written:
 | 12, 413, 555, 686, 992 | After a step with no members, each replica keeps the buffers that its own ignored batch made. Fixed since, and none of the five failed in one run: a worker that has no fresh copy now broadcasts its own. |
 | 499 | A good sample is dropped with the bad one, since the last try still dealt two. Fixed since: such a try no longer counts. |
 | 939 | A bad file in a launch's first batch kills its reader without end. Fixed since: a restarted worker reads none of its own samples for its first step. |
-| 302 | A restarted worker waited 16 steps for its copy, while another member was replaying at the pace of its data. Such a member now sends a joiner on to another, but this seed was not traced or run again. |
+| 302 | A restarted worker waited 16 steps for its copy, while another member was replaying at the pace of its data. Such a member now sends a joiner on to another, and the seed has since passed 25 runs of 25, 24 of them on two overloaded cores. The first failure's logs are lost, so that cause is not proved. |
 
 Later, with today's faults, 8 at a time, at load averages of 20 to 60:
 
@@ -110,7 +110,7 @@ The 107 refusals at `4ee1997`, by what befell the worker that they name:
 | | scripts | could the job have gone on? |
 |---|--:|---|
 | A gather or broadcast lacked a worker that was gone, or a call timed out | 20 | No. The rule says that these raise, and the calls have no way to say who is missing. |
-| Rank 0 or the leader was lost after it had saved | 46 | No. ringsum does not see a save. A barrier after it proves nothing, since scripts also save after their last barrier. |
+| Rank 0 or the leader was lost after it had saved | 46 | No. ringsum does not see a file. A barrier after it proves nothing, since scripts also save after their last barrier. |
 | It was killed for good before it saved | 21 | No. Nothing was saved. |
 | It was restarted before it saved, and the others had finished by then | 20 | Only by waiting for it, and giving it the model. |
 
@@ -119,6 +119,9 @@ would have to give a copy as they exit, when the script has had the model to its
 worker would then do that again and save the result, with exit 0. Every job whose rank 0 is dead for good would also wait for it before it failed.
 
 Electing another leader after the loop fails too. `is_leader` would have to be a collective, and scripts ask it on some workers only.
+In 13 of the plans the leader is killed after its save and a barrier, which would bring the count under 100. A `state_dict()` can now be seen, but the end of the write cannot: a script that hands it to a thread,
+and then meets the others, would exit 0 with no file. That was not built.
+
 So the limit of 100 cannot be met under the rule with these faults, over a quarter of which strike after the loop.
 
 ## What it leaves out

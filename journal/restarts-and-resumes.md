@@ -30,6 +30,26 @@ until its optimizer has applied one of the job's steps, so a dry run's batch is 
 Two wrong guesses. At first the copy said that the job *had begun* such a loop. A joiner that skipped it, for a later `while`, would have trained alone for ever.
 And we took a forward pass for the end of a step, so a script with one between `backward()` and its update would never have counted again.
 
+The test of that fallback failed about once in 150 runs on a loaded machine, and we blamed its copies. Slowing the joiner at every point never made it fail. The cause was elsewhere:
+each wrapper added a hook to PyTorch's global table and took it out when it was collected, and `optimizer.step()` raises if that table changes while it runs. There is now one hook, for good.
+
+## A copy of the model that the script takes
+
+After wrapping, a restarted worker's weights are the job's of now. So its frozen reference differed, and all replicas ended at 53.27 for DDP's 51.78. A hook on a layer is copied with
+that layer, so a `deepcopy` can be seen. Tracking it unasked would be right for a reference, but would make a copy that only rank 0 keeps raise `Diverged`. So the restart is refused.
+
+## What we could not remove
+
+We looked for mechanisms here that one refusal could replace. Each of these is 20 to 50 lines, by reading, and none was removed:
+
+| mechanism | without it |
+|---|---|
+| dry runs of a turn's first passes | No worker of a GAN could restart. |
+| a second copy after a dry run that no loop marks | Nor could one of a `while` loop with a memory scan. |
+| the hash of a set-up call's stack | A restart that leaves out a broadcast gets its answer for the next, in silence. |
+| the frame of `broadcast_object_list` | A restarted rank 0 keeps its own objects, in silence. |
+| the warning of a broadcast checkpoint's path | The first sign would be a restart that fails. |
+
 ## Several passes in one turn of the loop
 
 With accumulation outside `no_sync()`, or a GAN's two optimizers, a copy may come from any of the turn's `k` passes, and a restart begins at the first.

@@ -14,6 +14,7 @@ from ringsum.torch import DataParallel, Diverged, Unsupported
 from support import until
 from torch import nn
 from torch.optim.lr_scheduler import CyclicLR, LambdaLR, ReduceLROnPlateau
+from torch.optim.optimizer import register_optimizer_step_post_hook
 
 WIDTH, CHANGE_STEP, JOIN_STEP = 48, 3, 8
 START = nn.Sequential(nn.Linear(WIDTH, WIDTH), nn.BatchNorm1d(WIDTH), nn.Linear(WIDTH, WIDTH))
@@ -427,6 +428,13 @@ def test_a_loop_over_range_does_not_go_on_with_a_later_model(job, wrap, reads_st
     scripts = job.each(range(3), lambda rank: Counting(wrap, rank, 3, straggler_wait=0.1))
     *others, last = job.errors(scripts, lambda script: script.run(30))
     assert others == [None, None] and (not last if reads_step else "lags" in str(last))
+
+
+def test_a_wrapper_that_ends_during_another_ones_update_does_not_break_that(wrap):
+    """In one process a collection, or another thread, can do so at any time."""
+    first = Script(wrap, 0, 1, job="first")
+    with register_optimizer_step_post_hook(lambda *_: first.model.close()):
+        Script(wrap, 0, 1, job="second").run(1)
 
 
 def test_a_step_that_is_always_left_out_is_refused(wrap):

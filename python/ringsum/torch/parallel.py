@@ -326,7 +326,7 @@ class DataParallel(nn.Module):
         """
         for hook in self._hooks:
             hook.remove()
-        self._progress.leave_in_optimizers()
+        self._progress.detach()
         ending.close(self.ring)
         self._signals.close()
 

@@ -13,7 +13,6 @@ from ringsum.errors import BadInput
 from ringsum.step import Step
 from ringsum.torch.discovery import unwrap
 from ringsum.torch.support import Unsupported
-from ringsum.torch.weak import WeakHook
 
 logger = logging.getLogger("ringsum")
 
@@ -28,6 +27,8 @@ so this reaches us even if the script loads its checkpoint before it wraps the m
 _COPIED = ("step", "first_step", "saved_step", "source", "in_loop", "passes", "top", "uses_leader")
 
 Source = Literal["counting", "script", "ringsum_state", "nowhere"]
+
+_attached: "weakref.WeakValueDictionary[int, Progress]" = weakref.WeakValueDictionary()
 
 
 class Progress:
@@ -104,8 +105,7 @@ class Progress:
 
     def attach(self) -> list[Any]:
         """Returns its hooks. Until now it has changed nothing, so wrapping can be tried again."""
-        hooks = [register_optimizer_step_post_hook(WeakHook(self._after_any_update))]
-        weakref.finalize(self, hooks[0].remove)
+        hooks, _attached[id(self)] = [], self
         for optimizer in self._optimizers:
             optimizer.param_groups[0].pop(STEP_KEY, None)
             hooks += [
@@ -115,8 +115,9 @@ class Progress:
             ]
         return hooks
 
-    def leave_in_optimizers(self) -> None:
-        """For a script that saves them after it has closed the wrapper."""
+    def detach(self) -> None:
+        """Leaves the step in the optimizers, for a script that saves them after this."""
+        _attached.pop(id(self), None)
         for optimizer in self._optimizers:
             self._after_saving(optimizer, {"param_groups": optimizer.param_groups})
 
@@ -209,7 +210,7 @@ class Progress:
         if self.source != "nowhere" and (step := self.steps_applied):
             state["param_groups"][0][STEP_KEY] = step
 
-    def _after_any_update(self, optimizer: Optimizer, *_: object) -> None:
+    def note_any_update(self, optimizer: Optimizer) -> None:
         if not self.has_gradients or unwrap(optimizer) in self._optimizers:
             return
         theirs = {parameter for group in optimizer.param_groups for parameter in group["params"]}
@@ -229,6 +230,14 @@ class Progress:
             self.first_step = self.saved_step = None
             self.source, self.is_new = "counting", False
         self.yet_to_update.discard(optimizer)
+
+
+@register_optimizer_step_post_hook
+def _after_any_update(optimizer: Optimizer, *_: object) -> None:
+    """It stays for good: PyTorch raises if its hooks change, as by a collection, during a step."""
+    for reference in _attached.valuerefs():
+        if progress := reference():
+            progress.note_any_update(optimizer)
 
 
 def has_gradient(parameter: Tensor) -> bool:

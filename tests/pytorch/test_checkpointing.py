@@ -381,7 +381,7 @@ def test_wrapping_can_be_tried_again_after_an_exception(job, launch, monkeypatch
         raise KeyboardInterrupt
 
     with monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt) as _still_held:
-        patch.setattr(ringsum.torch.parallel, "RingsumState", interrupt)
+        patch.setattr(ringsum.torch.DataParallel, "_RingsumState", interrupt)
         launch(1)
     assert train(job, launch(1), 1)[0].step == 1
 

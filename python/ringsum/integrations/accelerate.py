@@ -12,14 +12,17 @@ check_version("accelerate")
 # ruff: noqa: E402
 import accelerate
 import torch
-from accelerate.data_loader import DataLoaderDispatcher
+from accelerate.data_loader import BatchSamplerShard, DataLoaderDispatcher, IterableDatasetShard
 from accelerate.state import GradientState, PartialState
 from accelerate.utils import DistributedType, concatenate, recursively_apply, send_to_device
 from torch.optim import Optimizer
-from torch.utils.data import DataLoader
+from torch.utils.data import BatchSampler, DataLoader
 
 from ringsum.integrations.job import Job, Registered, overriding, portable
 from ringsum.torch import DataParallel, Loader, Unsupported
+from ringsum.torch.loader import is_plain
+from ringsum.torch.prefetch import loading_settings
+from ringsum.torch.reading import is_stream
 
 logger = logging.getLogger("ringsum")
 
@@ -181,21 +184,7 @@ class Accelerator(Gathering):
         model = self._job.wrap(module, optimizers, scaler=self.scaler)
         moves = self.device_placement if placement[id(loader)] is None else placement[id(loader)]
         model.track(Registered(partial(self._registered, module)))
-        usual = super().prepare_data_loader(loader)
-        is_even = self.even_batches or loader.drop_last
-        is_even = is_even or not usual.total_dataset_length % usual.total_batch_size
-        self._job.loader = ours = (_Loader if is_even else _UnpaddedLoader)(
-            model,
-            loader,
-            accumulation=self.gradient_accumulation_steps,
-            lengths=self._lengths,
-            seed=self._job.collectives.broadcast_object(_seed_of(usual)),
-            transform=self._to_device if moves else None,
-            is_whole=True,  # Accelerate's own would shard whatever it was given.
-        )
-        ours.usual, state = usual, self.gradient_state
-        if len(ours) % state.num_steps and not state.sync_with_dataloader:
-            raise Unsupported("a step cannot span two epochs, so leave sync_with_dataloader on")
+        self._job.loader = ours = self._following(model, loader, moves)
         prepared |= {id(trained[0]): model, id(loader): ours}
         return tuple(prepared[id(each)] for each in args)
 
@@ -265,6 +254,35 @@ class Accelerator(Gathering):
                 self._loaded_from,
             )
 
+    def _following(self, model: DataParallel, loader: Any, moves: bool) -> _Loader:
+        """A loader that batches nothing, such as lhotse's, is one that Accelerate cannot shard."""
+        is_batched = loader.batch_sampler is not None or isinstance(loader.sampler, BatchSampler)
+        stand_in = loader if is_batched else DataLoader(loader.dataset)
+        with overriding(self.dataloader_config, dispatch_batches=False):  # It needs rank 0 alive.
+            usual = super().prepare_data_loader(stand_in)
+        kind, settings = _Loader, dict[str, Any]()
+        if is_plain(loader):
+            is_even = loader.drop_last or not usual.total_dataset_length % usual.total_batch_size
+            kind = _Loader if is_even or self.even_batches else _UnpaddedLoader
+            seed = self._job.collectives.broadcast_object(_seed_of(usual))
+            settings = {"seed": seed, "is_whole": True}
+        elif is_batched:
+            loader = unprepared(usual)
+        elif is_stream(loader):
+            loader = DataLoader(unprepared(usual).dataset, None, **loading_settings(loader))
+        ours = kind(
+            model,
+            loader,
+            accumulation=self.gradient_accumulation_steps,
+            lengths=self._lengths,
+            transform=self._to_device if moves else None,
+            **settings,
+        )
+        ours.usual, state = usual, self.gradient_state
+        if not state.sync_with_dataloader and (not ours.has_length or len(ours) % state.num_steps):
+            raise Unsupported("a step cannot span two epochs, so leave sync_with_dataloader on")
+        return ours
+
     def _registered(self, trained: torch.nn.Module) -> dict[str, Any]:
         given = (Optimizer, DataParallel, Loader, DataLoader)
         return {
@@ -311,6 +329,15 @@ def check_buffers(module: torch.nn.Module, broadcasts: bool | None) -> None:
         raise Unsupported(
             "a model's buffers are the same on every worker; leave broadcast_buffers on"
         )
+
+
+def unprepared(prepared: Any) -> "DataLoader[Any]":
+    """This worker's shard, as a plain loader. A newcomer beyond the first workers has another's."""
+    loader: DataLoader[Any] = prepared.base_dataloader
+    for shard in (loader.dataset, loader.sampler, loader.batch_sampler):
+        if isinstance(shard, BatchSamplerShard | IterableDatasetShard):
+            shard.process_index %= shard.num_processes
+    return loader
 
 
 def _seed_of(loader: Any) -> int:

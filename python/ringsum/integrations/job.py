@@ -17,7 +17,6 @@ import torch
 import torch.distributed as dist
 from torch import nn
 from torch.optim import Optimizer
-from torch.utils.data import RandomSampler, SequentialSampler
 
 from ringsum.errors import CallMismatch
 from ringsum.torch import DataParallel, Loader, Unsupported, backend, private
@@ -56,6 +55,8 @@ class Job:
         """Whether this worker was among those that agreed on the last checkpoint. One that
         replays would bring back a folder that has been deleted since, with nothing else in it."""
         self._has_restarted = False
+        self._wrote_at: int | None = None
+        """The last step after which this worker was chosen to write."""
         self._missing: tuple[int, set[int]] = (-1, set())
         """A step, and the ranks that have been missing from a gather since it."""
 
@@ -113,6 +114,7 @@ class Job:
         # One that has yet to count may be hearing the answer that its last process got.
         self.is_saving = self.collectives.name in able and not self.joined_late
         writes = self.is_saving and writer == self.collectives.name
+        self._wrote_at = self.model.step if writes and self.model else self._wrote_at
         # A script that chooses its own paths may well leave its last save to rank 0.
         if writes and is_model and path is None:
             self.collectives.note_saved()
@@ -121,9 +123,11 @@ class Job:
     def writes_unasked(self, *, is_model: bool = True) -> bool:
         """With no call to the others, since a script may save the model on rank 0 alone.
 
-        So that rank writes whenever it comes here. If it missed the last step, the leader does too.
+        So that rank writes whenever it comes here. If it missed the last step, the leader does too,
+        or whoever has written in the leader's place since then.
         """
         is_leader = self.collectives._leader() == self.collectives.name
+        is_leader |= self.model is not None and self.model.step == self._wrote_at
         has_trained = self.model is not None and self.model._progress.last_outcome is not None
         writes = (is_leader or dist.get_rank() == 0) and (has_trained or not self.joined_late)
         if writes and is_model:
@@ -256,16 +260,6 @@ def received(state: Any) -> Any:
     if type(state) is dict:
         return {key: received(value) for key, value in state.items()}
     return type(state)(map(received, state)) if type(state) in (list, tuple) else state
-
-
-def check_sharded(loader: Any, advice: str) -> None:
-    """For frameworks that on DDP would give each worker all of this loader."""
-    is_plain = type(getattr(loader, "sampler", None)) in (RandomSampler, SequentialSampler)
-    if is_plain and dist.get_world_size() > 1:
-        raise Unsupported(
-            "under DDP every worker would go through all of this training loader, and ringsum "
-            f"deals one dataset out among them. Give each the whole dataset, and {advice}"
-        )
 
 
 def portable(tensor: torch.Tensor) -> torch.Tensor:

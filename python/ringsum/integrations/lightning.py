@@ -20,7 +20,7 @@ from torch.optim import Optimizer
 from torchmetrics import Metric
 
 from ringsum.integrations.fabric import STATE_KEY, Following
-from ringsum.integrations.job import Job, check_sharded, overriding, portable, received, sendable
+from ringsum.integrations.job import Job, overriding, portable, received, sendable
 from ringsum.integrations.lightning_names import fabric, pl
 from ringsum.torch import DataParallel, Unsupported
 from ringsum.torch.loader import EndlessLoader
@@ -61,9 +61,16 @@ class RingsumStrategy(Following, pl.strategies.DDPStrategy):
         self._loader: EndlessLoader | None = None
         self._log_dir = cache(self._of_any)
         """Scripts take it for a constant, and read it where a joiner can make no collective."""
-        self._owes_epoch_start = False
+        self._owes_epoch_start = self._has_trained = False
         self._before_idling: Any = None
         """If this batch does not count, each metric's number of updates and its state."""
+
+    @property
+    def is_global_zero(self) -> bool:
+        """Once training has ended, a script's last save under it does not need rank 0 alive."""
+        if self._has_trained:
+            return self._job.writes_unasked(is_model=False)
+        return bool(self.global_rank == 0)
 
     def setup_environment(self) -> None:
         super().setup_environment()
@@ -113,9 +120,12 @@ class RingsumStrategy(Following, pl.strategies.DDPStrategy):
                         _link_checkpoint=partial(self._as_rank_0, links, each._link_checkpoint),
                         _monitor_candidates=partial(self._scores, each._monitor_candidates),
                     )
-            trainer.fit_loop.setup_data()  # Or the sanity check would run first.
+            # Lightning would take a batch ahead from a loader that has no length.
+            fetcher = pl.loops.fetchers._PrefetchDataFetcher(prefetch_batches=0)
+            with overriding(pl.loops.fit_loop, _select_data_fetcher=lambda *_: fetcher):
+                trainer.fit_loop.setup_data()  # Or the sanity check would run first.
             if self._loader is not None:
-                self._loader.limit(max(1, self._steps_per_epoch()))
+                self._limit(self._loader, trainer.num_training_batches)
                 self._loader.follow(self.model)
             # Lightning broadcasts before every batch whether rank 0 was told to stop. All would
             # wait for the latest worker there, and end when that rank is restarted.
@@ -123,6 +133,7 @@ class RingsumStrategy(Following, pl.strategies.DDPStrategy):
             loop._broadcast_sigterm_tensor = lambda: None
             signals: Any = trainer._signal_connector
             signals._sigterm_notifier_fn = lambda *_: setattr(signals, "received_sigterm", True)
+            trainer.fit_loop.on_run_end = partial(self._end, trainer.fit_loop.on_run_end)
             loop.advance = partial(self._advance, loop.advance)
             loop._should_check_val_fx = partial(self._should_validate, loop._should_check_val_fx)
 
@@ -134,7 +145,6 @@ class RingsumStrategy(Following, pl.strategies.DDPStrategy):
             raise Unsupported(
                 "ringsum deals out one training dataset; join them in a ConcatDataset"
             )
-        check_sharded(dataloader, "leave use_distributed_sampler on")
         self._job.loader = self._loader = EndlessLoader(
             self._job.collectives,
             dataloader,
@@ -146,10 +156,6 @@ class RingsumStrategy(Following, pl.strategies.DDPStrategy):
 
     def on_train_start(self) -> None:
         trainer = self._trainer()
-        assert self._loader is not None
-        batches = trainer.num_training_batches
-        if batches < len(self._loader) and batches % trainer.accumulate_grad_batches:
-            raise Unsupported("make limit_train_batches a multiple of accumulate_grad_batches")
         for timer in (each for each in trainer.callbacks if isinstance(each, Timer)):
             # A restarted worker is told when the first workers began.
             began = self._job.collectives.broadcast_object(time.time() - timer.time_elapsed())
@@ -175,10 +181,6 @@ class RingsumStrategy(Following, pl.strategies.DDPStrategy):
             }
         if isinstance(self.model, DataParallel) and self._saves_after(2):
             self.model.flush_at(self.model.step + 2)
-
-    def on_train_end(self) -> None:
-        assert self._loader is not None
-        self._loader.warn_of_samples_left()
 
     def reduce(self, tensor: Any, group: Any = None, reduce_op: Any = "mean") -> Any:
         """An epoch's mean is two reductions, which must be over the same workers. So they wait."""
@@ -251,9 +253,17 @@ class RingsumStrategy(Following, pl.strategies.DDPStrategy):
             parts = self._job.collectives.gather_objects({k: portable(v) for k, v in own.items()})
         return {**ChainMap(own, *parts.values())}
 
-    def _steps_per_epoch(self) -> int:
-        trainer = self._trainer()
-        return math.ceil(int(trainer.num_training_batches) / int(trainer.accumulate_grad_batches))
+    def _limit(self, loader: EndlessLoader, batches: float) -> None:
+        if batches < (len(loader) if loader.has_length else math.inf):
+            if batches % loader.accumulation:
+                raise Unsupported("make limit_train_batches a multiple of accumulate_grad_batches")
+            loader.limit(max(1, int(batches) // loader.accumulation))
+
+    def _end(self, usual: Callable[[], None]) -> None:
+        assert self._loader is not None
+        self._loader.warn_of_samples_left()
+        self._has_trained = True
+        usual()
 
     def _advance(self, usual: Callable[[Any], None], fetcher: Any) -> None:
         """Makes one batch."""
@@ -261,9 +271,8 @@ class RingsumStrategy(Following, pl.strategies.DDPStrategy):
         batches = trainer.fit_loop.epoch_loop.batch_progress.current
         assert self._loader is not None
         if trainer.ckpt_path is not None and not self._loader._has_dealt:
-            # Not by its step, since the checkpoint's epochs may have been of another length.
             position = -(-batches.ready // trainer.accumulate_grad_batches)
-            self._loader.resume_at(trainer.current_epoch * self._steps_per_epoch() + position)
+            self._loader._resume_in(trainer.current_epoch, position)
         try:
             usual(fetcher)
         except StopIteration:
@@ -298,6 +307,7 @@ class RingsumStrategy(Following, pl.strategies.DDPStrategy):
         trainer = self._trainer()
         loop = trainer.fit_loop.epoch_loop
         is_due = self._validates_after(loop.batch_idx + 1, loop.total_batch_idx + 1)
+        is_due |= trainer.val_check_batch == math.inf and loop.batch_progress.is_last_batch
         with overriding(trainer, val_check_batch=1 if is_due else sys.maxsize):
             return not loop._should_accumulate() and usual(fetcher)
 
@@ -312,10 +322,12 @@ class RingsumStrategy(Following, pl.strategies.DDPStrategy):
         """Whether a checkpoint is due so many steps on, or may be if a metric has improved."""
         trainer = self._trainer()
         assert self._loader is not None
-        length, step = int(trainer.num_training_batches), trainer.global_step + ahead
-        epoch, position = divmod(self._loader.steps + ahead - 1, self._steps_per_epoch())
+        length, step = trainer.num_training_batches, trainer.global_step + ahead
+        epoch, position = self._loader.place(ahead - 1)
         batches = min((position + 1) * trainer.accumulate_grad_batches, length)
-        validates = self._validates_after(batches, epoch * length + batches)
+        validates = self._validates_after(
+            batches, self._earlier_batches(step - 1, ahead - 1) + batches
+        )
         is_occasion = (trainer.enable_validation and validates) or batches == length
         return any(
             (each._every_n_train_steps and step % each._every_n_train_steps == 0)
@@ -324,22 +336,32 @@ class RingsumStrategy(Following, pl.strategies.DDPStrategy):
             if isinstance(each, ModelCheckpoint) and not each.save_weights_only
         )
 
+    def _earlier_batches(self, step: int, ahead: int) -> int:
+        """Of the epochs before that step's. Without a length, every step has as many."""
+        trainer = self._trainer()
+        assert self._loader is not None
+        epoch, position = self._loader.place(ahead)
+        if self._loader.has_length:
+            return epoch * int(trainer.num_training_batches)
+        return (step - position) * self._loader.accumulation
+
     def _follow(self, *, has_stepped: bool = False) -> None:
         """Moves Lightning's counters on to the job's, once this worker has taken a copy."""
         trainer, model = self._trainer(), self._job.model
         assert self._loader is not None and model is not None
         loop, accumulation = trainer.fit_loop.epoch_loop, trainer.accumulate_grad_batches
         batches, updates = loop.batch_progress, loop.automatic_optimization.optim_progress.optimizer
-        length, under_way = (
-            trainer.num_training_batches,
+        length, fetcher = trainer.num_training_batches, trainer.fit_loop._data_fetcher
+        under_way, step = (
             batches.current.ready > batches.current.completed,
+            model.step - has_stepped,
         )
-        epoch, position = divmod(self._loader.steps - has_stepped, self._steps_per_epoch())
+        epoch, position = self._loader.place(-has_stepped)
         ready = min(length, position * accumulation + (accumulation if has_stepped else under_way))
-        missed, shift = (
-            model.step - has_stepped - trainer.global_step,
-            ready - batches.current.ready,
-        )
+        if under_way:
+            is_last = ready == length or (has_stepped and not self._loader.place()[1])
+            fetcher.fetched, fetcher.done, batches.is_last_batch = ready, is_last, is_last
+        missed, shift = step - trainer.global_step, ready - batches.current.ready
         if not missed and not (shift and under_way):
             return
         is_in_later_epoch = under_way and epoch != trainer.current_epoch
@@ -347,7 +369,10 @@ class RingsumStrategy(Following, pl.strategies.DDPStrategy):
         for tracker, amount in [
             (epochs.total, epoch - trainer.current_epoch),
             (epochs.current, epoch - trainer.current_epoch),
-            (batches.total, epoch * length + ready - batches.total.ready),
+            (
+                batches.total,
+                self._earlier_batches(step, -has_stepped) + ready - batches.total.ready,
+            ),
             (batches.current, shift),
             (updates.step.total, missed),
             (updates.step.current, position - updates.step.current.completed),
@@ -355,9 +380,6 @@ class RingsumStrategy(Following, pl.strategies.DDPStrategy):
             for field in fields(tracker):
                 setattr(tracker, field.name, getattr(tracker, field.name) + amount)
         loop._batches_that_stepped += missed
-        if under_way and (fetcher := trainer.fit_loop._data_fetcher) is not None:
-            fetcher.fetched = batches.current.ready
-            fetcher.done = batches.is_last_batch = fetcher.fetched >= trainer.num_training_batches
         self._owes_epoch_start |= is_in_later_epoch
 
 

@@ -1,12 +1,13 @@
 """SpeechBrain: derive the recipe's class from this `Brain`, and drop its `ddp_init_group`."""
 
 import base64
+import copy
 import functools
 import logging
 import sys
 import tempfile
 import time
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager, nullcontext
 from pathlib import Path
 from typing import Any
@@ -18,18 +19,17 @@ check_version("speechbrain")
 # ruff: noqa: E402
 import speechbrain as sb
 import torch
-from speechbrain.dataio.batch import PaddedBatch
-from speechbrain.dataio.dataset import DynamicItemDataset
+from speechbrain.dataio.dataloader import LoopedLoader, SaveableDataLoader
 from speechbrain.nnet.schedulers import NoamScheduler
 from speechbrain.processing.features import InputNormalization
 from speechbrain.utils import checkpoints, distributed
 from speechbrain.utils.epoch_loop import EpochCounter
 from speechbrain.utils.train_logger import TrainLogger
 from torch.nn.modules.batchnorm import _BatchNorm
-from torch.utils.data import DataLoader, DistributedSampler, IterableDataset
+from torch.utils.data import DataLoader
 
 from ringsum.errors import BadInput
-from ringsum.integrations.job import Job, Registered, check_sharded, overriding, start_backend_early
+from ringsum.integrations.job import Job, Registered, overriding, start_backend_early
 from ringsum.torch import Loader, Unsupported
 
 start_backend_early()  # Recipes prepare their data with run_on_main, before they make a Brain.
@@ -73,7 +73,6 @@ class Brain(sb.Brain):
                 "stop early, lower its limit in on_stage_end, by a metric summed over workers"
             )
         self._epochs, self._plain_loader = epoch_counter, train_set
-        check_sharded(train_set, "make the loader with the Brain's make_dataloader()")
         super().fit(self._following(epoch_counter), train_set, *args, **kwargs)
 
     def make_dataloader(
@@ -81,20 +80,10 @@ class Brain(sb.Brain):
     ) -> Any:
         if stage != sb.Stage.TRAIN:
             return super().make_dataloader(dataset, stage, ckpt_prefix, **settings)
-        if settings.pop("looped_nominal_epoch", None) is not None:
-            raise Unsupported(
-                "looped_nominal_epoch is for streams, which cannot be dealt out again"
-            )
-        if isinstance(dataset, DynamicItemDataset):
-            settings.setdefault("collate_fn", PaddedBatch)
-        if settings.get("sampler") is None and settings.get("batch_sampler") is None:
-            # As under DDP, where the recipe's `sorting` decides and not the loader's `shuffle`.
-            shuffle = getattr(self.hparams, "sorting", "random") == "random"
-            first_epoch, drop_last = 1, settings.get("drop_last", False)
-            if not isinstance(dataset, IterableDataset):
-                sampler: Any = DistributedSampler(dataset, 1, 0, shuffle, first_epoch, drop_last)
-                settings |= {"shuffle": False, "sampler": sampler}
-        self._plain_loader = DataLoader(dataset, **settings)
+        # The job's place in the data is saved, and not this loader's.
+        rank = torch.distributed.get_rank() % torch.distributed.get_world_size()
+        with overriding(self, distributed_launch=True, rank=rank):
+            self._plain_loader = super().make_dataloader(dataset, stage, None, **settings)
         return self._plain_loader
 
     def on_fit_start(self) -> None:
@@ -116,20 +105,23 @@ class Brain(sb.Brain):
             self.fit_batch: Any = functools.partial(self._skipping_nonfinite, self.fit_batch)
         self._job.loader = self._loader = _Loader(
             model,
-            self._plain_loader,
+            _plain(self._plain_loader),
             accumulation=self.grad_accumulation_factor,
             lengths=self._lengths,
-            flush_epochs=self.checkpointer is not None,
         )
+        self._loader._distributed = self._loader.sampler  # SpeechBrain tells it the epoch.
+        self._saved = Registered(self._recoverables if self.checkpointer else dict)
         if self.checkpointer is not None:
+            self._loader.flush_epochs = self._loader.has_length
             model.flush_every(self._checkpoint_period())
             saved = _SavedJob(self._job)
             self.checkpointer.add_recoverable("ringsum", saved, optional_load=True)
             is_resumed = not self._job.joined_late and self.checkpointer.recover_if_possible()
             if is_resumed and not saved.was_loaded:
                 # A checkpoint of DDP's tells only the epoch.
-                self._job.resume_at(self._epochs.current * self._loader.steps_per_epoch)
-            model.track(Registered(self._recoverables))
+                model.step = self.optimizer_step
+                self._loader._resume_in(self._epochs.current)
+        model.track(self._saved)
         model.track(_Recipe(self))
         if any(isinstance(each, _BatchNorm) for each in self.modules.modules()):
             logger.warning(
@@ -150,7 +142,11 @@ class Brain(sb.Brain):
         given += self.modules.state_dict(keep_vars=True).values()
         known, parts = set(map(id, given)), dict[str, Any]()
         for name, each in sorted(self.checkpointer.recoverables.items()):
-            if id(each) in known or isinstance(each, _SavedJob | DataLoader) or _is_scheduler(each):
+            if (
+                id(each) in known
+                or isinstance(each, _SavedJob | DataLoader | LoopedLoader)
+                or _is_scheduler(each)
+            ):
                 continue
             is_module = isinstance(each, torch.nn.Module)
             state = each.state_dict(keep_vars=True).values() if is_module else [None]
@@ -174,10 +170,22 @@ class Brain(sb.Brain):
             yield next(counter)
 
     def _fit_train(self, train_set: Any, epoch: int, enable: bool) -> None:
-        self.step = (
-            0  # The loader goes on from the first batch of a step, and not from a checkpoint's.
-        )
-        super()._fit_train(self._loader, epoch, enable)
+        batches: Iterable[Any] = self._loader
+        while True:
+            self.step = 0  # The loader goes on from a step's first batch, and not a checkpoint's.
+            try:
+                return super()._fit_train(batches, self._epochs.current, enable)  # type: ignore[no-any-return]
+            except _InLaterEpoch:
+                self._epochs.current = self._loader._epoch_of_step + 1
+                batches = self._rest_of_epoch(copy.deepcopy(self._saved.state_dict()))
+
+    def _rest_of_epoch(self, saved: Mapping[str, Any]) -> Iterator[Any]:
+        """As after a restart, `on_stage_start` has run, and recoverables are the job's again."""
+        self._saved.load_state_dict(saved)
+        yield from () if self._loader._epoch_has_ended else self._loader
+
+    def _fit_valid(self, valid_set: Any, epoch: int, enable: bool) -> None:
+        super()._fit_valid(valid_set, self._epochs.current, enable)
 
     def _checkpoint_period(self) -> int:
         """In steps, where SpeechBrain's is in batches."""
@@ -216,6 +224,27 @@ class _Loader(Loader):
     """SpeechBrain never applies an epoch's last batches if they are too few for a step."""
 
     _sharding, _tail = "padded", "dropped"
+
+    def _leave_old_epoch(self, epoch: int) -> None:
+        raise _InLaterEpoch
+
+
+class _InLaterEpoch(Exception):
+    """A copy of the model has taken this worker there, so it must not end the one it was in."""
+
+
+class _Looped:
+    """A `LoopedLoader` is its own iterator, and would end an epoch by its own count."""
+
+    def __init__(self, looped: LoopedLoader) -> None:
+        self._looped, self.dataset = looped, getattr(looped.loader, "dataset", None)
+
+    def __len__(self) -> int:
+        return len(self._looped)
+
+    def __iter__(self) -> Iterator[Any]:
+        self._looped.step = 0
+        yield from self._looped
 
 
 class _ByItsHooks:
@@ -301,6 +330,13 @@ class _Recipe:
         for each, (count, *moments) in zip(self._normalizers, state["statistics"], strict=True):
             each.count = count.item()
             each.glob_mean, each.glob_std = (moment.to(brain.device) for moment in moments)
+
+
+def _plain(loader: Any) -> Any:
+    if type(loader) is SaveableDataLoader:
+        loader = copy.copy(loader)
+        loader.__class__ = DataLoader
+    return _Looped(loader) if isinstance(loader, LoopedLoader) else loader
 
 
 def _is_scheduler(thing: object) -> bool:

@@ -22,20 +22,27 @@ check_version("transformers")
 import torch
 import transformers
 import transformers.trainer as hugging_face
-from accelerate.data_loader import BatchSamplerShard, IterableDatasetShard, prepare_data_loader
+from accelerate.data_loader import (
+    BatchSamplerShard,
+    DataLoaderShard,
+    IterableDatasetShard,
+    SeedableRandomSampler,
+    prepare_data_loader,
+)
 from accelerate.state import PartialState
-from torch.utils.data import DataLoader, RandomSampler, SequentialSampler
+from torch.utils.data import BatchSampler, DataLoader, RandomSampler, SequentialSampler
 from transformers import TrainerControl, TrainerState
 from transformers.models.auto.modeling_auto import MODEL_FOR_CAUSAL_LM_MAPPING_NAMES
 from transformers.trainer_callback import ExportableState
 from transformers.trainer_pt_utils import LengthGroupedSampler
 
 from ringsum.exchanges import TooLarge
-from ringsum.integrations.accelerate import Gathering, check_accelerator, check_buffers
+from ringsum.integrations.accelerate import Gathering, check_accelerator, check_buffers, unprepared
 from ringsum.integrations.job import Job, overriding, release, start_backend_early
 from ringsum.torch import Unsupported
 from ringsum.torch.loader import EndlessLoader
 from ringsum.torch.prefetch import loading_settings
+from ringsum.torch.reading import is_stream
 
 start_backend_early()  # Scripts make their TrainingArguments first.
 
@@ -55,7 +62,7 @@ _KNOWN_OPTIONS = re.compile(
     |push_to_hub|remove_unused_columns|report_to|restore_callback_states_from_checkpoint|run_name
     |resume_from_checkpoint|save_(only_model|steps|strategy|total_limit)|skip_memory_metrics
     |torch_empty_cache_steps|train_sampling_strategy|use_(cache|cpu|liger_kernel)|warmup_steps
-    |weight_decay|activation_checkpointing.*
+    |weight_decay|ignore_data_skip|activation_checkpointing.*
     |adafactor|group_by_length|no_cuda|overwrite_output_dir|save_safetensors|warmup_ratio""",
     re.VERBOSE,
 )
@@ -65,7 +72,6 @@ _PASSES_THE_COUNT = re.compile(r"self\.loss_function\([^)]*\*\*\w*kwargs")
 _WAYS_ROUND = {
     "auto_find_batch_size": "workers would deal out the data differently; find a size first",
     "enable_jit_checkpoint": "workers get their signals at different steps; use save_steps",
-    "ignore_data_skip": "ringsum's loader resumes at its place, and reads nothing to get there",
     "save_on_each_node": "any worker may be the one that writes, so save to a shared folder",
 }
 
@@ -81,6 +87,7 @@ class Trainer(transformers.Trainer):
 
     current_flos: float
     _tr_loss: torch.Tensor
+    _has_trained = False
     _loss_before: Any = 0.0
     """The loss since the last log, as it was before this step."""
 
@@ -110,44 +117,60 @@ class Trainer(transformers.Trainer):
     def train(self, resume_from_checkpoint: Any = None, *args: Any, **kwargs: Any) -> Any:
         if self._job.joined_late:
             resume_from_checkpoint, self.args.eval_on_start = None, False
-        with overriding(hugging_face, skip_first_batches=self.get_resumed_dataloader):
+        following = partial(self._following, self.get_train_dataloader)
+        with (
+            overriding(hugging_face, skip_first_batches=self.get_resumed_dataloader),
+            overriding(self, get_train_dataloader=following),
+        ):
             return super().train(resume_from_checkpoint, *args, **kwargs)
 
-    def get_train_dataloader(self) -> Any:
-        prepared = super().get_train_dataloader()
-        if not self.is_in_train:
-            return prepared
-        args, lengths = self.args, self._lengths
-        sampler = self._get_train_sampler(prepared.dataset)
-        if lengths is None and isinstance(sampler, LengthGroupedSampler):
-            lengths = sampler.lengths
-        order: dict[str, Any]
-        if lengths is not None or type(sampler) in (RandomSampler, SequentialSampler):
-            order = {"shuffle": not isinstance(sampler, SequentialSampler)}
-        else:
-            order = {"sampler": sampler}  # The loader says why it cannot be used.
-        plain = DataLoader(
-            prepared.dataset,
-            args.train_batch_size,
-            drop_last=args.dataloader_drop_last,
-            **order,
-            **loading_settings(prepared),
-        )
-        self._job.loader = self._loader = EndlessLoader(
+    def is_world_process_zero(self) -> bool:
+        """Once training has ended, a script's last save under it does not need rank 0 alive."""
+        if self._has_trained:
+            return self._job.writes_unasked(is_model=False)
+        return bool(super().is_world_process_zero())
+
+    def _following(self, usual: Callable[[], Any]) -> Any:
+        loader, args, lengths = usual(), self.args, self._lengths
+        if self._loader is not None:
+            return loader
+        self._set_epoch = getattr(loader, "set_epoch", lambda _: None)  # It may tell the dataset.
+        settings: dict[str, Any] = {"sharding": "padded"}
+        if isinstance(loader, DataLoaderShard):
+            loader, settings = unprepared(loader), {"sharding": "batches"}
+            batches: Any = getattr(loader.batch_sampler, "batch_sampler", loader.batch_sampler)
+            sampler = batches.sampler if type(batches) is BatchSampler else None
+            if lengths is None and isinstance(sampler, LengthGroupedSampler):
+                lengths = sampler.lengths
+            if isinstance(sampler, LengthGroupedSampler) or _only_orders(sampler, loader.dataset):
+                order: dict[str, Any] = {"shuffle": type(sampler) is not SequentialSampler}
+                order |= {"batch_size": batches.batch_size, "drop_last": batches.drop_last}
+                loader = DataLoader(loader.dataset, **order, **loading_settings(loader))
+                seed = args.seed if args.data_seed is None else args.data_seed
+                settings |= {"seed": seed, "is_whole": True}
+        self._job.loader = self._loader = ours = EndlessLoader(
             self._job.collectives,
-            plain,
+            loader,
             accumulation=args.gradient_accumulation_steps,
             lengths=lengths,
-            seed=args.seed if args.data_seed is None else args.data_seed,
-            sharding="batches",
+            **settings,
         )
-        self._set_epoch = prepared.set_epoch  # It may tell the dataset.
-        self._measured = _Measured(self._loader, self._job)
-        return self._loader if hasattr(transformers.Trainer, "_run_epoch") else self._measured
+        if args.ignore_data_skip and not is_stream(loader):
+            raise Unsupported(
+                "leave ignore_data_skip off: ringsum's loader resumes at its place, and reads "
+                "nothing to get there"
+            )
+        self._measured = _Measured(ours, self._job)
+        return ours if hasattr(transformers.Trainer, "_run_epoch") else self._measured
 
     def _run_epoch(self, *args: Any, **kwargs: Any) -> None:
         """It ends when the job's does, and not after a set number of this worker's steps."""
-        kwargs |= {"steps_in_epoch": len(self._measured), "num_update_steps_per_epoch": sys.maxsize}
+        batches = (
+            len(self._measured)
+            if self._loader is not None and self._loader.has_length
+            else sys.maxsize
+        )
+        kwargs |= {"steps_in_epoch": batches, "num_update_steps_per_epoch": sys.maxsize}
         super()._run_epoch(*args, **kwargs)
 
     def get_resumed_dataloader(self, dataloader: Any, *args: Any, **kwargs: Any) -> Any:
@@ -159,6 +182,9 @@ class Trainer(transformers.Trainer):
         assert loader is not None and model is not None
         while loader._batches_left:
             batches.append(next(epoch_iterator))
+        if not (_COUNTS_BATCHES or loader.has_length):
+            # The end of a stream is filled up with repeats, and has that much less weight.
+            del batches[round(model._weight * len(batches)) or len(batches) :]
         # Trainer steps by its own count too. Where a fault has put that out, no gradient is given.
         accumulation = self.args.gradient_accumulation_steps
         room = accumulation - self._batches_in_epoch % accumulation
@@ -258,16 +284,14 @@ class Trainer(transformers.Trainer):
 
     def _if_real(self, *values: float) -> list[float]:
         """A worker that replays, or has nothing to do, is given an old batch."""
-        return [each if self._loader and self._loader.samples else 0.0 for each in values]
+        return [
+            each if self._loader is not None and self._loader.samples else 0.0 for each in values
+        ]
 
     def _wrap_model(self, model: Any, training: bool = True, *args: Any, **kwargs: Any) -> Any:
         if not training:
             return super()._wrap_model(model, training, *args, **kwargs)
-        if self._loader is None:
-            raise Unsupported(
-                "ringsum deals out the samples itself, so get_train_dataloader() must return what "
-                "super()'s does. Use data_collator=, or lengths= to group by length"
-            )
+        assert self._loader is not None
         check_buffers(model, self.args.ddp_broadcast_buffers)
         module = self.accelerator.prepare_model(model, evaluation_mode=True)
         wrapper = self._job.wrap(module, [self.optimizer], scaler=self.accelerator.scaler)
@@ -421,10 +445,12 @@ class _Follower(transformers.TrainerCallback):
     def on_train_begin(self, args: Any, state: TrainerState, control: Any, **_: Any) -> None:
         if self._trainer._has_resumed:
             self._trainer._job.resume_at(state.global_step)
-        self._follow(state)
+            if self._loader._reader is not None:
+                self._loader._reader.reads_through = not args.ignore_data_skip
+        self._follow(state, has_stepped=False)
         model = self._trainer._job.model
         assert model is not None
-        epoch = self._loader.steps_per_epoch
+        epoch = self._loader.steps_per_epoch if self._loader.has_length else 0
         evaluations = {"steps": state.eval_steps, "epoch": epoch}.get(args.eval_strategy.value, 0)
         periods = {"steps": state.save_steps, "epoch": epoch, "best": evaluations}
         if period := periods.get(args.save_strategy.value):
@@ -433,7 +459,7 @@ class _Follower(transformers.TrainerCallback):
 
     def on_epoch_begin(self, *_: Any, **__: Any) -> None:
         self._trainer._batches_in_epoch = 0
-        self._begin(self._loader.steps // self._loader.steps_per_epoch)
+        self._begin(self._loader.place()[0])
 
     def on_step_end(
         self, args: Any, state: TrainerState, control: TrainerControl, **_: Any
@@ -444,22 +470,24 @@ class _Follower(transformers.TrainerCallback):
                 "5.27 would miss the epoch's last, shorter one. Restart it"
             )
         self._follow(state)
-        if (epoch := (state.global_step - 1) // self._loader.steps_per_epoch) != self._epoch:
+        if (epoch := self._loader.place(-1)[0]) != self._epoch:
             self._begin_late(epoch, args, state, control)
-        control.should_epoch_stop |= state.global_step % self._loader.steps_per_epoch == 0
+        control.should_epoch_stop |= not self._loader.place()[1]
         self._trainer._count_step()
 
     def on_epoch_end(
         self, args: Any, state: TrainerState, control: TrainerControl, **_: Any
     ) -> None:
-        if state.global_step % self._loader.steps_per_epoch and not control.should_training_stop:
+        if self._loader.place()[1] and not control.should_training_stop:
             raise Unsupported(
                 "a callback ended an epoch early, and ringsum tells the epoch from the step; set "
                 "should_evaluate or should_save in place of should_epoch_stop"
             )
 
-    def on_train_end(self, *_: Any, **__: Any) -> None:
+    def on_train_end(self, args: Any, state: TrainerState, *_: Any, **__: Any) -> None:
         self._loader.warn_of_samples_left()
+        self._trainer._has_trained = True
+        state.is_world_process_zero = self._trainer.is_world_process_zero()
 
     def fingerprint(self) -> bytes:
         """Of what decides when training stops. A script may log on one worker alone."""
@@ -506,16 +534,21 @@ class _Follower(transformers.TrainerCallback):
         self.load_state_dict(saved)
         self._follow(state)
 
-    def _follow(self, state: TrainerState) -> None:
-        state.global_step = self._loader.steps
-        epoch, position = divmod(state.global_step, self._loader.steps_per_epoch)
-        batches = position * self._trainer.args.gradient_accumulation_steps
-        state.epoch = epoch + batches / len(self._loader)
+    def _follow(self, state: TrainerState, *, has_stepped: bool = True) -> None:
+        loader = self._loader
+        state.global_step, (epoch, position) = loader.steps, loader.place(-has_stepped)
+        length = len(loader) / loader.accumulation if loader.has_length else state.max_steps
+        state.epoch = epoch + min(1.0, (position + has_stepped) / length)
 
     def _stateful_callbacks(self) -> list[Any]:
         return [
             c for c in self._trainer.callback_handler.callbacks if isinstance(c, ExportableState)
         ]
+
+
+def _only_orders(sampler: Any, dataset: Any) -> bool:
+    is_usual = type(sampler) in (RandomSampler, SeedableRandomSampler, SequentialSampler)
+    return is_usual and len(sampler) == len(dataset) and not getattr(sampler, "replacement", False)
 
 
 def _check_arguments(args: transformers.TrainingArguments) -> None:

@@ -183,7 +183,8 @@ class Lanes:
                     self._end(task)
             else:
                 task.waited, self._has_waited = task.waited + 1, True
-        if self._limit and self.steps % self._limit == 0:
+        made = self.position if self.batches_per_epoch is None else self.steps
+        if self._limit and made % self._limit == 0:
             self.cut_epoch_short()
         elif self.layout.is_named:
             self._go_on_with_any_lane(has_grown=not before >= set(self.workers))
@@ -204,7 +205,9 @@ class Lanes:
                 f"the sampler has no len(), so where step {steps} falls is unknown. Load the "
                 "loader's state_dict(), or call resume_at(0) to begin the data afresh"
             )
-        self.epoch, position = divmod(steps, self.steps_per_epoch) if has_length else (0, steps)
+        self.epoch, position = (
+            divmod(steps, self._limit or self.steps_per_epoch) if has_length else (0, steps)
+        )
         self.steps, self._planned = steps, steps - position
         self._start_epoch(position * self.accumulation * len(self._ours.ranks))
         self.position = position

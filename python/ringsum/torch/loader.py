@@ -19,7 +19,7 @@ from ringsum.torch.dealing import Dealer, Pass, Rules
 from ringsum.torch.lanes import LAST, RESTARTED, Lanes
 from ringsum.torch.parallel import DataParallel
 from ringsum.torch.prefetch import Prefetcher
-from ringsum.torch.reading import Reader, is_stream
+from ringsum.torch.reading import Reader, has_rank, is_stream
 from ringsum.torch.schedules import RateHold
 from ringsum.torch.support import Unsupported
 
@@ -88,7 +88,7 @@ class Loader:
             raise Unsupported("a Loader follows a ringsum.torch.DataParallel; wrap the model first")
         self._plan(wrapper.collectives, loader, accumulation, lengths, seed, is_whole)
         self._transform, self.flush_epochs = transform, flush_epochs
-        if flush_epochs and self._dealer.batches_per_epoch is None:
+        if flush_epochs and not self.has_length:
             raise Unsupported("flush_epochs needs a sampler or stream with a len()")
         self.follow(wrapper)
         if self._reader is not None and hasattr(sampler := self._reader.sampler, "load_state_dict"):
@@ -164,6 +164,10 @@ class Loader:
         """Without faults. Faults make more, and newcomers fewer."""
         return self._dealer.steps_per_epoch
 
+    @property
+    def has_length(self) -> bool:
+        return self._dealer.batches_per_epoch is not None
+
     def __len__(self) -> int:
         if (batches := self._dealer.batches_per_epoch) is None:
             raise TypeError("the loader's sampler or stream has no len()")
@@ -227,6 +231,14 @@ class Loader:
             self._ended_order = state.get("ended_order")
             self._resumes_at_an_end = self._ended_order is not None
 
+    def _resume_in(self, epoch: int, position: int = 0) -> None:
+        """For a framework's checkpoint, whose epochs may have been of another length."""
+        if self.has_length:
+            self.resume_at(epoch * self.steps_per_epoch + position)
+        elif not (self._loads or self._joined_late):
+            self.resume_at(position)
+            self._dealer.epoch = epoch
+
     def _plan(
         self,
         collectives: Collectives,
@@ -244,12 +256,16 @@ class Loader:
         sampler: Any = getattr(loader, "sampler", None)
         self.sampler = sampler
         self.batch_sampler: Any = getattr(loader, "batch_sampler", None)
+        if self._sharding and is_whole is None:
+            is_whole = has_rank(
+                loader
+            )  # Under DDP, a framework gives each worker all of any other.
         self._dealer: Dealer | Lanes
         self._reader: Reader | None = None
         is_distributed = isinstance(sampler, data.DistributedSampler)
         self._distributed = sampler if is_distributed and not self._sharding else None
         is_trimmed = getattr(self._distributed, "drop_last", False)
-        if _is_plain(loader) and is_whole is not False and not is_trimmed:
+        if is_plain(loader) and is_whole is not False and not is_trimmed:
             rules = _rules(loader, accumulation, lengths, seed)
             is_whole = is_whole or is_distributed
             digest = 0 if is_whole else shards.digest(loader.dataset)
@@ -299,7 +315,7 @@ class Loader:
                 "data afresh, call resume_at(0)",
                 *(self.epoch, total),
             )
-        if model._replica.joined_late and model.ring._rank == 0 and not model._progress.uses_leader:
+        if model._replica.joined_late and model._saves_as_rank_0:
             raise Unsupported(
                 f"rank 0 has restarted in epoch {self.epoch}, and would repeat what follows "
                 f"epochs({total}), such as a save, with later weights. Leave out the loops that "
@@ -317,9 +333,9 @@ class Loader:
         model = self._model
         what = f"{self._name} was in epoch {epoch}, and has been given the model of a later one"
         tracked = (x for x in model._replica._others if x not in (self._dealer, self._rate_hold))
-        if kinds := " and ".join(type(each).__name__ for each in tracked):
+        if kinds := " and ".join(type(each).__name__ for each in tracked if each.state_dict()):
             raise Unsupported(f"{what}, whose tracked {kinds} it would change again. Restart it")
-        if model.ring._rank == 0 and not model._progress.uses_leader:
+        if model._saves_as_rank_0:
             raise Unsupported(
                 f"{what}, which it would save as that epoch's. Restart it, or save under "
                 "`if model.is_leader:`"
@@ -460,7 +476,8 @@ class EndlessLoader(Loader):
     """For frameworks that fix the number of steps in advance, and count the epochs themselves.
 
     Each sample still counts once before any counts again, but after a fault the framework's epochs
-    end a little before the data's. It follows its model later, since they ask for its length first.
+    end a little before the data's, unless that has no length. It follows its model later, since
+    they ask for its length first.
     """
 
     def __init__(
@@ -472,15 +489,23 @@ class EndlessLoader(Loader):
         lengths: Sequence[float] | None = None,
         seed: int | None = None,
         sharding: str,
-        is_whole: bool = True,
+        is_whole: bool | None = None,
     ) -> None:
-        self._sharding, self._tail = sharding, "fixed"
+        self._sharding, self._tail, self._last_place = sharding, "fixed", (0, 0)
         self._plan(collectives, loader, accumulation, lengths, seed, is_whole)
 
     @property
     def steps(self) -> int:
         """The job's steps so far, those before a checkpoint too."""
         return self._dealer.steps
+
+    def place(self, ahead: int = 0) -> tuple[int, int]:
+        """The framework's epoch and position of the next step, or with -1 of the last one."""
+        dealer = self._dealer
+        if self.has_length:
+            return divmod(dealer.steps + ahead, dealer.steps_per_epoch)
+        epochs, position = divmod(dealer.position + ahead, dealer._limit or 1 << 60)
+        return self._last_place if ahead < 0 else (dealer.epoch + epochs, position)
 
     def limit(self, steps: int) -> None:
         """The framework takes only the first so many steps of each epoch."""
@@ -489,7 +514,7 @@ class EndlessLoader(Loader):
     def warn_of_samples_left(self) -> None:
         """Once the framework has made its last step."""
         dealer = self._dealer
-        if dealer.batches_per_epoch is None:
+        if not self.has_length:
             return
         epochs, position = divmod(dealer.steps, dealer.steps_per_epoch)
         if not position and dealer.epoch < epochs:
@@ -504,8 +529,13 @@ class EndlessLoader(Loader):
         while True:
             yield from self._next_step()
 
+    def _note(self, outcome: Step | BadInput) -> None:
+        if outcome is not self._last_outcome:
+            self._last_place = self.place()
+        super()._note(outcome)
 
-def _is_plain(loader: Any) -> bool:
+
+def is_plain(loader: Any) -> bool:
     """Whether it only shuffles and cuts a dataset with indices, which ringsum can do as well."""
     if is_stream(loader):
         return False

@@ -6,7 +6,7 @@ import logging
 import random
 import zlib
 from collections.abc import Iterable, Iterator, Mapping
-from itertools import islice, tee
+from itertools import chain, islice, tee
 from typing import Any
 
 from torch.utils import data
@@ -32,7 +32,7 @@ class Reader:
     """Holds each batch until it has counted. A batch's *name* is what the sampler yields for it."""
 
     def __init__(self, loader: Any, is_trimmed_to: int) -> None:
-        """A sampler's last batches are left out, unless they make that many."""
+        """The last batches are left out, unless they make that many."""
         self._loader, self._unit = loader, is_trimmed_to
         self.sampler: Any = None
         if isinstance(loader, data.DataLoader) and not is_stream(loader):
@@ -41,6 +41,8 @@ class Reader:
         self._ranked = next(((x, a) for x in self._layers for a in _RANKS if hasattr(x, a)), None)
         self._seeded = next((x for x in self._layers if hasattr(x, "set_epoch")), None)
         self._own = self._attributes(*_RANKS, *_SIZES)
+        self.reads_through = False
+        """The stream is next opened by reading up to its place, and not with another seed."""
         self._spare: list[Any] = []
         self._place: tuple[int, str, int] | None = None
         self._next = 0
@@ -148,10 +150,12 @@ class Reader:
             self._set(lanes.layout.sizes, lanes.layout.ranks[task.lane])
         if lanes.order is not None:
             self.set_epoch(lanes.order)
-        if self.sampler is None and task.next:
-            self._reseed(zlib.crc32(f"{task.worker} {lanes.steps}".encode()) >> 2)
         if self.sampler is None:
-            self._unnamed = iter(self._loader)
+            if task.next and not self.reads_through:
+                self._reseed(zlib.crc32(f"{task.worker} {lanes.steps}".encode()) >> 2)
+            rest = islice(self._loader, task.next * self.reads_through, None)
+            self._unnamed = chain.from_iterable(zip(*[rest] * self._unit, strict=False))
+            self.reads_through = False
             return
         if lanes.layout.is_named:
             lanes.forecast = self.length
@@ -213,6 +217,10 @@ def is_stream(loader: object) -> bool:
     if isinstance(loader, Iterator) or not isinstance(loader, Iterable):
         raise Unsupported(f"a Loader needs batches that it can read again, not a {type(loader)}")
     return True
+
+
+def has_rank(loader: object) -> bool:
+    return any(hasattr(layer, name) for layer in _layers(loader) for name in _RANKS)
 
 
 def _layers(outer: Any) -> list[Any]:

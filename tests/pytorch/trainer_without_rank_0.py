@@ -45,7 +45,7 @@ trainer = Trainer(Model(8, 8), arguments, train_dataset=SAMPLES, callbacks=[Deat
 trainer.train()
 if IS_PAUSED:
     Path("trained").touch()
-    if trainer.is_world_process_zero():
+    if arguments.process_index == 0:
         trainer.save_model("final")
         Path("rank 0 is done").touch()
     while not Path("rank 0 is done").exists():
@@ -54,5 +54,6 @@ if IS_PAUSED:
 for samples in (SAMPLES, Stream()):
     assert trainer.evaluate(samples)["eval_loss"] == pytest.approx(2)
 print("the losses are right")
-if sys.argv[2] == "save_model" or trainer.is_world_process_zero():
+saves = {"rank 0": arguments.process_index == 0, "zero": trainer.is_world_process_zero()}
+if saves.get(sys.argv[2], True):
     trainer.save_model("final")

@@ -192,7 +192,7 @@ def with_lightning():
         def configure_optimizers(self):
             return torch.optim.AdamW(self.parameters())
 
-    lightning.Trainer(
+    trainer = lightning.Trainer(
         strategy=RingsumStrategy(),
         max_epochs=2,
         max_time=timedelta(hours=1),
@@ -200,7 +200,10 @@ def with_lightning():
         callbacks=[ModelCheckpoint("saved", save_top_k=-1, save_last="link")],
         logger=False,
         enable_progress_bar=False,
-    ).fit(Module(), loader(TRAINING), loader(VALIDATION))
+    )
+    trainer.fit(Module(), loader(TRAINING), loader(VALIDATION))
+    if trainer.is_global_zero:
+        Path("final").touch(exist_ok=False)
 
 
 def with_speechbrain():

@@ -34,7 +34,23 @@ class Rows(torch.utils.data.Dataset):
         return self.rows[index] + self.epoch
 
 
-def with_transformers(is_ours, samples=27, mixin=object, is_bart=False, resume=None, **options):
+class Stream(torch.utils.data.IterableDataset):
+    """With `is_split`, each rank has its own part."""
+
+    def __init__(self, rows, is_split=False):
+        self.rows, self.step = rows, WORKERS if is_split else 1
+
+    def __iter__(self):
+        first = int(os.environ["RANK"]) % self.step
+        return (self.rows[index] for index in range(first, len(self.rows), self.step))
+
+
+UNEVEN = [[*range(at, at + 1 + at % 3)] for at in range(24)]
+
+
+def with_transformers(
+    is_ours, samples=27, mixin=object, is_bart=False, resume=None, stream=False, **options
+):
     import transformers
 
     if is_ours:
@@ -47,6 +63,7 @@ def with_transformers(is_ours, samples=27, mixin=object, is_bart=False, resume=N
         {"input_ids": tokens, "labels": tokens.where(torch.arange(8) < 2 + index % 6, -100)}
         for index, tokens in enumerate(torch.randint(16, (samples, 8)))
     ]
+    rows = Stream(rows) if stream else rows
     options |= {"optim": "sgd", "learning_rate": 0.1, "num_train_epochs": 2, "logging_steps": 3}
     options |= {
         "per_device_train_batch_size": 2,
@@ -74,6 +91,20 @@ class IgnoringTheCount:
         return model(**inputs).loss
 
 
+class WithOwnLossAndBatches:
+    def compute_loss(self, model, inputs, **options):
+        return super().compute_loss(model, inputs, **options)
+
+    def get_train_dataloader(self):
+        batches = {"batch_sampler": UNEVEN, "collate_fn": self.data_collator}
+        return self.accelerator.prepare(DataLoader(self.train_dataset, **batches))
+
+
+def loader_of(samples, batch=2, stream=None, **loading):
+    rows = Rows(samples) if stream is None else Stream(Rows(samples), stream == "split")
+    return DataLoader(rows, 1 if "batch_sampler" in loading else batch, **loading)
+
+
 def with_accelerate(is_ours, samples=27, accumulation=1, epochs=3, **loading):
     from accelerate import Accelerator, DataLoaderConfiguration
 
@@ -86,9 +117,11 @@ def with_accelerate(is_ours, samples=27, accumulation=1, epochs=3, **loading):
     optimizer = torch.optim.SGD((module := torch.nn.Linear(4, 4)).parameters(), lr=0.1)
     scheduler = torch.optim.lr_scheduler.ExponentialLR(optimizer, 0.95)
     model, optimizer, loader, scheduler = accelerator.prepare(
-        module, optimizer, DataLoader(Rows(samples), 2, **loading), scheduler
+        module, optimizer, loader_of(samples, **loading), scheduler
     )
-    seen = [len(loader), loader.total_batch_size]
+    seen = (
+        [] if {"stream", "batch_sampler"} & {*loading} else [len(loader), loader.total_batch_size]
+    )
     if first := int(os.path.exists("saved")):
         accelerator.load_state("saved")
         loader.set_epoch(first)
@@ -99,7 +132,9 @@ def with_accelerate(is_ours, samples=27, accumulation=1, epochs=3, **loading):
                 optimizer.step()
                 scheduler.step()
                 optimizer.zero_grad()
-            seen.append(accelerator.gather_for_metrics(batch))
+            seen.append(
+                accelerator.gather_for_metrics(batch[: 1 if "batch_sampler" in loading else None])
+            )
             seen.append([epoch, loss.item(), accelerator.sync_gradients, scheduler.get_last_lr()])
     accelerator.save_state("saved")
     accelerator.wait_for_everyone()
@@ -148,7 +183,7 @@ def with_lightning(is_ours, samples=27, loading=(), resumes_with=None, name="lig
 
     def fit(strategy, batch, epochs, path=None):
         trainer = lightning.Trainer(strategy=strategy, max_epochs=epochs, **options)
-        training = DataLoader(Rows(samples), batch, **dict(loading))
+        training = loader_of(samples, batch, **dict(loading))
         trainer.fit(module, training, DataLoader(Rows(2)), ckpt_path=path)
         return trainer
 
@@ -168,7 +203,7 @@ def with_lightning(is_ours, samples=27, loading=(), resumes_with=None, name="lig
     return module, [seen, validated]
 
 
-def with_speechbrain(is_ours, samples=27, accumulation=1, **loading):
+def with_speechbrain(is_ours, samples=27, accumulation=1, stream=False, **loading):
     import speechbrain as sb
 
     if is_ours:
@@ -191,7 +226,8 @@ def with_speechbrain(is_ours, samples=27, accumulation=1, **loading):
     options = {"distributed_backend": "gloo", "grad_accumulation_factor": accumulation}
     recipe = Recipe({"net": module}, partial(torch.optim.SGD, lr=0.1), {}, options)
     counter = sb.utils.epoch_loop.EpochCounter(2)
-    recipe.fit(counter, Rows(samples), None, False, {"batch_size": 2, **loading})
+    rows = Stream(Rows(samples), is_split=True) if stream else Rows(samples)
+    recipe.fit(counter, rows, None, False, {"batch_size": 2, **loading})
     return module, seen
 
 
@@ -204,12 +240,16 @@ TABLES = {
         {"is_bart": True},
         {"gradient_accumulation_steps": 3, "resume": "checkpoint-4"},
         {"gradient_accumulation_steps": 3, "resume": "checkpoint-6"},
+        {"mixin": WithOwnLossAndBatches},
+        {"stream": True, "max_steps": 10, "resume": "checkpoint-4"},
     ],
     "accelerate": [
         {"accumulation": 4},
         {"shuffle": True},
         {"accumulation": 4, "drop_last": True},
         {"first_run": {"epochs": 1}, "accumulation": 4},
+        {"batch_sampler": UNEVEN, "accumulation": 5},
+        {"stream": "whole", "samples": 24, "accumulation": 2},
     ],
     "fabric": [{"samples": 28, "shuffle": True}],
     "lightning": [
@@ -217,9 +257,23 @@ TABLES = {
         {"samples": 33, "accumulate_grad_batches": 2, "val_check_interval": 3},
         {"loading": {"shuffle": True, "drop_last": True}, "limit_train_batches": 0.9},
         {"resumes_with": 3},
+        {"use_distributed_sampler": False, "loading": {"batch_sampler": UNEVEN}},
+        {"samples": 24, "loading": {"stream": "split"}, "accumulate_grad_batches": 2},
+        {
+            "samples": 24,
+            "loading": {"stream": "split"},
+            "limit_train_batches": 4,
+            "resumes_with": 2,
+        },
     ],
     "pytorch_lightning": [{"name": "pytorch_lightning", "accumulate_grad_batches": 4}],
-    "speechbrain": [{"samples": 25}, {"accumulation": 3}, {"accumulation": 2, "drop_last": True}],
+    "speechbrain": [
+        {"samples": 25},
+        {"accumulation": 3},
+        {"accumulation": 2, "drop_last": True},
+        {"stream": True, "samples": 28, "accumulation": 2},
+        {"stream": True, "samples": 28, "looped_nominal_epoch": 5},
+    ],
 }
 IMPORTS = {
     "transformers": "transformers.trainer transformers.models.gpt2.modeling_gpt2",

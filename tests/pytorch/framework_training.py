@@ -7,6 +7,7 @@ freezes for more steps than the others keep.
 
 import gc
 import os
+import random
 import re
 import signal
 import sys
@@ -19,6 +20,45 @@ from torch.optim.optimizer import register_optimizer_step_post_hook
 EXAMPLES = Path(__file__).parents[2] / "examples" / "frameworks"
 KILL_STEP = 3
 STEPS_AWAY = {"faults": 9, "long-pause": 19}
+VARIANTS = {
+    "dynamic": {'{"batch_size": 4,': '{"batch_sampler": by_duration(recordings),'},
+    "streamed": {
+        "Prompts(recordings)": "Streamed(Prompts(recordings))",
+        "num_train_epochs=epochs": "max_steps=6 * epochs, save_steps=6, eval_steps=6",
+        '="epoch"': '="steps"',
+    },
+}
+"""What is replaced in an example, for a name such as speechbrain-dynamic."""
+
+
+def by_duration(count):
+    """Batches of 3 and of 6, which are 4 on average."""
+    from speechbrain.dataio.sampler import DynamicBatchSampler
+
+    lengths = [1 + index % 2 for index in range(count)]
+    return DynamicBatchSampler(range(count), 6, lengths_list=lengths, bucket_boundaries=[1, 2])
+
+
+class Streamed(torch.utils.data.IterableDataset):
+    def __init__(self, samples):
+        self.samples, self.epoch = samples, 0
+
+    def set_epoch(self, epoch):
+        self.epoch = epoch
+
+    def __iter__(self):
+        order = random.Random(self.epoch).sample(range(len(self.samples)), len(self.samples))
+        reader = torch.utils.data.get_worker_info()
+        return (self.samples[index] for index in order[reader.id :: reader.num_workers])
+
+
+def source_of(name):
+    framework, _, variant = name.partition("-")
+    source = (EXAMPLES / f"with_{framework}.py").read_text()
+    for old, new in VARIANTS.get(variant, {}).items():
+        assert old in source
+        source = source.replace(old, new)
+    return source
 
 
 def on_ddp(source):
@@ -72,14 +112,13 @@ class Watcher:
 
 
 def main(framework, mode, results, *options):
-    path = EXAMPLES / f"with_{framework}.py"
-    source = on_ddp(path.read_text())[0] if mode == "ddp" else path.read_text()
+    source = on_ddp(source_of(framework))[0] if mode == "ddp" else source_of(framework)
     watcher = Watcher(mode)
     register_optimizer_step_post_hook(watcher.after_step)
     sys.path.insert(0, str(EXAMPLES))
     sys.argv[1:] = options
     try:
-        exec(compile(source, path, "exec"), {"__name__": "__main__"})
+        exec(compile(source, framework, "exec"), {**globals(), "__name__": "__main__"})
     except SystemExit as end:
         if end.code:
             raise

@@ -70,6 +70,7 @@ def test_no_step_waits_for_a_late_worker_and_no_evaluation_invents_a_dead_ones(t
     assert ("faults have cost the run" in str(lines["w1"])) == has_fixed_steps
     if framework == "lightning":
         assert (tmp_path / "saved/last.ckpt").resolve().name.startswith("epoch=1")
+        assert (tmp_path / "final").exists()
     if framework == "speechbrain":
         assert len((tmp_path / "train_log.txt").read_text().splitlines()) == 2
 
@@ -114,7 +115,7 @@ def test_a_restarted_rank_0_of_lightning_validates_and_has_the_callbacks_state(t
         assert (tmp_path / f"saved/step={step}-valid=1.0.ckpt").exists()
 
 
-@pytest.mark.parametrize("framework", ["lightning", "transformers"])
+@pytest.mark.parametrize("framework", ["lightning", "speechbrain", "transformers"])
 def test_a_worker_that_a_copy_takes_into_a_later_epoch_runs_that_epochs_first_hook(
     tmp_path, framework
 ):
@@ -127,7 +128,7 @@ def test_a_worker_that_a_copy_takes_into_a_later_epoch_runs_that_epochs_first_ho
         assert workers["w2"].wait() == 0
 
 
-@pytest.mark.parametrize(("saver", "code"), [("rank 0", 70), ("save_model", 0)])
+@pytest.mark.parametrize(("saver", "code"), [("rank 0", 70), ("save_model", 0), ("zero", 0)])
 def test_without_rank_0_trainer_has_the_same_loss_and_succeeds_only_if_it_saved(
     tmp_path, saver, code
 ):

@@ -9,7 +9,7 @@ from contextlib import suppress
 import pytest
 import ringsum
 import torch
-from framework_training import EXAMPLES, on_ddp
+from framework_training import on_ddp, source_of
 from launching import assert_identical, command, run
 from ringsum.lab import Fleet
 from ringsum.lab.process import Process
@@ -22,6 +22,9 @@ CHECKPOINTS = {
     "speechbrain": "CKPT+*/encoder.ckpt",
     "transformers": "checkpoint-*/model.safetensors",
 }
+FRAMEWORKS = [*CHECKPOINTS]
+for variant in ("speechbrain-dynamic", "transformers-streamed"):
+    CHECKPOINTS[variant] = CHECKPOINTS[variant.partition("-")[0]]
 
 EPOCHS = 12
 FIXED_STEPS = ["lightning", "transformers"]
@@ -63,7 +66,7 @@ def train_through_faults(framework, mode, workers, folder, bring_back, **env):
     assert_identical([end["state"] for end in ends])
     (last_step,) = {end["steps"][-1] for end in ends}
     extra, lost = last_step - 6 * EPOCHS, ends[1]["batches_lost"] / workers
-    if framework in FIXED_STEPS:
+    if framework.partition("-")[0] in FIXED_STEPS:
         assert extra == 0
     else:
         # Lost batches come again. The first and last epoch of each absence round up to a step.
@@ -94,7 +97,7 @@ def test_a_killed_rank_0_and_a_paused_worker_end_with_the_same_weights(tmp_path,
 
 @pytest.mark.parametrize("framework", CHECKPOINTS)
 def test_at_32_bits_it_matches_ddp_and_resumes_where_it_was(tmp_path, framework):
-    assert on_ddp((EXAMPLES / f"with_{framework}.py").read_text())[1] in (1, 2, 3)
+    assert on_ddp(source_of(framework))[1] in (1, 2, 3)
 
     def train(mode):
         with fleet_of(framework, mode, 2, tmp_path / mode, 2, RINGSUM_BITS="32") as fleet:
@@ -111,7 +114,7 @@ def test_at_32_bits_it_matches_ddp_and_resumes_where_it_was(tmp_path, framework)
     assert_identical([ours, train("ringsum")])
 
 
-@pytest.mark.parametrize("framework", [*CHECKPOINTS, "pytorch_lightning"])
+@pytest.mark.parametrize("framework", [*FRAMEWORKS, "pytorch_lightning"])
 def test_with_no_fault_the_weights_steps_and_logs_are_those_of_its_own_ddp(tmp_path, framework):
     env = os.environ | {"OMP_NUM_THREADS": "1", "CUDA_VISIBLE_DEVICES": ""}
     with ringsum.Coordinator() as coordinator:

@@ -274,7 +274,7 @@ def test_the_simulated_device_poisons_a_target_until_its_copy_is_done():
     bus, gate = simulated.SimulatedDevice(1e9), threading.Event()
     bus.pin(target := torch.zeros(8))
     gate.synchronize = gate.wait
-    copied = bus.download(torch.ones(8), target, gate)
+    copied = bus.download([(torch.ones(8), target)], [gate])
     assert target.isnan().any()
     gate.set()
     copied.synchronize()

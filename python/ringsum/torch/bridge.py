@@ -2,7 +2,7 @@
 
 from abc import ABC, abstractmethod
 from collections import defaultdict
-from collections.abc import Callable
+from collections.abc import Callable, Mapping, Sequence
 from typing import Any, Protocol
 from weakref import WeakValueDictionary
 
@@ -12,9 +12,9 @@ from torch import Tensor
 
 from ringsum.outputs import Outputs
 from ringsum.torch.memory import allocate, as_array
-from ringsum.torch.private import count_users
+from ringsum.torch.private import user_counter
 
-Arrival = Callable[[NDArray[Any]], None]
+Arrival = Callable[[Mapping[str, NDArray[Any]]], None]
 
 # One may be `.grad`, into which autograd accumulates, while the ring writes the other.
 _BUFFERS_KEPT = 2
@@ -29,8 +29,11 @@ class Past:
         """It has happened."""
 
 
+PAST = Past()
+
+
 class Bridge(ABC):
-    """A step is `open`, `expect` and `send` for each tensor, `flush`, the commit, and `close`."""
+    """A step is `open`, `expect` and `send` for all tensors, `flush`, the commit, and `close`."""
 
     overwrites_gradients: bool
     """Whether a gradient's own memory can take its average, since the ring reads a copy."""
@@ -49,11 +52,11 @@ class Bridge(ABC):
 
     def mark(self) -> Event:
         """Happens when what the calling thread has queued so far has been computed."""
-        return Past()
+        return PAST
 
     @abstractmethod
-    def send(self, name: str, gradient: Tensor, computed: Event, arrive: Arrival) -> None:
-        """Has `arrive` called with the gradient in host memory, at the latest during `flush`."""
+    def send(self, bucket: Mapping[str, Tensor], after: Sequence[Event], arrive: Arrival) -> None:
+        """Has `arrive` called with the gradients in host memory, at the latest during `flush`."""
 
     @abstractmethod
     def flush(self) -> None: ...
@@ -85,7 +88,7 @@ class HostBridge(Bridge):
     def expect(self, name: str, parameter: Tensor, dtype: torch.dtype) -> None:
         buffers = self._buffers[name]
         for buffer in buffers:
-            if buffer.is_free() and buffer.tensor.dtype == dtype:
+            if buffer.dtype is dtype and buffer.count_users() == buffer.own_users:
                 break
         else:
             buffer = _Buffer(parameter.shape, dtype)
@@ -98,8 +101,8 @@ class HostBridge(Bridge):
         self._averages[name] = average
         self._outputs.write_to(name, as_array(average))
 
-    def send(self, name: str, gradient: Tensor, computed: Event, arrive: Arrival) -> None:
-        arrive(as_array(gradient.contiguous()))
+    def send(self, bucket: Mapping[str, Tensor], after: Sequence[Event], arrive: Arrival) -> None:
+        arrive({name: as_array(gradient.contiguous()) for name, gradient in bucket.items()})
 
     def flush(self) -> None:
         """On the CPU nothing is ever under way."""
@@ -118,9 +121,7 @@ class _Buffer:
     still holds an earlier average in it."""
 
     def __init__(self, shape: torch.Size, dtype: torch.dtype) -> None:
-        self.tensor = allocate(shape, dtype)
+        self.tensor, self.dtype = allocate(shape, dtype), dtype
         self.array = as_array(self.tensor)
-        self.own_users = count_users(self.tensor)
-
-    def is_free(self) -> bool:
-        return count_users(self.tensor) == self.own_users
+        self.count_users = user_counter(self.tensor)
+        self.own_users = self.count_users()

@@ -8,7 +8,7 @@ import torch
 from torch import Tensor
 
 from ringsum.torch.bridge import Event
-from ringsum.torch.device import Device
+from ringsum.torch.device import Copies, Device
 
 
 class CudaDevice(Device):
@@ -44,14 +44,14 @@ class CudaDevice(Device):
         # At exit there is no need, and CUDA may be the very thing that failed.
         weakref.finalize(self, unpin).atexit = False
 
-    def download(self, source: Tensor, target: Tensor, after: Event) -> Event:
-        return _copy(self._downloading, [(source, target)], [after])
+    def download(self, copies: Copies, after: Sequence[Event]) -> Event:
+        return _copy(self._downloading, copies, after)
 
-    def upload(self, copies: Sequence[tuple[Tensor, Tensor]], after: Sequence[Event]) -> Event:
+    def upload(self, copies: Copies, after: Sequence[Event]) -> Event:
         return _copy(self._uploading, copies, after)
 
 
-def _copy(stream: Any, copies: Sequence[tuple[Tensor, Tensor]], after: Sequence[Event]) -> Event:
+def _copy(stream: Any, copies: Copies, after: Sequence[Event]) -> Event:
     for event in after:
         stream.wait_event(event)
     with torch.no_grad(), torch.cuda.stream(stream):

@@ -8,13 +8,14 @@ uploads it again. `cuda` and `simulated` supply the copies.
 import threading
 import weakref
 from abc import ABC, abstractmethod
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from functools import partial
 from queue import SimpleQueue
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import torch
+from numpy.typing import NDArray
 from torch import Tensor
 
 from ringsum.outputs import Outputs, Piece
@@ -26,6 +27,9 @@ from ringsum.torch.private import count_users
 # Enough that the uploader's own delays do not stop the decoding, and for any one chunk.
 _LEAST_QUEUE_BYTES, _MOST_QUEUE_BYTES = 4 << 20, 128 << 20
 _QUEUE_SHARE = 1 / 32
+
+Copies = Sequence[tuple[Tensor, Tensor]]
+"""Each source, and its target."""
 
 
 class Device(ABC):
@@ -51,11 +55,10 @@ class Device(ABC):
     def pin(self, memory: Tensor) -> None: ...
 
     @abstractmethod
-    def download(self, source: Tensor, target: Tensor, after: Event) -> Event: ...
+    def download(self, copies: Copies, after: Sequence[Event]) -> Event: ...
 
     @abstractmethod
-    def upload(self, copies: Sequence[tuple[Tensor, Tensor]], after: Sequence[Event]) -> Event:
-        """Of each source to its target."""
+    def upload(self, copies: Copies, after: Sequence[Event]) -> Event: ...
 
 
 @dataclass
@@ -94,7 +97,7 @@ class DeviceBridge(Bridge):
     def __init__(self, outputs: Outputs, device: Device, values: int) -> None:
         self._outputs = outputs
         self._device = device
-        self._staged: dict[str, Tensor] = {}
+        self._staged: dict[str, tuple[Tensor, NDArray[Any]]] = {}
         size = min(max(_QUEUE_SHARE * 4 * values, _LEAST_QUEUE_BYTES), _MOST_QUEUE_BYTES)
         self._upload_queue = self._pinned((int(size) // 4,), torch.float32)
         self._courier: _Courier | None = None
@@ -117,14 +120,19 @@ class DeviceBridge(Bridge):
         self._device.follow_stream()
         return self._device.mark()
 
-    def send(self, name: str, gradient: Tensor, computed: Event, arrive: Arrival) -> None:
+    def send(self, bucket: Mapping[str, Tensor], after: Sequence[Event], arrive: Arrival) -> None:
         assert self._uploader is not None and self._courier is not None
-        staged = self._staged.get(name)
-        if staged is None or staged.dtype != gradient.dtype:
-            staged = self._staged[name] = self._pinned(gradient.shape, gradient.dtype)
-        downloaded = self._device.download(gradient, staged, computed)
-        self._uploader.averages[name].after.append(downloaded)
-        self._courier.downloads.put(_Download(gradient, staged, downloaded, arrive))
+        copies, arrays = [], {}
+        for name, gradient in bucket.items():
+            if name not in self._staged or self._staged[name][0].dtype != gradient.dtype:
+                staged = self._pinned(gradient.shape, gradient.dtype)
+                self._staged[name] = staged, as_array(staged)
+            staged, arrays[name] = self._staged[name]
+            copies.append((gradient, staged))
+        downloaded = self._device.download(copies, after)
+        for name in bucket:
+            self._uploader.averages[name].after.append(downloaded)
+        self._courier.downloads.put(_Download(copies, downloaded, partial(arrive, arrays)))
 
     def flush(self) -> None:
         if self._courier is not None:
@@ -152,11 +160,10 @@ class DeviceBridge(Bridge):
 
 
 class _Download(NamedTuple):
-    gradient: Tensor
-    """Kept alive until it has been read."""
-    staged: Tensor
+    copies: Copies
+    """Kept alive until they are done."""
     done: Event
-    arrive: Arrival
+    arrive: Callable[[], None]
 
 
 class _Courier:
@@ -173,7 +180,7 @@ class _Courier:
         device.enter_thread()
         for download in iter(downloads.get, None):
             download.done.synchronize()
-            download.arrive(as_array(download.staged))
+            download.arrive()
 
 
 class _Uploader:

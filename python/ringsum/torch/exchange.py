@@ -4,7 +4,8 @@ import logging
 import time
 from collections.abc import Callable, Container, Mapping
 from functools import cached_property, partial
-from typing import Any, TypeVar
+from itertools import compress
+from typing import Any, NamedTuple, TypeVar
 
 import numpy as np
 import torch
@@ -34,6 +35,12 @@ Outcome = Step | BadInput
 Metadata = Mapping[str, Array]
 """Small tensors that ride in the step, summed exactly: which parameters were "(used)", and so on.
 A name in brackets sorts first, and so is sent last. The exception is "(weight)", the divisor."""
+
+
+class _Slot(NamedTuple):
+    parameter: Tensor
+    name: str
+    values: int
 
 
 class Exchange:
@@ -67,14 +74,15 @@ class Exchange:
         self._weight: float | None = None
         """None while this worker abstains."""
         self._factor = 0.0
-        self._added: set[Tensor] = set()
-        self._bucket: list[tuple[Tensor, Tensor, Event]] = []
+        self._slots = {id(p): _Slot(p, name, p.numel()) for p, name in self._names.items()}
+        """By `id`, since hashing a tensor is a call into Python."""
+        self._lacking = dict(self._slots)
+        self._bucket: list[tuple[_Slot, Tensor, Event]] = []
         """A hook finds its caches cold, so it mostly just leaves its gradient here."""
-        self._sizes: dict[Tensor, int] = {p: p.numel() for p in parameters.values()}
-        self._values = sum(self._sizes.values())
+        self._values = sum(slot.values for slot in self._slots.values())
         self._values_added, self._bucket_ends = 0, 0
         self._handed_in: dict[str, tuple[Array, float]] = {}
-        self._into: dict[Tensor, Tensor] = {}
+        self._into: dict[str, Tensor] = {}
         self._loss_scale: float | None = None
         """By which the averages are being multiplied. None while the bridge is closed."""
 
@@ -142,32 +150,32 @@ class Exchange:
 
     def discard(self) -> None:
         """From now on this worker abstains from this step."""
-        self._weight, self._added, self._handed_in = None, set(), {}
+        self._weight, self._lacking, self._handed_in = None, dict(self._slots), {}
         self._bucket, self._values_added, self._bucket_ends = [], 0, 0
 
-    def has(self, parameter: Tensor) -> bool:
-        return parameter in self._added
+    def lacking(self) -> list[Tensor]:
+        """The parameters that have no gradient in this step yet."""
+        return [slot.parameter for slot in self._lacking.values()]
 
     def add(self, parameter: Tensor, gradient: Tensor | None, into: Tensor | None = None) -> None:
         """The average will go `into` that tensor, if one is given."""
         if into is not None:
-            self._into[parameter] = into
+            self._into[self._names[parameter]] = into
         if gradient is None or not self._weight:
             return
-        if parameter in self._added:
+        if (slot := self._lacking.pop(id(parameter), None)) is None:
             raise Unsupported(
                 f"parameter {self._names[parameter]} got two gradients in one backward pass; give "
                 "checkpoint() use_reentrant=False"
             )
-        self._added.add(parameter)
-        if counts := self._row_counts.get(parameter):
+        if self._row_counts and (counts := self._row_counts.get(parameter)):
             rows = np.zeros(len(parameter) + 1, np.float32)
             rows[private.rows_of(gradient).cpu().numpy() if gradient.is_sparse else -1] = 1
-            self._hand_in(counts, 1.0, rows)
+            self._hand_in(1.0, {counts: rows})
         if gradient.is_sparse:
             gradient = gradient.detach().to_dense()
-        self._bucket.append((parameter, gradient, self.bridge.mark()))
-        self._values_added += self._sizes[parameter]
+        self._bucket.append((slot, gradient, self.bridge.mark()))
+        self._values_added += slot.values
         if self._values_added >= self._bucket_ends:
             self._send_bucket()
 
@@ -189,14 +197,13 @@ class Exchange:
 
         try:
             self._send_bucket()
-            used = np.array([*map(self.has, self._names)], np.float32)
-            for parameter in self._names:
-                if parameter in self._added:
-                    continue
+            used = np.ones(len(self._slots), np.float32)
+            for parameter, name, _ in self._lacking.values():
+                used[self._index[parameter]] = 0
                 if parameter.requires_grad:
-                    self._expect(parameter)
+                    self._expect(parameter, name)
                 else:
-                    self._outputs.ignore(self._names[parameter])
+                    self._outputs.ignore(name)
             self.bridge.flush()
             return self._persist(attempt)
         except BadInput as refusal:
@@ -219,29 +226,27 @@ class Exchange:
     def averages(self, step: Step, loss_scale: float) -> dict[Tensor, Tensor]:
         """The average gradient of each parameter that some member used in the latest step."""
         counts = step.sums["(used)"].tolist()
-        used = {
-            p: name for (p, name), count in zip(self._names.items(), counts, strict=True) if count
-        }
-        self._write_off(step, [name for p, name in self._names.items() if p not in used])
+        used = {name: p for p, name, _ in compress(self._slots.values(), counts)}
+        self._write_off(step, [name for name in self._shapes if name not in used])
         if not step.sums["(weight)"][0]:
             # Nobody who counted had any data. A GradScaler fails on a step with no gradient at all.
             self.abandon()
             return {p: self._filled(p, 0.0) for p in self._names if p.requires_grad}
         is_same_scale = loss_scale == self._loss_scale
         written, is_whole = self._close()
-        if not (is_whole and is_same_scale and all(name in written for name in used.values())):
+        if not (is_whole and is_same_scale and used.keys() <= written.keys()):
             # The step was replayed, or has been delivered before, or the model was replaced.
             del written
             written = self._decode_again(used, loss_scale)
 
-        for parameter in self._into.keys() - used.keys():
-            self._into[parameter].zero_()
+        for name in self._into.keys() - used.keys():
+            self._into[name].zero_()
         averages = {}
-        for parameter, name in used.items():
-            average = written[name]
-            if (rows := self._row_counts.get(parameter)) and not step.sums[rows][-1]:
+        for name, parameter in used.items():
+            average, rows = written[name], self._row_counts and self._row_counts.get(parameter)
+            if rows and not step.sums[rows][-1]:
                 average = _only_rows(average, torch.from_numpy(np.flatnonzero(step.sums[rows])))
-            elif (into := self._into.get(parameter)) is not None:
+            elif (into := self._into.get(name)) is not None:
                 average = into if into is average else into.copy_(average)
             elif not parameter.is_contiguous():
                 average = torch.empty_like(parameter, dtype=average.dtype).copy_(average)
@@ -259,10 +264,12 @@ class Exchange:
         bucket, self._bucket = self._bucket, []
         to_nearest_end = min(self._values_added, self._values - self._values_added)
         self._bucket_ends = self._values_added + int(_BUCKET_SHARE * to_nearest_end)
-        for parameter, gradient, computed in bucket:
-            name = self._names[parameter]
-            self._expect(parameter)
-            self.bridge.send(name, gradient, computed, partial(self._hand_in, name, self._factor))
+        for (parameter, name, _), _, _ in bucket:
+            self._expect(parameter, name)
+        if bucket:
+            gradients = {slot.name: gradient for slot, gradient, _ in bucket}
+            computed = [event for _, _, event in bucket]
+            self.bridge.send(gradients, computed, partial(self._hand_in, self._factor))
 
     def _write_off(self, step: Step, unused: list[str]) -> None:
         """A flush delivers every residual, but an unused parameter has no `.grad` to take it."""
@@ -285,19 +292,18 @@ class Exchange:
         self._loss_scale = None
         return closed
 
-    def _expect(self, parameter: Tensor) -> None:
-        name, into = self._names[parameter], self._into.get(parameter)
-        if into is not None and into.is_contiguous():
+    def _expect(self, parameter: Tensor, name: str) -> None:
+        if (into := self._into.get(name)) is not None and into.is_contiguous():
             self.bridge.expect_in(name, into)
         else:
             dtype = getattr(parameter, "grad_dtype", None) or parameter.dtype
             self.bridge.expect(name, parameter, dtype)
 
-    def _decode_again(self, used: Container[Tensor], loss_scale: float) -> dict[str, Tensor]:
+    def _decode_again(self, used: Container[str], loss_scale: float) -> dict[str, Tensor]:
         self._open(loss_scale)
         for parameter, name in self._names.items():
-            if parameter in used:
-                self._expect(parameter)
+            if name in used:
+                self._expect(parameter, name)
             else:
                 self._outputs.ignore(name)
         self._outputs.decode_again()
@@ -312,10 +318,12 @@ class Exchange:
             pending.add("(weight)", np.array([self._weight], np.float32))
         return pending
 
-    def _hand_in(self, name: str, factor: float, values: Array) -> None:
+    def _hand_in(self, factor: float, arrays: Mapping[str, Array]) -> None:
+        """All at once, so that the ring's thread is woken once."""
         assert self._pending is not None
-        self._handed_in[name] = values, factor
-        self._pending.add(name, values, factor)
+        for name, values in arrays.items():
+            self._handed_in[name] = values, factor
+            self._pending.add(name, values, factor)
 
     def _persist(self, call: Callable[[], T]) -> T:
         """A training loop has no way to try again, so we do, while workers may yet come back."""

@@ -479,15 +479,10 @@ class DataParallel(nn.Module):
             self._guard.objection = NOT_SYNCHRONIZED
             return
         # The last backward pass may have raised half way.
-        is_first = not (self._pass and self._pass.is_current())
-        if self._replica.is_dry_run:
-            self._pass = private.Pass(self._finish_dry_run) if is_first else self._pass
-            return
-        if is_first:
+        if not (self._pass and self._pass.is_current()):
             self._begin()
         # If a hook of the script's has yet to run, the gradient waits for the end of the pass.
-        is_final = private.is_last_hook(leaf, self._on_gradient)
-        if self._takes_part and is_final and leaf.grad is not None:
+        if private.is_last_hook(leaf, self._on_gradient):
             self._exchange.add(leaf, leaf.grad)
 
     def _before_pass(self) -> None:
@@ -512,6 +507,11 @@ class DataParallel(nn.Module):
         self.ringsum_state.check_weights()
 
     def _begin(self) -> None:
+        """Unless the exchange is begun too, it ignores this pass's gradients."""
+        self._exchange.discard()
+        if self._replica.is_dry_run:
+            self._pass = private.Pass(self._finish_dry_run)
+            return
         self._guard.objection = NOT_SUMMED
         self._signals.release()
         self._before_pass()
@@ -542,10 +542,9 @@ class DataParallel(nn.Module):
             self._exchange.abandon()  # Since an interrupted delivery, it may have been zeroed.
             self._deliver(self._missed, self._replica.fingerprint())
             return
-        for parameter in self._summed:
-            if parameter.grad is not None and not self._exchange.has(parameter):
-                # It was used only in an earlier pass, inside no_sync().
-                self._exchange.add(parameter, parameter.grad)
+        for parameter in self._exchange.lacking():
+            # It may have been used only in an earlier pass, inside no_sync().
+            self._exchange.add(parameter, parameter.grad)
         taken = self._replica.fingerprint()
 
         def ours() -> Array:

@@ -16,7 +16,7 @@ from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass
 from functools import partial
 from types import FrameType
-from typing import Any, cast
+from typing import Any, TypeGuard, cast
 from urllib.parse import parse_qsl, urlparse
 
 import torch
@@ -118,21 +118,27 @@ def set_gradients(
 
     `own_users` says how many of the tensors in a gradient's memory are ringsum's.
     """
-    olds = {p: p.grad for p in gradients if p.grad is not None and is_plain(p.grad)}
-    # Autograd may give several parameters one gradient's memory.
-    sharers = Counter(old.untyped_storage().data_ptr() for old in olds.values())
+    shared = []
     for parameter, gradient in gradients.items():
-        old = olds.get(parameter)
-        if old is None or gradient is None or gradient.is_sparse or old.requires_grad:
-            parameter.grad = gradient
-        elif old is gradient:
+        if (old := parameter.grad) is gradient:
             continue
-        elif old._is_view() or (
-            count_users(old) > 1 + own_users(old) and sharers[old.untyped_storage().data_ptr()] == 1
-        ):
+        if gradient is None or gradient.is_sparse or not _is_own_memory(old):
+            parameter.grad = gradient
+        elif old._is_view() or ((users := count_users(old)) > 1 and users > 1 + own_users(old)):
+            shared.append((old, gradient))
+        else:
+            old.data = gradient
+    # Autograd may give several parameters one gradient's memory.
+    sharers = Counter(old.untyped_storage().data_ptr() for old, _ in shared)
+    for old, gradient in shared:
+        if old._is_view() or sharers[old.untyped_storage().data_ptr()] == 1:
             old.copy_(gradient)
         else:
             old.data = gradient
+
+
+def _is_own_memory(old: Tensor | None) -> TypeGuard[Tensor]:
+    return type(old) is Tensor and old.layout is torch.strided and not old.requires_grad
 
 
 def is_last_hook(parameter: Tensor, hook: Callable[..., object]) -> bool:
@@ -175,6 +181,13 @@ def count_users(tensor: Tensor) -> int:
     """How many tensors share this one's memory, itself included."""
     storage = tensor.untyped_storage()
     return int(torch._C._storage_Use_Count(storage._cdata)) - 1
+
+
+def user_counter(tensor: Tensor) -> Callable[[], int]:
+    """`count_users`, for memory that is asked about often. It keeps that memory alive."""
+    storage = tensor.untyped_storage()
+    count, address = torch._C._storage_Use_Count, storage._cdata
+    return lambda _=storage: count(address) - 1  # type: ignore[misc]
 
 
 def is_plain(tensor: Tensor) -> bool:

@@ -18,8 +18,8 @@ from torch import Tensor
 
 from ringsum import _core
 from ringsum.torch import background
-from ringsum.torch.bridge import Event, Past
-from ringsum.torch.device import Device
+from ringsum.torch.bridge import PAST, Event
+from ringsum.torch.device import Copies, Device
 
 VARIABLE = "RINGSUM_SIMULATED_DEVICE"
 
@@ -42,7 +42,7 @@ class SimulatedDevice(Device):
         """The computation is the CPU's, and is done when its call returns."""
 
     def mark(self) -> Event:
-        return Past()
+        return PAST
 
     def empty(self, shape: torch.Size, dtype: torch.dtype) -> Tensor:
         _poison([memory := torch.empty(shape, dtype=dtype, device="cpu")])
@@ -51,11 +51,11 @@ class SimulatedDevice(Device):
     def pin(self, memory: Tensor) -> None:
         self._pinned.add(memory.data_ptr())
 
-    def download(self, source: Tensor, target: Tensor, after: Event) -> Event:
-        self._check_pinned(target)
-        return self._down.queue([(source.contiguous(), target)], [after])
+    def download(self, copies: Copies, after: Sequence[Event]) -> Event:
+        self._check_pinned(copies[0][1])
+        return self._down.queue([(source.contiguous(), to) for source, to in copies], after)
 
-    def upload(self, copies: Sequence[tuple[Tensor, Tensor]], after: Sequence[Event]) -> Event:
+    def upload(self, copies: Copies, after: Sequence[Event]) -> Event:
         self._check_pinned(copies[0][0])
         return self._up.queue(copies, after)
 
@@ -74,15 +74,13 @@ class _CopyEngine:
         background.start(partial(_run_in_order, self._queue))
         self._busy_until = 0.0
 
-    def queue(self, copies: Sequence[tuple[Tensor, Tensor]], after: Sequence[Event]) -> Event:
+    def queue(self, copies: Copies, after: Sequence[Event]) -> Event:
         _poison([target for _, target in copies])
         done = background.Completion()
         self._queue.put(partial(done.run, partial(self._copy, copies, after, time.monotonic())))
         return done
 
-    def _copy(
-        self, copies: Sequence[tuple[Tensor, Tensor]], after: Sequence[Event], queued: float
-    ) -> None:
+    def _copy(self, copies: Copies, after: Sequence[Event], queued: float) -> None:
         for event in after:
             event.synchronize()
         _sleep_until(queued + self._latency)

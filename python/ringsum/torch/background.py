@@ -9,6 +9,8 @@ import os
 import time
 import weakref
 from collections.abc import Callable
+from functools import partial
+from queue import SimpleQueue
 
 _EXIT_WAIT_SECONDS = 5
 
@@ -41,6 +43,28 @@ def start(work: Callable[[], object]) -> Completion:
     _thread.start_new_thread(completion.run, (work,))
     _started.add(completion)
     return completion
+
+
+class Courier:
+    """A thread that does errands in order. The first that raises ends it."""
+
+    def __init__(self) -> None:
+        errands: SimpleQueue[Callable[[], object] | None] = SimpleQueue()
+        self.put = errands.put
+        # The thread must not keep us alive: it ends when we do, if nobody has flushed it.
+        weakref.finalize(self, errands.put, None)
+        self._done = start(partial(_run_in_order, errands))
+
+    def flush(self) -> None:
+        """Waits for all errands so far, and takes no more."""
+        self.put(None)
+        self._done.synchronize()
+
+
+def _run_in_order(errands: "SimpleQueue[Callable[[], object] | None]") -> None:
+    while errand := errands.get():
+        errand()
+        del errand  # Or it would keep its tensors alive.
 
 
 def _wait_at_exit() -> None:

@@ -11,6 +11,7 @@ from numpy.typing import NDArray
 from torch import Tensor
 
 from ringsum.outputs import Outputs
+from ringsum.torch.background import Courier
 from ringsum.torch.memory import allocate, as_array
 from ringsum.torch.private import user_counter
 
@@ -38,6 +39,9 @@ class Bridge(ABC):
     overwrites_gradients: bool
     """Whether a gradient's own memory can take its average, since the ring reads a copy."""
 
+    _courier: Courier | None = None
+    """Does what autograd's thread need not, or must not wait for."""
+
     @abstractmethod
     def open(self, multiplier: float) -> None: ...
 
@@ -58,8 +62,13 @@ class Bridge(ABC):
     def send(self, bucket: Mapping[str, Tensor], after: Sequence[Event], arrive: Arrival) -> None:
         """Has `arrive` called with the gradients in host memory, at the latest during `flush`."""
 
-    @abstractmethod
-    def flush(self) -> None: ...
+    def soon(self, work: Callable[[], None]) -> None:
+        """Does work that calls `expect` and `send`, at the latest during `flush`."""
+        work()
+
+    def flush(self) -> None:
+        if self._courier is not None:
+            self._courier.flush()
 
     @abstractmethod
     def close(self) -> tuple[dict[str, Tensor], bool]:
@@ -104,11 +113,14 @@ class HostBridge(Bridge):
     def send(self, bucket: Mapping[str, Tensor], after: Sequence[Event], arrive: Arrival) -> None:
         arrive({name: as_array(gradient.contiguous()) for name, gradient in bucket.items()})
 
-    def flush(self) -> None:
-        """On the CPU nothing is ever under way."""
+    def soon(self, work: Callable[[], None]) -> None:
+        """The backward pass computes without the GIL."""
+        if self._courier is None:
+            self._courier = Courier()
+        self._courier.put(work)
 
     def close(self) -> tuple[dict[str, Tensor], bool]:
-        averages, self._averages = self._averages, {}
+        averages, self._averages, self._courier = self._averages, {}, None
         return averages, self._outputs.close()
 
     def own_users(self, gradient: Tensor) -> int:

@@ -6,13 +6,11 @@ uploads it again. `cuda` and `simulated` supply the copies.
 """
 
 import threading
-import weakref
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from functools import partial
-from queue import SimpleQueue
-from typing import Any, NamedTuple
+from typing import Any
 
 import torch
 from numpy.typing import NDArray
@@ -100,13 +98,13 @@ class DeviceBridge(Bridge):
         self._staged: dict[str, tuple[Tensor, NDArray[Any]]] = {}
         size = min(max(_QUEUE_SHARE * 4 * values, _LEAST_QUEUE_BYTES), _MOST_QUEUE_BYTES)
         self._upload_queue = self._pinned((int(size) // 4,), torch.float32)
-        self._courier: _Courier | None = None
         self._uploader: _Uploader | None = None
 
     def open(self, multiplier: float) -> None:
         pieces = self._outputs.open_upload_queue(multiplier, self._upload_queue.numpy())
         self._uploader = _Uploader(self._device, self._upload_queue, pieces)
-        self._courier = _Courier(self._device)
+        self._courier = background.Courier()
+        self._courier.put(self._device.enter_thread)
 
     def expect(self, name: str, parameter: Tensor, dtype: torch.dtype) -> None:
         self._device.follow_stream()
@@ -132,12 +130,7 @@ class DeviceBridge(Bridge):
         downloaded = self._device.download(copies, after)
         for name in bucket:
             self._uploader.averages[name].after.append(downloaded)
-        self._courier.downloads.put(_Download(copies, downloaded, partial(arrive, arrays)))
-
-    def flush(self) -> None:
-        if self._courier is not None:
-            self._courier.downloads.put(None)
-            self._courier.done.synchronize()
+        self._courier.put(partial(_await, copies, downloaded, partial(arrive, arrays)))
 
     def close(self) -> tuple[dict[str, Tensor], bool]:
         is_whole = self._outputs.close()
@@ -159,28 +152,9 @@ class DeviceBridge(Bridge):
         return memory
 
 
-class _Download(NamedTuple):
-    copies: Copies
-    """Kept alive until they are done."""
-    done: Event
-    arrive: Callable[[], None]
-
-
-class _Courier:
-    """Waits for each of a step's downloads in turn, so that autograd's thread never does."""
-
-    def __init__(self, device: Device) -> None:
-        self.downloads: SimpleQueue[_Download | None] = SimpleQueue()
-        # The thread must not keep us alive: it ends when we do, if nobody has flushed it.
-        weakref.finalize(self, self.downloads.put, None)
-        self.done = background.start(partial(self._run, device, self.downloads))
-
-    @staticmethod
-    def _run(device: Device, downloads: "SimpleQueue[_Download | None]") -> None:
-        device.enter_thread()
-        for download in iter(downloads.get, None):
-            download.done.synchronize()
-            download.arrive()
+def _await(_kept_alive: Copies, downloaded: Event, arrive: Callable[[], None]) -> None:
+    downloaded.synchronize()
+    arrive()
 
 
 class _Uploader:

@@ -29,6 +29,8 @@ _LEAST_LOSS_SCALE = 1e-30
 _BUCKET_SHARE = 1 / 8
 """Of the values handed in so far, or of those to come if they are fewer. So buckets are small at
 first, which starts the links, and at the end, which is exposed."""
+_FEW = 4
+"""Up to this many tensors cost no more to send than a thread costs to wake."""
 
 T = TypeVar("T")
 Outcome = Step | BadInput
@@ -264,12 +266,17 @@ class Exchange:
         bucket, self._bucket = self._bucket, []
         to_nearest_end = min(self._values_added, self._values - self._values_added)
         self._bucket_ends = self._values_added + int(_BUCKET_SHARE * to_nearest_end)
+        if len(bucket) > _FEW:
+            self.bridge.soon(partial(self._send, bucket))
+        elif bucket:
+            self._send(bucket)
+
+    def _send(self, bucket: list[tuple[_Slot, Tensor, Event]]) -> None:
         for (parameter, name, _), _, _ in bucket:
             self._expect(parameter, name)
-        if bucket:
-            gradients = {slot.name: gradient for slot, gradient, _ in bucket}
-            computed = [event for _, _, event in bucket]
-            self.bridge.send(gradients, computed, partial(self._hand_in, self._factor))
+        gradients = {slot.name: gradient for slot, gradient, _ in bucket}
+        computed = [event for _, _, event in bucket]
+        self.bridge.send(gradients, computed, partial(self._hand_in, self._factor))
 
     def _write_off(self, step: Step, unused: list[str]) -> None:
         """A flush delivers every residual, but an unused parameter has no `.grad` to take it."""

@@ -8,10 +8,8 @@ reads a target too early, or queues an upload over memory that is still needed, 
 
 import os
 import time
-import weakref
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 from functools import partial
-from queue import SimpleQueue
 
 import torch
 from torch import Tensor
@@ -69,9 +67,7 @@ class _CopyEngine:
 
     def __init__(self, bytes_per_second: float, latency_seconds: float) -> None:
         self._rate, self._latency = bytes_per_second, latency_seconds
-        self._queue: SimpleQueue[Callable[[], None] | None] = SimpleQueue()
-        weakref.finalize(self, self._queue.put, None)
-        background.start(partial(_run_in_order, self._queue))
+        self._queue = background.Courier()
         self._busy_until = 0.0
 
     def queue(self, copies: Copies, after: Sequence[Event]) -> Event:
@@ -88,12 +84,6 @@ class _CopyEngine:
         self._busy_until = max(self._busy_until, queued + self._latency) + seconds
         _core.bus_copy([(to.data_ptr(), source.data_ptr(), to.nbytes) for source, to in copies])
         _sleep_until(self._busy_until)
-
-
-def _run_in_order(queue: "SimpleQueue[Callable[[], None] | None]") -> None:
-    while work := queue.get():
-        work()
-        del work  # Or it would keep its tensors, and the engine, alive.
 
 
 def _poison(targets: Sequence[Tensor]) -> None:

@@ -25,14 +25,26 @@ pub(crate) fn cut(
 ) -> Vec<usize> {
     let total_bytes = result_len(0..block_count);
     let count = count(total_bytes, periods).min(block_count).max(1);
-    let mut bounds = vec![0];
+    let (short, short_bytes) = tail(total_bytes, count, block_count, periods);
+    let (usual, usual_bytes) = (count, total_bytes - short * short_bytes);
+    let (count, mut bounds) = (short + usual, vec![0]);
     for chunk in 1..count {
-        let bytes_before = chunk * total_bytes / count;
+        let bytes_before =
+            chunk.min(short) * short_bytes + chunk.saturating_sub(short) * usual_bytes / usual;
         let candidates = bounds[chunk - 1] + 1..block_count - (count - chunk);
         bounds.push(first(candidates, |block| result_len(0..block) >= bytes_before));
     }
     bounds.push(block_count);
     bounds
+}
+
+/// How many short chunks come before `count` usual ones, and the bytes of each.
+fn tail(total_bytes: usize, count: usize, blocks: usize, periods: &[usize]) -> (usize, usize) {
+    let knob = |name, usual| std::env::var(name).map_or(usual, |text| text.parse().unwrap());
+    let short = knob("TAIL_N", 16_usize).next_multiple_of(periods.get(1).copied().unwrap_or(1));
+    let bytes = (total_bytes / count / 8).max(knob("TAIL_B", SMALLEST_BYTES));
+    let is_worth_it = count >= 4 * short && count + short <= blocks;
+    (if is_worth_it { short } else { 0 }, bytes)
 }
 
 /// The number of chunks: a multiple of the longest of `periods` that the step can afford.

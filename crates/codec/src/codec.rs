@@ -1,7 +1,7 @@
 //! One member's codec: its entry points, and the state that lasts from step to step.
 
 use std::ops::Range;
-use std::sync::OnceLock;
+use std::sync::{Arc, OnceLock};
 
 use crate::checksum;
 use crate::context::Context;
@@ -184,8 +184,8 @@ impl Codec {
         self.state.digest
     }
 
-    pub fn save_state(&self) -> Vec<u8> {
-        self.state.save()
+    pub fn save_state(&self) -> Arc<Vec<u8>> {
+        self.state.saved.clone()
     }
 
     /// Changes nothing if it fails.

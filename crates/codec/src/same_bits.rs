@@ -107,7 +107,7 @@ fn skewed_transcript(level: Level, bits: u8, chunk_blocks: usize, skew: usize) -
         codec.commit(false);
         held.copy_from_slice(next_held);
         transcript.extend(bytemuck::cast_slice::<f32, u8>(sums));
-        transcript.extend(codec.save_state());
+        transcript.extend(codec.save_state().iter());
         transcript.extend(codec.state_digest().to_le_bytes());
     }
     transcript

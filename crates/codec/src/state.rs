@@ -1,6 +1,8 @@
 //! All that members learn from past sums, and must share to decode the next one alike.
 
-use xxhash_rust::xxh3::Xxh3Default;
+use std::sync::Arc;
+
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::feedback::Load;
 use crate::layout::Layout;
@@ -31,6 +33,8 @@ pub struct SharedState {
     pub residual_weight: f32,
     /// Steps that have been folded in.
     pub steps: u64,
+    /// All the above. Made as they change, since a large model's take milliseconds to copy.
+    pub saved: Arc<Vec<u8>>,
     pub digest: u64,
 }
 
@@ -45,9 +49,10 @@ impl SharedState {
             watches,
             residual_weight: 0.0,
             steps: 0,
+            saved: Arc::default(),
             digest: 0,
         };
-        state.update_digest();
+        state.save();
         state
     }
 
@@ -83,18 +88,11 @@ impl SharedState {
         let is_left = (0..self.watches.len()).any(|t| layout.flush_bits(t) != Some(PLAIN_BITS));
         self.residual_weight = if is_left { load.residual_weight_after(settings) } else { 0.0 };
         self.steps = self.steps.saturating_add(1);
-        self.update_digest();
-    }
-
-    pub fn save(&self) -> Vec<u8> {
-        let mut bytes = Vec::new();
-        self.write(|piece| bytes.extend_from_slice(piece));
-        bytes
+        self.save();
     }
 
     pub fn loaded(&self, mut bytes: &[u8]) -> Result<Self, StateError> {
-        let mut expected = 0;
-        self.write(|piece| expected += piece.len());
+        let expected = self.saved.len();
         if bytes.len() != expected {
             return Err(StateError::Length { found: bytes.len(), expected });
         }
@@ -111,21 +109,18 @@ impl SharedState {
         if !(0.0..f32::INFINITY).contains(&loaded.residual_weight) {
             return Err(StateError::Damaged);
         }
-        loaded.update_digest();
+        loaded.save();
         Ok(loaded)
     }
 
-    fn write(&self, mut write: impl FnMut(&[u8])) {
+    fn save(&mut self) {
+        let mut bytes = Vec::with_capacity(self.saved.len());
+        let mut write = |piece: &[u8]| bytes.extend_from_slice(piece);
         self.matrices.iter().flatten().for_each(|matrix| matrix.write(&mut write));
         self.watches.iter().for_each(|watch| watch.write(&mut write));
         write(&self.steps.to_le_bytes());
         write(&self.residual_weight.to_le_bytes());
-    }
-
-    fn update_digest(&mut self) {
-        let mut hasher = Xxh3Default::new();
-        self.write(|piece| hasher.update(piece));
-        self.digest = hasher.digest();
+        (self.digest, self.saved) = (xxh3_64(&bytes), bytes.into());
     }
 }
 

@@ -2,6 +2,7 @@
 
 use std::borrow::Cow;
 use std::ops::Range;
+use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -20,7 +21,7 @@ pub struct StepResult {
     pub(super) codec_step: u64,
     pub(super) is_flush: bool,
     /// From before the step was committed.
-    pub(super) codec_state: Vec<u8>,
+    pub(super) codec_state: Arc<Vec<u8>>,
     pub frames: Vec<Frame>,
 }
 

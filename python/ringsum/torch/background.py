@@ -8,6 +8,7 @@ import _thread
 import os
 import time
 import weakref
+from collections import deque
 from collections.abc import Callable
 from functools import partial
 from queue import SimpleQueue
@@ -16,20 +17,23 @@ _EXIT_WAIT_SECONDS = 5
 
 
 class Completion:
-    """Happens once, and may be waited for any number of times."""
+    """Work that is run once, and may be waited for any number of times."""
 
-    def __init__(self) -> None:
+    def __init__(self, work: Callable[[], object]) -> None:
+        self._work = [work]
         self._pending = _thread.allocate_lock()
         self._pending.acquire()
         self._failure: Exception | None = None
 
-    def run(self, work: Callable[[], object]) -> None:
+    def run(self) -> bool:
+        """Lets go of the work, and so of its tensors. Returns whether it succeeded."""
         try:
-            work()
+            self._work.pop()()
         except Exception as failure:
             self._failure = failure
         finally:
             self._pending.release()
+        return self._failure is None
 
     def synchronize(self) -> None:
         """Raises what the work raised."""
@@ -39,32 +43,45 @@ class Completion:
 
 
 def start(work: Callable[[], object]) -> Completion:
-    completion = Completion()
-    _thread.start_new_thread(completion.run, (work,))
+    completion = Completion(work)
+    _thread.start_new_thread(completion.run, ())
     _started.add(completion)
     return completion
 
 
 class Courier:
-    """A thread that does errands in order. The first that raises ends it."""
+    """A thread that does errands in order, for as long as this lives."""
 
     def __init__(self) -> None:
-        errands: SimpleQueue[Callable[[], object] | None] = SimpleQueue()
-        self.put = errands.put
-        # The thread must not keep us alive: it ends when we do, if nobody has flushed it.
-        weakref.finalize(self, errands.put, None)
-        self._done = start(partial(_run_in_order, errands))
+        self._errands: deque[Completion] = deque()
+        """Each stays until it is done, so that `flush` need not wake the thread to know."""
+        self._failed: list[Completion] = []
+        self._bell: SimpleQueue[bool] = SimpleQueue()
+        weakref.finalize(self, self._bell.put, False)
+        start(partial(_run_errands, self._bell, self._errands, self._failed))
+
+    def put(self, work: Callable[[], object]) -> Completion:
+        self._errands.append(errand := Completion(work))
+        self._bell.put(True)
+        return errand
 
     def flush(self) -> None:
-        """Waits for all errands so far, and takes no more."""
-        self.put(None)
-        self._done.synchronize()
+        """Waits for all errands so far, and raises the first failure since it was last called."""
+        if self._errands:
+            self.put(lambda: None).synchronize()
+        failed, self._failed[:] = self._failed[:1], []
+        for errand in failed:
+            errand.synchronize()
 
 
-def _run_in_order(errands: "SimpleQueue[Callable[[], object] | None]") -> None:
-    while errand := errands.get():
-        errand()
-        del errand  # Or it would keep its tensors alive.
+def _run_errands(
+    bell: "SimpleQueue[bool]", errands: deque[Completion], failed: list[Completion]
+) -> None:
+    while bell.get():
+        while errands:
+            if not errands[0].run():
+                failed.append(errands[0])
+            errands.popleft()
 
 
 def _wait_at_exit() -> None:

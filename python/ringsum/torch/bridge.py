@@ -39,8 +39,10 @@ class Bridge(ABC):
     overwrites_gradients: bool
     """Whether a gradient's own memory can take its average, since the ring reads a copy."""
 
-    _courier: Courier | None = None
-    """Does what autograd's thread need not, or must not wait for."""
+    def __init__(self, outputs: Outputs) -> None:
+        self._outputs = outputs
+        self._courier = Courier()
+        """Does what autograd's thread need not, or must not wait for."""
 
     @abstractmethod
     def open(self, multiplier: float) -> None: ...
@@ -67,8 +69,7 @@ class Bridge(ABC):
         work()
 
     def flush(self) -> None:
-        if self._courier is not None:
-            self._courier.flush()
+        self._courier.flush()
 
     @abstractmethod
     def close(self) -> tuple[dict[str, Tensor], bool]:
@@ -86,7 +87,7 @@ class HostBridge(Bridge):
     overwrites_gradients = False
 
     def __init__(self, outputs: Outputs) -> None:
-        self._outputs = outputs
+        super().__init__(outputs)
         self._buffers: dict[str, list[_Buffer]] = defaultdict(list)
         self._by_address: WeakValueDictionary[int, _Buffer] = WeakValueDictionary()
         self._averages: dict[str, Tensor] = {}
@@ -115,12 +116,10 @@ class HostBridge(Bridge):
 
     def soon(self, work: Callable[[], None]) -> None:
         """The backward pass computes without the GIL."""
-        if self._courier is None:
-            self._courier = Courier()
         self._courier.put(work)
 
     def close(self) -> tuple[dict[str, Tensor], bool]:
-        averages, self._averages, self._courier = self._averages, {}, None
+        averages, self._averages = self._averages, {}
         return averages, self._outputs.close()
 
     def own_users(self, gradient: Tensor) -> int:

@@ -93,7 +93,8 @@ class DeviceBridge(Bridge):
     overwrites_gradients = True
 
     def __init__(self, outputs: Outputs, device: Device, values: int) -> None:
-        self._outputs = outputs
+        super().__init__(outputs)
+        self._courier.put(device.enter_thread)
         self._device = device
         self._staged: dict[str, tuple[Tensor, NDArray[Any]]] = {}
         size = min(max(_QUEUE_SHARE * 4 * values, _LEAST_QUEUE_BYTES), _MOST_QUEUE_BYTES)
@@ -103,8 +104,6 @@ class DeviceBridge(Bridge):
     def open(self, multiplier: float) -> None:
         pieces = self._outputs.open_upload_queue(multiplier, self._upload_queue.numpy())
         self._uploader = _Uploader(self._device, self._upload_queue, pieces)
-        self._courier = background.Courier()
-        self._courier.put(self._device.enter_thread)
 
     def expect(self, name: str, parameter: Tensor, dtype: torch.dtype) -> None:
         self._device.follow_stream()
@@ -119,7 +118,7 @@ class DeviceBridge(Bridge):
         return self._device.mark()
 
     def send(self, bucket: Mapping[str, Tensor], after: Sequence[Event], arrive: Arrival) -> None:
-        assert self._uploader is not None and self._courier is not None
+        assert self._uploader is not None
         copies, arrays = [], {}
         for name, gradient in bucket.items():
             if name not in self._staged or self._staged[name][0].dtype != gradient.dtype:
@@ -137,7 +136,7 @@ class DeviceBridge(Bridge):
         if self._uploader is None:
             return {}, False
         self._uploader.done.synchronize()
-        uploader, self._uploader, self._courier = self._uploader, None, None
+        uploader, self._uploader = self._uploader, None
         return uploader.written(), is_whole
 
     def _expect(self, name: str, average: _Average) -> None:

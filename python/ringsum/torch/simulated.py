@@ -67,14 +67,12 @@ class _CopyEngine:
 
     def __init__(self, bytes_per_second: float, latency_seconds: float) -> None:
         self._rate, self._latency = bytes_per_second, latency_seconds
-        self._queue = background.Courier()
+        self._courier = background.Courier()
         self._busy_until = 0.0
 
     def queue(self, copies: Copies, after: Sequence[Event]) -> Event:
         _poison([target for _, target in copies])
-        done = background.Completion()
-        self._queue.put(partial(done.run, partial(self._copy, copies, after, time.monotonic())))
-        return done
+        return self._courier.put(partial(self._copy, copies, after, time.monotonic()))
 
     def _copy(self, copies: Copies, after: Sequence[Event], queued: float) -> None:
         for event in after:

@@ -69,7 +69,7 @@ pub(super) unsafe fn decode_all(
     let (layout, result) = (codec.layout(), Concatenated::new(frames));
     let decode = |blocks: &Range<usize>| {
         let bytes = layout.result_len(0..blocks.start)..layout.result_len(0..blocks.end);
-        let room = outputs.reserve(layout.values(blocks.clone()));
+        let room = outputs.reserve(layout.values(blocks.clone()).len());
         // SAFETY: the parts are disjoint, and the divisor's is done before any other begins.
         unsafe { outputs.decode(codec, step, blocks.clone(), &result.get(bytes), room) };
     };

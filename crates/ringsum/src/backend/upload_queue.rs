@@ -3,31 +3,25 @@
 //! Jobs decode into a few megabytes of the caller's pinned memory, and one of the caller's threads
 //! uploads each piece and frees its room. So the host never holds a whole step's sums. While there
 //! is no room, results wait in compressed form, and encoding and relaying go on.
-//!
-//! Each piece costs the uploader a few calls into PyTorch, under the GIL that the backward pass may
-//! want. So chunks that are neighbours in the model get neighbouring rooms, and go as one piece.
 
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use parking_lot::{Condvar, Mutex};
 
 use super::Writable;
 
-/// The uploader waits for more pieces until this share of the memory is ready, or none comes for so long.
-const GATHER_ONE_IN: usize = 4;
+/// How long the uploader waits for more pieces, so that it need not wake for each.
 const GATHER_FOR: Duration = Duration::from_millis(1);
-/// Rooms start on cache lines, as chunks do.
-const LINE_BYTES: usize = 64;
 
-/// Some of a tensor's sums, and where they are in the upload queue's memory.
+/// Some of a tensor's sums, which start `offset` bytes into the upload queue's memory.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Piece {
     pub tensor: usize,
     pub values: Range<usize>,
-    pub bytes: Range<usize>,
+    pub offset: usize,
 }
 
 pub struct UploadQueue {
@@ -44,36 +38,9 @@ struct Queue {
     reserved: Vec<Range<usize>>,
     /// First in, first out: a retry's sums must land after those of the attempt before it.
     ready: VecDeque<(Range<usize>, Vec<Piece>)>,
-    last_ready: Option<Instant>,
     taken: Vec<Range<usize>>,
     is_full: bool,
     is_closed: bool,
-}
-
-impl Queue {
-    fn has_enough(&self, capacity: usize) -> bool {
-        let ready: usize = self.ready.iter().map(|(room, _)| room.len()).sum();
-        self.is_full || self.is_closed || ready >= capacity / GATHER_ONE_IN
-    }
-}
-
-/// Joins neighbours, unless some values are there twice: those of a retry must land last.
-fn join(pieces: Vec<Piece>) -> Vec<Piece> {
-    let mut sorted = pieces.clone();
-    sorted.sort_unstable_by_key(|piece| (piece.tensor, piece.values.start));
-    if sorted.windows(2).any(|w| w[0].tensor == w[1].tensor && w[0].values.end > w[1].values.start)
-    {
-        return pieces;
-    }
-    sorted.dedup_by(|next, run| {
-        let follows = (run.tensor, run.values.end, run.bytes.end)
-            == (next.tensor, next.values.start, next.bytes.start);
-        if follows {
-            (run.values.end, run.bytes.end) = (next.values.end, next.bytes.end);
-        }
-        follows
-    });
-    sorted
 }
 
 /// Bytes of an upload queue that one job alone may write.
@@ -98,35 +65,31 @@ impl UploadQueue {
         }
     }
 
-    /// Room for these bytes of a model-shaped buffer, or `None` if there never will be.
-    pub(super) fn try_reserve(self: &Arc<Self>, of: Range<usize>) -> Result<Option<Room>, Full> {
-        self.fit(&mut self.queue.lock(), &of)
+    /// `None` if there will never be room.
+    pub(super) fn try_reserve(self: &Arc<Self>, len: usize) -> Result<Option<Room>, Full> {
+        self.first_fit(&mut self.queue.lock(), len)
     }
 
     /// As [`UploadQueue::try_reserve`], but waits.
-    pub(super) fn reserve(self: &Arc<Self>, of: Range<usize>) -> Option<Room> {
+    pub(super) fn reserve(self: &Arc<Self>, len: usize) -> Option<Room> {
         let mut queue = self.queue.lock();
         loop {
-            match self.fit(&mut queue, &of) {
+            match self.first_fit(&mut queue, len) {
                 Ok(room) => return room,
                 Err(Full) => self.changed.wait(&mut queue),
             }
         }
     }
 
-    fn fit(self: &Arc<Self>, queue: &mut Queue, of: &Range<usize>) -> Result<Option<Room>, Full> {
-        let (capacity, len) = (self.memory.bytes().len(), of.len());
+    fn first_fit(self: &Arc<Self>, queue: &mut Queue, len: usize) -> Result<Option<Room>, Full> {
+        let capacity = self.memory.bytes().len();
         if queue.is_closed || len > capacity {
             return Ok(None);
         }
         let starts = [0].into_iter().chain(queue.reserved.iter().map(|room| room.end));
         let ends = queue.reserved.iter().map(|room| room.start).chain([capacity]);
-        let mut gaps = starts.zip(ends).enumerate();
-        let wanted = of.start % (capacity - capacity % LINE_BYTES);
-        let best = gaps.clone().find(|&(_, (start, end))| start <= wanted && wanted + len <= end);
-        let Some((index, (start, _))) = best
-            .map(|(index, (_, end))| (index, (wanted, end)))
-            .or_else(|| gaps.find(|(_, (start, end))| end - start >= len))
+        let Some((index, (start, _))) =
+            starts.zip(ends).enumerate().find(|(_, (start, end))| end - start >= len)
         else {
             queue.is_full = true;
             self.changed.notify_all();
@@ -151,12 +114,7 @@ impl UploadQueue {
             self.announce_room(&mut queue);
         }
         self.changed.wait_while(&mut queue, |queue| queue.ready.is_empty() && !queue.is_closed);
-        while let Some(until) = queue.last_ready.map(|last| last + GATHER_FOR)
-            && Instant::now() < until
-            && !queue.has_enough(self.memory.bytes().len())
-        {
-            self.changed.wait_until(&mut queue, until);
-        }
+        self.changed.wait_while_for(&mut queue, |q| !q.is_full && !q.is_closed, GATHER_FOR);
 
         // Up to half of the memory, so that jobs can fill the rest during the upload.
         let (mut pieces, mut bytes) = (Vec::new(), 0);
@@ -167,7 +125,7 @@ impl UploadQueue {
             queue.taken.push(room);
             pieces.append(&mut more);
         }
-        (!queue.taken.is_empty()).then(|| join(pieces))
+        (!queue.taken.is_empty()).then_some(pieces)
     }
 
     /// What is queued can still be taken. Nothing more will be.
@@ -190,7 +148,6 @@ impl Drop for Room {
         let mut queue = self.uploads.queue.lock();
         if !queue.is_closed {
             queue.ready.push_back((self.bytes.clone(), std::mem::take(&mut self.pieces)));
-            queue.last_ready = Some(Instant::now());
             if queue.ready.len() == 1 {
                 self.uploads.changed.notify_all();
             }
@@ -215,17 +172,13 @@ mod tests {
     }
 
     fn fill(uploads: &Arc<UploadQueue>, tensor: usize) -> Room {
-        fill_from(uploads, tensor, 0)
-    }
-
-    fn fill_from(uploads: &Arc<UploadQueue>, tensor: usize, start: usize) -> Room {
-        let mut room = uploads.try_reserve(4 * start..4 * start + 64).unwrap().unwrap();
-        room.pieces.push(Piece { tensor, values: start..start + 16, bytes: room.bytes.clone() });
+        let mut room = uploads.try_reserve(64).unwrap().unwrap();
+        room.pieces.push(Piece { tensor, values: 0..16, offset: room.bytes.start });
         room
     }
 
     fn take(uploads: &UploadQueue) -> Option<Vec<(usize, usize)>> {
-        Some(uploads.take()?.iter().map(|piece| (piece.tensor, piece.bytes.start)).collect())
+        Some(uploads.take()?.iter().map(|piece| (piece.tensor, piece.offset)).collect())
     }
 
     #[test]
@@ -237,21 +190,9 @@ mod tests {
         let (first, second) = (fill(&uploads, 0), fill(&uploads, 1));
         drop((second, first));
         assert_eq!(take(&uploads), Some(vec![(1, 64)]));
-        assert!(uploads.try_reserve(0..64).is_err());
+        assert!(uploads.try_reserve(64).is_err());
         assert_eq!((take(&uploads), wakes.load(Relaxed)), (Some(vec![(0, 0)]), 1));
         assert_eq!(fill(&uploads, 2).bytes, 64..128);
-    }
-
-    #[test]
-    fn neighbours_go_as_one_piece_in_whatever_order_they_come_but_a_retry_lands_last() {
-        let uploads = Arc::new(UploadQueue::new(Arc::new(Untouched(1024)), || {}));
-        [112, 80, 96].into_iter().for_each(|start| drop(fill_from(&uploads, 0, start)));
-        assert_eq!(
-            uploads.take().unwrap(),
-            [Piece { tensor: 0, values: 80..128, bytes: 320..512 }]
-        );
-        [16, 8].into_iter().for_each(|start| drop(fill_from(&uploads, 0, start)));
-        assert_eq!(uploads.take().unwrap().last().unwrap().values, 8..24);
     }
 
     #[test]
@@ -261,7 +202,7 @@ mod tests {
         let late = fill(&uploads, 1);
         uploads.close();
         drop(late);
-        assert!(uploads.reserve(0..64).is_none());
+        assert!(uploads.reserve(64).is_none());
         assert_eq!((take(&uploads), take(&uploads)), (Some(vec![(0, 0)]), None));
     }
 }

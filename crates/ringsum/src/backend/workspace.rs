@@ -184,8 +184,7 @@ impl Backend for Workspace {
     }
 
     fn reserve(&self, chunk: &Chunk) -> Option<Self::Room> {
-        let values = self.codec.layout().values(chunk.blocks.clone());
-        self.has_room().then(|| self.outputs.try_reserve(values).ok())?
+        self.has_room().then(|| self.outputs.try_reserve(chunk.values).ok())?
     }
 
     fn encode(

@@ -1,4 +1,7 @@
-//! Cuts a step's blocks into chunks whose results are equal in bytes.
+//! Cuts a step's blocks into chunks whose results are equal in bytes, but for a few short ones.
+//!
+//! The first blocks are sent last, so nothing hides their trip, and each hop of it waits for a whole
+//! chunk. Short chunks get round sooner, and spread the last tensor over more owners.
 
 use std::ops::Range;
 
@@ -11,6 +14,8 @@ const LARGEST_BYTES: usize = 64 << 10;
 const CHEAP_BYTES: usize = 8 << 10;
 /// Below this, a chunk costs more in framing and system calls than it gains.
 const SMALLEST_BYTES: usize = 2 << 10;
+const SHORT_CHUNKS: usize = 16;
+const SHORTER_BY: usize = 8;
 
 /// Whether a result of this size travels as a single chunk.
 pub(crate) fn is_tiny(result_bytes: usize) -> bool {
@@ -24,9 +29,10 @@ pub(crate) fn cut(
     periods: &[usize],
 ) -> Vec<usize> {
     let total_bytes = result_len(0..block_count);
-    let count = count(total_bytes, periods).min(block_count).max(1);
-    let (short, short_bytes) = tail(total_bytes, count, block_count, periods);
-    let (usual, usual_bytes) = (count, total_bytes - short * short_bytes);
+    let usual = count(total_bytes, periods).min(block_count).max(1);
+    let short = short_count(usual, block_count, periods);
+    let short_bytes = (total_bytes / usual / SHORTER_BY).max(SMALLEST_BYTES);
+    let usual_bytes = total_bytes - short * short_bytes;
     let (count, mut bounds) = (short + usual, vec![0]);
     for chunk in 1..count {
         let bytes_before =
@@ -38,13 +44,10 @@ pub(crate) fn cut(
     bounds
 }
 
-/// How many short chunks come before `count` usual ones, and the bytes of each.
-fn tail(total_bytes: usize, count: usize, blocks: usize, periods: &[usize]) -> (usize, usize) {
-    let knob = |name, usual| std::env::var(name).map_or(usual, |text| text.parse().unwrap());
-    let short = knob("TAIL_N", 16_usize).next_multiple_of(periods.get(1).copied().unwrap_or(1));
-    let bytes = (total_bytes / count / 8).max(knob("TAIL_B", SMALLEST_BYTES));
-    let is_worth_it = count >= 4 * short && count + short <= blocks;
-    (if is_worth_it { short } else { 0 }, bytes)
+/// How many short chunks come before `count` usual ones: whole laps of the innermost ring.
+fn short_count(count: usize, block_count: usize, periods: &[usize]) -> usize {
+    let short = SHORT_CHUNKS.next_multiple_of(periods.get(1).copied().unwrap_or(1));
+    if count >= 4 * short && count + short <= block_count { short } else { 0 }
 }
 
 /// The number of chunks: a multiple of the longest of `periods` that the step can afford.

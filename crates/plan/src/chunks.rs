@@ -27,10 +27,11 @@ pub(crate) fn cut(
     block_count: usize,
     result_len: &dyn Fn(Range<usize>) -> usize,
     periods: &[usize],
+    ends_short: bool,
 ) -> Vec<usize> {
     let total_bytes = result_len(0..block_count);
     let usual = count(total_bytes, periods).min(block_count).max(1);
-    let short = short_count(usual, block_count, periods);
+    let short = if ends_short { short_count(usual, block_count, periods) } else { 0 };
     let short_bytes = (total_bytes / usual / SHORTER_BY).max(SMALLEST_BYTES);
     let usual_bytes = total_bytes - short * short_bytes;
     let (count, mut bounds) = (short + usual, vec![0]);

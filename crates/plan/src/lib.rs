@@ -135,7 +135,9 @@ impl Plan {
             Schedule::Direct => (Tree::new(sites, 16), Path::Star, Path::Ring),
         };
         let picks = Picks::new(&tree);
-        let bounds = chunks::cut(block_count, result_len, picks.periods());
+        // In stars of 16, even a short chunk too many would unbalance its owner.
+        let ends_short = schedule == Schedule::Nested;
+        let bounds = chunks::cut(block_count, result_len, picks.periods(), ends_short);
         Self { schedule, bits, narrow_first_hops: false, reduce, gather, tree, picks, bounds }
     }
 

@@ -2,6 +2,7 @@
 
 import copy
 import threading
+import time
 import weakref
 
 import pytest
@@ -10,6 +11,7 @@ import torch
 from launching import DEVICES, NEEDS_GPU, SIMULATED, assert_identical
 from ringsum.outputs import Outputs
 from ringsum.torch import DataParallel, device, simulated
+from ringsum.torch.bridge import HostBridge
 from ringsum.torch.simulated import SimulatedDevice
 from support import until
 from threaded_job import crash
@@ -115,6 +117,27 @@ def test_weighted_averages_are_rounded_once_and_in_place_at_the_commit(
     memory = job.each(range(3), train)
     assert not decodes_again
     assert set_to_none or all(len(used) <= 2 for used in memory)
+
+
+def test_buckets_that_lag_behind_the_backward_pass_count_in_their_own_step_only(
+    job, wrap, decodes_again, monkeypatch
+):
+    models, soon, late = wrap(Given(layers=100, width=8), 2, bits=32), HostBridge.soon, []
+    monkeypatch.setattr(
+        HostBridge,
+        "soon",
+        lambda self, work: soon(self, lambda: (time.sleep(0.05), late.append(work()))),
+    )
+
+    def train(rank):
+        model = models[rank]
+        with pytest.raises(ZeroDivisionError):
+            backward(model, gradients(model, rank, 1), lambda: 1 / 0)
+        model.zero_grad()
+        assert_identical([backward(model, gradients(model, rank)), average(model, range(2))])
+
+    job.each(range(2), train)
+    assert late and not decodes_again
 
 
 @pytest.mark.parametrize("place", DEVICES)

@@ -136,6 +136,7 @@ class Exchange:
             why = "the loss scale has fallen to zero: no scale made the gradients finite"
             raise Error(f"{why}. The last refusal: {self._last_refusal}")
         self.abandon()
+        self.bridge.flush()  # Ctrl-C may have cut the last one short.
         self.discard()
         self._weight, self._factor, self._into = weight, (weight or 0) / loss_scale, {}
         self._open(loss_scale)

@@ -132,7 +132,7 @@ saves under `rank == 0`, one that keeps each epoch's first answer, and one that 
 | **it was last told so, and took a `state_dict()` after the last step** | All three exit 70. |
 
 Only the first and the last were built. The price is a false alarm: a script that saves only its best model, or nothing, exits 70 once rank 0 has been told that it does not lead.
-Three of our own test scripts did. The message gives the line to add.
+Three of our own test scripts did. The message gives the line to add. One script is still lost: it asks for the leader, has every worker take a `state_dict()`, and writes it under `rank == 0`.
 
 A leader that froze while saving wrote over its successor's last file. We cannot stop the write, so that worker fails if no step came after it woke. If it woke earlier and nothing
 was saved after the last step, the rule above fails the job. If something was, the result is safe, and the earlier file is only warned of: we do not see its name.

@@ -121,8 +121,6 @@ class Collectives:
         """It has been told no, and may have kept that answer."""
         self._read_round: int | None = None
         """When the script last took the model's state."""
-        self._has_led = False
-        """Since the last step."""
         self._doubt = -1, ""
         """Unless the job gets past that round, `finish` raises with that message."""
         self._known: set[str] = set()
@@ -168,7 +166,6 @@ class Collectives:
             if is_named and not is_current and place.leader:
                 logger.warning("%s: it is replaying, so this step has no leader", self.name)
             self._place = replace(place, is_leader=is_named and is_current)
-        self._has_led |= bool(self._place.is_leader)
         return self._tell(bool(self._place.is_leader))
 
     def attach(self, ring: Ring) -> None:
@@ -227,13 +224,12 @@ class Collectives:
 
     def note_saved(self) -> None:
         """For wrappers: this worker has been chosen to write the model."""
-        self._read_round, self._leads, self._has_led = self._locate().round, True, True
+        self._read_round, self._leads = self._locate().round, True
 
     def note_step(self, *, was_evicted: bool) -> None:
         """For wrappers. A leader that stalled may have gone on to write after its successor."""
-        if self._has_led and was_evicted:
+        if was_evicted and self._is_saving():
             self.doubt(_OVERTAKEN)
-        self._has_led = False
 
     def doubt(self, why: str, *, is_fatal: bool = True) -> None:
         """For wrappers: logs that the result may be wrong, and fails if no later step follows."""
@@ -250,8 +246,8 @@ class Collectives:
         place, ring = self._locate(), self._set_up.ring
         if ring is not None and not place.is_copy:
             wait = Wait(True, self.timeout, self.quorum_timeout)
-            has_saved = bool(self._leads) and self._read_round == place.round
-            has_saved |= (ring._rank == 0 or self.name == "w0") and not self._was_denied
+            is_rank_0 = ring._rank == 0 or self.name == "w0"
+            has_saved = self._is_saving() or (is_rank_0 and not self._was_denied)
             asks = self._leads is not None
             ending.finish(ring, place.round, self._leader(), has_saved, asks, wait)
             if self._doubt[0] >= place.round:
@@ -374,6 +370,9 @@ class Collectives:
             self._place = _Place(round, leader)
             self._set_up.end()
         return self._place
+
+    def _is_saving(self) -> bool:
+        return bool(self._leads) and self._read_round == self._place.round
 
     def _tell(self, leads: bool) -> bool:
         """Without a wrapper no save can be seen, and so a worker that asks is taken to make one."""

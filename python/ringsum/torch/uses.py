@@ -45,7 +45,7 @@ class _Hook:
         self._uses, self._layer_id = weakref.ref(uses), layer_id
 
     def __call__(self, *_: object) -> None:
-        if uses := self._uses():
+        if (uses := self._uses()) and not private.is_running():  # There it is we who read.
             uses.on_read()
 
     def __reduce__(self) -> tuple[type, tuple[()]]:

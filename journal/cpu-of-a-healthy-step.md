@@ -78,3 +78,38 @@ With the switch, one run at 1% loss had a median of 1.33x and **a worst step of 
 
 Pings are our best guess at the rest. Sparing busy links doubles the longest silence of a healthy one, which the detector's limits would have to allow for.
 The default also takes 8% more CPU than `bits=2` at 64 workers with 1e6 values, though no more at 256. We did not look into it.
+
+## A third attack
+
+Both guesses above were mostly wrong. We counted again, for a worker and a step: 64 workers on 8 cores, 12e6 values, 100 Mbit/s, 2 bits.
+These virtual machines drift by a fifth within minutes, so trust the counts, and not their times.
+
+| | packets | writes | needless resends |
+|---|--:|--:|--:|
+| 3c3dbe4 | 545 to 560 | 357 to 374 | 1.1 to 2.5 |
+| before | 682 to 717 | 383 to 395 | 1.7 to 4.3 |
+| ... with no pings at all | 720 | 350 | 5.0 |
+| ... with the switch held off | 710 | 375 | 4.8 |
+| **links start with the long timeout (1f09325)** | 598 | 374 | 1.9 |
+| ... with no pings at all | 574 | 352 | 2.4 |
+
+**The switch of 9ed053e had never worked.** `ss -ti` showed timeouts of 20 to 28 ms on busy links that had lost nothing. Linux's least timeout is only a floor
+under a variance that *sinks*, by a quarter each round trip. Raising the floor lifts nothing. Links began with the short timeout, and had sunk to it by the
+first look. That explains the last row of the second attack's table. Now a link gets Linux's floor as it opens. There is no way back from the short one, so the
+epochs that forgot a loss are gone. `tests/test_lost_packets.py` reads the timeout in force, and fails on the old code.
+
+At 256 workers the default is now [level with 3c3dbe4](../docs/benchmarks.md#what-a-healthy-step-has-lost), and `bits=2` is 6% slower.
+
+| also tried, mostly at 128 workers on 8 cores with 6e6 values | measured | |
+|---|---|---|
+| No pings at all, as a bound | 452 packets to 390, and 2% of the CPU; 3c3dbe4 sends 350 | |
+| Ping only a link that could not wait for the next look (c3f459a) | with heartbeats: 255 writes to 234, and 528 packets to 494. No gain in time that we could see | kept: the longest silence is the same, and so is every bound |
+| Look twice as often where there are no heartbeats, so that those rings can spare pings too | 208 writes to 206 | not kept: **such rings still ping every link** |
+| A commit visits only the sheets of tallies that threads have used (d1c8684) | merging them had been 1% of a worker's samples at 1e6 values. Not timed apart | kept |
+| Wake compute threads at 8 times the backlog while the backward pass runs, so that fewer wait for memory | 2 workers, 1.2e9 values, 32 cores: 6.3, 5.9, 5.7 s of CPU to 6.5, 5.9, 5.8, and 11 ms more exposed | not kept |
+
+The default's extra CPU at 1e6 values is a threshold: its result is cut into 32 chunks, and that of 2 bits into 16. It wrote 41 times a step against 31.
+We left the threshold where it is, since any other has such sizes too.
+
+Left: neighbours usually dial each other at once, and then each sends on its own connection. That doubles the pings, and acknowledgements cannot ride on data.
+Merging the two must not reorder messages or pass for a broken link, and we did not try.

@@ -34,3 +34,22 @@ for 10 ms, and only on links with unacknowledged data. With 16 workers and 0.3% 
 A lost SYN costs a second, and a view change makes hundreds of connections. So a dial is raced by fresh ones after 50, 150 and 350 ms, and
 every 0.4 s from then. The first is kept, or a path with a long round trip would never connect. This also mends a ring sooner when a
 partition heals. We did not measure it apart.
+
+## The short timeout only after a loss
+
+It is [kept, and mended](cpu-of-a-healthy-step.md#a-third-attack). 64 workers on virtual machines of 8 cores, 2 bits. Each figure is the worst of a run's 100 steps.
+Medians were 1.28 to 1.34 at 1%, and 1.20 to 1.22 at 0.1%.
+
+| | 0.1% | 1% |
+|---|--:|--:|
+| always short | 1.29, 1.32 | 1.59, 1.62 |
+| the switch that never lifted it (e942c79) | | 1.53, 1.85, 2.02 |
+| long until the first loss (1f09325) | 1.34, 1.47 | 1.54, 1.61, **6.06, 6.16** |
+| **that, and no probe for one short hold-up (7a074c2)** | | 1.50, 1.53, 1.59, 1.62, 1.70, 2.35 |
+
+The steps of 2.9 s were not the timeout's. In a logged run, at step 58, one flow had by chance been busy for the 0.3 s that mark a bottleneck, and both its ends
+probed their links, which takes 2.3 s at 10 Mbit/s. That hit three of eight runs, counting four on smaller machines, and none of nine since a hold-up of under
+a second must come twice running. We did not see it in the five runs of the first two rows, and do not know whether that is chance.
+
+The one step of 2.35x was on the slowest machine, whose next worst was 1.66x, and we did not find its cause. No row came near the 1.42x of an earlier run. Always short may
+have the better tail, but these runs are too few to tell, and it costs a clean network a fifth more packets.

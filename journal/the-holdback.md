@@ -61,4 +61,28 @@ SGD with the large batch went from 0.42% to 0.15%, speech at 24x from 0.69% to 0
 
 - **Lion went from 0.17% to 0.81% on text.** Its momentum of 0.99 has a tenth of the damping to lose, and it has no second moment to gain from. The wrappers now turn the holdback off for it, which gave 0.13% on the
   same seeds. Other long momenta are unmeasured.
-- **It costs small rings 10 to 30% more CPU**, where the aim was a few percent. The owner's pass reads and writes two more buffers, with no prefetching, alignment or streaming stores. That is the next thing to try.
+- **It costs small rings 10 to 30% more CPU**, where the aim was a few percent. The owner's pass reads and writes two more buffers, with no prefetching, alignment or streaming stores. [Most of that is now gone](#its-cost-in-time).
+
+## Its cost in time
+
+2c0c089 changes no bit. The two buffers are now one aligned mapping each, in huge pages, and are prefetched and streamed. The two energies are taken in the same pass,
+and the usual release rate is a branch, which waits for no division or root. `speed values=6e7 owned=1` on one thread of an EPYC, medians of seven runs, in ns a value:
+
+| encode | no holdback | before | after |
+|---|--:|--:|--:|
+| AVX-512 | 0.60 | 1.25 | **0.80** |
+| AVX2 | 1.05 | 1.63 | **1.23** |
+
+Through `ringsum bench`, with 4e8 values among the workers and a backward pass, a step with the holdback takes **12%, 6% and 3%** more CPU than one without, at 2, 4 and 8 workers.
+Those are four pairs of runs each, on 8 cores. It had been 30, 20 and 10% on another machine. The aim was nothing, and what is left is memory: an owner moves 20 bytes
+a value in place of 12. With eight threads filling the memory's bandwidth, encoding 4e8 values fell only from 0.21 s to 0.18, against 0.11 with no holdback.
+
+| also tried, as variants in one build | encode | |
+|---|---|---|
+| ordinary stores | 0.24 s against 0.18, on eight threads | worse |
+| one buffer, changed in place | 0.19 s against 0.18; on one thread up to a fifth faster | an abort could not be undone |
+| prefetching 2, 3 or 4 blocks ahead, or into the second-level cache | within 3% | 3 blocks |
+| prefetching some lines only, or none | about twice the time on the EPYC, and up to a third more on a Xeon | worse |
+
+A holdback in bfloat16 would halve the extra bytes. It changes the bits and so needs the accuracy gate, and we did not build it.
+Nothing here made a hop without a holdback faster.

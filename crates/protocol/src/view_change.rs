@@ -27,6 +27,8 @@ pub struct ViewChange {
     pub gossip: Gossip,
     pub successor: Option<Successor>,
     pub blocked: Option<Blocked>,
+    /// When we were last out of touch, if the reports say that we were.
+    pub lapsed_until: Duration,
     me: usize,
     members: usize,
     /// When we stop waiting for the members that nobody has heard from, or suspected.
@@ -51,6 +53,7 @@ impl ViewChange {
             gossip: Gossip::new(me, members),
             successor: None,
             blocked: None,
+            lapsed_until: now,
             me,
             members,
             deadline: now + heartbeat_timeout,
@@ -192,9 +195,10 @@ impl ViewChange {
     fn must_defer(&self, now: Duration, heartbeat_timeout: Duration) -> bool {
         let reporters = self.reports.reporters();
         let mut ends = self.reports.partitions(|member| reporters.contains(member)).flatten();
+        let since = self.suspected_since.unwrap_or(now).min(self.lapsed_until);
         self.reports.lapsed.contains(self.me)
             && ends.any(|end| end == self.me)
-            && self.suspected_since.is_none_or(|since| now < since + 2 * heartbeat_timeout)
+            && now < since + 2 * heartbeat_timeout
     }
 
     /// Whether to write a successor. One that is on its way to us must not be given a rival.
@@ -227,5 +231,26 @@ impl ViewChange {
     pub fn is_winding_down(&self) -> bool {
         !self.reports.wanted
             && self.reports.excused.values().any(|&reason| reason == Reason::Closed)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::reports::{Progress, Report};
+    use crate::suspicions::Suspicion;
+
+    #[test]
+    fn a_pause_before_a_fault_holds_back_a_writer_only_from_when_it_woke() {
+        let (second, timeout) = (Duration::from_secs(1), Duration::from_secs(3));
+        let mut change = ViewChange::new(0, 2, 9 * second, timeout);
+        let report = Report { position: Default::default(), progress: Progress::Partial };
+        change.reports.reports.insert(report, MemberSet::from_iter([0, 1]));
+        change.reports.suspicions.raise(Suspicion { suspect: 0, observer: 1 });
+        change.reports.lapsed.insert(0);
+        (change.lapsed_until, change.suspected_since) = (7 * second, Some(9 * second));
+        assert!(
+            change.must_defer(12 * second, timeout) && !change.must_defer(13 * second, timeout)
+        );
     }
 }

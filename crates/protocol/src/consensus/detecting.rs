@@ -65,8 +65,9 @@ impl Consensus {
 
     /// Tells the ring if we know that we were out of touch, so that no neighbour goes in our place.
     pub(super) fn report_lapse(&mut self, now: Duration) {
-        let has_lapsed = self.detector.has_lapsed(self.neighbours().map(|p| p.incarnation), now);
-        if let (true, Phase::Stopped(change)) = (has_lapsed, &mut self.phase) {
+        let lapse = self.detector.last_lapse(self.neighbours().map(|p| p.incarnation), now);
+        if let (Some(at), Phase::Stopped(change)) = (lapse, &mut self.phase) {
+            change.lapsed_until = at;
             change.gossip.has_news |= change.reports.lapsed.insert(self.rank);
         }
     }

@@ -235,10 +235,17 @@ impl Detector {
         self.links.iter().filter(move |(_, link)| link.counted >= least).map(|(&peer, _)| peer)
     }
 
-    /// Whether it is we who were lately out of touch: paused, or cut off from most `neighbours`.
-    pub fn has_lapsed(&self, neighbours: impl Iterator<Item = Incarnation>, now: Duration) -> bool {
-        let (lost, kept): (Vec<_>, Vec<_>) = neighbours.partition(|p| self.lapses.contains_key(p));
-        self.own_lapse_at(now).is_some() || lost.len() > kept.len().max(1)
+    /// Until when we were out of touch, if we lately were: paused, or cut off from most `neighbours`.
+    pub fn last_lapse(
+        &self,
+        neighbours: impl Iterator<Item = Incarnation>,
+        now: Duration,
+    ) -> Option<Duration> {
+        let (lost, kept): (Vec<_>, Vec<_>) =
+            neighbours.map(|p| self.lapses.get(&p).copied()).partition(Option::is_some);
+        let is_cut_off = lost.len() > kept.len().max(1);
+        let cut_off = lost.into_iter().flatten().max().filter(|_| is_cut_off);
+        self.own_lapse_at(now).max(cut_off)
     }
 
     /// A process that has just woken may handle messages before it next looks at its links.

@@ -94,7 +94,8 @@ fn only_long_round_trips_excuse_silence_and_never_all_of_it() {
 #[test]
 fn a_pause_of_our_own_accuses_nobody_and_is_owned_up_to() {
     let mut watcher = Watcher::in_group();
-    let has_lapsed = |w: &Watcher| w.detector.has_lapsed(MEMBERS[1..].iter().copied(), w.now);
+    let has_lapsed =
+        |w: &Watcher| w.detector.last_lapse(MEMBERS[1..].iter().copied(), w.now).is_some();
     assert!(!has_lapsed(&watcher));
 
     watcher.now += ms(7_000);
@@ -114,7 +115,7 @@ fn losing_most_neighbours_is_a_lapse_of_ours_and_losing_one_is_not() {
         watcher.run(ms(1_500), missing);
         watcher.look(&[]);
         let neighbours = MEMBERS[1..].iter().copied();
-        assert_eq!(watcher.detector.has_lapsed(neighbours, watcher.now), expected);
+        assert_eq!(watcher.detector.last_lapse(neighbours, watcher.now).is_some(), expected);
     }
 }
 

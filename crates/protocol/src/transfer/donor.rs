@@ -384,7 +384,8 @@ impl Donor {
         let wants_in_place = self.failure.is_none()
             && call.is_stuck(context)
             && self.joiners.iter().filter_map(|j| j.wish).any(|wish| self.is_in_time(&wish, call))
-            && self.is_large;
+            // Only a commit makes room for a copy, and the ring may be waiting for this joiner.
+            && (self.is_large || !self.has_room());
 
         if is_due || wants_whole || wants_in_place || (self.is_size_stale && !wishes.is_empty()) {
             let Some(outline) = self.open.clone() else { return Some(self.describe()) };
@@ -462,5 +463,47 @@ impl Donor {
         self.open = None;
         self.snapshots.retain(|snapshot| !snapshot.is_whole() || snapshot.to_copy.is_empty());
         self.snapshots.iter_mut().for_each(|snapshot| snapshot.to_copy.clear());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use bytes::Bytes;
+
+    use super::*;
+    use crate::history::tests::ring;
+    use crate::view::Position;
+
+    #[test]
+    fn a_stuck_member_that_has_no_room_for_a_copy_offers_even_a_small_state_in_place() {
+        let (view, now) = (Arc::new(ring(2)), Duration::ZERO);
+        let [me, joiner] = [0, 1].map(|rank| &view.members[rank].worker);
+        let at = |round| Position { round, ..Position::default() };
+        let outline =
+            |round| Arc::new(Outline::new(at(round), Bytes::new(), Bytes::new(), 1, true));
+        let context = Context {
+            me,
+            view: &view,
+            position: at(2),
+            is_caught_up: true,
+            wanted: None,
+            has_voted: false,
+            is_exchanging: false,
+            is_blocked: true,
+            now,
+        };
+        let call =
+            Call { seen: at(2), has_handed_in: true, since: now, awaits_member: true, ended: None };
+        let mut donor = Donor::default();
+        (0..2).for_each(|round| donor.take_slices(outline(round), view.clone(), &context));
+        donor.close();
+
+        let wish = Wish { not_before: 2, ..Wish::default() };
+        donor.offer(joiner, wish, Some(&call), &context);
+        donor.tick(&context);
+        assert!(matches!(donor.next_task(&call, &context), Some(Task::Describe)));
+        donor.described(&outline(2));
+        let reply = donor.offer(joiner, wish, Some(&call), &context);
+        assert!(matches!(reply, Reply::Now(Response::Offer { .. })));
     }
 }

@@ -3,6 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use ringsum_protocol::encoding::encode;
 use ringsum_protocol::transfer::{LONGEST_WAIT, Request, Response, Unreachable};
 use ringsum_protocol::{CallError, CallId, Offer, Peer, Query, Reply, Shard};
 
@@ -29,9 +30,25 @@ pub struct StateCall {
     ticket: u64,
 }
 
+/// A message's bytes, without the history or the state that it carries.
+fn overhead(input: &Input) -> usize {
+    match input {
+        Input::Query(.., query) => encode(query).len(),
+        Input::Reply(_, Ok(reply)) => encode(&reply.clone().map(|_| Some(()))).len(),
+        Input::StateRequest(call) => encode(&call.request).len(),
+        Input::StateResponse(response) => match &response.1 {
+            Ok(Response::Chunk(_)) | Err(_) => 0,
+            Ok(response) => encode(response).len(),
+        },
+        _ => 0,
+    }
+}
+
 impl Process {
     fn send_on_call(&mut self, to: &Peer, input: Input, env: &mut Env) {
-        env.hosts[self.host()].spent.iter_mut().for_each(|spent| spent.messages += 1);
+        if let Some(spent) = &mut env.hosts[self.host()].spent {
+            (spent.messages, spent.bytes) = (spent.messages + 1, spent.bytes + overhead(&input));
+        }
         let fate = env.network.carry(self.host(), host_of(to.incarnation), env.now(), &mut env.rng);
         if let (Fate::Arrives(at) | Fate::ArrivesTwice(_, at), true) = (fate, self.survives()) {
             env.agenda.at(at, Event::Process(to.incarnation, input));

@@ -132,7 +132,10 @@ saves under `rank == 0`, one that keeps each epoch's first answer, and one that 
 | **it was last told so, and took a `state_dict()` after the last step** | All three exit 70. |
 
 Only the first and the last were built. The price is a false alarm: a script that saves only its best model, or nothing, exits 70 once rank 0 has been told that it does not lead.
-Three of our own test scripts did. The message gives the line to add. One script is still lost: it asks for the leader, has every worker take a `state_dict()`, and writes it under `rank == 0`.
+Three of our own test scripts did. The message gives the line to add.
+
+At first any `state_dict()` counted. But torchvision's scripts build the checkpoint on every rank and write it on rank 0, and others update an average through one. So it now counts only if the leader took
+more than some other worker did. That fails a script that builds it on all and writes it under `is_leader`, which looks the same as one that only logs there. A sole survivor has nobody to compare with.
 
 A leader that froze while saving wrote over its successor's last file. We cannot stop the write, so that worker fails if no step came after it woke. If it woke earlier and nothing
 was saved after the last step, the rule above fails the job. If something was, the result is safe, and the earlier file is only warned of: we do not see its name.

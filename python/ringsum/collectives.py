@@ -7,6 +7,7 @@ that a worker is missing from the answer.
 import functools
 import json
 import logging
+import math
 import os
 import pickle
 import traceback
@@ -119,8 +120,8 @@ class Collectives:
         """What the script was last told of that, if it has asked."""
         self._was_denied = False
         """It has been told no, and may have kept that answer."""
-        self._read_round: int | None = None
-        """When the script last took the model's state."""
+        self._reads = -1, 0.0
+        """The last round in which the script took a layer's state, and how often it did."""
         self._doubt = -1, ""
         """Unless the job gets past that round, `finish` raises with that message."""
         self._known: set[str] = set()
@@ -218,17 +219,19 @@ class Collectives:
         finally:
             self._is_over_present = before
 
-    def note_read(self) -> None:
+    def note_read(self, count: float = 1) -> None:
         """For wrappers: the script takes the model's state, as it must in order to save it."""
-        self._read_round = self._place.round
+        self._reads = self._place.round, self._count_reads() + count
 
     def note_saved(self) -> None:
         """For wrappers: this worker has been chosen to write the model."""
-        self._read_round, self._leads = self._locate().round, True
+        self._locate()
+        self._leads = True
+        self.note_read(math.inf)
 
     def note_step(self, *, was_evicted: bool) -> None:
         """For wrappers. A leader that stalled may have gone on to write after its successor."""
-        if was_evicted and self._is_saving():
+        if was_evicted and self._leads and self._count_reads():
             self.doubt(_OVERTAKEN)
 
     def doubt(self, why: str, *, is_fatal: bool = True) -> None:
@@ -247,9 +250,10 @@ class Collectives:
         if ring is not None and not place.is_copy:
             wait = Wait(True, self.timeout, self.quorum_timeout)
             is_rank_0 = ring._rank == 0 or self.name == "w0"
-            has_saved = self._is_saving() or (is_rank_0 and not self._was_denied)
-            asks = self._leads is not None
-            ending.finish(ring, place.round, self._leader(), has_saved, asks, wait)
+            claim = ending.Claim(
+                is_rank_0 and not self._was_denied, self._leads, self._count_reads()
+            )
+            ending.finish(ring, place.round, self._leader(), claim, wait)
             if self._doubt[0] >= place.round:
                 raise Unfinished(f"{self.name}: {self._doubt[1]}", (self.name,))
 
@@ -371,14 +375,14 @@ class Collectives:
             self._set_up.end()
         return self._place
 
-    def _is_saving(self) -> bool:
-        return bool(self._leads) and self._read_round == self._place.round
+    def _count_reads(self) -> float:
+        return self._reads[1] if self._reads[0] == self._place.round else 0
 
     def _tell(self, leads: bool) -> bool:
         """Without a wrapper no save can be seen, and so a worker that asks is taken to make one."""
         self._leads, self._was_denied = leads, self._was_denied or not leads
-        if not self._is_pinned:
-            self.note_read()
+        if leads and not self._is_pinned:
+            self.note_saved()
         return leads
 
     def _mark_top(self) -> None:

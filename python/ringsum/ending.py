@@ -1,10 +1,12 @@
 """The end of a job: workers wait for one another, and fail if its result cannot have been saved."""
 
 import atexit
+import json
 import logging
 import os
 import sys
-from collections.abc import Callable
+from collections.abc import Callable, Collection
+from typing import NamedTuple
 
 from ringsum import _core
 from ringsum.errors import Error, StepAborted, Unfinished
@@ -16,8 +18,8 @@ logger = logging.getLogger("ringsum")
 UNFINISHED = 70
 """The exit code of a worker that did its part, in a job whose result was not saved."""
 _SAVE_AS_LEADER = (
-    "To survive the loss of rank 0, save a state_dict() of the model after the last step, under "
-    "`if model.is_leader:`, and not under `rank == 0` or an answer that was kept"
+    "To survive the loss of rank 0, take and save the model's state_dict() after the last step, "
+    "inside `if model.is_leader:`, and not under `rank == 0` or an answer that was kept"
 )
 _STILL_TRAINING = (
     "It is still training. If it has restarted and counts from 0, loop over model.steps(). If "
@@ -29,15 +31,29 @@ _unfinished: dict[Ring, Callable[[], None]] = {}
 os.register_at_fork(after_in_child=_unfinished.clear)
 
 
-def finish(ring: Ring, round: int, leader: str, has_saved: bool, asks: bool, wait: Wait) -> None:
-    """Meets the others before `round`, and checks that one of them `has_saved` the result.
+class Claim(NamedTuple):
+    """What a worker that finishes knows of the job's result."""
 
-    If no script `asks` who leads, it is rank 0 that was to do so.
-    """
+    is_rank_0: bool
+    """And it has never been told that it does not lead."""
+    leads: bool | None
+    """What it was last told of that, if it has asked."""
+    reads: float
+    """How often it has taken a layer's state since the last step."""
+
+
+def _is_saved(claims: Collection[Claim]) -> bool:
+    """A state that all take may be for rank 0 to write, or for no file at all."""
+    usual = min((each.reads for each in claims if not each.leads), default=0)
+    return any(each.is_rank_0 or (each.leads and each.reads > usual) for each in claims)
+
+
+def finish(ring: Ring, round: int, leader: str, claim: Claim, wait: Wait) -> None:
+    """Meets the others before `round`, and checks that one of them has saved the result."""
     try:
-        answer = exchange(ring, round, None, bytes([has_saved, asks]), wait)
+        answer = exchange(ring, round, None, json.dumps(claim).encode(), wait)
     except StepAborted as error:
-        if has_saved:
+        if _is_saved([claim]):
             return logger.warning("%s: it ends without word of the others: %s", ring.name, error)
         raise Unfinished(f"{ring.name} cannot tell whether the job finished: {error}") from None
     except Error:
@@ -50,12 +66,13 @@ def finish(ring: Ring, round: int, leader: str, has_saved: bool, asks: bool, wai
             "%s: it ends, though %s has not finished within %g s",
             *(ring.name, some_of(late), wait.timeout),
         )
-    has_saved, asks = map(any, zip((has_saved, asks), *answer.parts.values(), strict=True))
+    claims = [claim, *(Claim(*json.loads(part)) for part in answer.parts.values())]
+    asks = any(each.leads is not None for each in claims)
     saver = leader if asks else "w0"
-    if has_saved or saver in answer.that_are("late"):
+    if _is_saved(claims) or saver in answer.that_are("late"):
         return
     if saver in (ring.name, *answer.parts):
-        what = f"rank 0 has been away, and {saver}, which led at the end, took no state_dict()"
+        what = f"rank 0 has been away, and {saver}, which led, took no state_dict() of its own"
     else:
         what = f"{f'the leader, {saver},' if asks else 'rank 0'} did not finish"
     advice = _STILL_TRAINING if saver in passed else _SAVE_AS_LEADER

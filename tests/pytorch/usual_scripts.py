@@ -270,8 +270,9 @@ def the_leader_only_logs():
         step(model)
         if "KEEPS" not in os.environ and model.is_leader:
             (FOLDER / "log").touch()
+    state = model.state_dict()
     if was_leader if "KEEPS" in os.environ else RANK == 0:
-        torch.save(model.state_dict(), FINAL)
+        torch.save(state, FINAL)
 
 
 def a_reference_is_copied_after_wrapping():

@@ -119,7 +119,7 @@ class Collectives:
         self._leads: bool | None = None
         """What the script was last told of that, if it has asked."""
         self._was_denied = False
-        """It has been told no, and may have kept that answer."""
+        self._founders = 0
         self._reads = -1, 0.0
         """The last round in which the script took a layer's state, and how often it did."""
         self._doubt = -1, ""
@@ -231,6 +231,7 @@ class Collectives:
 
     def note_step(self, *, was_evicted: bool) -> None:
         """For wrappers. A leader that stalled may have gone on to write after its successor."""
+        self._founders = 0 if was_evicted else self._founders
         if was_evicted and self._leads and self._count_reads():
             self.doubt(_OVERTAKEN)
 
@@ -250,9 +251,8 @@ class Collectives:
         if ring is not None and not place.is_copy:
             wait = Wait(True, self.timeout, self.quorum_timeout)
             is_rank_0 = ring._rank == 0 or self.name == "w0"
-            claim = ending.Claim(
-                is_rank_0 and not self._was_denied, self._leads, self._count_reads()
-            )
+            told = self._was_denied, self._leads
+            claim = ending.Claim(is_rank_0, *told, self._count_reads(), self._founders)
             ending.finish(ring, place.round, self._leader(), claim, wait)
             if self._doubt[0] >= place.round:
                 raise Unfinished(f"{self.name}: {self._doubt[1]}", (self.name,))
@@ -353,7 +353,8 @@ class Collectives:
         self._place = _Place()
         self._locate()
         if self._set_up.ring is not None:
-            self._known.update(self._set_up.ring.members)
+            self._known.update(members := self._set_up.ring.members)
+            self._founders = len(members) if self._set_up._is_founder() else 0
 
     def _locate(self) -> _Place:
         """Follows the ring's steps, unless pinned, and its copies of the model."""

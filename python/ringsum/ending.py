@@ -35,17 +35,24 @@ class Claim(NamedTuple):
     """What a worker that finishes knows of the job's result."""
 
     is_rank_0: bool
-    """And it has never been told that it does not lead."""
+    was_denied: bool
+    """It has been told that it does not lead, and may have kept that answer."""
     leads: bool | None
     """What it was last told of that, if it has asked."""
     reads: float
     """How often it has taken a layer's state since the last step."""
+    founders: int
+    """How many began the job with it, or 0 if it has been evicted since or came later."""
 
 
 def _is_saved(claims: Collection[Claim]) -> bool:
     """A state that all take may be for rank 0 to write, or for no file at all."""
-    usual = min((each.reads for each in claims if not each.leads), default=0)
-    return any(each.is_rank_0 or (each.leads and each.reads > usual) for each in claims)
+    usual = min(c.reads for c in claims) if len(claims) > 1 else 0
+    return (
+        any(c.is_rank_0 and not c.was_denied for c in claims)
+        or any((c.leads or c.is_rank_0) and c.reads > usual for c in claims)
+        or all(c.founders == len(claims) for c in claims)
+    )
 
 
 def finish(ring: Ring, round: int, leader: str, claim: Claim, wait: Wait) -> None:
@@ -66,13 +73,14 @@ def finish(ring: Ring, round: int, leader: str, claim: Claim, wait: Wait) -> Non
             "%s: it ends, though %s has not finished within %g s",
             *(ring.name, some_of(late), wait.timeout),
         )
-    claims = [claim, *(Claim(*json.loads(part)) for part in answer.parts.values())]
+    others = (part for name, part in answer.parts.items() if name != ring.name)
+    claims = [claim, *(Claim(*json.loads(part)) for part in others)]
     asks = any(each.leads is not None for each in claims)
     saver = leader if asks else "w0"
     if _is_saved(claims) or saver in answer.that_are("late"):
         return
     if saver in (ring.name, *answer.parts):
-        what = f"rank 0 has been away, and {saver}, which led, took no state_dict() of its own"
+        what = f"a worker has been lost, and {saver}, which led, took no state_dict() of its own"
     else:
         what = f"{f'the leader, {saver},' if asks else 'rank 0'} did not finish"
     advice = _STILL_TRAINING if saver in passed else _SAVE_AS_LEADER

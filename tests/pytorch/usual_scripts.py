@@ -275,6 +275,14 @@ def the_leader_only_logs():
         torch.save(state, FINAL)
 
 
+def rank_0_has_no_batch_in_the_last_step():
+    model = wrap()
+    for _ in model.steps(1):
+        model._is_idle = RANK == 0
+        step(model)
+    assert model.is_leader == (RANK == 1)
+
+
 def a_reference_is_copied_after_wrapping():
     model = wrap(min_workers=3)
     reference = copy.deepcopy(model.module)

@@ -3,6 +3,7 @@
 import copy
 import json
 import logging
+import pickle
 import random
 import zlib
 from collections.abc import Iterable, Iterator, Mapping
@@ -41,6 +42,9 @@ class Reader:
         self._ranked = next(((x, a) for x in self._layers for a in _RANKS if hasattr(x, a)), None)
         self._seeded = next((x for x in self._layers if hasattr(x, "set_epoch")), None)
         self._own = self._attributes(*_RANKS, *_SIZES)
+        self._counters = [(x, x.epoch) for x in self._layers if _counts_epochs(x)]
+        self._counted_to: int | None = 0
+        """The epoch for which those stages are as the other workers'."""
         self.reads_through = False
         """The stream is next opened by reading up to its place, and not with another seed."""
         self._spare: list[Any] = []
@@ -69,7 +73,7 @@ class Reader:
     def agree(self, collectives: Collectives, accumulation: int, is_whole: bool | None) -> Layout:
         """A restarted worker is given the first workers' answers, and need not look itself."""
         ours: dict[str, Any] = {"accumulation": accumulation, "batches": self.length}
-        ours |= {"own": self._own, "digests": [0, 1, 2], "rows": 0}
+        ours |= {"own": self._own, "digests": [0, 1, 2, False], "rows": 0}
         if self.sampler is not None and not collectives._set_up.is_complete:
             ours["digests"] = shards.in_a_child(self._digests)
             is_sized = is_whole is None and hasattr(self._loader.dataset, "__len__")
@@ -87,7 +91,7 @@ class Reader:
         """Whether the sampler gives the batches that it gave to a checkpoint's workers."""
         if self.sampler is None or not layout.is_named:
             return False
-        return bool(shards.in_a_child(lambda: self._digest(layout.sizes, 0)) == layout.digest)
+        return bool(shards.in_a_child(lambda: self._digest(1, layout.sizes, 0)) == layout.digest)
 
     def look(self, lanes: Lanes, task: Task, count: int) -> tuple[int, bool]:
         """How many of the task's next `count` batches there are, and whether they are its last."""
@@ -115,7 +119,7 @@ class Reader:
         if not self._spare:
             self.close()
             if self.sampler is None:
-                self._spare = [*islice(self._loader, 1)]
+                self._spare, self._counted_to = [*islice(self._loader, 1)], None
             else:
                 is_safe = not any(task.next < task.stride for task in lanes.plan)
                 names = [*islice(self.sampler, 1 if is_safe else 8)]
@@ -151,11 +155,8 @@ class Reader:
         if lanes.order is not None:
             self.set_epoch(lanes.order)
         if self.sampler is None:
-            if task.next and not self.reads_through:
-                self._reseed(zlib.crc32(f"{task.worker} {lanes.steps}".encode()) >> 2)
-            rest = islice(self._loader, task.next * self.reads_through, None)
+            rest = self._open_stream(lanes, task)
             self._unnamed = chain.from_iterable(zip(*[rest] * self._unit, strict=False))
-            self.reads_through = False
             return
         if lanes.layout.is_named:
             lanes.forecast = self.length
@@ -175,16 +176,36 @@ class Reader:
             order = {"sampler": names, "batch_size": None}
         return iter(data.DataLoader(loader.dataset, **order, **loading_settings(loader)))
 
-    def _reseed(self, seed: int) -> None:
-        """WebDataset's stages count their epochs themselves."""
-        self.set_epoch(seed)
-        for stage in self._layers:
-            if self._seeded is None and isinstance(getattr(stage, "epoch", None), int):
-                stage.epoch = seed
+    def _open_stream(self, lanes: Lanes, task: Task) -> Iterator[Any]:
+        """Ranks that shuffle their shards alike must be in the same epoch, or they overlap."""
+        reads_through, self.reads_through = self.reads_through, False
+        if not task.next or reads_through:
+            if self._counted_to != lanes.epoch:
+                self._set_counters(lanes.epoch)
+            self._counted_to = lanes.epoch + 1
+            return islice(self._loader, task.next, None)
         logger.warning(
             "a stream cannot seek, so this worker's begins again, with another seed if it has "
             "set_epoch() or is a WebDataset. It may repeat samples of this epoch"
         )
+        seed, order = zlib.crc32(f"{task.worker} {lanes.steps}".encode()) >> 2, self.order
+        self._set_counters(seed, is_seed=True)
+        self.set_epoch(seed)
+        first = [*islice(rest := iter(self._loader), 1)]
+        self.set_epoch(order or 0)  # The script may never set another.
+        self._counted_to = None
+        return chain(first, rest)
+
+    def _set_counters(self, epoch: int, *, is_seed: bool = False) -> None:
+        """Processes that are forked for each epoch count only in their own copies."""
+        loaders = [each for each in self._layers if isinstance(each, data.DataLoader)]
+        counts = is_seed or all(each.persistent_workers or not each.num_workers for each in loaders)
+        for each in loaders:
+            each._iterator = None
+        for stage, first in self._counters:
+            stage.epoch = first + epoch * counts
+            if hasattr(stage, "set_epoch"):
+                stage.set_epoch(stage.epoch)
 
     def _attributes(self, *names: str) -> dict[str, int]:
         held = vars(self._ranked[0]) if self._ranked and self.sampler is not None else {}
@@ -195,20 +216,25 @@ class Reader:
             layer, name = self._ranked
             vars(layer).update(attributes, **({} if rank is None else {name: rank}))
 
-    def _digest(self, sizes: Mapping[str, int], rank: int | None) -> int:
+    def _digest(
+        self, epoch: int | None, sizes: Mapping[str, int] = {}, rank: int | None = None
+    ) -> int:
         self._set(sizes, rank)
-        self.set_epoch(0)
-        digest = 0
-        for name in islice(self.sampler, _COMPARED if self.length else _COMPARED_IF_LAZY):
-            samples = name if isinstance(name, Iterable) else [name]
-            digest = zlib.crc32(repr([getattr(x, "id", x) for x in samples]).encode(), digest)
-        return digest
+        if epoch is not None:
+            self.set_epoch(epoch)
+        names = islice(self.sampler, _COMPARED if self.length else _COMPARED_IF_LAZY)
+        return zlib.crc32(b"".join(map(_spelled, names)))
 
     def _digests(self) -> list[int]:
-        """Of this rank's batches, of the same again, and of the next rank's."""
-        digests = [self._digest({}, None), self._digest({}, None)]
-        rank, size = _place_in(self._own)
-        return [*digests, self._digest({}, (rank + 1) % size) if size > 1 else digests[0]]
+        """Of this rank's batches, and of those and the next rank's as `_open` would get them.
+        Then whether they depend on earlier calls of `set_epoch`. Some do not shuffle epoch 0."""
+        self.set_epoch(1)
+        epoch = 1 if self.order == 1 else None
+        first, repeated = self._digest(None), self._digest(None)
+        self.set_epoch(2)
+        reset, (rank, size) = self._digest(1), _place_in(self._own)
+        of_next = self._digest(epoch, {}, (rank + 1) % size) if size > 1 else first
+        return [first, reset if epoch else repeated, of_next, first == repeated != reset]
 
 
 def is_stream(loader: object) -> bool:
@@ -221,6 +247,24 @@ def is_stream(loader: object) -> bool:
 
 def has_rank(loader: object) -> bool:
     return any(hasattr(layer, name) for layer in _layers(loader) for name in _RANKS)
+
+
+def _spelled(name: Any) -> bytes:
+    """A `repr` may say no more of a batch than its length."""
+    name = getattr(name, "id", name)
+    name = name.tolist() if hasattr(name, "tolist") else name
+    if isinstance(name, int | str):
+        return repr(name).encode() + b","
+    if isinstance(name, Iterable) and not isinstance(name, Mapping):
+        return b"[" + b"".join(map(_spelled, name)) + b"]"
+    return pickle.dumps(name)
+
+
+def _counts_epochs(stage: object) -> bool:
+    """WebDataset's stages do so by themselves, and lhotse's stream may."""
+    is_webdatasets = any(kind.__module__.startswith("webdataset") for kind in type(stage).__mro__)
+    counts = is_webdatasets or getattr(stage, "auto_increment_epoch", False)
+    return counts and isinstance(getattr(stage, "epoch", None), int)
 
 
 def _layers(outer: Any) -> list[Any]:
@@ -242,13 +286,20 @@ def _layout(theirs: Mapping[str, Any], is_stream: bool, is_whole: bool | None) -
     """A sampler may keep a rank that it no longer looks at, so each has tried the next one's."""
     lengths = [each["batches"] for each in theirs.values()]
     batches = None if None in lengths else max(lengths)
-    first, again, of_next = zip(*(each["digests"] for each in theirs.values()), strict=True)
+    first, again, of_next, remembers = zip(
+        *(each["digests"] for each in theirs.values()), strict=True
+    )
     size, places = len(theirs), [_place_in(each["own"]) for each in theirs.values()]
     ranks = {name: rank for rank, name in enumerate(theirs)}
     if is_stream:
         return Layout("stream", ranks, batches, {}, 0)
     if any(first) and not any(again):
         raise Unsupported("the sampler can be read only once; give one that each epoch can read")
+    if any(remembers) and size > 1:
+        raise Unsupported(
+            "the sampler's order depends on earlier calls of set_epoch(), so a restarted worker's "
+            "would overlap the others'. Shuffle a copy of the batches, and not the list itself"
+        )
     by_rank = dict(zip(places, first, strict=True))
     following = [by_rank.get(((rank + 1) % size, size)) for rank, _ in places]
     is_ranked = sorted(places) == [(rank, size) for rank in range(size)]

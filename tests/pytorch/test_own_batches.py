@@ -106,6 +106,7 @@ class Stream(data.IterableDataset):
         self.epoch = epoch
 
     def __iter__(self):
+        self.seed = self.epoch
         for sample in self.samples:
             self.reads += 1
             yield sample
@@ -153,7 +154,8 @@ def test_a_stream_that_resumes_is_reseeded_and_not_read_up_to_its_place(job, mod
         return loader.dataset
 
     streams = job.each(range(2), look)
-    assert len({0, *(stream.epoch for stream in streams)}) == 3
+    assert len({0, *(stream.seed for stream in streams)}) == 3
+    assert [stream.epoch for stream in streams] == [0, 0]
     assert [stream.reads for stream in streams] == [2, 2]
 
 

@@ -155,7 +155,7 @@ class Reader:
         if lanes.order is not None:
             self.set_epoch(lanes.order)
         if self.sampler is None:
-            rest = self._open_stream(lanes, task)
+            rest = self._stream(lanes, task)
             self._unnamed = chain.from_iterable(zip(*[rest] * self._unit, strict=False))
             return
         if lanes.layout.is_named:
@@ -176,14 +176,17 @@ class Reader:
             order = {"sampler": names, "batch_size": None}
         return iter(data.DataLoader(loader.dataset, **order, **loading_settings(loader)))
 
-    def _open_stream(self, lanes: Lanes, task: Task) -> Iterator[Any]:
+    def _stream(self, lanes: Lanes, task: Task) -> Iterator[Any]:
         """Ranks that shuffle their shards alike must be in the same epoch, or they overlap."""
-        reads_through, self.reads_through = self.reads_through, False
+        epoch, reads_through, self.reads_through = lanes.epoch, self.reads_through, False
         if not task.next or reads_through:
-            if self._counted_to != lanes.epoch:
-                self._set_counters(lanes.epoch)
-            self._counted_to = lanes.epoch + 1
-            return islice(self._loader, task.next, None)
+            if self._counted_to != epoch:
+                self._set_counters(epoch)
+            # Some count an epoch only at its end, which a worker that lags may never reach.
+            self._counted_to = None if self._counters and not lanes._limit else epoch + 1
+            yield from islice(self._loader, task.next, None)
+            self._counted_to = epoch + 1
+            return
         logger.warning(
             "a stream cannot seek, so this worker's begins again, with another seed if it has "
             "set_epoch() or is a WebDataset. It may repeat samples of this epoch"
@@ -194,7 +197,7 @@ class Reader:
         first = [*islice(rest := iter(self._loader), 1)]
         self.set_epoch(order or 0)  # The script may never set another.
         self._counted_to = None
-        return chain(first, rest)
+        yield from chain(first, rest)
 
     def _set_counters(self, epoch: int, *, is_seed: bool = False) -> None:
         """Processes that are forked for each epoch count only in their own copies."""

@@ -4,16 +4,18 @@ import json
 import os
 import random
 from collections import Counter
+from functools import partial
 from unittest import mock
 
 import pytest
 import torch
 from launching import command
 from loader_training import Marks
-from own_batches import EPOCHS, SAMPLES, plain_loader, prepare
+from own_batches import EPOCHS, SAMPLES, Numbers, plain_loader, prepare
 from ringsum.lab import Fleet
 from ringsum.torch import DataParallel, Loader, Unsupported
-from ringsum.torch.lanes import LAST, RESTARTED, Lanes, Layout
+from ringsum.torch.lanes import LAST, RESTARTED, Lanes, Layout, Task
+from ringsum.torch.reading import Reader
 from torch.utils import data
 
 KINDS = ["whole", "sharded", "lhotse", "webdataset"]
@@ -202,3 +204,53 @@ def test_no_batch_counts_twice_and_only_reported_ones_never(kind, seed):
     missing = sum(lengths.values()) - len(counts)
     assert set(counts.values()) == {1}
     assert missing == 0 if kind != "own" else missing <= lanes.lost < missing + size * accumulation
+
+
+class Sampler:
+    """It has a rank, which it looks at only in `set_epoch`."""
+
+    def __init__(self, rank, is_in_place):
+        self.rank, self.world_size, self.is_in_place = rank, 2, is_in_place
+        self.all = [[sample] for sample in range(40)]
+        self.set_epoch(0)
+
+    def set_epoch(self, epoch):
+        order = self.all if self.is_in_place else self.all[:]
+        random.Random(epoch).shuffle(order) if epoch else None
+        self.batches = order[self.rank :: self.world_size]
+
+    def __iter__(self):
+        return iter(self.batches)
+
+
+def test_only_a_sampler_that_can_name_anothers_batches_is_asked_to(job, models, folder):
+    import lhotse
+
+    def zipped(rank):
+        cuts, place = lhotse.load_manifest(folder / "cuts.jsonl"), {"rank": rank, "world_size": 2}
+        parts = [lhotse.dataset.DynamicCutSampler(cuts, max_cuts=2, **place) for _ in range(2)]
+        return lhotse.dataset.ZipSampler(*parts, merge_batches=False)
+
+    def kind(rank, make):
+        plain = data.DataLoader(Numbers(), sampler=make(rank), batch_size=None)
+        return Reader(plain, 1).agree(models[rank].collectives, 1, None).kind
+
+    for make in (zipped, partial(Sampler, is_in_place=False)):
+        assert job.each(range(2), partial(kind, make=make)) == ["own"] * 2
+    errors = job.errors(range(2), partial(kind, make=partial(Sampler, is_in_place=True)))
+    assert all("Shuffle a copy" in str(error) for error in errors)
+
+
+def test_a_webdataset_that_was_reseeded_has_the_others_shards_in_the_next_epoch():
+    import webdataset
+
+    def second_epoch(first_batch):
+        shards = webdataset.SimpleShardList([str(shard) for shard in range(20)])
+        reader = Reader(webdataset.DataPipeline(shards, webdataset.detshuffle(100)), 1)
+        lanes = Lanes(Layout("stream", {"w0": 0}, None, {}, 0), 1, False)
+        reader.look(lanes, Task("w0", "w0", first_batch), 20)
+        lanes.cut_epoch_short()
+        reader.look(lanes, Task("w0", "w0"), 20)
+        return [reader.take(index)[1] for index in range(20)]
+
+    assert second_epoch(0) == second_epoch(5)

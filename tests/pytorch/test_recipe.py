@@ -11,6 +11,8 @@ import pytest
 import torch
 from launching import HERE, command
 from ringsum.lab import Fleet
+from ringsum.torch import EvalLoader, Unsupported
+from torch.utils.data import DataLoader
 
 RECIPE = HERE.parents[1] / "examples" / "recipe"
 ONE_THREAD = {"OMP_NUM_THREADS": "1"}
@@ -58,6 +60,16 @@ def test_at_32_bits_it_saves_what_ddp_saves(data, tmp_path):
         # A key's bias changes no output. Its gradient is only rounding, which Adam magnifies.
         for name in (name for name in expected[key] if not name.endswith("key_value.bias")):
             torch.testing.assert_close(found[key][name], expected[key][name], rtol=0, atol=1e-3)
+
+
+def test_a_validation_sampler_that_ignores_its_rank_is_refused(wrap):
+    class CutOnce(list):
+        rank, num_replicas = 0, 2
+
+    module = torch.nn.Linear(2, 2)
+    model = wrap(module, torch.optim.SGD(module.parameters()), 0, 1)
+    with pytest.raises(Unsupported, match="same samples"):
+        EvalLoader(model, DataLoader(range(4), sampler=CutOnce([0, 2])))
 
 
 def test_it_survives_a_kill_of_rank_0_a_freeze_and_a_resume_on_fewer_workers(data, tmp_path):

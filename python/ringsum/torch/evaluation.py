@@ -1,6 +1,6 @@
 """`EvalLoader`: keeps a validation set whole while workers are away."""
 
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from typing import Any
 
 from torch.utils.data import DataLoader
@@ -11,7 +11,7 @@ from ringsum.torch.support import Unsupported
 
 
 class EvalLoader:
-    """The last step's members read their own batches, and then those of the absent ranks.
+    """Those in the last step's ring read their own batches, and then those of absent ranks.
 
     Any other worker reads none. So sum the metric and its count once, after the loop. The sampler
     must look at its `rank` in each pass, as DistributedSampler and lhotse's do.
@@ -27,10 +27,16 @@ class EvalLoader:
                 "an EvalLoader needs a sampler with this worker's `rank`, and `num_replicas` or "
                 "`world_size`, and workers with their default names"
             )
+        rank = self.sampler.rank
+        if self._size > 1 and self._first(rank) == self._first((rank + 1) % self._size):
+            raise Unsupported(
+                "the sampler gives the same samples when its `rank` is changed, so it cannot read "
+                "an absent worker's. Have it choose them in __iter__, as DistributedSampler does"
+            )
 
     def __iter__(self) -> Iterator[Any]:
         step, ranks = self._model.last_step, range(self._size)
-        members = {*map(rank_in, step.members)} if step else set()
+        members = {*map(rank_in, (*step.members, *step.skipped))} if step else set()
         present = [rank for rank in ranks if rank in members] or [*ranks]
         if self._rank not in present:
             return
@@ -41,3 +47,11 @@ class EvalLoader:
                 yield from self._loader
         finally:
             self.sampler.rank = self._rank
+
+    def _first(self, rank: int) -> list[Any]:
+        self.sampler.rank = rank
+        try:
+            first = next(iter(self.sampler), ())
+        finally:
+            self.sampler.rank = self._rank
+        return [getattr(x, "id", x) for x in first] if isinstance(first, Iterable) else [first]

@@ -5,13 +5,14 @@ import os
 import re
 import subprocess
 import sys
+from contextlib import closing
 from pathlib import Path
 
 import pytest
 import torch
 from launching import HERE, command
 from ringsum.lab import Fleet
-from ringsum.torch import EvalLoader, Unsupported
+from ringsum.torch import DataParallel, EvalLoader, Unsupported
 from torch.utils.data import DataLoader
 
 RECIPE = HERE.parents[1] / "examples" / "recipe"
@@ -62,13 +63,14 @@ def test_at_32_bits_it_saves_what_ddp_saves(data, tmp_path):
             torch.testing.assert_close(found[key][name], expected[key][name], rtol=0, atol=1e-3)
 
 
-def test_a_validation_sampler_that_ignores_its_rank_is_refused(wrap):
+def test_a_validation_sampler_that_ignores_its_rank_is_refused(job):
     class CutOnce(list):
         rank, num_replicas = 0, 2
 
     module = torch.nn.Linear(2, 2)
-    model = wrap(module, torch.optim.SGD(module.parameters()), 0, 1)
-    with pytest.raises(Unsupported, match="same samples"):
+    place = {"coordinator": job.coordinator.url, "state_dir": job.state_dir, "name": "w0"}
+    model = DataParallel(module, torch.optim.SGD(module.parameters()), workers=1, **place)
+    with closing(model), pytest.raises(Unsupported, match="same samples"):
         EvalLoader(model, DataLoader(range(4), sampler=CutOnce([0, 2])))
 
 

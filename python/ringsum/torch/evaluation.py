@@ -1,7 +1,7 @@
 """`EvalLoader`: keeps a validation set whole while workers are away."""
 
 from collections.abc import Iterable, Iterator
-from typing import Any
+from typing import Any, cast
 
 from torch.utils.data import DataLoader
 
@@ -19,7 +19,7 @@ class EvalLoader:
 
     def __init__(self, model: DataParallel, loader: "DataLoader[Any]") -> None:
         self._model, self._loader, self.dataset = model, loader, loader.dataset
-        self.sampler: Any = loader.sampler
+        self.sampler = cast(Any, loader.sampler)
         self._rank = rank_in(model.ring.name)
         self._size = getattr(self.sampler, "num_replicas", getattr(self.sampler, "world_size", 0))
         if not self._size or getattr(self.sampler, "rank", -1) != self._rank:

@@ -12,11 +12,12 @@ million again shows little. We therefore swept four million, which costs about 1
 | `1f3f48a` | the first four million | all but 14 | | 0 in the first million, and 14 in the rest |
 | `6eefcee` | the first three million | 3,000,006 | 302,212 | 0 |
 | `134d38a` | seeds 0 to 999,999 | 1,000,000 | 100,621 | 0 |
-| `6eefcee` | `transfer` | 192,000 | 19,368 | 0 |
-| `6eefcee` | `transfer --large` | 4,800 | 668 | 0 |
-| `6eefcee` | `rendezvous` | 1,008,000 | 92,756 | 0 |
+| `273357b` | the first two million | 2,000,004 | 201,201 | 0 |
+| `6eefcee`, `273357b` | `transfer` | 192,000 | 19,368 | 0 |
+| `6eefcee`, `273357b` | `transfer --large` | 4,800 | 668 | 0 |
+| `6eefcee`, `273357b` | `rendezvous` | 1,008,000 | 92,756 | 0 |
 
-The last million had 5.0 billion events. The job was restarted 74,417 times because every holder of its last step had died, and 26,204 times because
+The million at `134d38a` had 5.0 billion events. The job was restarted 74,417 times because every holder of its last step had died, and 26,204 times because
 it could not restore its store. Callers were given `StepAborted` or `OutcomeUnknown` 67,224 times. The slowest healing took 12.4 s, against a bound of 20.
 Ten schedules needed the term for stale gradients.
 
@@ -64,17 +65,29 @@ committed, and then needs a fresh one. If its script does not call `catch_up()`,
 
 All the time until the last such gradient ends is excused, so a slow view change can hide behind it in those few schedules.
 
+## Four more, once the seeds were dealt anew
+
+Changing how history is fetched moved every schedule. None of these defects was in that change.
+
+| seed | what happened | fix |
+|---|---|---|
+| 2345973, at `1f3f48a` | Two groups of survivors missed each other for over a second. We had put that down to chance. But all probed at the same distances, and in a ring of 26 the golden ratio's first 13 are all even. | Each member starts from a distance of its own. The script failed 14 of 600 seeds, and now none. The term for probing is still likely, and not certain. |
+| 1128517 | **A ring stalled for good.** It needed a member that needed a small model. The donor held two slices, had no room for a copy, and only a commit makes room. | It offers the state in place. Unit test. |
+| 62888 | A member had been paused just before its only peer went deaf. It left the writing to that peer for two timeouts from the suspicion, which is beyond the bound. | The two timeouts run from when it woke. Unit test. |
+| 1 in 3,000 of a script | A ring needed an absentee to replace one end of a cut. A member that had not been asked wrote a view without it. | The one that was asked gets a second more. **The documented bound gains that second**, in place of a ring that fails. None of 10,000 fails. |
+
+Seed 19,763, of [two leavers](one-way-out.md), needs nothing more: `a_leaver_passes_on_the_view_that_only_it_knows_of` is its script, and catches the fix being undone.
+
 ## Left open
 
-- In one of the four million, 11 of 27 workers were paused, and the survivors' fragments met later than the term for probing
-  allows (seed 2345973, at `1f3f48a`). Probes go round by the golden ratio, so that term is likely, and not certain.
+- `a_leaver_tells_its_neighbours_that_the_view_has_taken_effect` fails about 1 seed in 1,000, as it did before these changes, and none of the suite's 200. The store is wiped, and
+  the leaver's last words reach nobody, so the rest refuse aloud. Every other script passes 2,400 seeds.
 - With every schedule given a straggler, and the lasting fault put off at random, 1 of 20,000 missed the bound on a store's outage. The
   ring was waiting for a script that did not call `catch_up()`, as it would with the store up.
-- If a candidate's request goes to one end of a cut, another member may write a view without it, which costs one more view change.
 
 ## Planted bugs
 
-At `134d38a` all 100 are caught: 42 by random schedules, 36 by a script, 15 by the simulations of the collectives and of the rendezvous, and 7 by a
+At `273357b` all 104 are caught. So were the 100 at `134d38a`: 42 by random schedules, 36 by a script, 15 by the simulations of the collectives and of the rendezvous, and 7 by a
 unit test. Ten are named for catch-up, seven for the rendezvous and two for failure detection.
 
 Eight older ones were caught only by unit tests. One already had a script too, and three have one now: corrupt history, rivals for one

@@ -67,4 +67,5 @@ reports, which is all that an ordinary fault makes, are always whole. [The docs]
 
 A simulator's script can now count what each worker sends besides its steps, and how often its timer wakes it. The budgets are a quarter above the most that any
 worker spent in 1,000 seeds, so they catch a remedy that grows, and do not say that it is cheap. Gossip without its pause, which `make planted-bugs` plants, triples the bytes.
-The simulator has no probes, pings or real values, so a probe's budget is still a unit test, and a flush's is in the codec's tests.
+Later a restart, a skip, a leave and eight returns got budgets too, from 600 seeds, and requests for history and state began to count in bytes.
+Restoring the store has none. The simulator has no probes, pings or real values, so a probe's budget is still a unit test, and a flush's is in the codec's tests.

@@ -134,3 +134,42 @@ the fullest member's does, and a shard keeps its holder for eight rounds, so the
 | **the shards as they were** | 11 s, in two runs of three | little slack, and the published freezes were timed with three |
 
 Short spans are the better design, once a request to a sibling carries several shards.
+
+## Small shards, and no chain
+
+That was built next. Shards are 32 KiB at least, each round draws its own holders, and a request lists several shards. Small rounds keep as many copies as they had.
+Each row below added to the one before. They ran on a busy machine, once to three times each.
+
+| | the cut of four on one link that is replayed | a rack is back after | the simulator's script, if it allowed 3.2 s for its 4 |
+|---|--:|--:|--:|
+| before, `e942c79` | 11 s | 13.1, 14.5 s | late in 2 of 4,000 even at 4 s |
+| up to 2 MiB in a request | 10 s, and not 14 | | 0 of 4,000 |
+| a sibling also serves what its caller has yet to take (`0f82c77`) | 16 s, and not 18 | **14.7, 20.7 s** | |
+| requests sized to take 0.2 s (`bcc33cc`) | | **15.2 to 17.7 s** | late in 13 of 2,000 |
+| **each sibling fetches a share (`800a2c6`)** | | 8.6, 12.2 s | 0 of 1,000 |
+
+- Even holders alone did not lengthen the reach, as we had been sure they would. Members still had the rounds at the heal, and a worker sat on its third for 10 s. Shards now came
+  out of order, and its sibling's cache dropped the oldest first.
+- We blamed the rack's time on long replies, which wait at each of 15 hops. Shorter ones did not help. A log of every call showed that there was hardly a chain: the first poll
+  names only the siblings that came back earlier, so three workers fetched everything, and the rest queued on two of them.
+- Now siblings draw an order for each shard, and all take it from the first. That is two hops, and nobody asks a later sibling in vain. They begin at their second poll.
+  Members still sent the rack about 1.6 copies of each round, since a sibling that is busy for 0.5 s is passed over.
+
+Then `e942c79` and `273357b` took turns on four idle machines of 8 EPYC cores. The later commit also has others' changes to the healthy step.
+
+| | runs | before | after |
+|---|--:|--:|--:|
+| four on one link: cuts that were replayed | 4 | 11 s always, 13 s once | 14, 16 and 18 s always |
+| ... back after a cut of 10 s | 4 | 7.5 to 12.9 s | 3.6 to 3.7 s |
+| a rack of 16 is back after | 8 | 11.9 to 18.1 s | 7.9 to 12.0 s |
+| ... and the others lose | 8 | 1.1 to 3.0 s | 1.0 to 1.7 s |
+| a freeze in a blocking ring of 64, mean of 15 | 4 | 1.39, 1.48, 1.40, 1.55 s | 0.97, 1.11, 0.97, 1.25 s |
+| a freeze with compute, mean of 10 | 2 | 0.31, 0.28 s | 0.29, 0.34 s |
+| one of 5 returns to full links | 4 | 13.2 to 17.1 s | **16.5 to 21.3 s** |
+
+The last row is worse, and the others lose the same 3 s. Shorter requests probably win less of a full link. The code grew by about 130 lines.
+
+## A joiner that starved
+
+One fault run once left a joiner [without its 2 MB for 120 s](state-transfer.md), on links that flushes kept full. Donors' low priority was removed, without proof that it was the cause.
+With a flush in every step on 50 Mbit/s, in rings of 5 and 8, 44 restarts at `273357b` were back in 1.1 to 5.6 s, and 22 at `e942c79` in 1.1 to 5.9 s. So it has not recurred, which is still no proof.

@@ -21,3 +21,17 @@ That is the price of [ending a spike within three steps](after-a-spike.md). Both
 **Why 95% is out of reach of the remedies.** It allows 60 s of the 1,200. Healthy steps take 36, and the start and the checkpoint's flush 15 more, most of which is bytes at
 the links' rate. That leaves 9 s for 29 faults, which take 30. Bypassing a silent rack as early as a worker would save under 3 s, and would evict a quarter of the job for
 any blip, so it was not built. Each 10 ms off the healthy step is worth 7.6 s.
+
+## Rank 0 stays spared
+
+The worst freeze is rank 0's, which costs its whole 2 s. We looked at bypassing it in scripts that use the leader, and built none of these.
+
+| option | against |
+|---|---|
+| bypass it once the script has asked `is_leader` | The leader of a step is decided by its commit. One that freezes just after it wakes up behind, is told false, and that step's checkpoint is never written. Today that takes 3 s of silence. It would take 0.3 s, which a `fork()` can last. |
+| ... but spare it from each commit until its next forward pass | Its watchers learn that from heartbeats, which stop when it freezes. It also drops the cover for a script that logs under `is_leader` and saves under `rank == 0`. |
+| a setting | It has the first option's loss, by choice. |
+
+The first two would also not act in the rehearsal until its first checkpoint, where it first asks. The gain is 1.5 s for one freeze in 64, so the aim for the worst freeze stays missed whenever a run strikes rank 0.
+
+The flush and the start are bytes at the links' rate: their floors are 7.6 and 3.8 s. A rack now [returns about 5 s sooner](coming-back.md#small-shards-and-no-chain), which by calculation is worth 2 s of the job, or under 0.2%.

@@ -89,7 +89,32 @@ What they register for checkpoints is copied by the framework's own hooks. It is
 ## Older releases
 
 Version 4 of transformers has one long loop, whose loss and count of batches are local variables. We reach the loss where it is passed to the logging, and the count through the loader's `len`.
-That cannot be put right after a copy of the model, so a worker then asks for a restart. The releases between 4.57 and 5.27 were not tried, and are refused. Lightning 2.4 and SpeechBrain 1.0 are still refused too.
+That cannot be put right after a copy of the model, so a worker then asks for a restart.
+Releases up to 5.26 count batches in the same way, though from 5.3 the loop is in parts.
+
+The whole range is now taken, and anything outside it is refused, newer releases too: a warning there promised nothing. Besides the two ends, the table of options and a restart were run once on
+transformers 5.0 and 5.20, on Lightning 2.5.1 and on Accelerate 1.10, and two tests of faults on transformers 5.4. That found a fault in every release before 5.27: a count of tokens was rounded down before it was multiplied by the workers.
+
+| oldest | why not older |
+|---|---|
+| Accelerate 1.3 | transformers 4.57 itself calls `unwrap_model` with a keyword that 1.1 lacks. |
+| SpeechBrain 1.0.3 | 1.0.2 has no `ddp_all_reduce`, and does not sum the statistics of features. 1.0.3 calls `torchaudio.list_audio_backends()` at its import, which the installed torchaudio lacks, so the tests cut that call out. |
+
+## Samplers and streams
+
+Each integration hands `Loader` the loader that this rank has under DDP. Trainer and Lightning told the epoch from the step, which needs a length. Without one they now take the loader's epoch.
+Lightning reads a batch ahead from such a loader, to find its end, so that is turned off and the loader says when the end has come.
+
+A trial from outside found that the probe of a sampler proved less than was then relied on. It hashed a `repr`, looked only at epoch 0, and called `set_epoch` where training could not.
+It now does what training does. A sampler that shuffles in place is refused, since no restarted worker could agree with the others. A reseeded stream kept its seed in later epochs, and is now put back.
+Not mended: a sampler that counts its own epochs makes a late worker raise `Diverged`, and a stream's short last step has full size.
+
+## Leftovers
+
+- **A restarted worker's scores.** Carrying `callback_metrics` in the copy would make the members' headers differ, and one would have to send the whole model. `ModelCheckpoint` gathers them instead.
+- **`is_global_zero`** could follow the leader at all times. But scripts make writers on rank 0 alone, so each new leader would crash in turn. It does so only once training has ended.
+- **A copy from a later epoch.** We own SpeechBrain's loop, so it leaves the old epoch without ending it. Under Accelerate the script owns it, and such a worker still needs a restart if it has registered state or makes a collective there.
+- Two looks at the caller's frame remain: Trainer's gather of tokens, and Lightning's own broadcasts.
 
 ## What the second trial found
 

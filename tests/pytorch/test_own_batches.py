@@ -254,3 +254,18 @@ def test_a_webdataset_that_was_reseeded_has_the_others_shards_in_the_next_epoch(
         return [reader.take(index)[1] for index in range(20)]
 
     assert second_epoch(0) == second_epoch(5)
+
+
+def test_persistent_workers_are_seeded_once():
+    class Noise:
+        def __getitem__(self, index):
+            return random.random()
+
+    settings = {"num_workers": 1, "persistent_workers": True, "worker_init_fn": random.seed}
+    reader = Reader(data.DataLoader(Noise(), batch_sampler=[[0]], **settings), 1)
+    lanes, seen = Lanes(Layout("own", {"w0": 0}, 1, {}, 0), 1, False), set()
+    for _ in range(2):
+        reader.look(lanes, Task("w0", "w0"), 1)
+        seen.add(reader.take(0)[1].item())
+        lanes.cut_epoch_short()
+    assert len(seen) == 2

@@ -25,7 +25,7 @@ class Prefetcher:
 
     def __init__(self, loader: "data.DataLoader[Any]", accumulation: int) -> None:
         self._accumulation = accumulation
-        self._feed = _Feed()
+        self._feed = Feed()
         settings = loading_settings(loader)
         self._loader = data.DataLoader(loader.dataset, batch_sampler=self._feed, **settings)
         self._lead = 0
@@ -87,7 +87,7 @@ class Prefetcher:
                 yield batches[index]
 
 
-class _Feed:
+class Feed:
     """The inner DataLoader's batch sampler."""
 
     batches: Iterator[list[int]]

@@ -7,6 +7,7 @@ import pickle
 import random
 import zlib
 from collections.abc import Iterable, Iterator, Mapping
+from functools import cached_property
 from itertools import chain, islice, tee
 from typing import Any
 
@@ -16,7 +17,7 @@ from ringsum.collectives import Collectives
 from ringsum.exchanges import by_number
 from ringsum.torch import shards
 from ringsum.torch.lanes import Lanes, Layout, Task
-from ringsum.torch.prefetch import loading_settings
+from ringsum.torch.prefetch import Feed, loading_settings
 from ringsum.torch.support import Unsupported
 
 logger = logging.getLogger("ringsum")
@@ -34,7 +35,7 @@ class Reader:
 
     def __init__(self, loader: Any, is_trimmed_to: int) -> None:
         """The last batches are left out, unless they make that many."""
-        self._loader, self._unit = loader, is_trimmed_to
+        self._loader, self._unit, self._feed = loader, is_trimmed_to, Feed()
         self.sampler: Any = None
         if isinstance(loader, data.DataLoader) and not is_stream(loader):
             self.sampler = loader.sampler if loader.batch_sampler is None else loader.batch_sampler
@@ -170,11 +171,16 @@ class Reader:
         self._unloaded = self._load(to_load)
 
     def _load(self, names: Iterable[Any]) -> Iterator[Any]:
-        loader = self._loader
-        order: dict[str, Any] = {"batch_sampler": names}
-        if loader.batch_sampler is None:
-            order = {"sampler": names, "batch_size": None}
-        return iter(data.DataLoader(loader.dataset, **order, **loading_settings(loader)))
+        self._feed.batches = iter(names)
+        return iter(self._inner)
+
+    @cached_property
+    def _inner(self) -> "data.DataLoader[Any]":
+        """Made once, or persistent workers would be seeded alike for every epoch."""
+        order: dict[str, Any] = {"batch_sampler": self._feed}
+        if self._loader.batch_sampler is None:
+            order = {"sampler": self._feed, "batch_size": None}
+        return data.DataLoader(self._loader.dataset, **order, **loading_settings(self._loader))
 
     def _stream(self, lanes: Lanes, task: Task) -> Iterator[Any]:
         """Ranks that shuffle their shards alike must be in the same epoch, or they overlap."""
@@ -189,7 +195,8 @@ class Reader:
             return
         logger.warning(
             "a stream cannot seek, so this worker's begins again, with another seed if it has "
-            "set_epoch() or is a WebDataset. It may repeat samples of this epoch"
+            "set_epoch() or is a WebDataset. It may repeat samples of this epoch%s",
+            "" if lanes.length else ", and is read to its end, since its length is not yet known",
         )
         seed, order = zlib.crc32(f"{task.worker} {lanes.steps}".encode()) >> 2, self.order
         self._set_counters(seed, is_seed=True)

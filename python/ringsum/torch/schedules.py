@@ -22,11 +22,18 @@ class RateHold:
     def note_step(self, planned: int | None) -> None:
         """Before the update. `planned` is given if the run has had all those steps."""
         rate = sum(self._rates())
+        if planned is not None and self._is_falling and rate > self._rate:
+            self._replica.progress.warn_once(
+                f"faults have added steps to the {planned} of these epochs, and the learning rate "
+                "is rising again. Have it follow loader.progress, or stop at its last value"
+            )
         self._is_falling = rate < self._rate or (rate == self._rate and self._is_falling)
         self._rate, self._saved = rate, []
         if planned is not None and self._is_falling:
             schedulers = self._replica._schedulers
-            ended = (each for each in schedulers if getattr(each, "last_epoch", -1) >= planned - 1)
+            ended = (
+                each for each in schedulers if getattr(each, "last_epoch", planned) >= planned - 1
+            )
             self._saved = [(each, copy.deepcopy(each.state_dict())) for each in ended]
             groups = ({**group, "params": None} for group in self._groups())
             self._settings = copy.deepcopy([*groups])
@@ -54,4 +61,6 @@ class RateHold:
         return [group for each in self._replica.optimizers for group in each.param_groups]
 
     def _rates(self) -> list[float]:
-        return [float(group.get("lr") or 0) for group in self._groups()]
+        """Past its end, a polynomial's is complex."""
+        rates = (group.get("lr") or 0 for group in self._groups())
+        return [-1.0 if isinstance(rate, complex) else float(rate) for rate in rates]

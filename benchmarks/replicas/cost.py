@@ -46,17 +46,13 @@ def measure(layout: str, is_ours: bool, values: float, backward: float, steps: i
     noise = torch.randn(int(values) // LAYERS // WIDTH, WIDTH)
     dist.init_process_group("gloo")
     model = module = nn.Sequential(*(Layer() for _ in range(LAYERS)))
-    if layout in ("sharded", "rings"):
+    if layout == "sharded":
         mesh = init_device_mesh("cpu", (dist.get_world_size(),))
         for part in [*module, module]:
             fully_shard(part, mesh=mesh)
     optimizer = torch.optim.SGD(module.parameters())
     if is_ours and layout == "single":
         model = ringsum.torch.DataParallel(module, optimizer, name=os.environ["RINGSUM_NAME"])
-    elif is_ours and layout == "rings":
-        from benchmarks.replicas.rings import RingForEachShard
-
-        model = RingForEachShard(module)
     elif is_ours:
         model = ringsum.replicas.DataParallel(module, optimizer)
     elif layout == "whole":
@@ -71,7 +67,7 @@ def measure(layout: str, is_ours: bool, values: float, backward: float, steps: i
     memory = psutil.Process().memory_full_info().pss
     periods = [b[0] - a[0] for a, b in zip(marks[WARM_UP - 1 :], marks[WARM_UP:], strict=False)]
     _, cpu, sent = ((b - a) / steps for a, b in zip(marks[WARM_UP - 1], marks[-1], strict=True))
-    sent *= layout == "rings" or dist.get_rank() == 0
+    sent *= dist.get_rank() == 0
     print(json.dumps([statistics.median(periods) / dist.get_world_size(), cpu, memory, sent]))
     dist.barrier()
     if is_ours:
@@ -97,19 +93,17 @@ def run(layout: str, processes: int, is_ours: bool, *sizes: float) -> list[float
 
 
 def main(
-    values: float = 5e7, backward: float = 0.5, steps: int = 10, processes: str = "4,8"
+    values: float = 4e7, backward: float = 0.5, steps: int = 8, processes: str = "4,8"
 ) -> None:
-    sizes, plain = (values, backward, steps), {}
+    sizes = values, backward, steps
     rows = [("single", 1)]
-    rows += [(x, int(n)) for n in processes.split(",") for x in ("whole", "sharded", "rings")]
+    rows += [(x, int(n)) for n in processes.split(",") for x in ("whole", "sharded")]
     print("| layout | processes | ms without | exposed ms | CPU ms | memory MB | sent MB |")
     for layout, count in rows:
-        without = layout.replace("rings", "sharded"), count
-        plain[without] = plain.get(without) or run(*without, False, *sizes)
-        ours = run(layout, count, True, *sizes)
+        plain, ours = (run(layout, count, is_ours, *sizes) for is_ours in (False, True))
         units = (1e3, 1e3, 1e-6, 1e-6)
-        costs = [(a - b) * u for a, b, u in zip(ours, plain[without], units, strict=True)]
-        figures = " | ".join(f"{each:.4g}" for each in [1e3 * plain[without][0], *costs])
+        costs = [(a - b) * u for a, b, u in zip(ours, plain, units, strict=True)]
+        figures = " | ".join(f"{each:.4g}" for each in [1e3 * plain[0], *costs])
         print(f"| {layout} | {count} | {figures} |", flush=True)
 
 

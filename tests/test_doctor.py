@@ -43,6 +43,7 @@ def test_the_machine_is_checked_even_without_a_coordinator() -> None:
         ([], {"RINGSUM_COORDINATOR": "ringsum://127.0.0.1:1"}, "store", "Check that address"),
         ([], {"RINGSUM_LISTEN": "198.18.255.1"}, "address", "RINGSUM_LISTEN"),
         (["--values=1e15"], {}, "memory", "limit"),
+        (["--processes=8"], {}, "replica", "RINGSUM_REPLICA"),
         (["--workers=2000000000"], {}, "descriptors", "LimitNOFILE=4000000000"),
         ([], {"RINGSUM_STATE_DIR": "/proc/self/fd/state"}, "residual", "RINGSUM_STATE_DIR"),
     ],

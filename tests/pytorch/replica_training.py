@@ -20,10 +20,12 @@ WIDTH, MICRO_BATCHES, FAULT_STEP, SAVE_STEP = 63, 2, 5, 4
 
 
 class Trainer:
-    def __init__(self, is_sharded):
+    def __init__(self, is_sharded, ballast=0):
         torch.manual_seed(0)
         layers = [nn.Linear(WIDTH, WIDTH), nn.Tanh(), nn.Linear(WIDTH, WIDTH), nn.Linear(WIDTH, 1)]
         self.module = nn.Sequential(*layers)
+        if ballast:
+            self.module.ballast = nn.Parameter(torch.zeros(ballast))
         if is_sharded:
             mesh = init_device_mesh("cpu", (dist.get_world_size(),))
             for part in (layers[0], layers[2], self.module):
@@ -66,9 +68,9 @@ class Trainer:
             torch.save({"weights": weights, "write_offs": write_offs, **more}, path)
 
 
-def faults(directory, fault):
-    """Process 1 of replica 2 stops or dies, while its process 0 waits for it in Gloo."""
-    trainer, counted, backward = Trainer(True), {}, set()
+def faults(directory, fault, ballast=0):
+    """One process of replica 2 freezes or dies, while the other waits for it in Gloo."""
+    trainer, counted, backward = Trainer(True, int(ballast)), {}, set()
     model = ringsum.replicas.DataParallel(trainer.module, trainer.optimizer)
     trainer.module[0].weight.register_post_accumulate_grad_hook(lambda _: backward.add(model.step))
     trainer.load(model, path := directory / "checkpoint")  # A restart must not go back to it.
@@ -88,8 +90,6 @@ def faults(directory, fault):
             break
         time.sleep(0.1 * (step > FAULT_STEP and model.ring.name in members))
     trainer.save(model, directory / f"{model.ring.name}.pt", counted=counted, backward=backward)
-    if model.leads:
-        model.state_dict()
 
 
 def resume(directory, label):
@@ -149,6 +149,17 @@ def refusals(directory):
     refused("not sharded by fully_shard alone", before=lambda t: t.module.append(nn.Linear(1, 1)))
     refused("must do the same", after=apart)
     refused("GradScaler", after=lambda _: torch.amp.GradScaler("cpu"))
+
+
+def leave(directory):
+    trainer = Trainer(True)
+    model = ringsum.replicas.DataParallel(trainer.module, trainer.optimizer, min_workers=1)
+    for step in model.steps(6):
+        if (model.ring.name, step) == ("w1", 2):
+            assert model.ring.leave()
+            return
+        trainer.step(model, step)
+    assert (model.last_step.members, model.ring.write_offs) == (("w0",), [])
 
 
 def differ(directory):

@@ -36,6 +36,7 @@ def assert_trained_on_what_counted(directory):
             for micro in range(MICRO_BATCHES):
                 (alone.loss(alone.module, rank, step, micro) / len(ranks)).backward()
         alone.update()
+    results[0]["weights"].pop("ballast", None)
     torch.testing.assert_close(results[0]["weights"], alone.module.state_dict(), rtol=0, atol=1e-4)
     return results
 
@@ -53,8 +54,9 @@ def test_torchrun_restarts_a_replica_which_gets_its_shards_from_the_others(tmp_p
     assert min(restarted["counted"]) > FAULT_STEP
 
 
-def test_a_sharded_replica_that_was_frozen_replays_without_backward_passes(tmp_path):
-    frozen = []
+@pytest.mark.parametrize("ballast", [0, 1 << 22], ids=["by replay", "by a copy"])
+def test_a_sharded_replica_that_was_frozen_catches_up_without_backward_passes(tmp_path, ballast):
+    frozen, settings = [], {"RINGSUM_BITS": "32", "RINGSUM_HISTORY": "2"}
 
     def watch(worker, line, _):
         print(worker, line)
@@ -63,9 +65,9 @@ def test_a_sharded_replica_that_was_frozen_replays_without_backward_passes(tmp_p
         elif line == f"step {FAULT_STEP + 10} 2":
             os.kill(frozen[0], signal.SIGCONT)
 
-    run(3, 2, "faults", tmp_path, "freeze", output=watch, RINGSUM_BITS="32")
+    run(3, 2, "faults", tmp_path, "freeze", ballast, output=watch, **settings)
     survivor, _, late = assert_trained_on_what_counted(tmp_path)
-    assert late["counted"] == survivor["counted"]
+    assert (late["counted"] == survivor["counted"]) == (not ballast)
     assert late["backward"].isdisjoint(range(FAULT_STEP + 2, FAULT_STEP + 10))
 
 
@@ -79,6 +81,10 @@ def test_a_distributed_checkpoint_resumes_exactly_and_on_other_replicas_and_shar
     assert [(each["first"], each["write_offs"]) for each in (same, *others)] == [
         (SAVE_STEP, [])
     ] * 4
+
+
+def test_a_replica_leaves_with_no_write_off(tmp_path):
+    run(2, 2, "leave", tmp_path)
 
 
 def test_what_a_replica_cannot_do_is_refused(tmp_path):

@@ -28,7 +28,7 @@ class Trainer:
             self.module.ballast = nn.Parameter(torch.zeros(ballast))
         if is_sharded:
             mesh = init_device_mesh("cpu", (dist.get_world_size(),))
-            for part in (layers[0], layers[2], self.module):
+            for part in (layers[0], layers[3], self.module):
                 fully_shard(part, mesh=mesh)
         self.optimizer = torch.optim.SGD(self.module.parameters(), lr=0.05, momentum=0.8)
         self.scheduler = torch.optim.lr_scheduler.CosineAnnealingWarmRestarts(self.optimizer, 7)

@@ -98,16 +98,16 @@ class ReplicaExchange:
         if self._real is not None:
             self._real.discard()
 
-    def has(self, parameter: Tensor) -> bool:
+    def _has(self, parameter: Tensor) -> bool:
         return self._is_open and self._index[parameter] in self._gradients.arrived
 
     def lacking(self) -> list[Tensor]:
-        return [parameter for parameter in self._parameters if not self.has(parameter)]
+        return [parameter for parameter in self._parameters if not self._has(parameter)]
 
     def add(self, parameter: Tensor, gradient: Tensor | None) -> None:
         if gradient is None or not self._is_open:
             return
-        if self.has(parameter) or gradient.is_sparse:
+        if self._has(parameter) or gradient.is_sparse:
             name = [*self._by_name][self._index[parameter]]
             raise Unsupported(
                 f"parameter {name} got a sparse gradient, or two in one backward pass; give "

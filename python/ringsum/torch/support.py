@@ -27,7 +27,7 @@ def check_parameters(parameters: Mapping[str, nn.Parameter]) -> torch.device:
         if type(parameter.data) is not torch.Tensor or parameter.layout != torch.strided:
             raise Unsupported(
                 f"parameter {name} is sharded, quantized or sparse; every worker must hold the "
-                "whole model in plain tensors"
+                "whole model in plain tensors, or be one of ringsum.replicas"
             )
         if parameter.dtype not in _DTYPES:
             raise Unsupported(

@@ -1,0 +1,54 @@
+# Several processes to a replica
+
+A server with 8 GPUs was 8 members, with 8 residuals and 8 times the codec's work, and a sharded model was refused.
+[docs/replicas.md](../docs/replicas.md) says what there is now, and has the figures that are not here.
+
+## One member for each replica, or one ring for each shard
+
+The first is built. The second was a prototype for healthy steps (`d7d9781`, removed since): an `Exchange` in each process on its own shard, and one small
+allreduce inside the replica that stands for the common vote. It had no common view, replay or state transfer, so its figures are a floor.
+
+| sharded over 4 processes, three runs at `55344e0` | exposed ms | CPU ms | memory MB | MB sent |
+|---|--:|--:|--:|--:|
+| a single worker | 21, 16, 16 | 163, 160, 157 | 581, 543, 573 | 7.83 |
+| one member | 132, 76, 65 | 502, 471, 491 | 765, 700, 738 | 7.83 |
+| a ring for each shard | 61, 98, 113 | 231, 423, 398 | 1,063, 1,342, 1,125 | 7.85 |
+
+FSDP's own step on Gloo took 1,620 to 1,700 ms, so a difference of 40 ms between two launches is noise. Neither design wins on exposed time. The rings take about a fifth
+less CPU and half as much memory again, and miss the same targets. They would need the commit and the view change to span rings, where the first design changes
+no line of Rust. So the first stays.
+
+**Not measured:** the rings under any fault, or for the whole layout; either design sharded over 8; any link slower than loopback, where a ring for each network card
+might win; any GPU. We gave the benchmark 165 s a run, and it needed about twice that, so only one run reached 8 processes.
+After it, the allreduce that told the first process of each finished bucket became a message on a socket. That should save CPU, and was not timed.
+
+## Where to cut
+
+Every process holds a `DataParallel`, so replay, skipping, rollback and the leader are the code that a single worker runs. That works only if all of them decide alike.
+
+- **Forwarding every call of the ring** would hang a script that reads `model.ring.members` or `is_leader` on one process alone. So questions are answered from what the
+  last common call returned. An answer that is out of date is nothing new to the protocol.
+- **The real `Exchange` runs on the first process only**, on stand-ins in shared memory, through the `into=` that `ddp_hook` already had. Its retries stay inside one common call.
+- **The ring sees whole tensors**, and not shards, since the codec scales rows and columns and chooses widths by shape.
+- **Each shard has a fingerprint of its own**, side by side in one tensor. An XOR of them would cancel what all shards have in common, such as a wrong rate.
+- **The sharding is in the names of a few tensors**, so `join` refuses a mismatch, with what differs, by the comparison that it always made.
+
+## What FSDP forced
+
+- `state_dict()` reshards, which would free weights that a running backward pass needs. A replica that is behind starts its step only after FSDP's pass has ended.
+- A replay's backward pass stops at the outputs, so FSDP never reshards its root, and the next forward pass would use the old weights. Delivery reshards.
+- Gradients that FSDP has accumulated and not reduced would leak into a later step if the last micro-batch's graph were cut. Once one pass of a step has kept its graph, all do.
+- The root's parameters get their gradients last, wherever they are in the model. So buckets follow the order of the last pass, as DDP's do.
+
+## What went wrong
+
+- **`torchrun --standalone --max-restarts` could not restart a Gloo job**, with PyTorch 2.16. Its store outlives the processes, and the new ones dialled their predecessors. Each restart now gets a prefix.
+- A backward pass that raised on one process left the others waiting for its buckets, while it waited for them in the next step. We had meant to compare counts, too late. An abandoned pass now sends the rest as absent, and the next call raises on all.
+- The first campaign reported a step with too few members. A restarted wrapper's first pass abstains, as it always has, and the new workload did not record that. `b08d68d` does, and the checker then also demands that the pass did not count.
+- We expected a replica to get the very bits of a single worker with the same gradient, which would have carried the accuracy gate over. It does not, since a replica's step has other small tensors, and so other random rotations.
+  After 110 steps on the same gradients, the step's error was 0.5625 for the single worker, 0.5631 whole and 0.5636 sharded.
+
+## Left out
+
+`Loader` and the integrations deal data to workers, and would have to learn of processes. `ringsum status` would need the number of processes in the view.
+The copy out of shared memory could overlap the step, as a device's uploads do. That is where most of the exposed time should be, and it has not been profiled.

@@ -47,6 +47,8 @@ Every process holds a `DataParallel`, so replay, skipping, rollback and the lead
 - The first campaign reported a step with too few members. A restarted wrapper's first pass abstains, as it always has, and the new workload did not record that. `b08d68d` does, and the checker then also demands that the pass did not count.
 - We expected a replica to get the very bits of a single worker with the same gradient, which would have carried the accuracy gate over. It does not, since a replica's step has other small tensors, and so other random rotations.
   After 110 steps on the same gradients, the step's error was 0.5625 for the single worker, 0.5631 whole and 0.5636 sharded.
+- A reader who had not written this found scripts that trained every replica on the same data, by lhotse's samplers or a seed from `RANK`, and a ZeRO resume that counted from 0. The first is now refused by one rule, that the script must have asked for its rank in the job. The second raises.
+- The accuracy run was stopped after one pair of its eight, since the machine was overloaded.
 
 ## Left out
 

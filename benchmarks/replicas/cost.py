@@ -54,7 +54,7 @@ def measure(layout: str, is_ours: bool, values: float, backward: float, steps: i
     if is_ours and layout == "single":
         model = ringsum.torch.DataParallel(module, optimizer, name=os.environ["RINGSUM_NAME"])
     elif is_ours:
-        model = ringsum.replicas.DataParallel(module, optimizer)
+        model = ringsum.replicas.DataParallel(module, optimizer, own_ranks=True)
     elif layout == "whole":
         model = nn.parallel.DistributedDataParallel(module)
 

@@ -105,7 +105,12 @@ def train(name, layout, rank, world, mesh, device):
     scaler = torch.amp.GradScaler(device, 1024, growth_interval=2, enabled=case.is_scaled)
     if is_ours:
         model = ringsum.replicas.DataParallel(
-            case.before_wrapping(), optimizer, bits=32, quorum_timeout=30, job=f"{name}-{layout}"
+            case.before_wrapping(),
+            optimizer,
+            bits=32,
+            own_ranks=True,
+            quorum_timeout=30,
+            job=f"{name}-{layout}",
         )
     elif is_sharded:
         model = case

@@ -14,6 +14,7 @@ from torch import nn
 from torch.distributed.checkpoint.state_dict import get_state_dict, set_state_dict
 from torch.distributed.device_mesh import init_device_mesh
 from torch.distributed.fsdp import fully_shard
+from torch.distributed.optim import ZeroRedundancyOptimizer
 from torch.utils.data import DataLoader, DistributedSampler
 
 WIDTH, MICRO_BATCHES, FAULT_STEP, SAVE_STEP = 63, 2, 5, 4
@@ -137,7 +138,24 @@ def refusals(directory):
     def asking_alone(model):
         return dist.get_rank() and model.ringsum_state.state_dict()
 
-    data = range(100)
+    def with_zero(trainer):
+        parameters = trainer.module.parameters()
+        trainer.optimizer = ZeroRedundancyOptimizer(parameters, torch.optim.AdamW)
+        zero.append(trainer.optimizer)
+
+    def resuming(model):
+        for _ in model.steps(1):
+            model(torch.ones(WIDTH)).backward()
+            zero[0].step()
+        zero[0].consolidate_state_dict()
+        dist.broadcast_object_list(saved := [dist.get_rank() or zero[0].state_dict()])
+        zero[0].load_state_dict(saved[0])
+        next(model.steps(2))
+
+    data, zero = range(100), []
+    refused("own_ranks=True")
+    ringsum.replicas.rank()
+    refused("for how many steps", False, before=with_zero, after=resuming)
     refused("to the end of a backward pass", False, after=raising_alone)
     refused("to ringsum_state", False, after=asking_alone)
     refused("divide_factor", before=lambda t: t.module.set_gradient_divide_factor(1))

@@ -12,19 +12,19 @@ from ringsum.settings import SettingError
 from ringsum.torch import backend, discovery, private
 from ringsum.torch.support import Unsupported, check_parameters
 
-_is_numbered = False
-"""The script has asked for `rank` or `world_size`."""
+_asked: set[str] = set()
+"""Whether the script has called `rank` and `world_size`."""
 
 
 def rank() -> int:
     """This process's among all replicas', as for a DistributedSampler. They must be of one size."""
-    return world_size() and index() * dist.get_world_size() + dist.get_rank()
+    _asked.add("rank")
+    return index() * dist.get_world_size() + dist.get_rank()
 
 
 def world_size() -> int:
     """The processes of all the job's first replicas. They must be of one size."""
-    global _is_numbered
-    _is_numbered = True
+    _asked.add("world_size")
     return _variable("RINGSUM_WORKERS", "the number of replicas") * dist.get_world_size()
 
 
@@ -69,22 +69,27 @@ def check_shards(parameters: Mapping[str, Any]) -> None:
     check_parameters({k: private.local(p) if is_sharded else p for k, p in parameters.items()})
 
 
-def check_samplers() -> None:
-    """One that asks the default group would give every replica the same samples."""
-    counts = {sampler.num_replicas for sampler in discovery._live(DistributedSampler)}
-    if counts == {dist.get_world_size()} and int(os.environ.get("RINGSUM_WORKERS", 2)) > 1:
+def check_data(own_ranks: bool) -> None:
+    """Whatever asks the default group or `RANK` would give every replica the same samples."""
+    if own_ranks or os.environ.get("RINGSUM_WORKERS") == "1":
+        return
+    are_local = [
+        each.num_replicas == dist.get_world_size() or (index() and each.rank == dist.get_rank())
+        for each in discovery._live(DistributedSampler)
+    ]
+    if "rank" not in _asked or (are_local and all(are_local)):
         raise Unsupported(
-            "the DistributedSampler counts only this replica's processes, so all replicas would "
-            "train on the same samples. Give it num_replicas=ringsum.replicas.world_size() and "
-            "rank=ringsum.replicas.rank()"
+            "torch.distributed and RANK count only this replica's processes, so all replicas would "
+            "train on the same samples. Give samplers and seeds ringsum.replicas.rank() and "
+            "world_size(). If the script tells replicas apart by itself, give own_ranks=True"
         )
 
 
 def check_sizes(processes: float, members: int) -> None:
-    if _is_numbered and processes != members * dist.get_world_size():
+    if _asked and processes != members * dist.get_world_size():
         raise Unsupported(
             "the replicas have different numbers of processes, so ringsum.replicas.rank() and "
-            "world_size() would give some the same data. Number the processes yourself"
+            "world_size() would give some the same data. Number them yourself, with own_ranks=True"
         )
 
 

@@ -2,7 +2,6 @@
 
 import atexit
 import os
-import pickle
 import sys
 import weakref
 from collections.abc import Sequence
@@ -18,7 +17,7 @@ from ringsum import ending
 from ringsum.collectives import Collectives
 from ringsum.replicas import layout
 from ringsum.replicas.exchange import ReplicaExchange
-from ringsum.torch import checkpoint, parallel, private
+from ringsum.torch import backend, checkpoint, parallel, private
 from ringsum.torch.guard import NOT_SYNCHRONIZED
 from ringsum.torch.support import Unsupported
 
@@ -36,11 +35,11 @@ class _Collectives(Collectives):
     def gather_bytes(
         self, data: bytes, kind: str, timeout: float | None = None
     ) -> dict[str, bytes]:
-        ours = pickle.dumps(self._processes.gather(f"a {kind}", data))
+        ours = backend._pack(self._processes.gather(f"a {kind}", data))
         gathered = {
             f"{name}.{rank}" if rank else name: part
             for name, parts in super().gather_bytes(ours, kind, timeout).items()
-            for rank, part in enumerate(pickle.loads(parts) if parts else [b""])
+            for rank, part in enumerate(backend._unpack(parts) if parts else [b""])
         }
         self.members = tuple(gathered)
         return gathered
@@ -80,6 +79,9 @@ class DataParallel(parallel.DataParallel):
 
     `module` is the bare model, or one that `fully_shard` has sharded over that group. `.grad` is
     the average over all the processes of the step's members, or this process's shard of it.
+
+    Args:
+        own_ranks: The script gives each replica other data without `ringsum.replicas.rank()`.
     """
 
     _Exchange, _RingsumState = ReplicaExchange, _RingsumState  # type: ignore[assignment]
@@ -87,11 +89,16 @@ class DataParallel(parallel.DataParallel):
     _collectives_for = staticmethod(_Collectives)
 
     def __init__(
-        self, module: nn.Module, optimizer: Optimizer | Sequence[Optimizer], **settings: Any
+        self,
+        module: nn.Module,
+        optimizer: Optimizer | Sequence[Optimizer],
+        *,
+        own_ranks: bool = False,
+        **settings: Any,
     ) -> None:
         held = layout.Layout(module, optimizer if isinstance(optimizer, Sequence) else [optimizer])
         self._sharded = tuple(held.sharded_modules)
-        self._is_checked = False
+        self._own_ranks, self._is_checked = own_ranks, False
         self._has_graph = False
         """A forward pass of this step has kept its graph."""
         self._reshard()
@@ -108,6 +115,9 @@ class DataParallel(parallel.DataParallel):
                 dist.broadcast(shared := tensor.detach().contiguous(), 0)  # As DDP does.
                 tensor.detach().copy_(shared)
         super().__init__(module, optimizer, layout=held, **settings)
+        note_load = self._progress._after_loading
+        for each in held.zero:  # It fills its shard's state with no call that a hook would see.
+            self._hooks += [each.register_load_state_dict_post_hook(lambda z: note_load(z.optim))]
 
     @property
     def is_leader(self) -> bool:
@@ -158,14 +168,17 @@ class DataParallel(parallel.DataParallel):
         super()._before_pass()
         if self._sharded and self._replica.scaler is not None:
             raise Unsupported("a sharded replica cannot use a GradScaler; train in bfloat16")
+
+    def _begin(self) -> None:
         if not self._is_checked:
-            layout.check_samplers()
+            layout.check_data(self._own_ranks)
             if any(map(private.has_own_divisor, self._sharded)):
                 raise Unsupported(
                     "ringsum averages over the processes that count in a step, so leave out "
                     "set_gradient_divide_factor(), and scale the loss or use model.weigh()"
                 )
             self._is_checked = True
+        super()._begin()
 
     def _deliver(self, *args: Any) -> None:
         """After a forward pass with no backward pass, FSDP would go on with the old weights."""

@@ -108,7 +108,7 @@ class Trainer:
         self.note.write("start", worker=self.name, min_workers=least)
         also, exact = [self], ["layers.0.weight"]
         self.model = ringsum.replicas.DataParallel(
-            self.module, self.optimizer, also=also, exact=exact
+            self.module, self.optimizer, also=also, exact=exact, own_ranks=True
         )
         self.ring: Any = self.model.ring
         self.observe()

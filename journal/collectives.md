@@ -135,7 +135,8 @@ Only the first and the last were built. The price is a false alarm: a script tha
 Three of our own test scripts did. The message gives the line to add.
 
 At first any `state_dict()` counted. But torchvision's scripts build the checkpoint on every rank and write it on rank 0, and others update an average through one. So it now counts only if the leader took
-more than some other worker did. That fails a script that builds it on all and writes it under `is_leader`, which looks the same as one that only logs there. A sole survivor has nobody to compare with.
+more than some other worker did. That failed a script that builds it on all and writes it under `is_leader`, which is the only way under FSDP. So a state that is followed by that question counts too, unless the step before took as many.
+A script that only logs there, and writes under `rank == 0`, looks the same, and is still lost. A sole survivor has nobody to compare with.
 And a job with no fault exited 70, since its rank 0 had no batch in the last step and so did not lead. A job that has lost nobody now succeeds, and rank 0's own `state_dict()` counts whatever it was told.
 
 A leader that froze while saving wrote over its successor's last file. We cannot stop the write, so that worker fails if no step came after it woke. If it woke earlier and nothing

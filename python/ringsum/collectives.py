@@ -120,8 +120,9 @@ class Collectives:
         """What the script was last told of that, if it has asked."""
         self._was_denied = False
         self._founders = 0
-        self._reads = -1, 0.0
-        """The last round in which the script took a layer's state, and how often it did."""
+        self._reads: dict[int, int] = {}
+        """How often the script took a layer's state, in this round and the one before."""
+        self._saved_round: int | None = None
         self._doubt = -1, ""
         """Unless the job gets past that round, `finish` raises with that message."""
         self._known: set[str] = set()
@@ -167,6 +168,9 @@ class Collectives:
             if is_named and not is_current and place.leader:
                 logger.warning("%s: it is replaying, so this step has no leader", self.name)
             self._place = replace(place, is_leader=is_named and is_current)
+        # All may take a state for the leader to write. One that each step takes is for other uses.
+        if self._place.is_leader and self._count_reads() > self._reads.get(place.round - 1, 0):
+            self.note_saved()
         return self._tell(bool(self._place.is_leader))
 
     def attach(self, ring: Ring) -> None:
@@ -219,15 +223,14 @@ class Collectives:
         finally:
             self._is_over_present = before
 
-    def note_read(self, count: float = 1) -> None:
+    def note_read(self) -> None:
         """For wrappers: the script takes the model's state, as it must in order to save it."""
-        self._reads = self._place.round, self._count_reads() + count
+        now, reads = self._place.round, self._reads
+        self._reads = {now - 1: reads.get(now - 1, 0), now: reads.get(now, 0) + 1}
 
     def note_saved(self) -> None:
         """For wrappers: this worker has been chosen to write the model."""
-        self._locate()
-        self._leads = True
-        self.note_read(math.inf)
+        self._saved_round, self._leads = self._locate().round, True
 
     def note_step(self, *, was_evicted: bool) -> None:
         """For wrappers. A leader that stalled may have gone on to write after its successor."""
@@ -377,7 +380,8 @@ class Collectives:
         return self._place
 
     def _count_reads(self) -> float:
-        return self._reads[1] if self._reads[0] == self._place.round else 0
+        now = self._place.round
+        return math.inf if self._saved_round == now else self._reads.get(now, 0)
 
     def _tell(self, leads: bool) -> bool:
         """Without a wrapper no save can be seen, and so a worker that asks is taken to make one."""

@@ -129,6 +129,10 @@ def test_a_restarted_worker_does_not_train_against_its_own_copy_of_the_model(sta
         assert last.wait() == (0 if env else 1)
 
 
+def test_the_leader_may_save_a_state_that_all_have_taken(run):
+    assert run("all_take_the_state_and_the_leader_saves") == [-9, 0, 0]
+
+
 def test_a_job_that_has_lost_nobody_succeeds_whoever_led(run):
     assert run("rank_0_has_no_batch_in_the_last_step") == [0, 0, 0]
 

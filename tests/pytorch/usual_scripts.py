@@ -166,6 +166,17 @@ def rank_0_dies_and_the_next_leader_is_late():
         torch.save(model.state_dict(), FINAL)
 
 
+def all_take_the_state_and_the_leader_saves():
+    model = wrap()
+    for number in model.steps(6):
+        if RANK == 0 and number == 3:
+            die_once()
+        step(model)
+    state = model.state_dict()
+    if model.is_leader:
+        torch.save(state, FINAL)
+
+
 def a_worker_restarts_among_averages(marks_top=True):
     dist.init_process_group("ringsum")
     dist.broadcast_object_list(

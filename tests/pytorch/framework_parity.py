@@ -96,6 +96,7 @@ class WithOwnLossAndBatches:
         return super().compute_loss(model, inputs, **options)
 
     def get_train_dataloader(self):
+        self.accelerator.even_batches = False
         batches = {"batch_sampler": UNEVEN, "collate_fn": self.data_collator}
         return self.accelerator.prepare(DataLoader(self.train_dataset, **batches))
 
@@ -110,7 +111,9 @@ def with_accelerate(is_ours, samples=27, accumulation=1, epochs=3, **loading):
 
     if is_ours:
         from ringsum.integrations.accelerate import Accelerator
-    config = DataLoaderConfiguration(use_seedable_sampler=True)
+    config = DataLoaderConfiguration(
+        use_seedable_sampler=True, even_batches="batch_sampler" not in loading
+    )
     accelerator = Accelerator(
         cpu=True, gradient_accumulation_steps=accumulation, dataloader_config=config
     )

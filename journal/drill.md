@@ -37,3 +37,6 @@ written with it, and so are no measure of what it finds in a stranger's script. 
 Someone who had not seen it then wrote ten plain loops with a fault each, from one template. At `6ab5a2c` **it named nine**, two of them without
 the line. It missed a leader that sleeps in place of a barrier. It also failed the one sound control: a function that saved both `checkpoint.pt` and
 `best.pt` made them one series, and the resume seemed to take an old one. Names must now be alike but for their digits.
+
+After the rule for a job's end changed, the same nine were named again, and the control passed. The untracked average is now named by `DataParallel`'s own error. On a crowded machine Lightning's example made only 50 steps,
+and its CSV log was taken for a checkpoint that the resume ignored. Logs no longer count as one.

@@ -1,6 +1,7 @@
 """The runs of a drill. The undisturbed one sets the steps at which the others have their faults."""
 
 import math
+import re
 from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 
@@ -14,6 +15,8 @@ from ringsum.errors import Error
 
 FEWEST_STEPS = 20
 _FIRST_PATIENCE = 600.0
+_LOG = re.compile(r"\.(csv|jsonl|log|txt)$|tfevents")
+"""No checkpoint, though a framework may rewrite it long before its first."""
 _LOADS = {"load", "load_state_dict", "load_state", "ckpt_path", "resume_from_checkpoint"}
 
 Prepare = Callable[[str, str], Path]
@@ -74,7 +77,8 @@ class Drill:
 
     def _preemption(self, resume: Sequence[str]) -> Iterator[Finding]:
         latest, is_handled = self._at(1) - 6, "SIGTERM" in self._source.words
-        saves = [e["step"] for e in self.calm.events["file"] if files.is_save(e)]
+        written = (event for event in self.calm.events["file"] if files.is_save(event))
+        saves = [event["step"] for event in written if not _LOG.search(event["path"])]
         if min(saves, default=latest) >= latest and not is_handled:
             yield finding("no checkpoint", self.length, is_problem=False)
             return

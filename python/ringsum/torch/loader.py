@@ -414,6 +414,11 @@ class Loader:
             model._notes, model._is_empty = lanes.write(self._name, note), not real
         if self._sharding and self._tail == "short":
             count = max(real, min(count, lanes.batches_left or count))
+        if self._sharding and 0 < real < count and not self.has_length:
+            model._progress.warn_once(
+                "the data has no len(), and ends inside a step. That step may repeat batches, and "
+                "so be larger than under DDP. Have the batches of an epoch fill whole steps"
+            )
 
         def load(index: int) -> tuple[list[Any], Any]:
             samples, batch = reader.take(index % real)

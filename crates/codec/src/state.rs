@@ -35,6 +35,8 @@ pub struct SharedState {
     pub steps: u64,
     /// All the above. Made as they change, since a large model's take milliseconds to copy.
     pub saved: Arc<Vec<u8>>,
+    /// The one before, whose memory is used next unless somebody still holds it.
+    spare: Arc<Vec<u8>>,
     pub digest: u64,
 }
 
@@ -50,9 +52,11 @@ impl SharedState {
             residual_weight: 0.0,
             steps: 0,
             saved: Arc::default(),
+            spare: Arc::default(),
             digest: 0,
         };
         state.save();
+        state.spare = Vec::with_capacity(state.saved.len()).into();
         state
     }
 
@@ -114,13 +118,15 @@ impl SharedState {
     }
 
     fn save(&mut self) {
-        let mut bytes = Vec::with_capacity(self.saved.len());
+        std::mem::swap(&mut self.saved, &mut self.spare);
+        let bytes = Arc::make_mut(&mut self.saved);
+        bytes.clear();
         let mut write = |piece: &[u8]| bytes.extend_from_slice(piece);
         self.matrices.iter().flatten().for_each(|matrix| matrix.write(&mut write));
         self.watches.iter().for_each(|watch| watch.write(&mut write));
         write(&self.steps.to_le_bytes());
         write(&self.residual_weight.to_le_bytes());
-        (self.digest, self.saved) = (xxh3_64(&bytes), bytes.into());
+        self.digest = xxh3_64(bytes);
     }
 }
 

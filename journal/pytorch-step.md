@@ -59,3 +59,39 @@ One run each, of 2 workers with 1.2e9 values:
 Fewer threads at once use a tenth less CPU, which fits a codec that waits for memory, but they expose more. **The published runs are slower than these**, and miss every target.
 In a trace of the simulated device, 168 of 193 ms had gone before `finish` was called, and only 42 of them in our hooks. With one worker it was 100 of 119.
 We suppose that the script's own Python is slowed by the copies, which share its memory and its GIL.
+
+## A third round: off autograd's thread, and a shorter last trip
+
+Timers and traces, in ms, on a 32-core Xeon that was partly busy:
+
+| | 2 workers, 1.2e9 values | 64 workers, 12e6 values |
+|---|--:|--:|
+| the script alone, as one worker | 12 | 12 |
+| our hooks | 14 | 20 |
+| the script's own Python, slowed | 5 | 12 |
+| the last chunks' trip and the commit, of which 3 to 4 were the commit's own work at full size | 9 | 17 |
+| the fingerprint, and putting the averages in `.grad` | 4 | 9 |
+| all, for one worker | 47 | 70 |
+
+A hook that does nothing costs nothing that we could measure, so a hook in native code would not help. No line of ours stood out either: all are slow with cold caches.
+Each figure below is one run on the EPYC, unless it says otherwise.
+
+| attack | measured | |
+|---|---|---|
+| less Python for each tensor, and one wake-up and one download for each bucket (dee3001) | 2 workers, 3e8 values: 79 ms to 69. 64 workers: 105 to 92. The simulated device: 235 to 198 | **kept** |
+| a *courier* thread hands buckets in, while the backward pass computes without the GIL (6232c88) | 2 workers: 69 to 56, and time in hooks 18 to 11. 64 workers: no gain, and 9 ms went before the wait, we think in ending the thread | **kept**, with a thread that lasts (ee1f54d) |
+| the codec saves its state as it folds a step in, and not at the next commit (ea0b4c0) | not timed apart | **kept** |
+| the last 16 chunks have 2 KiB, not 12 (8cf1c90) | 64 workers at 50 Mbit/s, on the busy Xeon: the last trip 18 ms to 15. With the rows above, the rehearsal's healthy step 62 to 54 | **kept**, for `nested` |
+| the last 32 have 1 KiB | the trip 12, and the rehearsal's step 51 | not kept: a quarter more frames, and each costs CPU |
+| neighbouring chunks get neighbouring rooms in the upload queue, and go as one copy (8775940) | 5,098 copies a step, no fewer than before | removed |
+| chunks of up to 256 KiB in the largest steps | 2 workers: 82, 81, 82 against 86, 87. The device: 242 against 246. 4 workers: 245 against 226, and later 168 and 183 with nothing beside them | not kept: no clear gain, and we cannot try their bursts in a large ring |
+
+**Wrong guesses.** Chunks are not decoded in order: a member's own results come well before its neighbours', so a batch of uploads holds every other chunk.
+And short chunks in `direct` unbalanced it by 0.9%, since one chunk too many is fifteen messages too many.
+
+Short chunks help only where a chunk takes long on the wire. At 10 Gbit/s it takes 50 us, so **the reference job gains nothing from them**, although its scaled copy does.
+We did not try a vote that rides on data: a member may vote only once it has the whole result, and by then it has little data left to send.
+
+**What is left.** Four workers, or two with simulated devices, move 80 GB or more in the backward pass's second, and a copy on that machine moves 62.
+The script's Python then runs at half speed, and waits for the GIL behind the uploader's. A real worker has its memory to itself, but we could not measure that.
+An uploader in native code would free the GIL, and needs a GPU to be tried on. The codec is four fifths of the CPU, and this round's fall in it is mostly the cheaper holdback's.

@@ -103,6 +103,14 @@ The one failure, seed 303, was a frozen worker that died of SIGHUP in the second
 Of the last 111 refusals, 88 were a rank 0 or leader that did not finish, 13 a gather, 9 a broadcast and 1 a timeout. A bad file's fourth try may account for the rise, which we did not trace.
 In 76 of the 889, a worker came back to a job that was over. `17bfa0b` changed the Loader and `is_leader` after that sweep.
 
+At `4b8af04`, 16 at a time and at load averages of 60 to 160, 887 passed, **109** were refused and **4 failed**, in 1,215 s. All four are open, and neither they nor the oracle were changed:
+
+| seeds | what happened |
+|---|---|
+| 69, 806 | A worker that was frozen for 0.7 s in an evaluation was evicted, and the `AVG` went on without it. The guide allows that. The oracle asks for every member of the step. |
+| 102 | With a bad file and 14 restarts, it was still making steps at the runner's limit of 90 s. |
+| 999 | Faults added steps, and the Loader held a cosine at its last rate. The same script under DDP lets it climb again. |
+
 ## Why the limit on refusals is missed
 
 The 107 refusals at `4ee1997`, by what befell the worker that they name:

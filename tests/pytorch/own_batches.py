@@ -28,7 +28,9 @@ class Numbers:
         self.reads += 1
         if str(key) == os.environ.get("UNREADABLE"):
             raise OSError(f"cannot decode {key}.flac")
-        return key if isinstance(key, int) else torch.tensor([int(cut.id) for cut in key])
+        if isinstance(key, int):
+            return key
+        return torch.tensor([int(cut.id.split("_")[0]) for cut in key])  # A repeat is 313_dup0.
 
 
 def prepare(folder):
@@ -51,7 +53,7 @@ def plain_loader(kind, folder, rank, size):
         cuts = lhotse.load_manifest_lazy(folder / "cuts.jsonl")
         place = {"world_size": size, "rank": rank}
         sampler = lhotse.dataset.DynamicBucketingSampler(
-            cuts, max_duration=16, num_buckets=3, shuffle=True, drop_last=True, **place
+            cuts, max_duration=16, num_buckets=3, shuffle=True, **place
         )
         return DataLoader(Numbers(), sampler=sampler, batch_size=None)
     if kind == "webdataset":

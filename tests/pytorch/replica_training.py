@@ -138,6 +138,10 @@ def refusals(directory):
     def asking_alone(model):
         return dist.get_rank() and model.ringsum_state.state_dict()
 
+    class LikeLhotses(torch.utils.data.Sampler):
+        def __init__(self):
+            self.rank, self.world_size = dist.get_rank(), dist.get_world_size()
+
     def with_zero(trainer):
         parameters = trainer.module.parameters()
         trainer.optimizer = ZeroRedundancyOptimizer(parameters, torch.optim.AdamW)
@@ -161,6 +165,7 @@ def refusals(directory):
     refused("divide_factor", before=lambda t: t.module.set_gradient_divide_factor(1))
     refused("only ringsum.replicas.DataParallel", False, wrap=ringsum.torch.DataParallel)
     refused("the same samples", after=lambda _: DistributedSampler(data))
+    refused("Give samplers and seeds", after=lambda _: LikeLhotses())
     refused("one weight", after=lambda model: model.weigh(1 + dist.get_rank()))
     refused("Loader", after=lambda model: ringsum.torch.Loader(model, DataLoader(data)))
     refused("sparse=False", False, lambda t: t.module.append(nn.Embedding(2, 2, sparse=True)))

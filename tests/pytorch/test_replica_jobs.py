@@ -89,7 +89,7 @@ def test_a_replica_leaves_with_no_write_off(tmp_path):
 
 def test_what_a_replica_cannot_do_is_refused(tmp_path):
     run(2, 2, "refusals", tmp_path)
-    assert len(list(tmp_path.iterdir())) == 13
+    assert len(list(tmp_path.iterdir())) == 14
 
 
 def test_different_shardings_are_refused_with_what_differs(tmp_path):

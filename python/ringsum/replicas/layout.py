@@ -6,7 +6,7 @@ from typing import Any
 
 import torch.distributed as dist
 from torch import Tensor, nn
-from torch.utils.data import DistributedSampler
+from torch.utils.data import Sampler
 
 from ringsum.settings import SettingError
 from ringsum.torch import backend, discovery, private
@@ -74,8 +74,10 @@ def check_data(own_ranks: bool) -> None:
     if own_ranks or os.environ.get("RINGSUM_WORKERS") == "1":
         return
     are_local = [
-        each.num_replicas == dist.get_world_size() or (index() and each.rank == dist.get_rank())
-        for each in discovery._live(DistributedSampler)
+        size == dist.get_world_size() or (index() and each.rank == dist.get_rank())
+        for each in discovery._live(Sampler)
+        if hasattr(each, "rank")
+        and (size := getattr(each, "num_replicas", getattr(each, "world_size", None)))
     ]
     if "rank" not in _asked or (are_local and all(are_local)):
         raise Unsupported(

@@ -6,6 +6,8 @@ seen to be right to rounding they take the real bits, so that all else must be e
 """
 
 import contextlib
+import copy
+import math
 import re
 import sys
 import threading
@@ -245,15 +247,21 @@ class Loader:
         self.model, self.clips, model.loader = model, loader.dataset, self
         self._readable = Counter(n for n, clip in enumerate(self.clips) if clip.isfinite().all())
         self.epoch, self.owed, self.samples = 0, self._readable, []
+        self._rates, self._is_falling, self._schedule = [0.0], False, None
 
     def epochs(self, total: int) -> Iterator[int]:
         self._end_epoch_if_due()
+        launch, self._script = self.model.worker.job.launch, sys._getframe(1).f_globals
+        epochs = [self.owed, *[self._readable] * (total - self.epoch - 1)]
+        steps = (math.ceil(each.total() / (launch.workers * launch.batch)) for each in epochs)
+        self._planned = self.model.step + sum(steps)
         while self.epoch < total:
             yield self.epoch
 
     def __iter__(self) -> Iterator[torch.Tensor]:
         epoch, rank = self.epoch, self.model.worker.RANK
         while self.epoch == epoch:
+            self._hold_rate()
             ours = [event for event in self._dealings() if event.rank == rank]
             self.samples = ours[-1].samples if ours else []
             self.model.weigh(len(self.samples))
@@ -261,6 +269,21 @@ class Loader:
             ignored = torch.tensor(ours[-1].batch) if ours else self.clips[:1]
             yield self.clips[self.samples] if self.samples else ignored
             self._end_epoch_if_due()
+
+    def _hold_rate(self) -> None:
+        """In the steps that faults add, a scheduler's falling rate does not turn round."""
+        if (scheduler := self._script.get("scheduler")) is None:
+            return
+        groups = scheduler.optimizer.param_groups
+        change = sum(group["lr"] for group in groups) - sum(self._rates)
+        if change > 0 and self._is_falling and self.model.step >= self._planned:
+            scheduler.load_state_dict(copy.deepcopy(self._schedule))
+            for group, rate in zip(groups, self._rates, strict=True):
+                group["lr"] = rate
+            return
+        self._is_falling = change < 0 or (change == 0 and self._is_falling)
+        self._rates = [group["lr"] for group in groups]
+        self._schedule = copy.deepcopy(scheduler.state_dict())
 
     def _dealings(self) -> list[Event]:
         """Those for the coming step, until it was made."""

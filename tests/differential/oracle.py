@@ -98,6 +98,14 @@ class Oracle:
         times = [since, until, *(e.t for e in self.events if since < e.t < until)]
         return self.ranks - set.intersection(*map(self._there, times))
 
+    def _stalled(self, since: float, until: float) -> set[int]:
+        """The ranks whose processes stood still between the two, and so may have been bypassed."""
+        return {
+            life.rank
+            for life in self.lives
+            if any(start < until and since < end for start, end in life.stalls)
+        }
+
     def _calls(self, step: int | None, line: int) -> list[Event]:
         return [e for e in self.events if e.kind == "call" and (e.step, e.line) == (step, line)]
 
@@ -113,6 +121,8 @@ class Oracle:
                 raise Wrong(f"left-out: {where} went on without {sorted(behind)}, not gone")
             if verb == "AVG" and step in self.steps:
                 needed &= set(self.steps[step].members or ())
+                if self.launch.skips:
+                    needed -= self._stalled(self.steps[step].t, answer.t)
                 due = calls[0].t + SHORT_TIMEOUT
                 if "timeout" in self.case.features and answer.t >= due:
                     needed &= {call.rank for call in calls if call.t < due}

@@ -1,7 +1,7 @@
 """The sum inside a replica, and the shared memory in which the ring has it, and leaves the average.
 
 Each process puts a part of every gradient there: its shard under `fully_shard`, and otherwise its
-part of a reduce-scatter. The ring sees whole tensors in their true shapes, as its codec needs.
+part of an allreduce. The ring sees whole tensors in their true shapes, as its codec needs.
 """
 
 import queue
@@ -21,8 +21,6 @@ from ringsum.torch import background, private
 _ALIGNMENT = 16
 """In values. The codec is fastest on whole cache lines."""
 _BUCKETS, _LEAST_BUCKET_VALUES, _MOST_BUCKET_VALUES = 32, 1 << 16, 1 << 23
-
-_reduce_scatter = getattr(dist, "reduce_scatter_single", dist.reduce_scatter_tensor)
 
 HandIn = Callable[[int, Tensor], None]
 Bucket = list[tuple[int, int]]
@@ -141,15 +139,13 @@ class Gradients:
                         private.local(gradient).view_as(own)
                     )
             else:
-                self._reduce_scatter(bucket, gradients, device)
+                self._sum(bucket, gradients, device)
         reports = self._processes.report([gradient is not None for gradient in gradients])
         for (index, start), *users in zip(bucket, *reports, strict=True):
             if any(users):
                 self._hand_in(index, _shaped(self._sums[start:], self._parameters[index]))
 
-    def _reduce_scatter(
-        self, bucket: Bucket, gradients: list[Tensor | None], device: torch.device
-    ) -> None:
+    def _sum(self, bucket: Bucket, gradients: list[Tensor | None], device: torch.device) -> None:
         rank, size = self._processes.rank, self._processes.size
         first, (last, last_start) = bucket[0][1], bucket[-1]
         values = _round_up(last_start + self._sizes[last] - first, size)
@@ -163,10 +159,9 @@ class Gradients:
                 torch.mul(gradient, self._share, out=staged)
             else:
                 staged.copy_(gradient).mul_(self._share)
-        own = self._sums[first : first + values].view(size, -1)[rank]
-        summed = own if device.type == "cpu" else torch.empty_like(own, device=device)
-        _reduce_scatter(summed, self._staging[:values], group=self._group)
-        own.copy_(summed)
+        # A reduce-scatter would do, but Gloo's is an allreduce of a copy.
+        dist.all_reduce(summed := self._staging[:values], group=self._group)
+        self._sums[first : first + values].view(size, -1)[rank].copy_(summed.view(size, -1)[rank])
 
     def _own_part(self, whole: Tensor, parameter: Any) -> Tensor:
         if not self.is_sharded:

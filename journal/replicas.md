@@ -48,9 +48,36 @@ Every process holds a `DataParallel`, so replay, skipping, rollback and the lead
 - We expected a replica to get the very bits of a single worker with the same gradient, which would have carried the accuracy gate over. It does not, since a replica's step has other small tensors, and so other random rotations.
   After 110 steps on the same gradients, the step's error was 0.5625 for the single worker, 0.5631 whole and 0.5636 sharded.
 - A reader who had not written this found scripts that trained every replica on the same data, by lhotse's samplers or a seed from `RANK`, and a ZeRO resume that counted from 0. The first is now refused by one rule, that the script must have asked for its rank in the job. The second raises.
-- The accuracy run was stopped after one pair of its eight, since the machine was overloaded.
+- The accuracy run was stopped twice, since the machine was overloaded. Each of its 12 jobs takes about 1,000 seconds of CPU. At `e218b23` it finished seed 101: +0.10% whole and -0.02% sharded, on a loss of 1.7332.
+
+## Where the CPU goes
+
+One unsharded replica of 4 processes with 4e7 values, alone in its ring, on five cores of a loaded machine. Steps of the three kinds took turns, always in this order, in the same processes.
+These are milliseconds of CPU a step over all four, as medians of 8. They are higher than an idle machine's, and compare only with one another.
+
+| | DDP | reduce-scatter | allreduce in place |
+|---|--:|--:|--:|
+| Gloo's socket threads | 1,043 | 1,209 | 1,169 |
+| Gloo's working threads | 601 | 655 | 649 |
+| main threads | 1,084 | 775 | 834 |
+| of that, copying averages out of shared memory | | 302 | 340 |
+| the threads that carry buckets | | 1,033 | 665 |
+| of that, staging and summing | | 957 | 590 |
+| of that, reports to the first process | | 30 | 30 |
+| calls between processes, and their listeners | | 40 | 38 |
+| the ring's compute threads | | 147 | 152 |
+| the whole replica | 2,737 | 3,949 | 3,521 |
+| page faults, a count | 156 | 11 | 2,447 |
+
+Gloo's reduce-scatter is an allreduce of a copy. An allreduce in place was cheaper in all 8 turns, by **298 ms ± 72** (standard error), which is about a quarter of what the replica needed beyond DDP.
+It is used on every device, so that there is one path and the tests run it. NCCL will move twice a reduce-scatter's bytes, as it does for DDP.
+The rest is mostly copies and Gloo, and not calls or page faults. The target is still missed.
+
+The sharded layout is unchanged, and has no profile: two attempts ran out of time. We did not try making its `.grad` a view of the shared averages, since by reading it is less safe than a single worker's.
+The ring writes averages before the commit, so a gradient that the script still held would show an uncommitted step. A single worker takes another buffer while one is held.
+A replica would need a second set of averages, with its memory already at the limit, and all its processes' word on which is free.
 
 ## Left out
 
-`Loader` and the integrations deal data to workers, and would have to learn of processes. `ringsum status` would need the number of processes in the view.
+`Loader` and the integrations deal data to workers, and would have to learn of processes. `ringsum status` would need the number of processes in the view, or in a member's answer, and so a change to the wire format.
 The copy out of shared memory could overlap the step, as a device's uploads do. That is where most of the exposed time should be, and it has not been profiled.

@@ -567,3 +567,47 @@ It sends no signals, and does not use PyTorch. One `leave()` met a rollback, and
 `python -m benchmarks.faults --faults 200 --labs 6 --seed 101` was run once at `d147a76`, at load averages of 14 to 41. It passed: 216 faults in 5,069 steps, and no lab of 24 broke a promise.
 **That depends on `68f4268`:** by the old bound, two recoveries in one lab were late, at 3.5 and 3.9 s. Without the allowance of 2 s, 4 of 140 are late by the new one, by 0.4 to 2.0 s:
 three leaves and a pause in a flush, all at 13 workers on 10 Mbit/s. `python -m benchmarks.planted` caught 14 of 14 at `6ab5a2c`, once a bug that no longer compiled was mended.
+
+## The second checker, on siblings, short chunks and the holdback
+
+Another reviewer, who had written none of the code, extended that load. Racks and shared machines were cut off, frozen or killed, and returned together. Then one of them
+froze, hung or died in mid-replay, or a holder did. Every second or third rank failed at once, and rings split three ways. Rings had 5 to 19 workers and up to 2.5 million values,
+with up to 2% of packets lost. Most had the holdback from step 0, and gradients with a lasting mean. Conservation was checked on a signed sum of every 4,096 values.
+
+| at | load average | faults | steps | excused by a write-off or a launch's end | wrong | flagged as late |
+|---|--:|--:|--:|--:|--:|--:|
+| `3fc8775` | 53 to 168 | 399 | 7,889 | 17 | 0 | 0 |
+| `44ffa58` | 59 to 212 | 429 | 7,987 | 16 | 0 | 2 |
+
+- The two took 1.08 and 1.32 s against 1 s. Each came after step 0 alone, so the checker had no period and allowed nothing for the step, which takes over 1 s there. They are within the documented bound. Nothing was run again.
+- With a sibling frozen, the others had replayed in a median of 0.3 s, and 5.2 s at worst, in 128 cases. Admission took up to 16 s, which fits the wait of a worker that flaps.
+- Short chunks were seen in a timeline: 90 chunks at 6 workers, and 96 at 19. In the first row the ring of 19 was too small for them.
+- Three leavers met a rollback. Their own logs now say so, but the others' still say that the leaver "computed other bits than the rest".
+- It caught all eight kinds of doctored record, and was not tried on a planted bug. It does not cover PyTorch, replicas, `state=` or slow links.
+
+### The tests that changed since `e942c79`
+
+A verdict with no figure is from reading. A star marks a change that was made inside a commit about something else, or together with the code that it tests.
+
+| commit | change | verdict |
+|---|---|---|
+| `2b5c225`* | one row of the recovery bound gains 1 s | **Laxer, and justified.** Undone, its script fails 5 of 10,000 seeds, the first being 83. The simulator's `bound.rs` has no term for that row, so nothing holds the ring to the 2 s. |
+| `800a2c6`* | the planted bug "every sibling is asked in vain" gives way to another | **A bug was dropped, and its message does not say so.** Planted again, it escapes its script, perhaps since later siblings are no longer asked. Its successor and the rewritten "corrupt shard" are caught. |
+| `44c23e8`* | the new tests of samplers and streams | **Weaker.** WebDataset's resumed epoch is not checked, fewer replayed steps are checked for reads, and one test accepts a failed exit if the model was saved. Its `drop_last` hid only the test's own parsing, and `1cca29e` took it out. |
+| `a487a53`* | replicas of unequal sizes run three cases of parity, not all | **Covers less**, and its message does not say so. |
+| `44ffa58` | an `AVG` may lack a process that stood still during it | **Justified, and laxer than it need be.** In seeds 69 and 806 the worker had been bypassed. The oracle does not check that, and excuses any stall of 0.3 s. |
+| `5c94523` | the ideal loader holds a falling rate | True to the docs, and as exact. **It writes a departure from DDP into the oracle**, and does not demand the warning. The kept records of seeds 69, 806 and 999 now pass, and none of the 86 others with a loader and a scheduler fails. |
+| `8e628df`* | a test of the rates replaces one of a warning | A change of design. Stricter on rates, but it does not check that a hold is warned of. |
+| `fc8902d`* | the recipe's best loss is compared with each loss, not their least | **A little laxer**: it passes if no loss is found, in the first run too. It adds that every validation is whole, and changes the recipe to suit. |
+| `63d2714` | the recipe's optimizer takes a missing gradient for zero | No test changed. **The example was changed to get round a real difference**: a step can leave every `.grad` `None`, and other scripts still meet it. |
+| `b08d68d` | a restarted replica's first pass is recorded as abstaining | Justified, since it does abstain. Laxer on that step's quorum and bad input, and stricter in that the pass may never count. |
+| `702f8ce`, `6af8312` | scripts that lose rank 0 save, or save by the rank itself | As strict. They follow changes of design, and the case that must exit 70 is kept. |
+| `f33aa23`, `0f2fce5`* | fewer loaders and releases are expected to be refused | Justified: they are now supported. |
+| `f535a9f`, `6e094f6` | scripts that older releases accept | As strict on the newest. One refusal is skipped, silently, where its option is missing. |
+| `4897647` | Lightning's restart test | Stricter. Its average of the weights is skipped, silently, before release 2.6. |
+| `596fe9d` | a kept `is_leader` must not exit 0 without its save | Stricter. It closes the miss of `5600fa3`. |
+| `8639f74`* | benchmarks time steps with the holdback | Stricter. Earlier figures are not comparable, as the docs say. |
+| `273357b` | four more budgets, and requests' bytes count | Stricter: no limit rose. |
+| `09fec38`, `2895306`, `3855027`, `ab32646`, `7d82c75`, `ed73fd2`* | more cases or assertions | Stricter. |
+| `cff7286`, `0f82c77`*, `2c0c089`*, `dee3001`*, `ed421f5`*, `549a607`*, `9ad50ac`* | tests follow a name or a signature | As strict. |
+| `f43d605`* | `diff` blocks in the docs are not run | Harmless. |

@@ -98,12 +98,14 @@ class Oracle:
         times = [since, until, *(e.t for e in self.events if since < e.t < until)]
         return self.ranks - set.intersection(*map(self._there, times))
 
-    def _stalled(self, since: float, until: float) -> set[int]:
-        """The ranks whose processes stood still between the two, and so may have been bypassed."""
+    def _bypassed(self, since: float, until: float) -> set[int]:
+        """The ranks whose processes stood still between the two, and which a log calls evicted."""
+        logs = "".join(path.read_text() for path in self.folder.glob("w*.log"))
         return {
             life.rank
             for life in self.lives
             if any(start < until and since < end for start, end in life.stalls)
+            and f"w{life.rank} evicted" in logs
         }
 
     def _calls(self, step: int | None, line: int) -> list[Event]:
@@ -122,7 +124,7 @@ class Oracle:
             if verb == "AVG" and step in self.steps:
                 needed &= set(self.steps[step].members or ())
                 if self.launch.skips:
-                    needed -= self._stalled(self.steps[step].t, answer.t)
+                    needed -= self._bypassed(self.steps[step].t, answer.t)
                 due = calls[0].t + SHORT_TIMEOUT
                 if "timeout" in self.case.features and answer.t >= due:
                     needed &= {call.rank for call in calls if call.t < due}

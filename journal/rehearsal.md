@@ -12,6 +12,7 @@ We left residuals out of the record: copying one after every step costs a worker
 | 48 workers, 5 minutes, a busy machine | with both | 78% | the spike, 12 s; the slow link, 9 s; the start, 8 s |
 | 64 workers, 12 minutes, a machine of its own | `f3e596c` | 90.4% | the rack, 13 s; the spike, 11 s; the start, 7 s |
 | 64 workers, 20 minutes, a quiet machine | `df86a30` | 93.0% | healthy steps, 36 s; the rack, 10 s; the checkpoint's flush, 10 s; freezes, 9 s |
+| the same with seed 1 | `844b14b` | 88.0% | healthy steps, 69 s; freezes, 23 s; the checkpoint's flush, 10 s; the start, 9 s |
 
 The rows differ in size and length, and are no comparison. In the first, racks of two behind 4:1 uplinks had half a link each, which no real fleet has.
 
@@ -35,3 +36,8 @@ The worst freeze is rank 0's, which costs its whole 2 s. We looked at bypassing 
 The first two would also not act in the rehearsal until its first checkpoint, where it first asks. The gain is 1.5 s for one freeze in 64, so the aim for the worst freeze stays missed whenever a run strikes rank 0.
 
 The flush and the start are bytes at the links' rate: their floors are 7.6 and 3.8 s. A rack now [returns about 5 s sooner](coming-back.md#small-shards-and-no-chain), which by calculation is worth 2 s of the job, or under 0.2%.
+
+## A worse run
+
+At `844b14b` goodput was 88.0%, where we had expected a little over 93. The median step exposed 96 ms, not 47, and a freeze cost 1.14 s, not 0.46. The run used 18 cores on average.
+The seed differed, and so may the host's load. The cause is not known.

@@ -26,7 +26,7 @@ Line 6 wraps both loaders. Written as two statements, the port has nine.
 - **The fault test crashed every worker once.** The epoch's last batch was a frozen worker's, so a step had no gradient, and every `.grad` was None. Our optimizer stacked no norms. It now takes zeros, as icefall's does. DDP never gives a script that step.
 - **A bias of attention's keys differs from DDP's by 0.013** after two short epochs at 32 bits. Its true gradient is zero, and Adam magnifies the rounding. The test leaves the three `query_key_value` biases out, and holds the rest to 0.001.
 
-The drill took 1 min 46 s on two epochs with a load of 31 on 32 cores, and 5 min 7 s on three with a load of 73. It has not been timed on an idle machine.
+The drill took 1 min 46 s on two epochs with a load of 31 on 32 cores, and 5 min 7 s on three with a load of 73. At a load of 10 it took 4 min 12 s, [which misses the aim of three](drill.md#how-long-it-takes).
 
 ## Accuracy
 

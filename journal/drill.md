@@ -40,3 +40,11 @@ the line. It missed a leader that sleeps in place of a barrier. It also failed t
 
 After the rule for a job's end changed, the same nine were named again, and the control passed. The untracked average is now named by `DataParallel`'s own error. On a crowded machine Lightning's example made only 50 steps,
 and its CSV log was taken for a checkpoint that the resume ignored. Logs no longer count as one.
+
+## How long it takes
+
+At `844b14b` every example passed, four at a time on 32 cores, at a load of about 10. The aim is under 180 s, and three miss it. We have not tried to shorten it.
+
+| JAX | speech | SpeechBrain | Accelerate | Trainer | Lightning | Fabric | the recipe |
+|--:|--:|--:|--:|--:|--:|--:|--:|
+| 70 s | 129 | 152 | 164 | 170 | **180** | **188** | **252** |

@@ -40,4 +40,4 @@ The flush and the start are bytes at the links' rate: their floors are 7.6 and 3
 ## A worse run
 
 At `844b14b` goodput was 88.0%, where we had expected a little over 93. The median step exposed 96 ms, not 47, and a freeze cost 1.14 s, not 0.46. The run used 18 cores on average.
-The seed differed, and so may the host's load. The cause is not known.
+The seed differed, and so may the host's load. The cause is not known, and may be a regression. A short run of `e942c79` beside it was cut off before it reported.

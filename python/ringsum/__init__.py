@@ -19,6 +19,7 @@ from ringsum.errors import (
     Error,
     JoinError,
     OutcomeUnknown,
+    SaveFailed,
     StaleGradient,
     StepAborted,
     TooFarBehind,
@@ -27,6 +28,7 @@ from ringsum.errors import (
 )
 from ringsum.joining import join
 from ringsum.ring import Pending, Ring, WriteOff
+from ringsum.saving import Saved
 from ringsum.state import SharedState
 from ringsum.step import Report, Step, TensorReport
 
@@ -44,6 +46,8 @@ __all__ = [
     "Pending",
     "Report",
     "Ring",
+    "SaveFailed",
+    "Saved",
     "SharedState",
     "StaleGradient",
     "Step",

@@ -7,12 +7,11 @@ that a worker is missing from the answer.
 import functools
 import json
 import logging
-import math
 import os
 import pickle
 import traceback
 import zlib
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass, replace
 from typing import Any, Concatenate, ParamSpec, TypeVar
@@ -20,10 +19,18 @@ from typing import Any, Concatenate, ParamSpec, TypeVar
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from ringsum import ending, exchanges
-from ringsum.errors import CallMismatch, CollectiveTimeout, Error, Unfinished, WorkerMissing
+from ringsum import ending, exchanges, saving
+from ringsum.errors import (
+    CallMismatch,
+    CollectiveTimeout,
+    Error,
+    SaveFailed,
+    Unfinished,
+    WorkerMissing,
+)
 from ringsum.exchanges import Answer, Call, Wait, by_number, some_of
 from ringsum.ring import Ring
+from ringsum.saving import PathLike, Saved
 from ringsum.set_up import BARRIER, SetUp
 from ringsum.settings import rank_in
 
@@ -38,8 +45,8 @@ _WHICH_CALLS = (
 )
 
 _OVERTAKEN = (
-    "it was evicted while it led, so whatever it saved then may have replaced a later step's. "
-    "Look at the step in that file, and give each checkpoint a name of its own"
+    "was evicted while it led, so a file that it wrote then may have replaced a later step's. "
+    "Look at the step in that file"
 )
 
 P = ParamSpec("P")
@@ -83,7 +90,7 @@ def _repeatable(
         before = self._locate(), self._set_up.cursor
         try:
             return method(self, *args, **kwargs)
-        except (CollectiveTimeout, WorkerMissing):
+        except (CollectiveTimeout, SaveFailed, WorkerMissing):
             raise
         except BaseException:
             self._place, self._set_up.cursor = before
@@ -110,19 +117,19 @@ class Collectives:
         """Seconds for which a call waits while the ring cannot go on."""
         self._pid = os.getpid()
         self._set_up = SetUp(ring, settings)
-        self.name = self._set_up.name
+        self.name = self._worker = self._set_up.name
+        """They differ only where a worker is several processes."""
         self.members: tuple[str, ...] = ()
         """The workers that contributed to the last collective."""
         self._place = _Place()
         self._is_pinned = self._is_over_present = False
         self._first_round: int | None = None
-        self._leads: bool | None = None
-        """What the script was last told of that, if it has asked."""
-        self._was_denied = False
-        self._founders = 0
-        self._reads: dict[int, int] = {}
-        """How often the script took a layer's state, in this round and the one before."""
-        self._saved_round: int | None = None
+        self._has_result = False
+        self._absence: str | None = None
+        self._damage: str | None = None
+        """As in `ending.Word`."""
+        self._first_asked: int | None = None
+        """The round in which the script first asked who leads, once it was training."""
         self._doubt = -1, ""
         """Unless the job gets past that round, `finish` raises with that message."""
         self._known: set[str] = set()
@@ -139,9 +146,9 @@ class Collectives:
 
     @property
     def leader(self) -> str:
-        """The first worker that counted in the last step. All agree on it."""
+        """Rank 0 if it was in the last step's ring, or else the first worker that counted there."""
         leader = self._leader()
-        self._tell(leader == self.name)
+        self._tell(leader == self._worker)
         return leader
 
     @property
@@ -149,7 +156,7 @@ class Collectives:
         """For `src=` and the like."""
         ring = self._set_up.ring
         rank = rank_in(self.leader)
-        if rank is None or (ring is not None and ring._rank not in (None, rank_in(self.name))):
+        if rank is None or (ring is not None and ring._rank not in (None, rank_in(self._worker))):
             raise Error(
                 f"{self.name} cannot tell the leader's rank from its name; leave the workers their "
                 "default names, or use collectives.broadcast(values, collectives.leader)"
@@ -159,18 +166,15 @@ class Collectives:
     @property
     def is_leader(self) -> bool:
         """Whether this worker is the `leader`, and is not replaying. It holds for the step."""
-        is_named, place, ring = self._leader() == self.name, self._place, self._set_up.ring
+        is_named, place, ring = self._leader() == self._worker, self._place, self._set_up.ring
         if ring is None:
             return self._tell(is_named and not self._set_up.is_complete)
         if place.is_leader is None:
-            is_current = ring._core.rounds_known() <= place.round
+            is_current = self._is_current(ring, place.round)
             is_current &= not (place.is_copy and place.round > 0)
             if is_named and not is_current and place.leader:
                 logger.warning("%s: it is replaying, so this step has no leader", self.name)
             self._place = replace(place, is_leader=is_named and is_current)
-        # All may take a state for the leader to write. One that each step takes is for other uses.
-        if self._place.is_leader and self._count_reads() > self._reads.get(place.round - 1, 0):
-            self.note_saved()
         return self._tell(bool(self._place.is_leader))
 
     def attach(self, ring: Ring) -> None:
@@ -223,20 +227,22 @@ class Collectives:
         finally:
             self._is_over_present = before
 
-    def note_read(self) -> None:
-        """For wrappers: the script takes the model's state, as it must in order to save it."""
-        now, reads = self._place.round, self._reads
-        self._reads = {now - 1: reads.get(now - 1, 0), now: reads.get(now, 0) + 1}
+    def note_absence(self, how: str) -> None:
+        """For wrappers: if this is rank 0, it has missed files that the script leaves to it."""
+        if self._absence is None and (self._is_rank_0() or self._is_first()):
+            self._absence = how
+            if not self._has_result:
+                logger.warning(
+                    "%s: it %s, so the job will fail at its end unless the script declares its "
+                    "result. %s",
+                    *(self.name, how, ending.USE_SAVE),
+                )
 
-    def note_saved(self) -> None:
-        """For wrappers: this worker has been chosen to write the model."""
-        self._saved_round, self._leads = self._locate().round, True
-
-    def note_step(self, *, was_evicted: bool) -> None:
-        """For wrappers. A leader that stalled may have gone on to write after its successor."""
-        self._founders = 0 if was_evicted else self._founders
-        if was_evicted and self._leads and self._count_reads():
-            self.doubt(_OVERTAKEN)
+    def note_overtaken(self) -> None:
+        """For wrappers: it was evicted while it may have been writing a file of its own."""
+        if self._place.is_leader:
+            self._damage = _OVERTAKEN
+            logger.warning("%s: it %s", self.name, _OVERTAKEN)
 
     def doubt(self, why: str, *, is_fatal: bool = True) -> None:
         """For wrappers: logs that the result may be wrong, and fails if no later step follows."""
@@ -248,21 +254,63 @@ class Collectives:
         """Waits until every live worker has finished too. No step or call may follow.
 
         Raises:
-            Unfinished: Nobody who finished can be taken to have saved the result, or see `doubt`.
+            Unfinished: No result was declared, and rank 0 has been away. Or see `doubt`.
         """
         place, ring = self._locate(), self._set_up.ring
         if ring is not None and not place.is_copy:
             wait = Wait(True, self.timeout, self.quorum_timeout)
-            is_rank_0 = ring._rank == 0 or self.name == "w0"
-            told = self._was_denied, self._leads
-            claim = ending.Claim(is_rank_0, *told, self._count_reads(), self._founders)
-            ending.finish(ring, place.round, self._leader(), claim, wait)
+            copied_at = ring._core.collective_place()[1]
+            if copied_at and self._first_asked is not None and self._first_asked < place.round:
+                self.note_absence("has missed steps, in which the script may have asked who leads")
+            ending.finish(ring, place.round, self._word(), wait)
             if self._doubt[0] >= place.round:
                 raise Unfinished(f"{self.name}: {self._doubt[1]}", (self.name,))
 
     def close(self) -> None:
         """Needed only if no ring was attached. It leaves an attached one open."""
         self._set_up.close()
+
+    @_repeatable
+    def save(
+        self,
+        write: Callable[[str], object],
+        path: PathLike,
+        *,
+        remove: Iterable[PathLike] = (),
+        merge: bool = False,
+        is_result: bool = False,
+    ) -> Saved:
+        """Every worker calls it, and one writes. When it returns on any, `path` is safe on disk.
+
+        If the writer is lost the next one starts again, and the first can then change nothing.
+
+        Args:
+            write: Makes a file or a folder at the path that it is given, with no collective. If it
+                returns a Future, that is waited for.
+            remove: What this save makes needless. It goes only once the save is confirmed.
+            merge: `write` gets an empty folder, whose entries replace their namesakes in `path`.
+            is_result: As `declare_result`, once the save is confirmed.
+
+        Raises:
+            SaveFailed: On every worker, if `write` or the disk failed. Nothing has been removed.
+        """
+        saved = saving.save(self, write, path, remove, merge)
+        self._has_result |= is_result and bool(saved.writer)
+        try:
+            removed = saved.removed and saving.remove(self, saved.removed, saved.path)
+        except SaveFailed as error:
+            logger.warning("%s. %s is saved all the same", error, saved.path)
+            removed = ()
+        return replace(saved, removed=removed)
+
+    @_repeatable
+    def remove(self, paths: Iterable[PathLike]) -> tuple[str, ...]:
+        """All call it. Removes the files and folders that most name, and returns those."""
+        return saving.remove(self, paths, None)
+
+    def declare_result(self) -> None:
+        """Says that the job's result is safe, so that it succeeds whatever becomes of rank 0."""
+        self._has_result = True
 
     @_repeatable
     def barrier(self, timeout: float | None = None) -> tuple[str, ...]:
@@ -334,14 +382,8 @@ class Collectives:
         """The contributions by name. A caller whose `kind` is not that of most others raises."""
         timeout = self.timeout if timeout is None else timeout
         wait = Wait(not self._is_over_present, timeout, self.quorum_timeout)
-        site = _call_site() + (self._set_up.epoch or 0)
-        if (ring := self._set_up.ring) is None or self._is_setting_up_again(ring):
-            answer = self._set_up.recall(kind, site, timeout)
-        else:
-            answer = self._ask(ring, kind, site, data, wait)
-            self._check_kind(kind, answer, wait)
-            if self._place.round == 0 or self._is_pinned:
-                self._set_up.record(answer)
+        answer = self._call(data, kind, wait.for_behind, timeout)
+        if not self._is_recalling():
             self._log_missing(answer, wait)
         if wait.for_behind and (late := answer.that_are("late", "behind")):
             raise CollectiveTimeout(
@@ -352,12 +394,51 @@ class Collectives:
         self.members = tuple(answer.parts)
         return answer.parts
 
+    def _call(self, data: bytes, kind: str, for_behind: bool, timeout: float) -> Answer:
+        site = _call_site() + (self._set_up.epoch or 0)
+        if (ring := self._set_up.ring) is None or self._is_recalling():
+            return self._set_up.recall(kind, site, timeout)
+        wait = Wait(for_behind, timeout, self.quorum_timeout)
+        answer = self._ask(ring, kind, site, data, wait)
+        self._check_kind(kind, answer, wait)
+        if self._place.round == 0 or self._is_pinned:
+            self._set_up.record(answer)
+        return answer
+
+    def _is_recalling(self) -> bool:
+        return (ring := self._set_up.ring) is None or self._is_setting_up_again(ring)
+
+    def _begin_change(self, offer: bytes, kind: str) -> dict[str, bytes] | None:
+        """The first call of a save or a removal. None if the job is long past it."""
+        cursor = self._set_up.cursor
+        try:
+            answer = self._call(offer, kind, False, self.timeout)
+        except CallMismatch:
+            if not self._is_recalling():
+                raise
+            self._set_up.cursor = cursor
+            return None
+        if len(passed := answer.that_are("passed")) > len(answer.parts):
+            raise CallMismatch(
+                f"{self.name} called a {kind} where {some_of(passed)} made no call. Call it on "
+                f"every worker, and not under `rank == 0` or is_leader. {_WHICH_CALLS}"
+            )
+        self.members = tuple(answer.parts)
+        return answer.parts
+
+    def _on_first(self, work: Callable[[], T]) -> T:
+        """Where a worker is several processes, the first does it, and all get the result."""
+        return work()
+
+    def _on_each(self, work: Callable[[], T]) -> list[T]:
+        """Where a worker is several processes, each does it, and all get every result."""
+        return [work()]
+
     def _start(self) -> None:
         self._place = _Place()
         self._locate()
         if self._set_up.ring is not None:
-            self._known.update(members := self._set_up.ring.members)
-            self._founders = len(members) if self._set_up._is_founder() else 0
+            self._known.update(self._set_up.ring.members)
 
     def _locate(self) -> _Place:
         """Follows the ring's steps, unless pinned, and its copies of the model."""
@@ -379,16 +460,31 @@ class Collectives:
             self._set_up.end()
         return self._place
 
-    def _count_reads(self) -> float:
-        now = self._place.round
-        return math.inf if self._saved_round == now else self._reads.get(now, 0)
-
     def _tell(self, leads: bool) -> bool:
-        """Without a wrapper no save can be seen, and so a worker that asks is taken to make one."""
-        self._leads, self._was_denied = leads, self._was_denied or not leads
-        if leads and not self._is_pinned:
-            self.note_saved()
+        round, ring = self._place.round, self._set_up.ring
+        if self._first_asked is None and round > 0:
+            self._first_asked = round
+        # With names of the script's own, an idle worker hands the lead on, and that is no fault.
+        skipped = getattr(ring and ring.last_outcome, "skipped", ())
+        if not leads and self._is_first() and (self._worker == "w0" or self._worker not in skipped):
+            self.note_absence("was told that it does not lead")
         return leads
+
+    def _is_current(self, ring: Ring, round: int) -> bool:
+        return ring._core.rounds_known() <= round
+
+    def _word(self) -> ending.Word:
+        return ending.Word(self._has_result, self._is_rank_0(), self._absence, self._damage)
+
+    def _is_first(self) -> bool:
+        """Whether this worker leads a job that has no faults."""
+        if rank_in(self._worker) is not None:
+            return self._worker == "w0"
+        return self._worker == min(self._known | {self._worker}, key=by_number)
+
+    def _is_rank_0(self) -> bool:
+        rank = None if self._set_up.ring is None else self._set_up.ring._rank
+        return self._is_first() if rank is None else rank == 0
 
     def _mark_top(self) -> None:
         if (place := self._locate()).since_top is None:
@@ -406,8 +502,8 @@ class Collectives:
             return "w0"
         if place.is_copy and place.round > 0 and not self._is_setting_up_again(ring):
             # It has seen no step yet. Should this be wrong, a broadcast from it raises.
-            return min(set(ring.members) - {self.name} or ring.members, key=by_number)
-        return min(ring.members, key=by_number) if rank_in(self.name) is None else "w0"
+            return min(set(ring.members) - {self._worker} or ring.members, key=by_number)
+        return min(ring.members, key=by_number) if rank_in(self._worker) is None else "w0"
 
     def _ask(self, ring: Ring, kind: str, site: int, data: bytes, wait: Wait) -> Answer:
         place = self._place

@@ -1,11 +1,11 @@
-"""The end of a job: workers wait for one another, and fail if its result cannot have been saved."""
+"""The end of a job: workers wait for one another, and fail unless its result has been saved."""
 
 import atexit
 import json
 import logging
 import os
 import sys
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Mapping
 from typing import NamedTuple
 
 from ringsum import _core
@@ -17,9 +17,10 @@ logger = logging.getLogger("ringsum")
 
 UNFINISHED = 70
 """The exit code of a worker that did its part, in a job whose result was not saved."""
-_SAVE_AS_LEADER = (
-    "To survive the loss of rank 0, take and save the model's state_dict() after the last step, "
-    "inside `if model.is_leader:`, and not under `rank == 0` or an answer that was kept"
+USE_SAVE = (
+    "To survive the loss of rank 0, save on every worker with model.save(state, path), and give "
+    "is_result=True for the job's result. A job that needs no file from rank 0 can say so with "
+    "model.collectives.declare_result()"
 )
 _STILL_TRAINING = (
     "It is still training. If it has restarted and counts from 0, loop over model.steps(). If "
@@ -31,36 +32,40 @@ _unfinished: dict[Ring, Callable[[], None]] = {}
 os.register_at_fork(after_in_child=_unfinished.clear)
 
 
-class Claim(NamedTuple):
-    """What a worker that finishes knows of the job's result."""
+class Word(NamedTuple):
+    """What a worker that finishes says of the job's result."""
 
+    has_result: bool
+    """The script has declared that it is saved."""
     is_rank_0: bool
-    was_denied: bool
-    """It has been told that it does not lead, and may have kept that answer."""
-    leads: bool | None
-    """What it was last told of that, if it has asked."""
-    reads: float
-    """How often it has taken a layer's state since the last step."""
-    founders: int
-    """How many began the job with it, or 0 if it has been evicted since or came later."""
+    absence: str | None
+    """How this worker, which a healthy job leaves its files to, has been away."""
+    damage: str | None
+    """Why a file may be wrong, whatever else was saved."""
 
 
-def _is_saved(claims: Collection[Claim]) -> bool:
-    """A state that all take may be for rank 0 to write, or for no file at all."""
-    usual = min(c.reads for c in claims) if len(claims) > 1 else 0
-    return (
-        any(c.is_rank_0 and not c.was_denied for c in claims)
-        or any((c.leads or c.is_rank_0) and c.reads > usual for c in claims)
-        or all(c.founders == len(claims) for c in claims)
-    )
+def _objection(words: Mapping[str, Word]) -> tuple[str, str] | None:
+    """The worker because of which the job has not succeeded, and why."""
+    for name, word in words.items():
+        if word.damage:
+            return name, f"{name} {word.damage}"
+    if any(word.has_result for word in words.values()):
+        return None
+    unsaved = "so the job's result may not have been saved. Resume from the last checkpoint"
+    for name, word in words.items():
+        if word.absence:
+            return name, f"{'rank 0' if word.is_rank_0 else name} {word.absence}, {unsaved}"
+    if any(word.is_rank_0 for word in words.values()):
+        return None
+    return "w0", f"rank 0 did not finish, {unsaved}"
 
 
-def finish(ring: Ring, round: int, leader: str, claim: Claim, wait: Wait) -> None:
-    """Meets the others before `round`, and checks that one of them has saved the result."""
+def finish(ring: Ring, round: int, word: Word, wait: Wait) -> None:
+    """Meets the others before `round`, and checks that the job has succeeded."""
     try:
-        answer = exchange(ring, round, None, json.dumps(claim).encode(), wait)
+        answer = exchange(ring, round, None, json.dumps(word).encode(), wait)
     except StepAborted as error:
-        if _is_saved([claim]):
+        if _objection({ring.name: word}) is None:
             return logger.warning("%s: it ends without word of the others: %s", ring.name, error)
         raise Unfinished(f"{ring.name} cannot tell whether the job finished: {error}") from None
     except Error:
@@ -73,22 +78,13 @@ def finish(ring: Ring, round: int, leader: str, claim: Claim, wait: Wait) -> Non
             "%s: it ends, though %s has not finished within %g s",
             *(ring.name, some_of(late), wait.timeout),
         )
-    others = (part for name, part in answer.parts.items() if name != ring.name)
-    claims = [claim, *(Claim(*json.loads(part)) for part in others)]
-    asks = any(each.leads is not None for each in claims)
-    saver = leader if asks else "w0"
-    if _is_saved(claims) or saver in answer.that_are("late"):
-        return
-    if saver in (ring.name, *answer.parts):
-        what = f"a worker has been lost, and {saver}, which led, took no state_dict() of its own"
-    else:
-        what = f"{f'the leader, {saver},' if asks else 'rank 0'} did not finish"
-    advice = _STILL_TRAINING if saver in passed else _SAVE_AS_LEADER
-    raise Unfinished(
-        f"{ring.name}: {what}, so the job's result may not have been saved. Resume from the last "
-        f"checkpoint. {advice}",
-        (saver,),
-    )
+    words = {name: Word(*json.loads(part)) for name, part in answer.parts.items()}
+    if "w0" in answer.that_are("late"):  # It is still at work, and its own exit code will tell.
+        words["w0"] = Word(False, True, None, None)
+    if objection := _objection(words | {ring.name: word}):
+        name, why = objection
+        advice = _STILL_TRAINING if name in passed else USE_SAVE
+        raise Unfinished(f"{ring.name}: {why}. {advice}", (name,))
 
 
 def finish_at_exit(ring: Ring, finish: Callable[[], None]) -> None:

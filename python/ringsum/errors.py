@@ -61,5 +61,16 @@ class CollectiveTimeout(_NamesWorkers):
     """`workers` are alive, and did not come to a collective in time. Every caller raises it."""
 
 
+class SaveFailed(_NamesWorkers):
+    """The writer could not save or remove a file, as on a full disk. Every caller raises it."""
+
+    def __init__(
+        self, message: str, workers: tuple[str, ...] = (), draft: str | None = None
+    ) -> None:
+        super().__init__(message, workers)
+        self.draft = draft
+        """Where a whole draft has been kept, if there was one."""
+
+
 class Unfinished(_NamesWorkers):
-    """The job is over, and the worker that was to save its result did not finish."""
+    """The job is over, and its result may not have been saved."""

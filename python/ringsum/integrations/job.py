@@ -117,7 +117,7 @@ class Job:
         self._wrote_at = self.model.step if writes and self.model else self._wrote_at
         # A script that chooses its own paths may well leave its last save to rank 0.
         if writes and is_model and path is None:
-            self.collectives.note_saved()
+            self.collectives.declare_result()
         return writes
 
     def writes_unasked(self, *, is_model: bool = True) -> bool:
@@ -131,7 +131,7 @@ class Job:
         has_trained = self.model is not None and self.model._progress.last_outcome is not None
         writes = (is_leader or dist.get_rank() == 0) and (has_trained or not self.joined_late)
         if writes and is_model:
-            self.collectives.note_saved()
+            self.collectives.declare_result()
         return writes
 
     def gather(self, own: T) -> dict[int, T]:

@@ -16,6 +16,8 @@ from torch.nn.parallel import DistributedDataParallel
 from torch.optim import Optimizer
 from torch.optim.optimizer import register_optimizer_step_post_hook
 
+from ringsum.collectives import Collectives
+from ringsum.saving import PathLike, Saved
 from ringsum.step import Step
 from ringsum.torch import private
 from ringsum.torch.checkpoint import RingsumState
@@ -27,6 +29,7 @@ from ringsum.torch.private import GradBucket
 from ringsum.torch.progress import has_gradient
 from ringsum.torch.support import Unsupported
 from ringsum.torch.widths import choose_bits, choose_tuning, watch_optimizers, widths_of
+from ringsum.torch.writing import writer_of
 
 
 class HookState:
@@ -80,6 +83,8 @@ class HookState:
         self._buckets: list[tuple[Tensor, Tensor, Future[Tensor]]] = []
         """Each one's first parameter, its averages, and DDP's wait for it."""
         self.ring = self._exchange.ring
+        self._collectives = Collectives(self.ring)
+        self._collectives.quorum_timeout = quorum_timeout
         self._update = _Update(parameters.values())
         weakref.finalize(self, register_optimizer_step_post_hook(self._update.note).remove)
         self.ringsum_state = RingsumState(self.ring, model.module, None, self._update.is_due)
@@ -92,6 +97,19 @@ class HookState:
     def load_state_dict(self, state: Mapping[str, Any]) -> None:
         """Every rank calls it, between the same two steps."""
         self.ringsum_state.load_state_dict(state)
+
+    def save(
+        self,
+        state: Any,
+        path: PathLike,
+        *,
+        remove: Iterable[PathLike] = (),
+        merge: bool = False,
+        is_result: bool = False,
+    ) -> Saved:
+        """As `DataParallel.save`. Every rank calls it."""
+        write = writer_of(state)
+        return self._collectives.save(write, path, remove=remove, merge=merge, is_result=is_result)
 
     @cached_property
     def _scaler(self) -> GradScaler | None:

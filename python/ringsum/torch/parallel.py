@@ -20,6 +20,7 @@ from torch.optim import Optimizer
 
 from ringsum import ending
 from ringsum.errors import BadInput
+from ringsum.saving import PathLike, Saved
 from ringsum.set_up import START
 from ringsum.settings import rank_in
 from ringsum.step import Array, Step
@@ -43,6 +44,7 @@ from ringsum.torch.support import (
 )
 from ringsum.torch.uses import Uses
 from ringsum.torch.widths import choose_bits, choose_tuning
+from ringsum.torch.writing import writer_of
 
 logger = logging.getLogger("ringsum")
 
@@ -160,7 +162,9 @@ class DataParallel(nn.Module):
             )
             self.collectives = self._collectives_for(self.ring, quorum_timeout)
             self._check_start()
-            self._uses = Uses(self.collectives.note_read)
+            if self._progress.uses_leader:
+                self.collectives.note_absence("was restarted, in a script that asks who leads")
+            self._uses = Uses()
             for part in (module, *also):
                 self._uses.watch(part)
             self._hooks = [
@@ -208,7 +212,7 @@ class DataParallel(nn.Module):
 
     @property
     def leader(self) -> int:
-        """The leader's rank, for `src=`. It is 0 whenever that rank counted in the last step."""
+        """The leader's rank, for `src=`. It is 0 whenever that rank was in the last step's ring."""
         return self.collectives.leader_rank
 
     def steps(self, start_or_stop: int, stop: int | None = None, /) -> Iterator[int]:
@@ -246,6 +250,28 @@ class DataParallel(nn.Module):
             self._first_stop = stop if start == 0 < stop <= self.step else self._first_stop
             progress.leave_loop(was_in_loop)
         self._signals.release()
+
+    def save(
+        self,
+        state: Any,
+        path: PathLike,
+        *,
+        remove: Iterable[PathLike] = (),
+        merge: bool = False,
+        is_result: bool = False,
+    ) -> Saved:
+        """Every worker calls it, and one writes `state` with `torch.save`. See `Collectives.save`.
+
+        `state` may also be a function, which makes a file or a folder at the path that it is given.
+        """
+        self._progress.uses_save = True
+        try:
+            write = writer_of(state)
+            return self.collectives.save(
+                write, path, remove=remove, merge=merge, is_result=is_result
+            )
+        finally:
+            self._uses.has_read = False  # That was for this save.
 
     def flush_every(self, steps: int) -> None:
         """Has the residuals be zero whenever `step` is a multiple of that. 0 turns it off."""
@@ -366,7 +392,7 @@ class DataParallel(nn.Module):
             raise Unsupported(
                 f"rank 0 has restarted at step {self.step}, and would repeat what follows "
                 f"model.steps({stop}), such as a save, with later weights. Leave out the loops "
-                "that end before model.step, or save under `if model.is_leader:`"
+                "that end before model.step, or save with model.save()"
             )
 
     def _check_warm_start(self, stop: int) -> None:
@@ -407,9 +433,15 @@ class DataParallel(nn.Module):
         return self._missed is not None or self._progress.is_update_due
 
     def _on_load(self) -> None:
+        self._note_eviction()
         self.ringsum_state.note_copy()
         self._is_stale = True
         self._exchange.discard()
+
+    def _note_eviction(self) -> None:
+        """Nothing can stop a write that a frozen leader had begun, so it fails the job."""
+        if self._replica.has_made_a_pass and self._uses.has_read:
+            self.collectives.note_overtaken()
 
     @property
     def _missed(self) -> Outcome | None:
@@ -419,7 +451,8 @@ class DataParallel(nn.Module):
 
     @property
     def _saves_as_rank_0(self) -> bool:
-        return self.ring._rank == 0 and not self._progress.uses_leader
+        progress = self._progress
+        return self.ring._rank == 0 and not (progress.uses_leader or progress.uses_save)
 
     @property
     def _takes_part(self) -> bool:
@@ -595,9 +628,9 @@ class DataParallel(nn.Module):
         if self._listener is not None and self._progress.in_loop:
             self._listener(outcome)
         self.last_step = outcome if isinstance(outcome, Step) else None
-        if isinstance(outcome, Step):
-            was_in_ring = self.ring.name in (*outcome.members, *outcome.skipped)
-            self.collectives.note_step(was_evicted=not was_in_ring)
+        if isinstance(outcome, Step) and self.ring.name not in (*outcome.members, *outcome.skipped):
+            self._note_eviction()
+        self._uses.has_read = False
         self._progress.count(self.ring.last_outcome)
         self.collectives.pin(is_training=self._progress.first_step is None)
         self._weight, self._is_weighed = 1.0, False

@@ -24,7 +24,10 @@ STEP_KEY = "ringsum_step"
 """In the first group of a saved optimizer. PyTorch keeps a group's unknown keys when it loads one,
 so this reaches us even if the script loads its checkpoint before it wraps the model."""
 
-_COPIED = ("step", "first_step", "saved_step", "source", "in_loop", "passes", "top", "uses_leader")
+_COPIED = (
+    *("step", "first_step", "saved_step", "source", "in_loop", "passes", "top"),
+    *("uses_leader", "uses_save"),
+)
 
 Source = Literal["counting", "script", "ringsum_state", "nowhere"]
 
@@ -52,7 +55,7 @@ class Progress:
         self._last_passes = 1
         self.passes_owed = 0
         """How many more the job had made when it gave out this worker's copy."""
-        self.uses_leader = False
+        self.uses_leader = self.uses_save = False
         self.is_new = False
         """This worker has joined a running job, and its optimizer has yet to apply a step."""
         self.yet_to_update: set[Optimizer] = set()

@@ -2,7 +2,7 @@
 
 import gc
 import weakref
-from collections.abc import Callable, Iterable
+from collections.abc import Iterable
 from typing import Any
 
 from torch import Tensor, nn
@@ -13,10 +13,10 @@ from ringsum.torch.weak import WeakHook
 
 
 class Uses:
-    """`on_read` is called when the script takes a watched layer's `state_dict()`, or pickles it."""
-
-    def __init__(self, on_read: Callable[[], None]) -> None:
-        self.on_read = on_read
+    def __init__(self) -> None:
+        self.has_read = False
+        """The script has taken a watched layer's `state_dict()`, or pickled it. That may raise a
+        doubt of its own files, and never shows that it wrote any."""
         self.copies: weakref.WeakSet[nn.Module] = weakref.WeakSet()
         """The deep copies of watched layers."""
         self._hooks: list[RemovableHandle] = []
@@ -46,7 +46,7 @@ class _Hook:
 
     def __call__(self, *_: object) -> None:
         if (uses := self._uses()) and not private.is_running():  # There it is we who read.
-            uses.on_read()
+            uses.has_read = True
 
     def __reduce__(self) -> tuple[type, tuple[()]]:
         self()

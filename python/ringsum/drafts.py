@@ -1,0 +1,193 @@
+"""What the writer of a save does on the disk. `saving` decides when it may.
+
+Each attempt has a hidden folder of its own, beside the name that it changes. Every change to that
+name is a rename into or out of this folder. So whoever takes the folder away fences the attempt:
+its writer may wake at any time, and can then change nothing.
+"""
+
+import ctypes
+import errno
+import hashlib
+import os
+import re
+import secrets
+import shutil
+from collections.abc import Callable, Iterable
+from contextlib import suppress
+from pathlib import Path
+
+_AT_FDCWD, _RENAME_EXCHANGE = -100, 2
+
+
+def new_token() -> str:
+    return secrets.token_hex(8)
+
+
+class Draft:
+    """One attempt to replace or remove `path`. With `merge`, to replace some of what it holds."""
+
+    def __init__(self, path: str, token: str, *, merge: bool = False) -> None:
+        self.path, self._token, self._merge = Path(path).absolute(), token, merge
+        self._parent, self._name = self.path.parent, self.path.name
+        if merge:
+            self._parent, self._name = self.path, self.path.resolve().name
+        self.folder = self._folder_of(token)
+        self.new, self.whole = (self.folder / stage / self._name for stage in ("new", "whole"))
+        """Where it is written, and where it lies once it is complete and synced."""
+
+    def open(self) -> list[str]:
+        """Returns the tokens of the other attempts at this name that the disk shows."""
+        missing = [each for each in (self._parent, *self._parent.parents) if not each.exists()]
+        (self.new if self._merge else self.new.parent).mkdir(parents=True)
+        for each in missing:
+            _sync(each.parent)
+        found = (_token_in(entry, self._name, "draft") for entry in os.listdir(self._parent))
+        return [token for token in found if token and token != self._token]
+
+    def sync(self) -> None:
+        if not os.path.lexists(self.new) or (_is_folder(self.new) and not os.listdir(self.new)):
+            raise FileNotFoundError(
+                f"nothing was written at {self.new}. The function must write at exactly the path "
+                "that it is given, on whichever rank it is called"
+            )
+        if _is_open(self.new):
+            raise OSError(f"{self.new} is still open. Close it, or return a Future to wait for")
+        for folder, _, files in os.walk(self.new.parent, onerror=_raise):
+            for each in (*(Path(folder, name) for name in files), Path(folder)):
+                if not each.is_symlink():
+                    _sync(each)
+
+    def seal(self) -> None:
+        self.new.parent.rename(self.whole.parent)
+        _sync(self.folder)
+
+    def check_nothing_is_lost(self) -> None:
+        """A folder may hold more than an earlier save, such as all the run's checkpoints."""
+        for source, target in self._moves():
+            is_swap = _is_folder(source) and target.is_dir()
+            if is_swap and (more := sorted({*os.listdir(target)} - {*os.listdir(source)})):
+                raise FileExistsError(
+                    f"{target} holds {', '.join(more[:3])}, which the new folder lacks. Save "
+                    "under another name, or give merge=True to keep what else is there"
+                )
+
+    def fence(self, tokens: Iterable[str]) -> list[Path]:
+        """Takes those attempts' folders away from their writers, and returns where they are now."""
+        moved = []
+        for token in tokens:
+            with suppress(FileNotFoundError):
+                moved.append(self._folder_of(token).rename(self._folder_of(new_token())))
+        return moved
+
+    def publish(self) -> None:
+        for source, target in self._moves():
+            kept = _kept_for(target)
+            if _is_folder(source) and target.is_dir():
+                self._swap(source, target)
+            else:
+                source.replace(target)
+            _sync(self._parent)
+            self._take(kept)
+
+    def remove(self) -> None:
+        kept = _kept_for(self.path)
+        self._take(self.path)
+        _sync(self._parent)
+        self._take(kept)
+
+    def _moves(self) -> list[tuple[Path, Path]]:
+        if self._merge:
+            return [(each, self.path / each.name) for each in sorted(self.whole.iterdir())]
+        return [(self.whole, self.path)]
+
+    def _swap(self, source: Path, target: Path) -> None:
+        """Where two folders cannot be exchanged, as on NFS, the name becomes a link."""
+        if _exchange(source, target):
+            return
+        kept, link = (
+            target.with_name(_hidden(target.name, self._token, "kept")),
+            self.folder / "link",
+        )
+        link.symlink_to(kept.name)
+        source.rename(kept)
+        if _is_folder(target):
+            self._take(target)
+        link.replace(target)
+
+    def _take(self, path: Path | None) -> None:
+        """It is deleted with this attempt's folder, so no name ever stands for half of it."""
+        if path is not None and os.path.lexists(path):
+            path.rename(self.folder / new_token())
+
+    def _folder_of(self, token: str) -> Path:
+        return self._parent / _hidden(self._name, token, "draft")
+
+
+def delete(folders: Iterable[Path]) -> None:
+    """What stays is found again by the next save of that name."""
+    for folder in folders:
+        shutil.rmtree(folder, ignore_errors=True)
+
+
+def holds(outer: str, inner: str) -> bool:
+    """Whether removing `outer` would take `inner` with it, by whatever links they are named."""
+    entry = _entry(Path(outer).absolute())
+    inside = Path(inner).absolute()
+    steps = {_entry(each) for each in (inside, *inside.parents)}
+    return entry in steps or inside.resolve().is_relative_to(entry)
+
+
+def _entry(path: Path) -> Path:
+    return path.resolve() if path.name == ".." else path.parent.resolve() / path.name
+
+
+def _hidden(name: str, token: str, suffix: str) -> str:
+    """Without the name itself, since programs find checkpoints by parts of theirs."""
+    return f".ringsum-{hashlib.sha256(os.fsencode(name)).hexdigest()[:16]}-{token}.{suffix}"
+
+
+def _token_in(entry: str, name: str, suffix: str) -> str | None:
+    match = re.fullmatch(r"\.ringsum-\w+-(\w+)\.\w+", entry)
+    return match[1] if match and entry == _hidden(name, match[1], suffix) else None
+
+
+def _kept_for(path: Path) -> Path | None:
+    """The folder that `path` stands for, if an earlier save made it a link."""
+    is_ours = path.is_symlink() and _token_in(os.readlink(path), path.name, "kept")
+    return path.with_name(os.readlink(path)) if is_ours else None
+
+
+def _is_folder(path: Path) -> bool:
+    return path.is_dir() and not path.is_symlink()
+
+
+def _is_open(path: Path) -> bool:
+    """By this process, which is then writing in the background or has yet to flush."""
+    real, opened = _entry(path), Path("/proc/self/fd")
+    for descriptor in opened.iterdir() if opened.exists() else ():
+        with suppress(OSError):
+            is_ours = Path(os.readlink(descriptor)).is_relative_to(real)
+            if is_ours and descriptor.lstat().st_mode & 0o200:
+                return True
+    return False
+
+
+def _exchange(one: Path, other: Path) -> bool:
+    rename: Callable[..., int] | None = getattr(ctypes.CDLL(None), "renameat2", None)
+    paths = _AT_FDCWD, os.fsencode(one), _AT_FDCWD, os.fsencode(other)
+    return rename is not None and rename(*paths, _RENAME_EXCHANGE) == 0
+
+
+def _sync(path: Path) -> None:
+    descriptor = os.open(path, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    except OSError as error:
+        if not (error.errno in (errno.EINVAL, errno.ENOTSUP) and path.is_dir()):
+            raise  # Some file systems cannot sync a folder, and have no need to.
+    finally:
+        os.close(descriptor)
+
+
+def _raise(error: OSError) -> None:
+    raise error

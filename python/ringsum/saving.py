@@ -1,0 +1,302 @@
+"""A save that survives its writer, and that a writer which stalled cannot undo.
+
+1. All agree on a writer, which prepares a draft under a name of its own.
+2. All agree that it has. Only then does it fence every earlier attempt, and rename its draft.
+3. All agree that it has.
+
+If the writer is lost at any point, the next one starts again. A removal is made in the same way.
+Every branch depends only on what was agreed, so a worker that replays takes the same ones.
+"""
+
+import logging
+import math
+import os
+import pickle
+import socket
+from collections import Counter
+from collections.abc import Callable, Iterable, Sequence
+from dataclasses import dataclass
+from pathlib import Path
+from typing import TYPE_CHECKING, Any, NamedTuple
+
+from ringsum import drafts
+from ringsum.drafts import Draft
+from ringsum.errors import CollectiveTimeout, Error, SaveFailed
+
+if TYPE_CHECKING:
+    from ringsum.collectives import Collectives
+
+logger = logging.getLogger("ringsum")
+
+PathLike = str | os.PathLike[str]
+
+_POLL_SECONDS = 10.0
+"""While a slow writer is waited for. No other worker can delay a save's stage by more."""
+
+
+@dataclass(frozen=True)
+class Saved:
+    """A save that all have confirmed."""
+
+    path: str
+    writer: str = ""
+    """Empty on a restarted worker whose set-up repeats a save that the job is long past."""
+    host: str = ""
+    """The writer's, in case the workers do not share the folder."""
+    is_writer: bool = False
+    removed: tuple[str, ...] = ()
+    value: Any = None
+    """What the function returned, if that was a dict."""
+
+
+class _Offer(NamedTuple):
+    token: str
+    """It tells a process from an earlier one of the same name, whose answers it may hear."""
+    rank: tuple[bool, bool]
+    """The lowest writes."""
+    host: str
+    timeout: float
+    remove: tuple[str, ...]
+
+
+class _Report(NamedTuple):
+    failure: str | None = None
+    value: Any = None
+    kept: str | None = None
+
+
+class _Change:
+    """What a writer does, in the two stages. A replica's processes all run it, as one."""
+
+    def __init__(self, calls: "Collectives", what: str) -> None:
+        self.calls, self.what = calls, what
+        self.to_fence: dict[Draft, list[str]] = {}
+        """Each of this attempt's drafts, with the attempts that the disk showed beside it."""
+        self.kept: str | None = None
+        """A whole draft, which must outlive a failure."""
+        self.cause: Exception | None = None
+        self.is_repeat = False
+        """An earlier attempt was told to go ahead, and may have."""
+
+    def prepare(self, token: str, remove: Sequence[str]) -> Any:
+        raise NotImplementedError
+
+    def apply(self, draft: Draft) -> None:
+        raise NotImplementedError
+
+    def commit(self, earlier: Sequence[str]) -> None:
+        """What was listed before an agreement that we had a part in cannot be a later attempt's."""
+
+        def work() -> None:
+            for draft, listed in self.to_fence.items():
+                fenced = draft.fence({*earlier, *listed})
+                self.apply(draft)
+                drafts.delete([*fenced, draft.folder])
+
+        self.on_first(work)
+        self.kept = None
+
+    def give_up(self, earlier: Sequence[str]) -> None:
+        """Once all know of our failure. Half-written drafts may be what has filled the disk."""
+
+        def work() -> None:
+            for draft, listed in self.to_fence.items():
+                fenced = draft.fence({*earlier, *listed})
+                drafts.delete(each for each in fenced if not (each / "whole").exists())
+
+        self.calls._on_first(lambda: self._try(work))
+
+    def discard(self) -> None:
+        self.kept, folders, self.to_fence = None, [draft.folder for draft in self.to_fence], {}
+        self.calls._on_first(lambda: drafts.delete(folders))
+
+    def open(self, draft: Draft) -> None:
+        self.to_fence[draft] = []
+        self.to_fence[draft] = self.on_first(draft.open)
+
+    def on_first(self, work: Callable[[], Any]) -> Any:
+        return _value_of([self.calls._on_first(lambda: self._try(work))])
+
+    def on_each(self, work: Callable[[], Any]) -> Any:
+        return _value_of(self.calls._on_each(lambda: self._try(work)))
+
+    def _try(self, work: Callable[[], Any]) -> tuple[str | None, Any]:
+        try:
+            return None, work()
+        except Exception as error:
+            self.cause = error
+            return f"{type(error).__name__}: {error}"[:1000], None
+
+
+class _Failed(Exception):
+    """On every process of the writer."""
+
+
+def _value_of(outcomes: Sequence[tuple[str | None, Any]]) -> Any:
+    if failure := next((failure for failure, _ in outcomes if failure), None):
+        raise _Failed(failure)
+    return outcomes[0][1]
+
+
+class _Write(_Change):
+    def __init__(
+        self, calls: "Collectives", write: Callable[[str], object], path: str, merge: bool
+    ) -> None:
+        super().__init__(calls, f"save of {path}")
+        self._write, self._path, self._merge = write, path, merge
+
+    def prepare(self, token: str, remove: Sequence[str]) -> Any:
+        self.open(draft := Draft(self._path, token, merge=self._merge))
+        value = self.on_each(lambda: self._fill(draft))
+        self.on_each(draft.sync)
+        self.on_first(draft.seal)
+        self.kept = str(draft.whole)
+        if not self.is_repeat:
+            self.on_first(draft.check_nothing_is_lost)
+        return value
+
+    def apply(self, draft: Draft) -> None:
+        draft.publish()
+
+    def _fill(self, draft: Draft) -> Any:
+        value = self._write(str(draft.new))
+        if callable(wait := getattr(value, "result", None)):
+            value = wait()
+        return pickle.loads(pickle.dumps(value)) if type(value) is dict else None
+
+
+class _Removal(_Change):
+    def __init__(self, calls: "Collectives", spared: str | None) -> None:
+        super().__init__(calls, "removal of files")
+        self._spared = spared
+
+    def prepare(self, token: str, remove: Sequence[str]) -> Any:
+        def choose() -> list[tuple[str, bool]]:
+            free = [p for p in remove if not (self._spared and drafts.holds(p, self._spared))]
+            inner = {p for p in free if not {*map(str, Path(p).parents)}.isdisjoint(free)}
+            return [(p, p not in inner and Path(p).parent.is_dir()) for p in free]
+
+        chosen = self.on_first(choose)
+        for path in (path for path, is_there in chosen if is_there):
+            self.open(Draft(path, token))
+        return tuple(path for path, _ in chosen)
+
+    def apply(self, draft: Draft) -> None:
+        draft.remove()
+
+
+def save(
+    calls: "Collectives",
+    write: Callable[[str], object],
+    path: PathLike,
+    remove: Iterable[PathLike],
+    merge: bool,
+) -> Saved:
+    """Returns in `removed` the names that are agreed, and yet to be removed."""
+    path = str(Path(path))
+    return _agree(_Write(calls, write, path, merge), path, _names(remove))
+
+
+def remove(calls: "Collectives", paths: Iterable[PathLike], spared: str | None) -> tuple[str, ...]:
+    return _agree(_Removal(calls, spared), "", _names(paths)).value or ()
+
+
+def _names(paths: Iterable[PathLike]) -> tuple[str, ...]:
+    if isinstance(paths, str | os.PathLike):
+        raise TypeError(f"give a list of the paths to remove, as [{paths!r}]")
+    names = tuple(sorted({str(Path(path)) for path in paths}))
+    if unnamed := [name for name in names if Path(name).name in ("", "..")]:
+        raise ValueError(f"{unnamed[0]!r} is not the name of something that can be removed")
+    return names
+
+
+def _agree(change: _Change, path: str, remove: tuple[str, ...]) -> Saved:
+    calls, earlier = change.calls, list[str]()
+    while True:
+        ours = calls._on_first(drafts.new_token)
+        is_new = calls._set_up.ring is not None and calls._set_up.ring.joined_late
+        rank = is_new, calls._leader() != calls._worker
+        offer = _Offer(ours, rank, socket.gethostname(), calls.timeout, remove)
+        parts = calls._begin_change(pickle.dumps(tuple(offer)), change.what)
+        if parts is None:
+            return Saved(path)
+        offers = {name: _Offer(*pickle.loads(part)) for name, part in parts.items()}
+        writer = min(offers, key=lambda name: offers[name].rank)
+        votes = Counter(name for each in offers.values() for name in each.remove)
+        remove = tuple(sorted(name for name in votes if 2 * votes[name] > len(offers)))
+        attempt = _Attempt(change, writer, offers[writer], offers[writer].token == ours)
+        if (report := attempt.run(remove, earlier)) is not None:
+            host = offers[writer].host
+            return Saved(path, writer, host, attempt.is_ours, remove, report.value)
+        logger.warning("%s: the %s starts again, without %s", calls.name, change.what, writer)
+        earlier.append(offers[writer].token)
+
+
+@dataclass
+class _Attempt:
+    change: _Change
+    writer: str
+    offer: _Offer
+    is_ours: bool
+
+    def run(self, remove: Sequence[str], earlier: Sequence[str]) -> _Report | None:
+        """Returns what the writer has prepared and put in place, or None if it was lost."""
+        change = self.change
+        try:
+            prepared = self._stage("draft", lambda: change.prepare(self.offer.token, remove))
+            if prepared is not None and prepared.failure and self.is_ours:
+                change.give_up(earlier)
+            if self._has_succeeded(prepared):
+                change.is_repeat = True
+                if self._has_succeeded(self._stage("rename", lambda: change.commit(earlier))):
+                    return prepared
+        except Error as error:
+            if change.kept and os.path.lexists(change.kept) and not isinstance(error, SaveFailed):
+                error.args = (f"{error}. {_kept(change.kept, self.offer.host)}", *error.args[1:])
+            raise
+        if self.is_ours:
+            change.discard()
+        return None
+
+    def _has_succeeded(self, report: _Report | None) -> bool:
+        if report is None or report.failure is None:
+            return report is not None
+        kept = f". {_kept(report.kept, self.offer.host)}" if report.kept else ""
+        raise SaveFailed(
+            f"{self.change.calls.name}: the {self.change.what} failed on {self.writer}, at "
+            f"{self.offer.host}: {report.failure}{kept}",
+            (self.writer,),
+            report.kept,
+        ) from self.change.cause
+
+    def _stage(self, stage: str, work: Callable[[], Any]) -> _Report | None:
+        """The writer works, and all wait for its report."""
+        change, calls, data = self.change, self.change.calls, b""
+        if self.is_ours:
+            try:
+                report = _Report(value=work())
+            except _Failed as failure:
+                report = _Report(str(failure), kept=change.kept)
+                if change.kept is None:
+                    folders = [draft.folder for draft in change.to_fence]
+                    calls._on_first(lambda: drafts.delete(folders))
+            data = pickle.dumps(tuple(report))
+        # The first wait is for the level workers. One that misses it counts as behind from then on.
+        kind, timeout = f"{change.what} ({stage})", self.offer.timeout
+        poll, waited = min(_POLL_SECONDS, timeout), 0
+        answer = calls._call(data, kind, False, timeout)
+        while self.writer in answer.that_are("late", "behind"):
+            if waited >= math.ceil(timeout / poll):
+                raise CollectiveTimeout(
+                    f"{calls.name}: {self.writer} has not finished the {change.what} within "
+                    f"{timeout:g} s, though alive. Look at its disk, on {self.offer.host}, or give "
+                    "the collectives a longer timeout",
+                    (self.writer,),
+                )
+            answer, waited = calls._call(data, kind, True, poll), waited + 1
+        part = answer.parts.get(self.writer)
+        return _Report(*pickle.loads(part)) if part else None
+
+
+def _kept(draft: str, host: str) -> str:
+    return f"A whole draft is kept at {draft}, on {host}"

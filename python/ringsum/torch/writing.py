@@ -1,0 +1,14 @@
+"""How a script's state becomes the function that a save calls."""
+
+from collections.abc import Callable
+from typing import Any
+
+import torch
+from torch import nn
+
+
+def writer_of(state: Any) -> Callable[[str], object]:
+    """A module can be called too, but is meant to be pickled."""
+    if callable(state) and not isinstance(state, nn.Module):
+        return state  # type: ignore[no-any-return]
+    return lambda draft: torch.save(state, draft)

@@ -1,0 +1,209 @@
+"""What a save and a removal do on the disk, with workers that are threads of this process."""
+
+import errno
+import os
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+import ringsum
+from ringsum import CallMismatch, CollectiveTimeout, SaveFailed, drafts, saving
+from support import until
+from threaded_job import SHAPES, crash, gradient
+
+
+@pytest.fixture
+def out(tmp_path):
+    (folder := tmp_path / "out").mkdir()
+    return folder
+
+
+def start(job, workers=3, timeout=1800.0, **settings):
+    rings = job.found(workers, **settings)
+    job.step(rings)
+    return rings, [ringsum.Collectives(ring, timeout=timeout) for ring in rings]
+
+
+def file_of(text):
+    return lambda draft: Path(draft).write_text(text)
+
+
+def folder_of(**texts):
+    def write(draft):
+        Path(draft).mkdir(exist_ok=True)
+        for name, text in texts.items():
+            Path(draft, name).write_text(text)
+
+    return write
+
+
+def contents(folder):
+    """Hidden entries too, so that a draft that is left over shows."""
+    return {p.name: contents(p) if p.is_dir() else p.read_text() for p in folder.iterdir()}
+
+
+def test_one_worker_writes_and_all_are_told_which(job, out):
+    _, groups = start(job)
+    drafts_given = []
+
+    def write(draft):
+        drafts_given.append(Path(draft))
+        Path(draft).write_text("1")
+        return {"size": 1}
+
+    saves = job.each(groups, lambda group: group.save(write, out / "new" / "last.npy"))
+    assert contents(out) == {"new": {"last.npy": "1"}}
+    assert [draft.name for draft in drafts_given] == ["last.npy"]
+    assert [saved.is_writer for saved in saves] == [True, False, False]
+    assert all((saved.writer, saved.value) == ("w0", {"size": 1}) for saved in saves)
+
+
+@pytest.mark.parametrize("can_exchange", [True, False])
+def test_a_folder_is_replaced_and_removed_whole(job, out, monkeypatch, can_exchange):
+    if not can_exchange:
+        monkeypatch.setattr(drafts, "_exchange", lambda *_: False)
+    _, groups = start(job)
+    for text in "123":
+        job.each(groups, lambda g, t=text: g.save(folder_of(a=t, b=t), out / "last"))
+        assert contents(out / "last") == {"a": text, "b": text}
+    assert len(contents(out)) == (1 if can_exchange else 2)
+    job.each(groups, lambda group: group.remove([out / "last", out / "never" / "there"]))
+    assert contents(out) == {}
+
+
+def test_a_folder_that_holds_other_things_is_never_replaced(job, out):
+    _, groups = start(job)
+    folder_of(model="old", log="kept")(out)
+    errors = job.errors(groups, lambda group: group.save(folder_of(model="new"), out))
+    assert all(isinstance(error, SaveFailed) and "merge=True" in str(error) for error in errors)
+    assert contents(out) == {"model": "old", "log": "kept"}
+    assert contents(Path(errors[1].draft)) == {"model": "new"}
+    job.each(groups, lambda group: group.save(folder_of(model="new"), out, merge=True))
+    assert contents(out) == {"model": "new", "log": "kept"}
+
+
+def test_only_what_most_name_is_removed_and_never_what_was_saved(job, out):
+    _, groups = start(job)
+    folder_of(a="a", b="b")(out)
+    (out / "alias").symlink_to(out)
+    path = out / "run" / "c"
+    usual = [out / "a", path, path.parent, out / "alias" / "run" / "c"]
+    lists = [[*usual, out / "b"], usual, []]
+    saves = job.each(range(3), lambda r: groups[r].save(file_of("c"), path, remove=lists[r]))
+    (out / "alias").unlink()
+    assert contents(out) == {"b": "b", "run": {"c": "c"}}
+    assert {saved.removed for saved in saves} == {(str(out / "a"),)}
+
+
+def refuse(number):
+    def fail(*_, **__):
+        raise OSError(number, os.strerror(number))
+
+    return fail
+
+
+@pytest.mark.parametrize("fault", ["full", "full at sync", "read-only", "nothing", "still open"])
+def test_a_write_that_fails_raises_on_all_and_leaves_the_old_files(job, out, monkeypatch, fault):
+    _, groups = start(job)
+    folder_of(last="old", older="older")(out)
+    opened = []
+
+    def write(draft):
+        if fault == "still open":
+            opened.append(open(draft, "w"))  # noqa: SIM115
+        elif fault != "nothing":
+            Path(draft).write_text("half")
+        if fault == "full":
+            refuse(errno.ENOSPC)()
+
+    def save(group, write=write):
+        return group.save(write, out / "last", remove=[out / "older"], is_result=True)
+
+    with monkeypatch.context() as patch:
+        if fault == "full at sync":
+            patch.setattr(os, "fsync", refuse(errno.ENOSPC))
+        if fault == "read-only":
+            patch.setattr(Path, "mkdir", refuse(errno.EROFS))
+        errors = job.errors(groups, save)
+    for file in opened:
+        file.close()
+    assert [(type(error), error.workers) for error in errors] == [(SaveFailed, ("w0",))] * 3
+    assert contents(out) == {"last": "old", "older": "older"}
+    job.each(groups, lambda group: save(group, file_of("new")))
+    assert contents(out) == {"last": "new"}
+
+
+def test_a_write_in_the_background_is_waited_for(job, out):
+    _, groups = start(job)
+    with ThreadPoolExecutor() as pool:
+        job.each(groups, lambda g: g.save(lambda to: pool.submit(file_of("1"), to), out / "last"))
+    assert contents(out) == {"last": "1"}
+
+
+def test_a_writer_is_waited_for_beyond_the_step_timeout(job, out, monkeypatch):
+    monkeypatch.setattr(saving, "_POLL_SECONDS", 0.05)
+    _, groups = start(job, step_timeout=3.0)
+
+    def write(draft):
+        until(lambda: groups[1]._place.index > 4)
+        Path(draft).write_text("1")
+
+    saves = job.each(groups, lambda group: group.save(write, out / "last"))
+    assert {saved.writer for saved in saves} == {"w0"}
+    assert contents(out) == {"last": "1"}
+
+
+def test_a_writer_that_hangs_times_out_on_all_and_its_draft_is_kept(job, out):
+    _, groups = start(job, timeout=2.0)
+    is_released = threading.Event()
+
+    def write(draft):
+        is_released.wait()
+        Path(draft).write_text("1")
+
+    writer, *others = [job.start(group.save, write, out / "last") for group in groups]
+    try:
+        assert [type(other.exception()) for other in others] == [CollectiveTimeout] * 2
+    finally:
+        is_released.set()
+    assert isinstance(writer.exception(), CollectiveTimeout)
+    (draft,) = out.glob(".*/whole/last")
+    assert str(draft) in str(writer.exception()) and not (out / "last").exists()
+
+
+def test_a_worker_that_saves_alone_or_elsewhere_is_told_so(job, out):
+    rings, groups = start(job)
+    saves = [job.start(groups[r].save, file_of(str(r)), out / "abb"[r]) for r in range(3)]
+    assert isinstance(saves[0].exception(), CallMismatch)
+    going_on = job.start(lambda: rings[0].begin().finish())
+    assert [each.result().writer for each in saves[1:]] == ["w1", "w1"]
+    assert contents(out) == {"b": "1"}
+    job.each(rings[1:], lambda ring: ring.begin().finish())
+    going_on.result()
+    ends = [job.start(group.finish) for group in groups[1:]]
+    with pytest.raises(CallMismatch, match="on every worker"):
+        groups[0].save(file_of("0"), out / "a")
+    groups[0].finish()
+    assert [end.result() for end in ends] == [None, None]
+
+
+@pytest.mark.parametrize("is_result", [True, False])
+def test_a_job_survives_rank_0_only_if_it_declares_its_result(job, out, is_result):
+    rings, groups = start(job, min_workers=2)
+    crash(rings[0])
+    job.step(rings[1:])
+    assert [group.is_leader for group in groups[1:]] == [True, False]
+    job.each(groups[1:], lambda group: group.save(file_of("1"), out / "a", is_result=is_result))
+    job.step(rings[1:])
+    errors = job.errors(groups[1:], lambda group: group.finish())
+    assert [error and error.workers for error in errors] == [None if is_result else ("w0",)] * 2
+
+
+def test_rank_0_leads_after_a_step_in_which_it_had_no_gradient(job):
+    rings, groups = start(job)
+    idle = job.start(lambda: rings[0].begin().finish())
+    job.each(rings[1:], lambda ring: ring.allreduce(gradient(SHAPES, 0)))
+    assert idle.result().members == ("w1", "w2")
+    assert [group.is_leader for group in groups] == [True, False, False]
+    job.each(groups, lambda group: group.finish())

@@ -14,7 +14,7 @@ from model import Recognizer, count_errors, ctc_loss
 
 
 def main(exp_dir: Path, data: Path = Path("build/recipe/data"), epochs: int = 2):
-    last = len([*exp_dir.glob("epoch-*.pt")]) - 1
+    last = max(int(path.stem.removeprefix("epoch-")) for path in exp_dir.glob("epoch-*.pt"))
     paths = (exp_dir / f"epoch-{epoch}.pt" for epoch in (last - epochs, last))
     start, end = (torch.load(path, weights_only=False) for path in paths)
     sampler = DynamicCutSampler(CutSet.from_file(data / "valid.jsonl"), max_duration=100)

@@ -6,7 +6,6 @@ It resumes from the last checkpoint in --exp-dir. docs/recipe.md says how to run
 import argparse
 import copy
 import logging
-import shutil
 from pathlib import Path
 
 import torch
@@ -104,8 +103,7 @@ def scan_for_oom(model, optimizer, train_dl):
 
 
 def save_checkpoint(args, name, model, model_avg, optimizer, scheduler, sampler, counters):
-    if not model.is_leader:
-        return
+    save = model.save
     checkpoint = {
         "model": (model.module if isinstance(model, DDP) else model).state_dict(),
         "model_avg": model_avg.state_dict(),
@@ -115,14 +113,11 @@ def save_checkpoint(args, name, model, model_avg, optimizer, scheduler, sampler,
         "counters": counters,
         "average_period": args.average_period,
     }
-    draft = args.exp_dir / f"{name}.draft"
-    torch.save(checkpoint, draft)
-    draft.replace(args.exp_dir / name)
     if name == f"epoch-{counters['best_valid_epoch']}.pt":
-        shutil.copyfile(args.exp_dir / name, draft)
-        draft.replace(args.exp_dir / "best-valid-loss.pt")
-    for old in sorted(args.exp_dir.glob("checkpoint-*.pt"))[: -args.keep_last_k]:
-        old.unlink(missing_ok=True)
+        save(checkpoint, args.exp_dir / "best-valid-loss.pt")
+    path, is_last = args.exp_dir / name, name == f"epoch-{args.num_epochs - 1}.pt"
+    steps = sorted(p for p in {*args.exp_dir.iterdir(), path} if p.match("checkpoint-*.pt"))
+    save(checkpoint, path, remove=steps[: -args.keep_last_k], is_result=is_last)
 
 
 def load_checkpoint(args):

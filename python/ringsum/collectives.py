@@ -128,6 +128,9 @@ class Collectives:
         self._absence: str | None = None
         self._damage: str | None = None
         """As in `ending.Word`."""
+        self._saved_in: int | None = None
+        """The round of its last call of `save`."""
+        self._has_advised = False
         self._first_asked: int | None = None
         """The round in which the script first asked who leads, once it was training."""
         self._doubt = -1, ""
@@ -238,6 +241,21 @@ class Collectives:
                     *(self.name, how, ending.USE_SAVE),
                 )
 
+    def note_own_files(self) -> None:
+        """For wrappers: the script seems to write files that no save confirms."""
+        if self._is_rank_0() and not (self._has_result or self._has_advised):
+            self._has_advised = True
+            logger.warning(
+                "%s: the script leaves its files to rank 0, so the job fails at its end if that "
+                "rank is ever lost. %s",
+                *(self.name, ending.USE_SAVE),
+            )
+
+    @property
+    def has_just_saved(self) -> bool:
+        """For wrappers: whether `save` has been called since the last step."""
+        return self._saved_in == self._place.round
+
     def note_overtaken(self) -> None:
         """For wrappers: it was evicted while it may have been writing a file of its own."""
         if self._place.is_leader:
@@ -262,6 +280,8 @@ class Collectives:
             copied_at = ring._core.collective_place()[1]
             if copied_at and self._first_asked is not None and self._first_asked < place.round:
                 self.note_absence("has missed steps, in which the script may have asked who leads")
+            if self._first_asked is not None and self._absence is None:
+                self.note_own_files()
             ending.finish(ring, place.round, self._word(), wait)
             if self._doubt[0] >= place.round:
                 raise Unfinished(f"{self.name}: {self._doubt[1]}", (self.name,))
@@ -279,6 +299,7 @@ class Collectives:
         remove: Iterable[PathLike] = (),
         merge: bool = False,
         is_result: bool = False,
+        is_doubtful: bool = False,
     ) -> Saved:
         """Every worker calls it, and one writes. When it returns on any, `path` is safe on disk.
 
@@ -290,11 +311,13 @@ class Collectives:
             remove: What this save makes needless. It goes only once the save is confirmed.
             merge: `write` gets an empty folder, whose entries replace their namesakes in `path`.
             is_result: As `declare_result`, once the save is confirmed.
+            is_doubtful: This worker's state may be out of date, so it writes only if no other can.
 
         Raises:
             SaveFailed: On every worker, if `write` or the disk failed. Nothing has been removed.
         """
-        saved = saving.save(self, write, path, remove, merge)
+        self._saved_in = self._place.round
+        saved = saving.save(self, write, path, remove, merge, is_doubtful)
         self._has_result |= is_result and bool(saved.writer)
         try:
             removed = saved.removed and saving.remove(self, saved.removed, saved.path)

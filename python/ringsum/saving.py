@@ -52,7 +52,7 @@ class Saved:
 class _Offer(NamedTuple):
     token: str
     """It tells a process from an earlier one of the same name, whose answers it may hear."""
-    rank: tuple[bool, bool]
+    rank: tuple[bool, ...]
     """The lowest writes."""
     host: str
     timeout: float
@@ -191,14 +191,15 @@ def save(
     path: PathLike,
     remove: Iterable[PathLike],
     merge: bool,
+    is_doubtful: bool,
 ) -> Saved:
     """Returns in `removed` the names that are agreed, and yet to be removed."""
     path = str(Path(path))
-    return _agree(_Write(calls, write, path, merge), path, _names(remove))
+    return _agree(_Write(calls, write, path, merge), path, _names(remove), is_doubtful)
 
 
 def remove(calls: "Collectives", paths: Iterable[PathLike], spared: str | None) -> tuple[str, ...]:
-    return _agree(_Removal(calls, spared), "", _names(paths)).value or ()
+    return _agree(_Removal(calls, spared), "", _names(paths), False).value or ()
 
 
 def _names(paths: Iterable[PathLike]) -> tuple[str, ...]:
@@ -210,12 +211,12 @@ def _names(paths: Iterable[PathLike]) -> tuple[str, ...]:
     return names
 
 
-def _agree(change: _Change, path: str, remove: tuple[str, ...]) -> Saved:
+def _agree(change: _Change, path: str, remove: tuple[str, ...], is_doubtful: bool) -> Saved:
     calls, earlier = change.calls, list[str]()
     while True:
         ours = calls._on_first(drafts.new_token)
         is_new = calls._set_up.ring is not None and calls._set_up.ring.joined_late
-        rank = is_new, calls._leader() != calls._worker
+        rank = is_doubtful, is_new, calls._leader() != calls._worker
         offer = _Offer(ours, rank, socket.gethostname(), calls.timeout, remove)
         parts = calls._begin_change(pickle.dumps(tuple(offer)), change.what)
         if parts is None:

@@ -2,7 +2,7 @@
 
 from typing import NamedTuple
 
-_LEADER = "Save under `if model.is_leader:`, at steps that depend on model.step."
+_SAVE = "Call model.save() on every worker, at steps that depend on model.step."
 _SIGNAL = (
     "The signal reaches workers at different steps. Have the handler only set a flag, all_reduce "
     "that with MAX after optimizer.step(), and then save and leave together."
@@ -19,7 +19,7 @@ _WORDS = {
     ),
     "lost with leader": (
         "A new leader lacks {}{}.",
-        "Update it on every worker, track it, and leave only the writing of files to the leader.",
+        "Update it on every worker, track it, and write files with model.save().",
     ),
     "lost in resume": (
         "A resumed job has lost {}{}.",
@@ -57,10 +57,10 @@ _WORDS = {
     ),
     "unfinished": (
         "If rank 0 is lost for good, the job trains to its end and then exits with 70.",
-        "ringsum takes that rank to save the result, unless the script uses model.is_leader.",
+        "To survive that, save the result with model.save(state, path, is_result=True).",
     ),
-    "many writers": ("Several workers write {} at once ({}), which can corrupt it.", _LEADER),
-    "not written": ("{}, nobody writes {} ({}).", _LEADER),
+    "many writers": ("Several workers write {} at once ({}), which can corrupt it.", _SAVE),
+    "not written": ("{}, nobody writes {} ({}).", _SAVE),
     "destroyed": (
         "{} {} {} ({}), and what that held is lost.",
         "Append to logs, name files by model.step, and clear or create only when the job is new.",
@@ -71,7 +71,7 @@ _WORDS = {
     ),
     "in place": (
         "{} is written in place ({}), so a kill in the middle leaves the resume a broken file.",
-        "Write it under another name, and then rename it.",
+        "Save it with model.save(), on every worker.",
     ),
     "not the latest": (
         "A resumed job reads {}, although {} is newer.",

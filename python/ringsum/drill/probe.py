@@ -22,6 +22,7 @@ from pathlib import Path
 from typing import Any
 
 from ringsum import joining
+from ringsum.drafts import Draft
 from ringsum.drill import variables
 from ringsum.ring import Ring
 from ringsum.step import Step
@@ -40,7 +41,7 @@ _FRAMEWORKS = (
     "importlib",
     "_inductor",
 )
-_NOT_OUTPUT = re.compile(r"^/(dev|proc)/|/\.cache/|/pymp-")
+_NOT_OUTPUT = re.compile(r"^/(dev|proc)/|/\.cache/|/pymp-|/\.ringsum-\w+-\w+\.")
 
 
 class Probe:
@@ -151,12 +152,25 @@ class Probe:
         """`torch.save` opens its file natively, which no audit hook hears of."""
         self.before_change(f, "write")
 
+    def before_publishing(self, draft: Draft) -> None:
+        if self.step is not None:
+            self.look(self.step)
+        self._tell_change(draft.path, "rename")
+
+    def before_removing(self, draft: Draft) -> None:
+        self._tell_change(draft.path, "delete")
+
     def before_change(self, target: object, how: str) -> None:
         if not isinstance(target, str | os.PathLike) or _NOT_OUTPUT.search(os.path.abspath(target)):
             return
-        line, path = None, Path(os.fspath(target))
+        if any(frame.f_globals.get("__name__") == Draft.__module__ for frame in variables.frames()):
+            return  # A save's own steps are told as one.
         if how == "write" and self.step is not None and os.getpid() == self.pid:
             self.look(self.step)  # It may be a checkpoint that no gradient follows.
+        self._tell_change(Path(os.fspath(target)), how)
+
+    def _tell_change(self, path: Path, how: str) -> None:
+        line = None
         for frame in variables.frames():
             if variables.is_script(file := frame.f_code.co_filename):
                 line = f"{Path(file).name}:{frame.f_lineno}"
@@ -206,6 +220,8 @@ def install() -> None:
     _precede(Ring, "begin", probe.before_gradient)
     _precede(Ring, "allreduce", probe.before_gradient)
     _precede(Ring, "_hand_over", probe.before_outcome)
+    _precede(Draft, "publish", probe.before_publishing)
+    _precede(Draft, "remove", probe.before_removing)
     if importlib.util.find_spec("torch"):
         import torch
 

@@ -319,7 +319,7 @@ class Loader:
             raise Unsupported(
                 f"rank 0 has restarted in epoch {self.epoch}, and would repeat what follows "
                 f"epochs({total}), such as a save, with later weights. Leave out the loops that "
-                "end before loader.epoch, or save under `if model.is_leader:`"
+                "end before loader.epoch, or save with model.save()"
             )
 
     def _check_top(self, epoch: int) -> None:
@@ -337,8 +337,8 @@ class Loader:
             raise Unsupported(f"{what}, whose tracked {kinds} it would change again. Restart it")
         if model._saves_as_rank_0:
             raise Unsupported(
-                f"{what}, which it would save as that epoch's. Restart it, or save under "
-                "`if model.is_leader:`"
+                f"{what}, which it would save as that epoch's. Restart it, or save with "
+                "model.save()"
             )
         logger.warning("%s. It ends that epoch alone, and needs a restart if that fails", what)
 

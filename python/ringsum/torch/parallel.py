@@ -149,6 +149,7 @@ class DataParallel(nn.Module):
             "(buffers)": self._buffer_sync.float_count,
             "(fingerprint)": fingerprint.FLOAT_COUNT,
             "(notes)": NOTE_FLOATS,
+            "(own files)": 2,
         }
         settings |= {"state": self._replica, "same_start": True}
         settings["bits"] = choose_bits(parameters, optimizers, settings)
@@ -265,13 +266,8 @@ class DataParallel(nn.Module):
         `state` may also be a function, which makes a file or a folder at the path that it is given.
         """
         self._progress.uses_save = True
-        try:
-            write = writer_of(state)
-            return self.collectives.save(
-                write, path, remove=remove, merge=merge, is_result=is_result
-            )
-        finally:
-            self._uses.has_read = False  # That was for this save.
+        write = writer_of(state)
+        return self.collectives.save(write, path, remove=remove, merge=merge, is_result=is_result)
 
     def flush_every(self, steps: int) -> None:
         """Has the residuals be zero whenever `step` is a multiple of that. 0 turns it off."""
@@ -440,8 +436,22 @@ class DataParallel(nn.Module):
 
     def _note_eviction(self) -> None:
         """Nothing can stop a write that a frozen leader had begun, so it fails the job."""
-        if self._replica.has_made_a_pass and self._uses.has_read:
+        if self._replica.has_made_a_pass and self._may_have_written():
             self.collectives.note_overtaken()
+
+    def _may_have_written(self) -> bool:
+        """A file of its own, since the last step. This may fail a job, and never excuses one."""
+        is_training = self._progress.first_step is None and not self._progress.is_new
+        return is_training and self._uses.has_read and not self.collectives.has_just_saved
+
+    def _note_own_files(self, step: Step) -> None:
+        """Rank 0 tells all in each step, so that its next process knows what it may have missed."""
+        by_rank_0, by_any = step.sums["(own files)"]
+        self._progress.has_own_files |= bool(by_rank_0 and by_any < len(step.members))
+        if self._progress.has_own_files and not self.collectives._set_up._is_founder():
+            self.collectives.note_absence("has missed steps, and saves files of its own in some")
+        elif self._progress.has_own_files:
+            self.collectives.note_own_files()
 
     @property
     def _missed(self) -> Outcome | None:
@@ -578,7 +588,7 @@ class DataParallel(nn.Module):
         for parameter in self._exchange.lacking():
             # It may have been used only in an earlier pass, inside no_sync().
             self._exchange.add(parameter, parameter.grad)
-        taken = self._replica.fingerprint()
+        taken, wrote = self._replica.fingerprint(), self._may_have_written()
 
         def ours() -> Array:
             """The model may be replaced while the step waits."""
@@ -588,6 +598,7 @@ class DataParallel(nn.Module):
             lambda: {
                 "(fingerprint)": ours(),
                 "(notes)": self._notes,
+                "(own files)": np.array([wrote and self.ring._rank == 0, wrote], np.float32),
                 **self._buffer_sync.metadata(self.ring),
             }
         )
@@ -628,8 +639,10 @@ class DataParallel(nn.Module):
         if self._listener is not None and self._progress.in_loop:
             self._listener(outcome)
         self.last_step = outcome if isinstance(outcome, Step) else None
-        if isinstance(outcome, Step) and self.ring.name not in (*outcome.members, *outcome.skipped):
-            self._note_eviction()
+        if isinstance(outcome, Step):
+            self._note_own_files(outcome)
+            if self.ring.name not in (*outcome.members, *outcome.skipped):
+                self._note_eviction()
         self._uses.has_read = False
         self._progress.count(self.ring.last_outcome)
         self.collectives.pin(is_training=self._progress.first_step is None)

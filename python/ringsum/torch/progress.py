@@ -26,7 +26,7 @@ so this reaches us even if the script loads its checkpoint before it wraps the m
 
 _COPIED = (
     *("step", "first_step", "saved_step", "source", "in_loop", "passes", "top"),
-    *("uses_leader", "uses_save"),
+    *("uses_leader", "uses_save", "has_own_files"),
 )
 
 Source = Literal["counting", "script", "ringsum_state", "nowhere"]
@@ -56,6 +56,8 @@ class Progress:
         self.passes_owed = 0
         """How many more the job had made when it gave out this worker's copy."""
         self.uses_leader = self.uses_save = False
+        self.has_own_files = False
+        """Rank 0 has taken the model's state between two steps, and not for a save that all make."""
         self.is_new = False
         """This worker has joined a running job, and its optimizer has yet to apply a step."""
         self.yet_to_update: set[Optimizer] = set()

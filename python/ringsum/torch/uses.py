@@ -1,6 +1,7 @@
 """What a script does with its model between steps: whether it saves it, and what it copies."""
 
 import gc
+import traceback
 import weakref
 from collections.abc import Iterable
 from typing import Any
@@ -40,12 +41,18 @@ class Uses:
             hook.remove()
 
 
+def _is_our_read() -> bool:
+    """For a fingerprint, or for a joiner's copy."""
+    modules = (frame.f_globals.get("__name__") for frame, _ in traceback.walk_stack(None))
+    return private.is_running() or "ringsum.torch.replica" in modules
+
+
 class _Hook:
     def __init__(self, uses: Uses, layer_id: int) -> None:
         self._uses, self._layer_id = weakref.ref(uses), layer_id
 
     def __call__(self, *_: object) -> None:
-        if (uses := self._uses()) and not private.is_running():  # There it is we who read.
+        if (uses := self._uses()) and not (uses.has_read or _is_our_read()):
             uses.has_read = True
 
     def __reduce__(self) -> tuple[type, tuple[()]]:

@@ -1,6 +1,7 @@
 """How a script's state becomes the function that a save calls."""
 
 from collections.abc import Callable
+from pathlib import Path
 from typing import Any
 
 import torch
@@ -11,4 +12,4 @@ def writer_of(state: Any) -> Callable[[str], object]:
     """A module can be called too, but is meant to be pickled."""
     if callable(state) and not isinstance(state, nn.Module):
         return state  # type: ignore[no-any-return]
-    return lambda draft: torch.save(state, draft)
+    return lambda draft: torch.save(state, Path(draft))

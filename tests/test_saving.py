@@ -1,6 +1,7 @@
 """What a save and a removal do on the disk, with workers that are threads of this process."""
 
 import errno
+import itertools
 import os
 import threading
 from concurrent.futures import ThreadPoolExecutor
@@ -10,7 +11,7 @@ import pytest
 import ringsum
 from ringsum import CallMismatch, CollectiveTimeout, SaveFailed, drafts, saving
 from support import until
-from threaded_job import SHAPES, crash, gradient
+from threaded_job import SHAPES, Job, crash, gradient
 
 
 @pytest.fixture
@@ -94,6 +95,88 @@ def test_only_what_most_name_is_removed_and_never_what_was_saved(job, out):
     (out / "alias").unlink()
     assert contents(out) == {"b": "b", "run": {"c": "c"}}
     assert {saved.removed for saved in saves} == {(str(out / "a"),)}
+
+
+class Stall:
+    """Stops one thread before its `n`th action on the disk or call to the others."""
+
+    def __init__(self, patch, n):
+        self.thread, self.left = None, n
+        self.has_stalled, self.may_go_on = threading.Event(), threading.Event()
+        actions = ["mkdir", "write_text", "rename", "replace", "symlink_to"]
+        places = [(Path, name) for name in actions] + [(ringsum.Collectives, "_call")]
+        for owner, name in [*places, (drafts, "_exchange"), (drafts, "delete")]:
+            patch.setattr(owner, name, self._before(getattr(owner, name)))
+
+    def _before(self, action):
+        def act(*args, **kwargs):
+            if threading.current_thread() is self.thread:
+                self.left -= 1
+                if self.left == -1:
+                    self.has_stalled.set()
+                    self.may_go_on.wait()
+            return action(*args, **kwargs)
+
+        return act
+
+    def run(self, work, *args):
+        self.thread = threading.current_thread()
+        try:
+            return work(*args)
+        finally:
+            self.thread = None
+
+
+def visible(folder):
+    return {p.name: contents(p) if p.is_dir() else p.read_text() for p in folder.glob("[!.]*")}
+
+
+@pytest.mark.parametrize("form", ["file", "folder", "link", "merge"])
+def test_a_writer_that_is_lost_at_any_point_and_wakes_later_changes_nothing(tmp_path, form):
+    """Until it wakes, it is as good as killed. By then both of its names stand for newer saves."""
+
+    def held(text):
+        return text if form == "file" else {"a": text, "b": text}
+
+    def save(group, out, name, text, remove=()):
+        write = file_of(text) if form == "file" else folder_of(**held(text))
+        return group.save(write, out / name, remove=remove, merge=form == "merge")
+
+    def lose_the_writer(job, out, stall):
+        rings, groups = start(job, min_workers=2)
+        for name, text in [("old", "0"), ("last", "0"), ("last", "1")]:
+            job.each(groups, lambda group, args=(out, name, text): save(group, *args))
+        rotation = out, "last", "2", [out / "old"]
+        writer = job.start(stall.run, save, groups[0], *rotation)
+        others = [job.start(save, group, *rotation) for group in groups[1:]]
+        until(lambda: stall.has_stalled.is_set() or writer.done())
+        if writer.done():
+            assert writer.result().is_writer
+            return False
+        if form != "merge":
+            before = {"old": held("0"), "last": held("1")}
+            assert visible(out) in (before, before | {"last": held("2")}, {"last": held("2")})
+        crash(rings[0])
+        assert len({other.result().writer for other in others}) == 1
+        assert visible(out) == {"last": held("2")}
+        for name in ("last", "old"):
+            job.each(groups[1:], lambda group, name=name: save(group, out, name, "3"))
+        stall.may_go_on.set()
+        assert isinstance(writer.exception(), ringsum.Error)
+        assert visible(out) == {"last": held("3"), "old": held("3")}
+        return True
+
+    for n in itertools.count():
+        with Job(tmp_path / f"state-{n}") as job, pytest.MonkeyPatch.context() as patch:
+            if form == "link":
+                patch.setattr(drafts, "_exchange", lambda *_: False)
+            stall = Stall(patch, n)
+            try:
+                if not lose_the_writer(job, tmp_path / f"out-{n}", stall):
+                    break
+            finally:
+                stall.may_go_on.set()
+    assert n > 12
 
 
 def refuse(number):

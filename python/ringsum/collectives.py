@@ -45,8 +45,8 @@ _WHICH_CALLS = (
 )
 
 _OVERTAKEN = (
-    "was evicted while it led, so a file that it wrote then may have replaced a later step's. "
-    "Look at the step in that file"
+    "lost its place in the ring while it led, so a file that it wrote then may have replaced a "
+    "later step's. Look at the step in that file"
 )
 
 P = ParamSpec("P")
@@ -258,7 +258,7 @@ class Collectives:
 
     def note_overtaken(self) -> None:
         """For wrappers: it was evicted while it may have been writing a file of its own."""
-        if self._place.is_leader:
+        if self._place.is_leader and self._damage is None:
             self._damage = _OVERTAKEN
             logger.warning("%s: it %s", self.name, _OVERTAKEN)
 

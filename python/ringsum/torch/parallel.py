@@ -5,9 +5,12 @@ The rule that everything rests on: a synchronized `backward()` ends with the job
 which, so its own clipping, schedule and scaler do to this replica what they did to the others.
 """
 
+import atexit
 import logging
 import math
 import operator
+import sys
+import weakref
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import contextmanager
 from typing import Any, NoReturn
@@ -19,7 +22,7 @@ from torch.amp.grad_scaler import GradScaler
 from torch.optim import Optimizer
 
 from ringsum import ending
-from ringsum.errors import BadInput
+from ringsum.errors import BadInput, Error
 from ringsum.saving import PathLike, Saved
 from ringsum.set_up import START
 from ringsum.settings import rank_in
@@ -181,6 +184,7 @@ class DataParallel(nn.Module):
             ending.forget(self.ring)
             self.ring._detach()  # Or the traceback would keep its name from a second try.
             raise
+        atexit.register(_own_up, weakref.ref(self))
 
     @property
     def step(self) -> int:
@@ -663,6 +667,12 @@ class DataParallel(nn.Module):
         self.ring._reload()
         self._refetched_at = self._progress.step
         self._finish()
+
+
+def _own_up(model: "weakref.ref[DataParallel]") -> None:
+    """A leader that wakes when the job is over is given no step to learn of its eviction from."""
+    if isinstance(getattr(sys, "last_value", None), Error) and (failed := model()) is not None:
+        failed._note_eviction()
 
 
 def _call(function: Callable[..., Any], args: Any, kwargs: Any) -> Any:

@@ -57,7 +57,7 @@ class Progress:
         """How many more the job had made when it gave out this worker's copy."""
         self.uses_leader = self.uses_save = False
         self.has_own_files = False
-        """Rank 0 has taken the model's state between two steps, and not for a save that all make."""
+        """Rank 0 has taken the model's state between two steps, and not for `save`."""
         self.is_new = False
         """This worker has joined a running job, and its optimizer has yet to apply a step."""
         self.yet_to_update: set[Optimizer] = set()

@@ -251,11 +251,17 @@ def test_workers_that_have_finished_stay_for_one_that_is_behind(job, how):
 
 
 @pytest.mark.parametrize(
-    ("before", "after", "uses_leader", "unfinished"),
-    [(0, 3, False, "w0"), (0, 3, True, None), (0, 1, True, "w1"), (3, 1, False, None)],
+    ("before", "after", "saves", "unfinished"),
+    [
+        (0, 3, False, "w0"),
+        (0, 1, False, "w0"),
+        (0, 3, True, None),
+        (0, 1, True, None),
+        (3, 1, False, None),
+    ],
 )
 def test_a_job_fails_unless_the_worker_that_saves_has_finished(
-    job, before, after, uses_leader, unfinished
+    job, tmp_path, before, after, saves, unfinished
 ):
     """One worker dies before the last step, and one after it."""
     rings, groups = start(job, 4, min_workers=2)
@@ -263,7 +269,11 @@ def test_a_job_fails_unless_the_worker_that_saves_has_finished(
     job.step([ring for ring in rings if ring is not rings[before]])
     crash(rings[after])
     survivors = [group for rank, group in enumerate(groups) if rank not in (before, after)]
-    assert not uses_leader or survivors[0].leader == "w1"
+    assert survivors[0].leader == ("w0" if before else "w1")
+    if saves:
+        path = tmp_path / "final.npy"
+        job.each(survivors, lambda g: g.save(lambda to: np.save(to, 1), path, is_result=True))
+        assert np.load(path) == 1
     errors = job.errors(survivors, lambda group: group.finish())
     assert [error and error.workers for error in errors] == [unfinished and (unfinished,)] * 2
 

@@ -117,8 +117,7 @@ def main(kind, folder, what):
                 disturb(model, folder, epoch, position)
             if what == "stop" and model.step == 11:
                 return torch.save(loader.state_dict(), folder / "loader.pt") if not rank else None
-    if model.is_leader:
-        torch.save(model.state_dict(), folder / "model.pt")
+    model.save(model.state_dict(), folder / "model.pt", is_result=True)
 
 
 if __name__ == "__main__":

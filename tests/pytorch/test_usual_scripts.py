@@ -112,7 +112,7 @@ def test_a_leader_that_set_up_keeps_is_rank_0(run, tmp_path, restarts, codes):
 def test_a_job_fails_if_a_restarted_rank_0_keeps_that_it_does_not_lead(run, tmp_path, capfd):
     assert run("set_up_keeps_who_leads", 1, STAY="3", ASKS="1") == [70, 70, 70]
     assert not (tmp_path / "final.pt").exists()
-    assert "an answer that was kept" in capfd.readouterr().err
+    assert "rank 0 was restarted, in a script that asks who leads" in capfd.readouterr().err
 
 
 @pytest.mark.parametrize("env", [{}, {"KEEPS": "1"}], ids=["rank == 0", "an earlier answer"])
@@ -129,11 +129,13 @@ def test_a_restarted_worker_does_not_train_against_its_own_copy_of_the_model(sta
         assert last.wait() == (0 if env else 1)
 
 
-def test_the_leader_may_save_a_state_that_all_have_taken(run):
-    assert run("all_take_the_state_and_the_leader_saves") == [-9, 0, 0]
+@pytest.mark.parametrize(("env", "code"), [({}, 0), ({"OWN": "1"}, 70)], ids=["save", "own file"])
+def test_only_a_confirmed_save_stands_in_for_rank_0s(run, tmp_path, env, code):
+    assert run("all_take_the_state_and_the_leader_saves", **env) == [-9, code, code]
+    assert (tmp_path / "final.pt").exists()
 
 
-def test_a_job_that_has_lost_nobody_succeeds_whoever_led(run):
+def test_a_job_that_has_lost_nobody_is_led_by_rank_0_and_succeeds(run):
     assert run("rank_0_has_no_batch_in_the_last_step") == [0, 0, 0]
 
 

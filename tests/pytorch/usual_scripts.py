@@ -162,8 +162,7 @@ def rank_0_dies_and_the_next_leader_is_late():
         if number in (1, 7):
             dist.broadcast(sent := torch.tensor(RANK), model.leader)
             assert sent == (number == 7)
-    if model.is_leader:
-        torch.save(model.state_dict(), FINAL)
+    model.save(model.state_dict(), FINAL, is_result=True)
 
 
 def all_take_the_state_and_the_leader_saves():
@@ -173,7 +172,9 @@ def all_take_the_state_and_the_leader_saves():
             die_once()
         step(model)
     state = model.state_dict()
-    if model.is_leader:
+    if "OWN" not in os.environ:
+        model.save(state, FINAL, is_result=True)
+    elif model.is_leader:
         torch.save(state, FINAL)
 
 
@@ -246,6 +247,8 @@ def rank_0_restarts_in_a_later_epoch():
         if model.is_leader if "LEADS" in os.environ else RANK == 0:
             (FOLDER / f"epoch-{epoch}").write_text(str(model.step))
             torch.save(model.module, FINAL)
+    if "LEADS" in os.environ:
+        model.save(model.module, FINAL, is_result=True)
 
 
 def rank_0_restarts_and_counts_from_0():
@@ -291,7 +294,7 @@ def rank_0_has_no_batch_in_the_last_step():
     for _ in model.steps(1):
         model._is_idle = RANK == 0
         step(model)
-    assert model.is_leader == (RANK == 1)
+    assert model.is_leader == (RANK == 0)
 
 
 def a_reference_is_copied_after_wrapping():

@@ -255,16 +255,32 @@ class Oracle:
             late = self.ranks - {each.rank for each in calls if each.t < due - 0.1}
             if "timeout" in self.case.features and late and life.end >= due:
                 return "timeout", late
-        chief = self.steps[max(self.steps)].leader if self.steps else 0
-        finished = (each for each in self.lives if each.rank == chief and each.code == 0)
-        has_ended = life.finish or text.startswith("Unfinished")
-        if has_ended and all(each.is_away(each.finish.t) for each in finished):
-            return "unfinished", {chief}
+        if (life.finish or text.startswith("Unfinished")) and (absent := self._absent_savers()):
+            return "unfinished", absent
         if any(o.error for o in ended) and 2 * len(self._there(life.end) | {life.rank}) <= len(
             self.ranks
         ):
             return "quorum", set()
         return "", set()
+
+    def _absent_savers(self) -> set[int]:
+        """The ranks on whose account the job may fail at its end."""
+        if "leader" in self.case.features:  # It declares its result, but writes its checkpoints.
+            return {
+                life.rank
+                for life in self.lives
+                for e in life.events
+                if e.kind == "save" and e.name.startswith("checkpoint") and e.step + 1 in self.steps
+                if life.rank not in (self.steps[e.step + 1].members or ()) and life.stalls
+            }
+        lives = [life for life in self.lives if life.rank == 0]
+        has_finished = any(
+            each.finish and not each.was_killed and not each.is_away(each.finish.t)
+            for each in lives
+        )
+        saves = any(event.kind == "save" and "checkpoint" in event.name for event in self.events)
+        has_missed = saves and any(each.absences for each in lives)
+        return {0} if has_missed or not has_finished else set()
 
     def _check_result_was_saved(self) -> None:
         was_saved = any(e.kind == "save" and e.name == "final.pt" for e in self.events)

@@ -58,7 +58,8 @@ def stepped() -> None:
     gradients = {name: p.grad for name, p in _model.module.named_parameters()}
     buffers = dict(_model.module.named_buffers())
     # Asking who leads could change the answer, so we go by the documents where we can.
-    leader = (min(members) if members else _model.leader) if _given["uses_leader"] else 0
+    is_rank_0 = not _given["uses_leader"] or (step and "w0" in step.skipped)
+    leader = 0 if is_rank_0 else min(members) if members else _model.leader
     _observe("step", members=members, leader=leader, value=plain([gradients, buffers]))
 
 
@@ -80,6 +81,11 @@ def save(value: Any, path: Path) -> None:
     torch.save(value, draft := path.with_name(f"draft-{PID}"))
     draft.rename(path)
     _observe("save", name=path.name, value=plain(value))
+
+
+def save_result(value: Any, path: Path) -> None:
+    if _model.save(value, path, is_result=True).writer:
+        _observe("save", name=path.name, value=plain(value))
 
 
 def at(place: str) -> None:

@@ -186,6 +186,8 @@ class Worker:
         self.job.saves.setdefault(path.name, []).append((plain(value), path.read_bytes()))
         self._observe("save", plain(value))
 
+    save_result = save
+
     def recorded(self, dist: Any) -> Any:
         return dist
 

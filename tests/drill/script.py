@@ -61,7 +61,7 @@ for step in model.steps(60):
         best.loss = min(best.loss, (average.eval()(batch(0)) - batch(0)).square().mean().item())
         if model.is_leader:
             log.write(f"step {model.step}: best loss {best.loss}\n")
-            torch.save({key: part.state_dict() for key, part in parts.items()}, folder / "draft")
-            (folder / "draft").replace(folder / f"step-{model.step:03}.pt")
+        state = {key: part.state_dict() for key, part in parts.items()}
+        model.save(state, folder / f"step-{model.step:03}.pt", is_result=model.step == 60)
     if stop:
         break

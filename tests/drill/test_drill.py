@@ -6,6 +6,17 @@ import sys
 from pathlib import Path
 
 SCRIPT = Path(__file__).with_name("script.py").read_text()
+OWN_FILES = (
+    """
+        state = {key: part.state_dict() for key, part in parts.items()}
+        model.save(state, folder / f"step-{model.step:03}.pt", is_result=model.step == 60)
+""",
+    """
+            torch.save({key: part.state_dict() for key, part in parts.items()}, folder / "draft")
+            (folder / "draft").replace(folder / f"step-{model.step:03}.pt")
+""",
+)
+"""An edit, after which the leader writes the checkpoints itself."""
 
 
 def drill(folder, *edits):
@@ -32,6 +43,7 @@ def test_a_sound_script_passes_though_it_prints_counters_of_its_own(tmp_path):
 def test_faults_that_raise_nothing_are_named(tmp_path):
     problems = drill(
         tmp_path,
+        OWN_FILES,
         ("0.3 * step / 60", "0.3 * shown / 60"),
         ("also=[average, best]", "also=[]"),
         ("    with torch.no_grad():", "    if rank == 0:"),
@@ -68,6 +80,7 @@ def test_a_later_file_of_another_kind_is_not_taken_for_a_newer_checkpoint(tmp_pa
     )
     problems = drill(
         tmp_path,
+        OWN_FILES,
         ("net = torch", f"{helper}net = torch"),
         (save, """save(f"step-{model.step:03}.pt", torch.load(folder / "draft"))"""),
         ("% 5 == 0 or stop:", "% 11 == 0:"),

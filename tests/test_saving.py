@@ -283,10 +283,14 @@ def test_a_job_survives_rank_0_only_if_it_declares_its_result(job, out, is_resul
     assert [error and error.workers for error in errors] == [None if is_result else ("w0",)] * 2
 
 
-def test_rank_0_leads_after_a_step_in_which_it_had_no_gradient(job):
-    rings, groups = start(job)
+@pytest.mark.parametrize("has_ranks", [True, False])
+def test_rank_0_leads_after_a_step_in_which_it_had_no_gradient(job, has_ranks):
+    """With no ranks it might have been late, so the next one leads. The job still succeeds."""
+    ranks = [{"rank": rank} if has_ranks else {} for rank in range(3)]
+    rings = job.each(range(3), lambda rank: job.join(f"w{rank}", workers=3, **ranks[rank]))
+    groups = [ringsum.Collectives(ring) for ring in rings]
     idle = job.start(lambda: rings[0].begin().finish())
     job.each(rings[1:], lambda ring: ring.allreduce(gradient(SHAPES, 0)))
     assert idle.result().members == ("w1", "w2")
-    assert [group.is_leader for group in groups] == [True, False, False]
+    assert [group.is_leader for group in groups] == [has_ranks, not has_ranks, False]
     job.each(groups, lambda group: group.finish())

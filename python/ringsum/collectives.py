@@ -487,9 +487,10 @@ class Collectives:
         round, ring = self._place.round, self._set_up.ring
         if self._first_asked is None and round > 0:
             self._first_asked = round
-        # With names of the script's own, an idle worker hands the lead on, and that is no fault.
+        # With no launcher's names, an idle worker hands the lead on, and that is no fault.
         skipped = getattr(ring and ring.last_outcome, "skipped", ())
-        if not leads and self._is_first() and (self._worker == "w0" or self._worker not in skipped):
+        is_idle = ring is not None and self._worker in skipped and self._is_current(ring, round)
+        if not leads and self._is_first() and not is_idle:
             self.note_absence("was told that it does not lead")
         return leads
 

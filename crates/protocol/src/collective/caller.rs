@@ -32,8 +32,8 @@ pub struct Place {
     /// The round of its latest copy of the model. It cannot know how many collectives the others
     /// had made in that round.
     pub copied_at: Option<u64>,
-    /// Rank 0 if it was in its last round's ring. Otherwise the first worker that counted there, or
-    /// else abstained. w2 comes before w10.
+    /// The first worker of its last round's roll, or else of those that abstained. w2 comes before
+    /// w10.
     pub leader: Option<String>,
 }
 
@@ -61,8 +61,7 @@ impl Caller {
         self.first_round = self.first_round.min(round + 1);
         self.is_level = took_part.unwrap_or(self.is_level);
         let first = |names: &[String]| names.iter().min_by_key(|name| (name.len(), *name)).cloned();
-        let rank_0 = roll.into_iter().flatten().find(|name| *name == "w0").cloned();
-        self.place.leader = rank_0.or_else(|| roll.into_iter().find_map(first));
+        self.place.leader = roll.into_iter().find_map(first);
     }
 
     /// A copy as of the round that the caller is at moves it nowhere.

@@ -210,7 +210,7 @@ impl Collectives {
         }
     }
 
-    /// The caller has been given `round`, whose `roll` is those that counted and those that abstained.
+    /// The caller has been given `round`, whose `roll` is those that may lead and those that abstained.
     /// It may have taken part with no gradient. A refusal says nothing of that.
     pub fn note_delivered(&mut self, round: u64, roll: [&[String]; 2], took_part: Option<bool>) {
         self.caller.note_delivered(round, roll, took_part);

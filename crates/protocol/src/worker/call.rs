@@ -371,7 +371,8 @@ fn next_round<B: Backend>(worker: &mut Worker<B>, now: Duration) -> Option<Turn<
     let (round, me) = (&outcome.round, &worker.consensus.me().name);
     let counted = round.refusal.is_none().then(|| outcome.took_part || round.members.contains(me));
     let collectives = &mut worker.courier.machine;
-    collectives.note_delivered(round.number, [&round.members, &round.skipped], counted);
+    let roll = worker.settings.roll(&round.members, &round.skipped);
+    collectives.note_delivered(round.number, roll, counted);
     let is_spared = worker.settings.is_spared(me, collectives.place().leader.as_deref());
     worker.consensus.set_spared(is_spared);
     Some(Turn::Return(Ok(Some(outcome))))

@@ -94,6 +94,13 @@ impl Settings {
         let leads = |rank| leader == Some(me) && me == format!("w{rank}");
         self.launcher_rank.is_some_and(|rank| rank == 0 || leads(rank))
     }
+
+    /// Those who may lead after a round, and those who may if there are none. Under a launcher rank 0
+    /// is never late, so if it abstained it only had no gradient, and leads all the same.
+    fn roll<'a>(&self, members: &'a [String], skipped: &'a [String]) -> [&'a [String]; 2] {
+        let idle = skipped.iter().find(|name| self.launcher_rank.is_some() && *name == "w0");
+        [idle.map_or(members, std::slice::from_ref), skipped]
+    }
 }
 
 pub struct Worker<B: Backend> {

@@ -303,34 +303,39 @@ def test_sparse_and_dense_optimizers_keep_compressed_replicas_identical(job, wra
 
 @pytest.mark.parametrize("stalls_in", ["forward", "backward"])
 def test_a_late_worker_is_skipped_comes_back_and_stays_identical(job, wrap, stalls_in):
-    start, counted = network(), []
+    start, counted, stalled = network(), [], set()
 
     @one_thread_each
     def worker(rank):
         module = copy.deepcopy(start)
         model, optimizer = wrap(module, None, rank, 3, straggler_wait=1, min_workers=2)
+        at = None
+        """The step of the stall. It follows one with all three, so that nobody else sits out."""
 
         def stall(*_):
-            if rank == 0 and model.step == 2:
-                until(lambda: len(counted) >= 6)
+            if rank == 0 and model.step == at:
+                until(lambda: len(counted) >= at + 4)
 
         def stall_backward(_module, _inputs, output):
             output.register_hook(stall)
 
         module[0].register_forward_hook(stall if stalls_in == "forward" else stall_backward)
-        while not model.last_step or model.step < 8 or model.last_step.skipped:
+        while at is None or model.step < at + 6 or model.last_step.skipped:
             model.weigh(rank + 1)
             loss(model, rank, model.step).backward()
             optimizer.step()
             optimizer.zero_grad()
+            if at is None and model.step >= 2 and len(model.last_step.members) == 3:
+                stalled.add(at := model.step)
             if rank == 1:
                 step = model.last_step
                 counted.append((step.members, float(step.sums["(weight)"][0])))
-                assert step.sums["(buffers)"][0] == 1 or step.number == 2
+                assert step.sums["(buffers)"][0] == 1 or step.number == at
         return module.state_dict()
 
     assert_identical(job.each(range(3), worker))
-    assert counted[2:6] == [(("w1", "w2"), 5)] * 4
+    (at,) = stalled
+    assert counted[at : at + 4] == [(("w1", "w2"), 5)] * 4
     assert counted[-1][0] == ("w0", "w1", "w2")
 
 

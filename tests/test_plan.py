@@ -16,7 +16,10 @@ def test_the_forecast_counts_the_bytes_that_are_really_sent(job: Job, schedule: 
     rings, tensors = job.found(20, shapes, schedule=schedule), gradient(shapes, 0)
     job.each(rings, lambda ring: ring.allreduce(tensors))
     cost = forecast(FleetSpec(20, 2000 * 1024, 1e9, rack_size=20, schedule=schedule)).cost
-    assert sum(ring.bytes_sent for ring in rings) / 20 == pytest.approx(cost.mean_bytes, rel=0.02)
+    # Not `bytes_sent`, in which pings add 0.34% for each second that the workers wait.
+    chunks = sum(ring._core.payload_received() for ring in rings)
+    assert chunks / 20 == pytest.approx(cost.mean_bytes, rel=0.02)
+    assert sum(ring.bytes_sent for ring in rings) >= chunks
 
 
 @pytest.mark.parametrize(

@@ -207,6 +207,10 @@ impl Ring {
         self.ring.bytes_sent()
     }
 
+    fn payload_received(&self) -> u64 {
+        self.ring.payload_received()
+    }
+
     fn collective_place(&self, py: Python<'_>) -> (u64, Option<u64>, Option<String>) {
         let Place { round, copied_at, leader } = py.detach(|| self.ring.collective_place());
         (round, copied_at, leader)

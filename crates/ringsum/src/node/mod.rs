@@ -48,7 +48,7 @@ pub struct Node {
     /// Background traffic: responses to requests, and probes.
     pub background_bytes_sent: AtomicU64,
     /// Of chunks and background traffic.
-    bytes_received: AtomicU64,
+    pub bytes_received: AtomicU64,
     pub timeline: Timeline,
     pub slice_memory: SliceMemory,
     pub inbox: Inbox,

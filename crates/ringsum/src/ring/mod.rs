@@ -96,6 +96,11 @@ impl Ring {
         self.node.bytes_sent.load(Relaxed)
     }
 
+    /// Of chunks and probes of a link's speed. Unlike pings, they do not grow with waiting.
+    pub fn payload_received(&self) -> u64 {
+        self.node.bytes_received.load(Relaxed)
+    }
+
     pub fn timeline(&self) -> &Timeline {
         &self.node.timeline
     }

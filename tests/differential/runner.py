@@ -16,6 +16,7 @@ import record
 from generator import HEARTBEAT_TIMEOUT, Case, Launch
 
 _LIMIT_SECONDS = 90
+"""Without a step that no worker had made before. Planned restarts alone may take longer in all."""
 _RESTART_SECONDS = 0.1
 _MOST_LIVES = 20
 _PR_SET_PDEATHSIG = 1
@@ -70,6 +71,8 @@ def run(case: Case, launch: Launch, folder: Path) -> None:
     while running or due:
         now = time.monotonic()
         if now > deadline:
+            deadline = _last_progress(folder) + _LIMIT_SECONDS
+        if now > deadline:
             kill_all("hang")
         for action in [action for action in due if action[0] < now]:
             due.remove(action)
@@ -95,6 +98,13 @@ def run(case: Case, launch: Launch, folder: Path) -> None:
     os.kill(coordinator, signal.SIGKILL)
     os.waitpid(coordinator, 0)
     shutil.copytree(folder.parent / "files", folder / "files")
+
+
+def _last_progress(folder: Path) -> float:
+    """When the furthest step was first made."""
+    events = record.read(folder) if (folder / "record.jsonl").exists() else []
+    steps = [event for event in events if event.kind == "step"]
+    return max(steps, key=lambda event: event.step).t if steps else 0.0
 
 
 def _coordinate(pipe: int) -> None:

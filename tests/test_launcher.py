@@ -211,7 +211,7 @@ def test_a_missing_program_is_named():
 def test_nothing_outlives_a_launcher_that_is_signalled(number):
     script = 'trap "" TERM; sleep 600 & echo $RINGSUM_STATE_DIR $$ $!; wait'
     with subprocess.Popen(
-        launcher(script, "-n", "2"),
+        launcher(script, "-n", "2", "--grace=3"),
         stdout=subprocess.PIPE,
         text=True,
         # A test runner that was started in the background would pass on an ignored SIGINT.

@@ -46,6 +46,7 @@ class Job:
         self._turn = threading.Condition()
         self._waiting = self._meetings = 0
         self._error: BaseException | None = None
+        self._has_scaler = "GradScaler" in script
         body = re.sub(r"^import (probe|ringsum|torch\.distributed).*", "", script, flags=re.M)
         self._code = compile(body, "train.py", "exec")
 
@@ -106,7 +107,8 @@ class Job:
             self._count_samples(event)
         for model in models:
             for name, parameter in model.module.named_parameters():
-                if gradients[name] is None:
+                # The zeros of a step without members move nothing, unless a scaler needs them.
+                if gradients[name] is None or (event.members == [] and not self._has_scaler):
                     parameter.grad = None
                     continue
                 if parameter.grad is None:
@@ -121,7 +123,10 @@ class Job:
         for name, real in event.value[0].items():
             local = [(model.weight, model.module.get_parameter(name).grad) for model in members]
             parts = [weight / total * g.double() for weight, g in local if weight and g is not None]
-            if not parts or real is None:
+            if not members:
+                is_trained = self.workers[0].model.module.get_parameter(name).requires_grad
+                is_right = real is not None and not _tensor(real).any() if is_trained else not real
+            elif not parts or real is None:
                 is_right = not parts and real is None
             else:
                 error = (_tensor(real) - sum(parts)).abs().max()

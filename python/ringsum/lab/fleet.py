@@ -5,6 +5,7 @@ import os
 import secrets
 import signal
 import sys
+import time
 from collections.abc import Mapping, Sequence
 from contextlib import ExitStack, closing, suppress
 from pathlib import Path
@@ -46,6 +47,8 @@ class Fleet:
         names = [f"w{rank}" for rank in range(workers)]
         self.secret = os.environ.get("RINGSUM_SECRET") or secrets.token_urlsafe(32)
         self._output, self._processes = output, processes
+        self._deadline: float | None = None
+        """When the workers that have been asked to stop are killed."""
         if processes:
             command = [sys.executable, "-I", "-S", replica.__file__, str(processes), *command]
         with ExitStack() as stack:
@@ -84,25 +87,39 @@ class Fleet:
         for worker in self.workers.values():
             worker.start()
 
-    def wait(self, restarts: int = 0) -> int:
+    def ask_to_stop(self, grace: float) -> None:
+        """Sends the workers SIGTERM. `wait` then restarts nobody, and kills who outlasts `grace`.
+
+        It takes no lock, so that a signal's handler may call it.
+        """
+        self._deadline = time.monotonic() + grace
+        for worker in self.workers.values():
+            worker.signal(signal.SIGTERM)
+            worker.resume()
+
+    def wait(self, restarts: int = 0, *, keeps_store: bool = False) -> int:
         """Waits for all the workers, starting each one that fails again up to `restarts` times.
 
         Returns 0 if every worker's last run succeeded, and else the code of the first to fail
-        for good, as a shell would give it.
+        for good, as a shell would give it. With `keeps_store`, a member of the store that ends is
+        started again.
         """
         waiting = [worker for worker in self.workers.values() if worker.starts]
         failures: dict[Process, int] = {}
         """The exit code of each worker's last run that failed by itself."""
         first_failure = 0
         while waiting:
-            is_stranded = self._wait_for_an_end(waiting)
+            is_stranded = self._wait_for_an_end(waiting, keeps_store)
             for worker in [worker for worker in waiting if not worker.running]:
                 code = failures[worker] if is_stranded else worker.returncode or 0
                 failures[worker] = code
                 may_restart = code not in (0, UNFINISHED) and worker.starts <= restarts
+                may_restart &= self._deadline is None
                 if may_restart and not is_stranded and not self._is_over():
                     self._announce(worker, code, f"restart {worker.starts} of {restarts}")
                     worker.start()
+                    if self._deadline is not None:  # The signal came in between.
+                        worker.signal(signal.SIGTERM)
                     continue
                 waiting.remove(worker)
                 if code != 0:
@@ -120,9 +137,18 @@ class Fleet:
             return dict(json.loads(observer.look()))
         return None
 
-    def _wait_for_an_end(self, workers: Sequence[Process]) -> bool:
+    def _wait_for_an_end(self, workers: Sequence[Process], keeps_store: bool) -> bool:
         """Returns True if we had to end them all, since they were restarted too late."""
         while all(worker.running for worker in workers):
+            if self._deadline is not None and time.monotonic() > self._deadline:
+                self._output("ringsum", "the grace is over, so the workers are killed", True)
+                kill_together(workers)
+                return False
+            for member in self.store.members.values() if keeps_store else ():
+                if not member.running:
+                    self._announce(member, member.returncode or 0, "it is started again")
+                    time.sleep(_LOOK_EVERY_SECONDS)  # It may fail each time.
+                    member.start()
             if self._are_stranded(workers):
                 kill_together(workers)
                 return True
@@ -149,7 +175,7 @@ class Fleet:
         return has_ended and not any(worker.running for worker in workers)
 
     def _announce(self, worker: Process, code: int, consequence: str) -> None:
-        fate = f"exited with code {code}" if code > 0 else f"died ({signal.strsignal(-code)})"
+        fate = f"exited with code {code}" if code >= 0 else f"died ({signal.strsignal(-code)})"
         self._output("ringsum", f"{worker.name} {fate}; {consequence}", True)
 
     def _job_env(self, names: Sequence[str]) -> dict[str, str]:

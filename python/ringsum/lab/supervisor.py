@@ -55,6 +55,9 @@ class Supervisor:
         """Private scratch space, removed at the end."""
         self.exits: SimpleQueue[Child] = SimpleQueue()
         """Each child, once it has ended."""
+        if signal.getsignal(signal.SIGCHLD) is signal.SIG_IGN:
+            # Inherited from a job runner. The kernel would reap every child, and all would read 0.
+            signal.signal(signal.SIGCHLD, signal.SIG_DFL)
         self._janitor = subprocess.Popen(
             [sys.executable, "-I", "-S", janitor.__file__, self.directory],
             stdin=subprocess.PIPE,
@@ -108,6 +111,7 @@ class Supervisor:
         self._selector.close()
         os.close(self._closing)
         self._janitor.communicate()
+        shutil.rmtree(self.directory, ignore_errors=True)  # The janitor may have been killed.
 
     def _serve(self) -> None:
         while True:
@@ -139,7 +143,8 @@ class Supervisor:
 
     def _tell_janitor(self, line: str) -> None:
         assert self._janitor.stdin
-        self._janitor.stdin.write(f"{line}\n".encode())
+        with suppress(BrokenPipeError):
+            self._janitor.stdin.write(f"{line}\n".encode())
 
 
 class _Pipe:

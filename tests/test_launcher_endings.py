@@ -1,0 +1,98 @@
+"""`ringsum run` keeps its job alive, and lets it save, whatever happens to the launcher's world."""
+
+import signal
+import subprocess
+import sys
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
+from pathlib import Path
+
+import psutil
+from support import until
+
+FAILS_ONCE = "[ -e failed ] || { touch failed; exit 3; }"
+
+
+@contextmanager
+def launch(folder: Path, script: str, *options: str, **popen) -> Iterator[subprocess.Popen]:
+    command = [sys.executable, "-m", "ringsum", "run", *options, "sh", "-c", script]
+    with subprocess.Popen(command, cwd=folder, **popen) as launcher:
+        try:
+            yield launcher
+        finally:
+            launcher.kill()
+
+
+def wait_for(path: Path, launcher: subprocess.Popen) -> None:
+    until(lambda: path.exists() or launcher.poll() is not None)
+    assert path.exists()
+
+
+def test_a_preempted_job_has_time_to_save_and_is_not_restarted(tmp_path):
+    script = "trap 'sleep 4; touch saved; exit 3' TERM; echo >> starts; while :; do sleep 0.1; done"
+    with launch(tmp_path, script, "-n1", "--restarts=1") as launcher:
+        wait_for(tmp_path / "starts", launcher)
+        launcher.terminate()
+        assert launcher.wait(120) == 128 + signal.SIGTERM
+    assert (tmp_path / "saved").exists() and (tmp_path / "starts").read_text() == "\n"
+
+
+def test_a_second_signal_ends_workers_that_ignore_the_first(tmp_path):
+    with launch(tmp_path, "trap '' TERM; touch ready; sleep 600", "-n1") as launcher:
+        wait_for(tmp_path / "ready", launcher)
+        until(lambda: launcher.terminate() or launcher.poll() is not None)
+
+
+def test_a_signal_to_every_process_ends_the_job_and_leaves_nothing(tmp_path):
+    script = "echo $RINGSUM_STATE_DIR > draft; mv draft state; exec sleep 600"
+    with launch(tmp_path, script, "-n1") as launcher:
+        wait_for(tmp_path / "state", launcher)
+        children = psutil.Process(launcher.pid).children()
+        next(child for child in children if "janitor" in str(child.cmdline())).kill()
+        for child in children:
+            with suppress(psutil.NoSuchProcess):
+                child.terminate()
+        launcher.terminate()
+        launcher.wait(60)
+    assert not Path((tmp_path / "state").read_text().strip()).parent.exists()
+
+
+def test_a_failure_is_seen_under_a_parent_that_ignores_sigchld(tmp_path):
+    def ignore() -> None:
+        signal.signal(signal.SIGCHLD, signal.SIG_IGN)
+
+    with launch(tmp_path, "exit 3", "-n2", preexec_fn=ignore) as launcher:
+        assert launcher.wait(120) == 3
+
+
+def test_a_full_log_does_not_end_the_job(tmp_path):
+    with (
+        open("/dev/full", "w") as log,
+        launch(tmp_path, FAILS_ONCE, "-n1", "--restarts=1", stdout=log, stderr=log) as launcher,
+    ):
+        assert launcher.wait(120) == 0
+
+
+def test_a_log_that_nobody_reads_does_not_stop_restarts(tmp_path):
+    script = f"seq 100000; {FAILS_ONCE}"
+    with launch(tmp_path, script, "-n1", "--restarts=1", stdout=subprocess.PIPE) as launcher:
+        assert launcher.wait(60) == 0
+
+
+def test_a_coordinator_that_dies_is_started_again(tmp_path):
+    def coordinators() -> list[psutil.Process]:
+        children = psutil.Process(launcher.pid).children()
+        return [child for child in children if "coordinator" in words_of(child)]
+
+    with launch(tmp_path, "touch ready; exec sleep 60", "-n1") as launcher:
+        wait_for(tmp_path / "ready", launcher)
+        (first,) = coordinators()
+        first.kill()
+        until(lambda: set(coordinators()) - {first})
+
+
+def words_of(process: psutil.Process) -> list[str]:
+    try:
+        return process.cmdline()
+    except psutil.Error:
+        return []

@@ -1,6 +1,7 @@
 //! What a worker's threads did and when, for finding where a step's time goes.
 //!
-//! It is off until it is started, and then costs a note one load. While on, it never allocates.
+//! It is off until it is started, and then costs a note one load. While on, it allocates only
+//! beyond its first million events.
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread::Thread;
@@ -9,6 +10,8 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use ringsum_engine::Pass;
 use ringsum_protocol::Label;
+
+const MOST_RESERVED: usize = 1 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Activity {
@@ -61,6 +64,7 @@ pub struct Event {
 struct Recording {
     origin: Instant,
     events: Vec<Event>,
+    limit: usize,
 }
 
 #[derive(Default)]
@@ -74,7 +78,8 @@ impl Timeline {
     /// Starts afresh. Events beyond the first `limit` are dropped.
     pub fn start(&self, limit: usize) {
         let origin = Instant::now();
-        *self.recording.lock() = Some(Recording { origin, events: Vec::with_capacity(limit) });
+        let events = Vec::with_capacity(limit.min(MOST_RESERVED));
+        *self.recording.lock() = Some(Recording { origin, events, limit });
         self.on.store(true, Relaxed);
     }
 
@@ -100,8 +105,8 @@ impl Timeline {
     }
 
     fn push(&self, activity: Activity, began: Instant, length: Duration) {
-        if let Some(Recording { origin, events }) = &mut *self.recording.lock()
-            && events.len() < events.capacity()
+        if let Some(Recording { origin, events, limit }) = &mut *self.recording.lock()
+            && events.len() < *limit
         {
             let start = began.duration_since(*origin);
             events.push(Event { activity, thread: std::thread::current(), start, length });

@@ -73,19 +73,19 @@ impl Ring {
         let start = async {
             let mut parts = open(config, workspace, deadline).await?;
             let (view, inbound_links) = find_job(&mut parts, deadline).await?;
-            Ok(Node::start(parts, view, inbound_links))
+            Ok::<_, Error>(Node::start(parts, view, inbound_links))
         };
-        let interrupt = async {
+        let node = {
+            let mut start = std::pin::pin!(start);
+            // A signal's handler runs outside the runtime, since it may close another.
             loop {
-                tokio::time::sleep(Call::POLL_EVERY).await;
-                if let Err(error) = caller.check_interrupt() {
-                    return Err(Error::Caller(error));
+                let a_while = async { tokio::time::timeout(Call::POLL_EVERY, &mut start).await };
+                match runtime.block_on(a_while) {
+                    Ok(node) => break node,
+                    Err(_) => caller.check_interrupt().map_err(Error::Caller)?,
                 }
             }
-        };
-        let node = runtime.block_on(async {
-            tokio::select! { node = start => node, interrupted = interrupt => interrupted }
-        })?;
+        }?;
         Ok(Self { node, last_result: Mutex::new(None), runtime: Mutex::new(Some(runtime)) })
     }
 

@@ -15,14 +15,14 @@ class ScaledAdam(torch.optim.Optimizer):
     @torch.no_grad()
     def step(self):
         for group in self.param_groups:
-            gradients = [torch.zeros_like(p) if p.grad is None else p.grad for p in group["params"]]
-            scale = self._clipping(gradients, group)
-            for weight, gradient in zip(group["params"], gradients, strict=True):
-                self._update(weight, gradient * scale, group)
+            scale = self._clipping(group)
+            for weight in group["params"]:
+                if weight.grad is not None:
+                    self._update(weight, weight.grad * scale, group)
 
-    def _clipping(self, gradients, group):
+    def _clipping(self, group):
         state = self.state[group["params"][0]]
-        norm = torch.stack([gradient.norm() for gradient in gradients]).norm()
+        norm = torch.stack([p.grad.norm() for p in group["params"] if p.grad is not None]).norm()
         norms = torch.cat([state.get("norms", norm.new_empty(0)), norm[None]])
         state["norms"] = norms[-group["history"] :]
         return (2 * state["norms"].median() / (norm + 1e-20)).clamp(max=1).item()

@@ -18,7 +18,7 @@ from dataclasses import dataclass, replace
 from typing import Any, Concatenate, ParamSpec, TypeVar
 
 import numpy as np
-from numpy.typing import ArrayLike, NDArray
+from numpy.typing import ArrayLike, DTypeLike, NDArray
 
 from ringsum import ending, exchanges
 from ringsum.errors import CallMismatch, CollectiveTimeout, Error, Unfinished, WorkerMissing
@@ -125,6 +125,7 @@ class Collectives:
         self._saved_round: int | None = None
         self._doubt = -1, ""
         """Unless the job gets past that round, `finish` raises with that message."""
+        self._astray: str | None = None
         self._known: set[str] = set()
         self._logged_missing: tuple[str, ...] = ()
         self._start()
@@ -184,8 +185,13 @@ class Collectives:
         Only the first call after a step counts. A loop whose collectives all follow its step needs
         none.
         """
+        self._astray = None
         self._set_up.note_top()
         self._mark_top()
+
+    def refuse_until_top(self, why: str) -> None:
+        """For wrappers: the script is at lines that the others are not at, until `begin_step`."""
+        self._astray = why
 
     def resume_set_up(self) -> None:
         """For wrappers: takes back the first `begin_step`, which no step has followed."""
@@ -283,18 +289,26 @@ class Collectives:
 
     @_repeatable
     def sum(self, values: ArrayLike) -> NDArray[Any]:
-        """Added in the order of the workers' names, so it has the same bits everywhere."""
-        return self._reduce(values, "sum", np.add)
+        """Added in the order of the workers' names, so it has the same bits everywhere.
+
+        Booleans and small integers are summed in 64 bits, as by `np.sum`, and float16 in float32.
+        """
+        parts = self._gather_alike(values, "sum")
+        dtype = np.float32 if parts[0].dtype == np.float16 else parts[0].sum().dtype
+        return _add(parts, dtype)
 
     @_repeatable
     def max(self, values: ArrayLike) -> NDArray[Any]:
-        return self._reduce(values, "max", np.maximum)
+        return np.asarray(functools.reduce(np.maximum, self._gather_alike(values, "max")))
 
     @_repeatable
     def mean(self, values: ArrayLike) -> NDArray[Any]:
         """Over the workers that are present, as a gradient's is."""
         with self.over_present():
-            return np.asarray(self._reduce(values, "mean", np.add) / len(self.members))
+            parts = self._gather_alike(values, "mean")
+        dtype = parts[0].dtype
+        mean = _add(parts, np.promote_types(dtype, np.float64)) / len(parts)
+        return np.asarray(mean, dtype if dtype.kind in "fc" else None)
 
     @_repeatable
     def broadcast(self, values: ArrayLike, source: str | None = None) -> NDArray[Any]:
@@ -332,6 +346,8 @@ class Collectives:
         self, data: bytes, kind: str, timeout: float | None = None
     ) -> dict[str, bytes]:
         """The contributions by name. A caller whose `kind` is not that of most others raises."""
+        if self._astray is not None:
+            raise CallMismatch(f"{self._astray}, so its {kind} is none of the others'. Restart it")
         timeout = self.timeout if timeout is None else timeout
         wait = Wait(not self._is_over_present, timeout, self.quorum_timeout)
         site = _call_site() + (self._set_up.epoch or 0)
@@ -341,7 +357,7 @@ class Collectives:
             answer = self._ask(ring, kind, site, data, wait)
             self._check_kind(kind, answer, wait)
             if self._place.round == 0 or self._is_pinned:
-                self._set_up.record(answer)
+                self._set_up.record(replace(answer, is_in_loop=self._place.since_top is not None))
             self._log_missing(answer, wait)
         if wait.for_behind and (late := answer.that_are("late", "behind")):
             raise CollectiveTimeout(
@@ -392,6 +408,7 @@ class Collectives:
 
     def _mark_top(self) -> None:
         if (place := self._locate()).since_top is None:
+            self._set_up.check_turns()
             self._place = replace(place, since_top=0)
 
     def _is_setting_up_again(self, ring: Ring) -> bool:
@@ -454,10 +471,14 @@ class Collectives:
         if missing and missing != before:
             logger.warning("%s: a %s went on without %s", self.name, answer.kind, some_of(missing))
 
-    def _reduce(self, values: ArrayLike, verb: str, combine: np.ufunc) -> NDArray[Any]:
+    def _gather_alike(self, values: ArrayLike, verb: str) -> list[NDArray[Any]]:
         array = np.asarray(values)
         gathered = self.gather_bytes(_encode(array), f"{verb} of {array.dtype}{list(array.shape)}")
-        return np.asarray(functools.reduce(combine, map(_decode, gathered.values())))
+        return [*map(_decode, gathered.values())]
+
+
+def _add(parts: list[NDArray[Any]], dtype: DTypeLike) -> NDArray[Any]:
+    return np.asarray(functools.reduce(np.add, (part.astype(dtype) for part in parts)))
 
 
 def _call_site() -> int:

@@ -52,6 +52,8 @@ class Answer:
     missing: dict[str, Absence]
     is_first: bool = False
     sites: tuple[int, ...] = ()
+    is_in_loop: bool = False
+    """In the set-up's log: it came after the top of the loop."""
 
     def that_are(self, *reasons: Absence) -> tuple[str, ...]:
         return tuple(

@@ -15,7 +15,7 @@ from collections.abc import Mapping
 from typing import Any
 
 from ringsum import _core
-from ringsum.errors import CallMismatch, CollectiveTimeout
+from ringsum.errors import CallMismatch, CollectiveTimeout, JoinError
 from ringsum.exchanges import Answer
 from ringsum.joining import join
 from ringsum.ring import Ring
@@ -39,6 +39,7 @@ _AT_TOP = (
 _IF_ONCE = ". If it is made only once, make it before asking for loader.epoch"
 _LOG_BYTES = 1 << 26
 _POLL_SECONDS = 0.25
+_MOST_SILENCE_SECONDS = 60.0
 
 
 class SetUp:
@@ -62,8 +63,14 @@ class SetUp:
         self._observers: list[_core.Observer] = []
         self._log = b""
         self._entries: list[Answer] = []
+        self._recalled: set[int] = set()
+        self._unchecked: dict[tuple[str, int], Answer] = {}
+        """The last answer that each line has been given from the log, until `check_turns`."""
+        self._heard_at, self._patience = 0.0, _MOST_SILENCE_SECONDS
         if ring is None:
             settings = resolve(**given)
+            # Those that start again wait for this worker, and must not give up first.
+            self._patience = min(self._patience, settings.join_timeout / 4)
             self.name = settings.name
             self.ring = self._own_ring = self._find_job(settings)
         else:
@@ -113,6 +120,24 @@ class SetUp:
             raise CallMismatch(f"{self.name} cannot restart in epoch {epoch}, {_AT_TOP}{_IF_ONCE}")
         logger.warning("%s: no worker can restart after epoch 0, %s", self.name, _AT_TOP + _IF_ONCE)
 
+    def check_turns(self) -> None:
+        """A line that made fewer calls than it first did may have got other turns' answers."""
+        if not self._unchecked:
+            return
+        for at, entry in enumerate(self._entries):
+            if entry.kind == _TOP and at >= self.cursor:
+                break
+            if at in self._recalled or entry.is_in_loop:
+                continue
+            given = (self._unchecked.get((entry.kind, site)) for site in entry.sites)
+            if any(each is not None and each.parts != entry.parts for each in given):
+                raise CallMismatch(
+                    f"{self.name} joined a job that had begun, and called a {entry.kind} in fewer "
+                    "turns of a loop than the job's first workers did, so it cannot tell which "
+                    "answers are its own. Make the call in every turn, or in none"
+                )
+        self._unchecked = {}
+
     def note_top(self) -> None:
         if self.has_top:
             return
@@ -152,8 +177,11 @@ class SetUp:
             raise CallMismatch(f"{self.name} cannot restart in epoch {self.epoch}, {_AT_TOP}")
         self.cursor = self.cursor if found is None else found
         while (entry := self._next_entry(kind, timeout)) and entry.kind in (kind, BARRIER):
+            self._recalled.add(self.cursor)
             self.cursor += 1
             if entry.kind == kind:
+                if kind != BARRIER and site in entry.sites:
+                    self._unchecked[kind, site] = entry
                 return entry
         if kind == BARRIER:
             return Answer(BARRIER, {self.name: b""}, {})
@@ -165,7 +193,8 @@ class SetUp:
 
     def _next_entry(self, kind: str, timeout: float) -> Answer | None:
         """The first workers may still be setting up, and then we must not overtake them."""
-        deadline = time.monotonic() + timeout
+        self._heard_at = began = time.monotonic()
+        deadline = began + timeout
         while self.cursor + 1 < len(self._entries) and self._entries[self.cursor].kind == _TOP:
             self.cursor += 1
         while self.cursor >= len(self._entries):
@@ -173,6 +202,11 @@ class SetUp:
                 continue
             if self.is_complete:
                 return None
+            if time.monotonic() > self._heard_at + self._patience:
+                raise JoinError(
+                    f"{self.name} joined a job that was setting up, and none of its workers has "
+                    f"answered for {self._patience:g} s. They may be starting again: restart it too"
+                )
             if time.monotonic() > deadline:
                 raise CollectiveTimeout(
                     f"{self.name} joined a job that had begun, and called a {kind} that the others "
@@ -236,6 +270,7 @@ class SetUp:
             return False
         log, is_complete = found
         self.is_complete |= is_complete
+        self._heard_at = time.monotonic()
         if not log.startswith(self._log) or log == self._log:
             return False
         news = io.BytesIO(log)

@@ -46,6 +46,13 @@ class _Collectives(Collectives):
 
 
 class _RingsumState(checkpoint.RingsumState):
+    def _has_changed_since_read(self) -> bool:
+        """The first process's answer, since all must write their residuals off or none."""
+        own = super()._has_changed_since_read
+        if not private.is_fully_sharded(self._parameters[0]):
+            return own()
+        return self._ring.processes.call("load_state_dict", lambda _: own())  # type: ignore[attr-defined,no-any-return]
+
     def _digest(self) -> int:
         """Of each sharded parameter's first row, which the first process has in any sharding."""
         if not private.is_fully_sharded(self._parameters[0]):

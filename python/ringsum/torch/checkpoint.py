@@ -48,7 +48,14 @@ class RingsumState:
         """A state has been loaded, and so far not the weights that it was saved with."""
         self._awaits_state = bool(progress and progress.step)
         """The other way round."""
-        self.hook = private.before_loading(module, WeakHook(self._before_loading))
+        self._as_read: int | None = None
+        """This process's weights when the script first took them since the last update."""
+        self._is_overwritten = False
+        """They were changed through that `state_dict()`, as `torch.distributed.checkpoint` does."""
+        self.hooks = [
+            private.before_loading(module, WeakHook(self._before_loading)),
+            module.register_state_dict_pre_hook(WeakHook(self._before_reading)),
+        ]
 
     def state_dict(self) -> dict[str, Any]:
         """Text and numbers. It raises between `backward()` and `optimizer.step()`."""
@@ -73,6 +80,7 @@ class RingsumState:
             return
         self._ring.load_state_dict({**state, "codec": base64.b64decode(state["codec"])})
         self._owner, self._awaits_state = state["weights"], False
+        self._is_overwritten = False
         self._awaits_weights = self._owner != self._digest()
         if self._progress:
             self._progress.tell(state["step"], "ringsum_state")
@@ -113,13 +121,29 @@ class RingsumState:
         """The script is about to load weights. It may yet put these back, as after evaluating."""
         if self._owner is None:
             self._owner, self._awaits_state = self._digest(), True
+            self._is_overwritten = self._has_changed_since_read()
+
+    def _before_reading(self, *_: object) -> None:
+        if self._as_read is None and not private.is_running():
+            self._as_read = digest(map(private.local, self._parameters))
+
+    def _has_changed_since_read(self) -> bool:
+        was = self._as_read
+        return was is not None and was != digest(map(private.local, self._parameters))
+
+    def note_update(self) -> None:
+        if not self._is_overwritten:
+            self._as_read = None
 
     def note_copy(self) -> None:
         """The weights are now the job's."""
         self._owner, self._awaits_weights, self._awaits_state = None, False, False
+        self._as_read, self._is_overwritten = None, False
 
     def has_other_weights(self) -> bool:
         """Whether the script has loaded weights, and has neither put these back nor trained on."""
+        if self._is_overwritten:
+            return self._has_changed_since_read()
         return self._owner is not None and self._owner != self._digest()
 
     def check_step(self) -> None:

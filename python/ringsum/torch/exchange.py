@@ -260,6 +260,9 @@ class Exchange:
         """A gradient that makes a GradScaler skip its step."""
         return self._filled(parameter, torch.inf)
 
+    def zeros(self, parameter: Tensor) -> Tensor:
+        return self._filled(parameter, 0.0)
+
     def culprit(self, refusal: BadInput) -> Tensor | None:
         return next((p for p, name in self._names.items() if name == refusal.tensor), None)
 

@@ -47,10 +47,13 @@ def take(parts: Sequence[object], step: int) -> Array:
     return (hashes[:, None] >> np.arange(_BITS) & 1).astype(np.float32).ravel()
 
 
-def differing(ours: Array, sums: Array, members: int) -> list[int]:
-    """Given the sum of the members' fingerprints, the parts in which most do not agree with us."""
-    agreeing = np.where(ours, sums, members - sums).reshape(PARTS, _BITS).min(axis=1)
-    return np.flatnonzero(2 * agreeing <= members).tolist() if members else []
+def differing(ours: Array, sums: Array, members: int, ring: int) -> list[int]:
+    """Given the sum of the members' fingerprints, the parts in which no majority can be with us.
+
+    Only members vote. Unless they are most of the `ring`, they decide nothing.
+    """
+    disagreeing = np.where(ours, members - sums, sums).reshape(PARTS, _BITS).max(axis=1)
+    return np.flatnonzero(2 * disagreeing >= ring).tolist() if 2 * members > ring else []
 
 
 def _describe(value: object, tensors: list[Tensor]) -> str:

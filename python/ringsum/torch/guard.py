@@ -23,7 +23,10 @@ class Guard:
     def __init__(self, summed: Sequence[nn.Parameter]) -> None:
         self.objection: str | BadInput | None = None
         """Why `.grad` must not be used."""
+        self.is_empty = False
+        """The last step had no member, so `.grad` holds zeros that must not move the weights."""
         self._summed = set(summed)
+        self._hidden: dict[torch.Tensor, torch.Tensor | None] = {}
 
     @torch.compiler.disable
     def before_update(self, optimizer: Optimizer, args: Any, kwargs: Any) -> Any:
@@ -46,7 +49,18 @@ class Guard:
             return (*args[:position], checked, *args[position + 1 :]), kwargs
         return args, {**kwargs, "closure": checked}
 
+    def after_update(self) -> None:
+        hidden, self._hidden = self._hidden, {}
+        for parameter, gradient in hidden.items():
+            parameter.grad = gradient
+
     def _check(self, optimizer: Optimizer) -> None:
+        # PyTorch's own optimizers pass over a `.grad` that is None. Any other may crash on it.
+        if self.is_empty and type(optimizer).step.__module__.startswith("torch.optim."):
+            groups = optimizer.param_groups
+            self._hidden = {p: p.grad for group in groups for p in group["params"]}
+            for parameter in self._hidden:
+                parameter.grad = None
         if (objection := self.objection) is DRY_RUN:
             return optimizer.zero_grad()
         # A scaler calls a fused optimizer even after an overflow, and tells it so.

@@ -340,6 +340,8 @@ class Loader:
                 f"{what}, which it would save as that epoch's. Restart it, or save under "
                 "`if model.is_leader:`"
             )
+        if not self._epoch_has_ended:
+            model.collectives.refuse_until_top(what)
         logger.warning("%s. It ends that epoch alone, and needs a restart if that fails", what)
 
     def _end_look(self) -> None:

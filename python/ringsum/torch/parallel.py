@@ -26,6 +26,7 @@ from ringsum.step import Array, Step
 from ringsum.torch import backend, fingerprint, private
 from ringsum.torch.buffers import Buffers
 from ringsum.torch.checkpoint import RingsumState
+from ringsum.torch.copies import Copies
 from ringsum.torch.discovery import unwrap
 from ringsum.torch.exchange import Exchange, Outcome
 from ringsum.torch.flushes import Flushes
@@ -123,6 +124,8 @@ class DataParallel(nn.Module):
         self._guard, self._flushes, self._bystanders = Guard(self._summed), Flushes(), Bystanders()
 
         self._has_looped = self._is_step_read = self._has_jumped = False
+        self._is_start_read = False
+        """The script has asked where it resumes, and so knows that `steps()` goes on from there."""
         self._first_stop = -1
         """Of a loop over `steps()` that has run from step 0 to its end."""
         self._refetched_at = -1
@@ -151,9 +154,11 @@ class DataParallel(nn.Module):
         settings |= {"state": self._replica, "same_start": True}
         settings["bits"] = choose_bits(parameters, optimizers, settings)
         settings["tuning"] = choose_tuning(optimizers, settings)
+        self._copies = Copies(parameters)
         self._exchange = self._Exchange(module, parameters, metadata, quorum_timeout, settings)
         self.ring = self._exchange.ring
         try:
+            self._copies.note_start(self._replica.joined_late)
             self._signals = SignalHold()
             self.ringsum_state = self._RingsumState(
                 self.ring, module, self._progress, self._is_mid_step
@@ -165,7 +170,7 @@ class DataParallel(nn.Module):
                 self._uses.watch(part)
             self._hooks = [
                 self._uses,
-                self.ringsum_state.hook,
+                *self.ringsum_state.hooks,
                 *self._replica.hooks,
                 *self._progress.attach(),
                 *(p.register_post_accumulate_grad_hook(self._on_gradient) for p in self._summed),
@@ -185,6 +190,7 @@ class DataParallel(nn.Module):
         job, that does nothing.
         """
         self._is_step_read |= self._progress.first_step is None
+        self._is_start_read |= not self._has_looped
         return self._progress.step
 
     @step.setter
@@ -222,15 +228,15 @@ class DataParallel(nn.Module):
         else:
             self.step = start_or_stop
         progress, self._has_looped = self._progress, True
-        if self.step >= stop:
+        if progress.step >= stop:
             self._check_empty_loop(stop)
             if self._replica.joined_late:
                 return
         was_in_loop = progress.in_loop
         self._enter_loop()
-        start, repeats = self.step, 0
+        start, repeats = progress.step, 0
         try:
-            progress.begin_turns()
+            progress.begin_turns(stop)
             self._check_warm_start(stop)
             while (step := self.step) < stop:
                 self._note_top()
@@ -371,11 +377,22 @@ class DataParallel(nn.Module):
 
     def _check_warm_start(self, stop: int) -> None:
         """A later loop may train, and a job that died after its last save must be able to end."""
-        if stop <= self.step == self._progress.saved_step:
+        progress = self._progress
+        is_stated = self._is_start_read or progress.source != "counting" or progress.is_new
+        if not is_stated and self.step == progress.saved_step:
+            progress.is_resumed |= stop == progress.saved_stop
+            if 0 < self.step < stop and not progress.is_resumed:
+                raise Unsupported(
+                    f"the optimizer was saved at step {self.step} of another loop, so "
+                    f"model.steps({stop}) may mean {stop} steps or {stop - self.step}. Write "
+                    f"model.steps(0, {stop}) to count afresh, or model.steps(model.step, {stop}) "
+                    "to go on"
+                )
+        if stop <= self.step == progress.saved_step:
             self.collectives.doubt(
                 f"the optimizer was saved at step {self.step}, so model.steps({stop}) has none to "
                 "make. To count afresh, give it a start",
-                is_fatal=stop < self.step,
+                is_fatal=stop < self.step or not is_stated,
             )
 
     def _has_only_accumulated(self) -> bool:
@@ -387,6 +404,8 @@ class DataParallel(nn.Module):
     def _after_update(self, *_: object) -> None:
         """As under DDP, a pass is not summed if it goes round a wrapper that the script calls."""
         self._signals.let_through()
+        self._guard.after_update()
+        self.ringsum_state.note_update()
         if self._is_called and not self._progress.yet_to_update:
             self._forward_syncs = False
 
@@ -471,6 +490,11 @@ class DataParallel(nn.Module):
         """The script may keep a graph that was cut until this worker has caught up."""
         self._is_idle = True
         self._exchange.discard()
+        if not (self._forward_syncs and self.require_backward_grad_sync):
+            # A script may read `.grad` between micro-batches, where DDP never leaves it None.
+            for parameter in filter(private.is_plain, self._summed):
+                if parameter.grad is None and parameter.requires_grad:
+                    parameter.grad = self._exchange.zeros(parameter)
         self._on_gradient(leaf)
 
     @torch.compiler.disable
@@ -500,6 +524,8 @@ class DataParallel(nn.Module):
         self._progress.begin_pass()
         is_first = not self._replica.has_made_a_pass
         self._replica.before_pass(self.ring._reload)
+        if is_first:
+            self._copies.check(self.ring.name, self._replica._others)
         if is_first and self._uses.has_copy_outside(self._replica._others):
             if self._progress.is_new:
                 raise Unsupported(f"{self.ring.name} cannot restart, {_COPIED}")
@@ -569,7 +595,11 @@ class DataParallel(nn.Module):
         scaler = self._replica.scaler
         if isinstance(outcome, Step):
             try:
-                self._replica.check(ours, outcome.sums["(fingerprint)"], len(outcome.members))
+                if what := self._replica.check(ours, outcome):
+                    self.collectives.doubt(
+                        f"at step {self._progress.step} it differs from the step's members in: "
+                        f"{what}. They were too few to say whose replica is damaged"
+                    )
             except Diverged:
                 if not self._progress.is_untried or self._refetched_at == self._progress.step:
                     raise
@@ -579,13 +609,12 @@ class DataParallel(nn.Module):
                     "ringsum.torch.Loader showed it to be a dry run"
                 )
             gradients = self._exchange.averages(outcome, self._replica.loss_scale())
-            if not (outcome.members or scaler):
-                gradients = {}  # Zeros would move the weights. A GradScaler cannot do without.
         elif scaler is not None:
             note_overflow(self.ring.name, outcome, scaler)
             # Only where an optimizer will zero it, or the next step would overflow too.
             updated = {p for p in self._progress.parameters() if p.requires_grad}
             gradients = {p: self._exchange.overflowed(p) for p in self._summed if p in updated}
+        self._guard.is_empty = isinstance(outcome, Step) and not (outcome.members or scaler)
         own_users = self._exchange.bridge.own_users
         private.set_gradients({p: gradients.get(p) for p in self._summed}, own_users)
         if isinstance(outcome, BadInput):

@@ -23,6 +23,8 @@ _NO_STEP = (
 STEP_KEY = "ringsum_step"
 """In the first group of a saved optimizer. PyTorch keeps a group's unknown keys when it loads one,
 so this reaches us even if the script loads its checkpoint before it wraps the model."""
+_STOP_KEY = "ringsum_stop"
+"""Beside it, that of the last `model.steps()`. It tells a resume from another job's warm start."""
 
 _COPIED = ("step", "first_step", "saved_step", "source", "in_loop", "passes", "top", "uses_leader")
 
@@ -39,6 +41,11 @@ class Progress:
         """What that was before any dry run. None once the job has applied a step."""
         self.saved_step: int | None = None
         """That of an optimizer's state which has been loaded since the last update."""
+        self.stop = 0
+        """That of the latest `model.steps()`."""
+        self.saved_stop: int | None = None
+        self.is_resumed = False
+        """The script has come to the loop that the loaded optimizer was saved in."""
         self.source: Source = "counting"
         """Who has set the step since then. "nowhere" is an optimizer with a history and no step."""
         self.last_outcome: Step | BadInput | None = None
@@ -107,7 +114,7 @@ class Progress:
         """Returns its hooks. Until now it has changed nothing, so wrapping can be tried again."""
         hooks, _attached[id(self)] = [], self
         for optimizer in self._optimizers:
-            optimizer.param_groups[0].pop(STEP_KEY, None)
+            forget_step(optimizer.param_groups[0])
             hooks += [
                 optimizer.register_state_dict_post_hook(self._after_saving),
                 optimizer.register_load_state_dict_post_hook(self._after_loading),
@@ -160,8 +167,8 @@ class Progress:
             self.step = self.first_step
         self.in_loop, self.yet_to_update = True, set()
 
-    def begin_turns(self) -> None:
-        self.passes, self.top = 0, self.step
+    def begin_turns(self, stop: int) -> None:
+        self.passes, self.top, self.stop = 0, self.step, stop
         if self.source == "nowhere":
             raise Unsupported(_NO_STEP)
 
@@ -196,6 +203,8 @@ class Progress:
 
     def _read(self, optimizer: Optimizer) -> None:
         self.saved_step = saved = optimizer.param_groups[0].get(STEP_KEY)
+        self.saved_stop = optimizer.param_groups[0].get(_STOP_KEY)
+        self.stop = self.stop or self.saved_stop or 0
         # Inside the loop, loading a checkpoint no more moves the step than it would move `range`.
         if not self.in_loop and self.source not in ("script", "ringsum_state"):
             is_known = saved is not None or not _has_history(optimizer)
@@ -203,12 +212,12 @@ class Progress:
 
     def _after_loading(self, optimizer: Optimizer) -> None:
         self._read(optimizer)
-        optimizer.param_groups[0].pop(STEP_KEY, None)
+        forget_step(optimizer.param_groups[0])
 
     def _after_saving(self, _: Optimizer, state: dict[str, Any]) -> None:
         """Not at step 0: `torch.distributed.checkpoint` would then demand it of DDP's files."""
         if self.source != "nowhere" and (step := self.steps_applied):
-            state["param_groups"][0][STEP_KEY] = step
+            state["param_groups"][0] |= {STEP_KEY: step, _STOP_KEY: self.stop}
 
     def note_any_update(self, optimizer: Optimizer) -> None:
         if not self.has_gradients or unwrap(optimizer) in self._optimizers:
@@ -238,6 +247,11 @@ def _after_any_update(optimizer: Optimizer, *_: object) -> None:
     for reference in _attached.valuerefs():
         if progress := reference():
             progress.note_any_update(optimizer)
+
+
+def forget_step(group: dict[str, Any]) -> None:
+    group.pop(STEP_KEY, None)
+    group.pop(_STOP_KEY, None)
 
 
 def has_gradient(parameter: Tensor) -> bool:

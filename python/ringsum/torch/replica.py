@@ -17,12 +17,12 @@ from torch.optim import Optimizer
 
 from ringsum.errors import Error
 from ringsum.state import Buffer
-from ringsum.step import Array
+from ringsum.step import Array, Step
 from ringsum.torch import fingerprint, private
 from ringsum.torch.buffers import Buffers
 from ringsum.torch.discovery import find_scaler, find_schedulers, is_scheduler
 from ringsum.torch.packing import Path, Unpacking, pack
-from ringsum.torch.progress import STEP_KEY, Progress
+from ringsum.torch.progress import Progress, forget_step
 from ringsum.torch.support import Unsupported
 from ringsum.torch.weak import WeakHook
 
@@ -231,19 +231,30 @@ class Replica:
         ]
         return fingerprint.take(parts, step)
 
-    def check(self, ours: Array, fingerprints: Array, members: int) -> None:
-        """Given the sum of the members' fingerprints, raises unless most agree with `ours`."""
-        if not (differing := fingerprint.differing(ours, fingerprints, members)):
-            return
+    def check(self, ours: Array, step: Step) -> str | None:
+        """Raises if most of the ring cannot agree with `ours`.
+
+        Returns what differs from the step's members, if those were too few to say who is right.
+        """
+        sums, members = step.sums["(fingerprint)"], len(step.members)
+        if not (differing := fingerprint.differing(ours, sums, members, members)):
+            return None
+        # A worker that has yet to apply a step has nothing to lose by fetching the model again.
+        ring = members + (0 if self.progress.is_untried else len(step.skipped))
+        if outvoted := fingerprint.differing(ours, sums, members, ring):
+            raise Diverged(
+                f"at step {self.progress.step} this worker differs from the others in: "
+                f"{self._name_parts(outvoted)}. What a script does to these must be the same "
+                "everywhere: it may depend on model.step, and not on this worker's own loss, "
+                "counters or kind of processor"
+            )
+        return self._name_parts(differing)
+
+    def _name_parts(self, differing: list[int]) -> str:
         kinds = [type(part).__name__ for part in self._others]
         tracked = (" or ".join(kinds[at::_TRACKED_PARTS]) for at in range(_TRACKED_PARTS))
         names = [*_PARTS, *(f"tracked {kind or 'objects'}" for kind in tracked)]
-        what = names[0] if 0 in differing else "; ".join(names[index] for index in differing)
-        raise Diverged(
-            f"at step {self.progress.step} this worker differs from the others in: {what}. What a "
-            "script does to these must be the same everywhere: it may depend on model.step, and "
-            "not on this worker's own loss, counters or kind of processor"
-        )
+        return names[0] if 0 in differing else "; ".join(names[index] for index in differing)
 
     def _before_saving(self, *_: object) -> None:
         if self.is_half_loaded:
@@ -300,7 +311,7 @@ class Replica:
             "requires_grad": [parameter.requires_grad for parameter in self._names],
         }
         for saved in state["optimizers"]:
-            saved["param_groups"][0].pop(STEP_KEY, None)
+            forget_step(saved["param_groups"][0])
         return state
 
     def _apply(self, state: dict[str, Any], parts: Sequence[Stateful], is_final: bool) -> None:

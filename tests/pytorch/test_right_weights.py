@@ -1,0 +1,218 @@
+"""A script trains from the right weights, with the right answers, or is told that it cannot."""
+
+import contextlib
+import copy
+import threading
+
+import pytest
+import ringsum
+import torch
+from ringsum.torch import DataParallel, Diverged, Loader, Unsupported
+from support import until
+from torch import nn
+from torch.utils.data import DataLoader
+
+WIDTH = 64
+START = nn.Linear(WIDTH, WIDTH)
+
+
+@pytest.fixture
+def wrap(job):
+    models = []
+
+    def wrap(rank=0, workers=1, saved=None, **settings):
+        module = copy.deepcopy(START)
+        optimizer = torch.optim.AdamW(module.parameters())
+        if saved:
+            optimizer.load_state_dict(saved)
+        place = {"coordinator": job.coordinator.url, "state_dir": job.state_dir}
+        models.append(
+            DataParallel(module, optimizer, name=f"w{rank}", workers=workers, **place, **settings)
+        )
+        return models[-1], optimizer
+
+    yield wrap
+    job.errors(models, DataParallel.close)
+
+
+def train(model, optimizer, scale=1.0):
+    (scale * model(torch.randn(8, WIDTH)).square().mean()).backward()
+    norm = sum(p.grad.square().sum() for p in model.parameters())
+    optimizer.step()
+    optimizer.zero_grad()
+    return norm
+
+
+@contextlib.contextmanager
+def running(job, wrap):
+    """Two workers that have made some steps, and go on until the block ends."""
+    stop, made = threading.Event(), []
+
+    def worker(rank):
+        model, optimizer = wrap(rank, 2)
+        for step in model.steps(10**9):
+            train(model, optimizer)
+            made.append(step)
+            if model.collectives.max(stop.is_set()):
+                break
+
+    workers = [job.start(worker, rank) for rank in range(2)]
+    until(lambda: len(made) > 6 or workers[0].done())
+    try:
+        yield
+    finally:
+        stop.set()
+    [each.result() for each in workers]
+
+
+def test_the_only_member_of_a_step_does_not_outvote_the_sound_replicas(job, wrap):
+    def worker(rank):
+        model, optimizer = wrap(rank, 4)
+        for step in model.steps(3):
+            if step == 1 and rank == 0:
+                model.module.bias.data[0] = 64
+            model._is_idle = step == 1 and rank > 0  # As in an epoch's last step.
+            train(model, optimizer)
+
+    errors = job.errors(range(4), worker)
+    assert isinstance(errors[0], Diverged) and errors[1:] == [None] * 3
+
+
+@pytest.mark.parametrize("is_put_back", [False, True])
+def test_weights_that_are_loaded_in_place_get_no_residual_of_the_old_ones(wrap, is_put_back):
+    """`torch.distributed.checkpoint` writes through `state_dict()`, and only then loads that."""
+    model, optimizer = wrap()
+
+    def load(values):
+        state = model.state_dict()
+        for key, value in values.items():
+            state[key].copy_(value)
+        model.load_state_dict(state)
+
+    old = copy.deepcopy(model.state_dict())
+    train(model, optimizer, 100)
+    new = copy.deepcopy(model.state_dict())
+    load(old)
+    if is_put_back:
+        load(new)
+    assert (train(model, optimizer, 0) > 0) == is_put_back
+    assert len(model.ring.write_offs) == (not is_put_back)
+
+
+def test_another_jobs_optimizer_does_not_shorten_a_loop_in_silence(wrap):
+    model, optimizer = wrap()
+    for step in model.steps(4):
+        train(model, optimizer)
+        if step == 1:
+            saved = copy.deepcopy(optimizer.state_dict())
+
+    def steps(name, span):
+        model, optimizer = wrap(saved=saved, job=name)
+        return [step for step in model.steps(*span(model)) if train(model, optimizer)]
+
+    with pytest.raises(Unsupported, match="may mean 5 steps or 3"):
+        steps("unclear", lambda _: [5])
+    assert steps("resumed", lambda _: [4]) == [2, 3]
+    assert steps("extended", lambda model: [model.step + 3]) == [2, 3, 4]
+    assert steps("tuned", lambda _: [0, 5]) == [0, 1, 2, 3, 4]
+
+
+def test_a_restart_that_copies_the_weights_of_now_into_a_second_model_is_refused(job, wrap):
+    with running(job, wrap):
+        model, optimizer = wrap(2, 2)
+        reference = nn.Linear(WIDTH, WIDTH)
+        reference.load_state_dict(model.module.state_dict())
+        with contextlib.closing(model), pytest.raises(Unsupported, match="another model"):
+            next(train(model, optimizer) for _ in model.steps(10**9))
+
+
+@pytest.mark.xfail(strict=True, reason="plain clones of the weights are not looked for")
+def test_a_restart_that_clones_the_weights_of_now_is_refused(job, wrap):
+    with running(job, wrap):
+        model, optimizer = wrap(2, 2)
+        anchor = [parameter.detach().clone() for parameter in model.parameters()]
+        with contextlib.closing(model), contextlib.suppress(Unsupported):
+            next(train(model, optimizer) for _ in model.steps(10**9))
+            assert torch.equal(anchor[0], START.weight)
+
+
+def test_a_restart_that_leaves_out_a_turn_of_a_set_up_loop_is_refused(job, wrap):
+    def set_up(model, turns):
+        return [float(model.collectives.broadcast(turn, "w0")) for turn in turns]
+
+    # Each on a thread of the pool, since a call is known by all the lines that led to it.
+    def worker(rank, turns):
+        model, optimizer = wrap(rank, 2)
+        with contextlib.closing(model):
+            got = set_up(model, turns)
+            for step in model.steps(10**9):
+                if rank >= 2:
+                    return got
+                train(model, optimizer)
+                if step == 2:
+                    started.set()
+                if model.collectives.max(stop.is_set()):
+                    return got
+
+    started, stop = threading.Event(), threading.Event()
+    founders = [job.start(worker, rank, [1.0, 2.0]) for rank in range(2)]
+    started.wait()
+    try:
+        assert job.start(worker, 2, [0.0, 0.0]).result() == [1.0, 2.0]
+        with pytest.raises(ringsum.CallMismatch, match="fewer turns"):
+            job.start(worker, 3, [0.0]).result()
+    finally:
+        stop.set()
+    [each.result() for each in founders]
+
+
+def test_a_step_without_members_gives_zeros_that_move_nothing(wrap):
+    model, optimizer = wrap()
+    train(model, optimizer)
+    before = copy.deepcopy(model.state_dict())
+    model._is_idle = True  # As when the only worker with a batch has died.
+    model(torch.randn(8, WIDTH)).sum().backward()
+    assert not model.last_step.members and not model.module.weight.grad.any()
+    optimizer.step()
+    assert not model.module.weight.grad.any()
+    torch.testing.assert_close(model.state_dict(), before, rtol=0, atol=0)
+
+
+def test_a_micro_batch_that_is_replayed_leaves_a_gradient_to_read(job, wrap):
+    pairs = job.each(range(3), lambda rank: wrap(rank, 3, straggler_wait=1, min_workers=2))
+    job.each(pairs, lambda pair: train(*pair))
+    job.each(pairs[:2], lambda pair: train(*pair))
+    late, _ = pairs[2]
+    until(lambda: late.ring.behind)
+    with late.no_sync():
+        late(torch.randn(8, WIDTH)).sum().backward()
+    assert all(parameter.grad is not None for parameter in late.parameters())
+
+
+def test_the_call_at_an_old_epochs_end_enters_none_of_a_later_epochs(job, wrap):
+    sums, is_over = [], threading.Event()
+
+    def worker(rank):
+        model, optimizer = wrap(
+            rank, 3, history=0, step_timeout=3, min_workers=2, quorum_timeout=10
+        )
+        loader = Loader(model, DataLoader(range(100_000), 1))
+        with contextlib.closing(model):
+            for epoch in loader.epochs(2):
+                for _ in loader:
+                    if rank == 2 and model.step == 1:
+                        until(lambda: len(sums) > 20)
+                    sums.append(float(model.collectives.mean(100.0)))
+                    train(model, optimizer)
+                    if epoch == 0 and model.step == 4:
+                        break
+                    if rank < 2 and is_over.is_set():
+                        return
+                if rank == 2:
+                    return sums.append(float(model.collectives.mean(0.25)))
+
+    others = [job.start(worker, rank) for rank in range(2)]
+    error = job.start(worker, 2).exception()
+    is_over.set()
+    assert isinstance(error, ringsum.CallMismatch) and set(sums) == {100.0}
+    [each.exception() for each in others]

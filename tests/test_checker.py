@@ -425,3 +425,15 @@ def test_a_true_record_passes_even_with_a_torn_last_line(true_record: Path, tmp_
         run.write('{"kind":"st')
     checked = run_check(tmp_path, f"--allowance={BUSY_MACHINE_ALLOWANCE_S}")
     assert checked.returncode == 0 and "kept    conservation" in checked.stdout
+
+
+@pytest.mark.parametrize("promise", ["conservation", "recovery"])
+def test_a_promise_that_the_record_cannot_show_is_not_called_kept(
+    true_record: Path, tmp_path: Path, promise: str
+) -> None:
+    shutil.copytree(true_record, tmp_path, dirs_exist_ok=True)
+    forgery = Forgery(tmp_path)
+    forgery.remove(forgery.all("residual" if promise == "conservation" else "whole"))
+    forgery.save()
+    checked = run_check(tmp_path, f"--allowance={BUSY_MACHINE_ALLOWANCE_S}")
+    assert checked.returncode != 0 and f"unchecked {promise}" in checked.stdout

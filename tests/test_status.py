@@ -7,6 +7,7 @@ from pathlib import Path
 
 import numpy as np
 import pytest
+import ringsum
 from ringsum.lab import StoreKind
 from ringsum.lab.faults import scene
 from ringsum.lab.faults.scene import Scene
@@ -161,3 +162,18 @@ def test_a_wrong_address_of_the_store_is_named() -> None:
     shown = command("status", "--coordinator", "ringsum://127.0.0.1:1")
     assert shown.returncode == 1
     assert "UNREACHABLE" in shown.stdout and "127.0.0.1:1" in shown.stdout
+
+
+@pytest.mark.xfail(strict=True, reason="the status knows nothing of collectives")
+def test_a_worker_that_the_others_await_in_a_collective_is_named(job: Job) -> None:
+    rings = job.found(3)
+    for _ in range(3):
+        job.step(rings)
+    waiting = [job.start(ringsum.Collectives(ring).barrier) for ring in rings[:2]]
+    observer, deadline = Observer(job.coordinator.url, "default"), time.monotonic() + 8
+    while not (is_named := ["w2"] in blames(observer.look()).values()):
+        if time.monotonic() > deadline:
+            break
+        time.sleep(0.5)
+    ringsum.Collectives(rings[2]).barrier()
+    assert all(call.result() for call in waiting) and is_named

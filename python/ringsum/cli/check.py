@@ -23,7 +23,10 @@ def check(
     allowance: options.Allowance = 0.0,
     timed: Annotated[bool, typer.Option("--timed", hidden=True, help="Always so.")] = True,
 ) -> None:
-    """Checks what a job's callers submitted and got back against each promise."""
+    """Checks what a job's callers submitted and got back against each promise.
+
+    The exit code is 1 if one is broken, and 2 if the record is not enough to check one.
+    """
     require_checkout()
     from ringsum.lab import check
     from ringsum.lab.check import report
@@ -32,4 +35,4 @@ def check(
     if verdict.recoveries:
         typer.echo("\n".join(report.recovery_table(verdict.recoveries)) + "\n")
     typer.echo("\n".join(report.summary(verdict)))
-    raise typer.Exit(1 if verdict.violations else 0)
+    raise typer.Exit(1 if verdict.violations else 2 if verdict.unchecked else 0)

@@ -3,6 +3,7 @@
 It knows only what callers submitted and got back, and nothing of how ringsum works.
 """
 
+import itertools
 from dataclasses import dataclass, replace
 from pathlib import Path
 
@@ -21,6 +22,17 @@ class Verdict:
     @property
     def violations(self) -> list[str]:
         return [f"{promise}: {how}" for promise, found in self.broken.items() for how in found]
+
+    @property
+    def unchecked(self) -> dict[str, str]:
+        """The promises of which the record shows too little, and why."""
+        found = {}
+        if 2 * self.ledger.balanced_steps <= len(self.history.steps):
+            found["conservation"] = "most steps lack a residual on record"
+        rings = [set(step.ring) for step in self.history.steps.values()]
+        if not self.recoveries and any(a - b for a, b in itertools.pairwise(rings)):
+            found["recovery"] = "a worker was lost, and only the lab's own faults can be timed"
+        return found
 
 
 def check(folder: Path, allowance_s: float = recovery.BUSY_MACHINE_ALLOWANCE_S) -> Verdict:

@@ -29,6 +29,9 @@ def summary(verdict: Verdict) -> Iterator[str]:
         f"{ledger.worst_share_of_bound:.2f} of the bound"
     )
     for promise, violations in verdict.broken.items():
+        if not violations and (why := verdict.unchecked.get(promise)):
+            yield f"unchecked {promise}: {why}"
+            continue
         yield f"{'BROKEN' if violations else 'kept':8}{promise}"
         yield from (f"{'':10}{how}" for how in violations[:_VIOLATIONS_SHOWN])
         if len(violations) > _VIOLATIONS_SHOWN:

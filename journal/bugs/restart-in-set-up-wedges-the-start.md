@@ -1,0 +1,22 @@
+# A restart during set-up waited for a ring that had gone
+
+## How it showed
+
+`restart_in_set_up_wedges_the_start`: rank 0 polled for half an hour, while the restarted others waited for it to join.
+
+## Cause
+
+A latecomer polled the first set-up ring's log, and took no answer for no news.
+
+## Fix
+
+It raises `JoinError` once nobody has answered for a minute, or a quarter of `join_timeout` if that is less. Its next start joins
+the others.
+
+## Test
+
+`tests/test_set_up_that_is_given_up.py`.
+
+## Cost
+
+One more restart.

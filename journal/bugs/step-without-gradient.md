@@ -1,0 +1,23 @@
+# A step without members, or a replayed micro-batch, left `.grad` None
+
+## How it showed
+
+`step_without_gradient_crashes_all`: after one kill every survivor crashed on a gradient's norm. The recipe's optimizer had been
+changed to get round it, which is now undone.
+
+## Cause
+
+None was chosen so that the weights would not move. Under DDP it is never None.
+
+## Fix
+
+`.grad` holds zeros in both cases. They are hidden from PyTorch's own optimizers, which so still do nothing.
+
+## Test
+
+`tests/pytorch/test_right_weights.py`: `test_a_step_without_members_gives_zeros_that_move_nothing` and
+`test_a_micro_batch_that_is_replayed_leaves_a_gradient_to_read`.
+
+## Cost
+
+Any other optimizer makes one update with a gradient of zero, the same on all, where it may have skipped one.

@@ -1,0 +1,24 @@
+# A warm start from another job's optimizer made too few steps, or none
+
+## How it showed
+
+`warm_start_makes_no_step`: `model.steps(30)` made 10 updates, and `model.steps(20)` none, with exit 0.
+
+## Cause
+
+The optimizer's state carries the step, and every load of one was taken for a resume.
+
+## Fix
+
+It now carries its loop's stop too. If the step comes from the optimizer alone, and the script has neither read nor set
+`model.step`, a loop with another stop raises before its first step and gives both spellings. One with nothing to do fails at its
+end. A warm start from the middle of a loop with the very same stop is still a resume: nothing tells the two apart.
+
+## Test
+
+`tests/pytorch/test_right_weights.py`: `test_another_jobs_optimizer_does_not_shorten_a_loop_in_silence`.
+
+## Cost
+
+A script that extends a run from its optimizer alone must write `model.steps(model.step, stop)`. So must one that resumes from an
+older checkpoint, which lacks the new key `ringsum_stop`.

@@ -101,7 +101,11 @@ def first_step(model, *bounds):
 @pytest.mark.parametrize("kind", [torch.optim.SGD, torch.optim.AdamW])
 @pytest.mark.parametrize("when", ["before wrapping", "after wrapping", "saved after closing"])
 def test_a_bare_module_and_optimizer_resume_at_their_step(job, launch, kind, when, caplog):
-    (first,) = train(job, launch(1, kind=kind, job="first"), 3)
+    (first,) = launch(1, kind=kind, job="first")
+    for step in first.steps(100):
+        if step == 3:
+            break
+        train(job, [first], 1)
     if when == "saved after closing":
         first.close()
     saved = bare(first)

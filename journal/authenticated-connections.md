@@ -31,8 +31,7 @@ only while the listener is full.
 | 4,000 that stop halfway through their hello | 0.24 s |
 | 4,000 replays of an overheard hello | 7.2 s |
 
-The last row is a known limit. It takes an attacker who can watch the job's traffic, and it delays
-new connections only.
+The last row was enough to stop a recovery, so [a name now counts once](bugs/replayed-hello-stalls-recovery.md).
 
 ## What failed
 

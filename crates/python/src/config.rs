@@ -50,6 +50,7 @@ pub struct Config(pub ringsum::Config);
 impl Config {
     #[new]
     fn new(
+        py: Python<'_>,
         tensors: Vec<(String, Vec<usize>, bool, Option<u8>)>,
         divisor: Option<usize>,
         settings: Settings,
@@ -76,7 +77,7 @@ impl Config {
             schedule: settings.schedule.parse().map_err(invalid)?,
             coordinator: settings.coordinator,
             job: settings.job,
-            secret: Secret::new(settings.secret.as_deref()),
+            secret: secret(py, settings.secret.as_deref())?,
             quorum: Quorum { workers: settings.workers, min_workers: settings.min_workers },
             name: settings.name,
             rank: settings.rank,
@@ -102,6 +103,20 @@ impl Config {
             log: log.writer.lock().take().ok_or_else(|| invalid("this log is in use"))?,
         }))
     }
+}
+
+pub fn secret(py: Python<'_>, given: Option<&str>) -> PyResult<Secret> {
+    Secret::given_or_own(given).map_err(|error| no_secret(py, &error))
+}
+
+/// What stands in for a secret that is not set.
+#[pyfunction]
+pub fn own_secret(py: Python<'_>) -> PyResult<String> {
+    ringsum_secure::own_secret().map_err(|error| no_secret(py, &error))
+}
+
+fn no_secret(py: Python<'_>, error: &std::io::Error) -> PyErr {
+    crate::caller::to_python(py, ringsum::Error::Join(error.to_string()))
 }
 
 /// Infinity is a natural way to say "never", and a year can be added to any instant.

@@ -6,7 +6,6 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use pyo3::prelude::*;
 use ringsum::Error;
-use ringsum_secure::Secret;
 use tokio::runtime::{Builder, Runtime};
 
 use crate::caller::to_python;
@@ -26,9 +25,9 @@ impl Coordinator {
     fn new(py: Python<'_>, listen: &str, secret: Option<&str>) -> PyResult<Self> {
         let address = listen.to_socket_addrs().ok().and_then(|mut addresses| addresses.next());
         let address = address.ok_or_else(|| invalid(format!("'{listen}' is not a HOST:PORT")))?;
+        let secret = crate::config::secret(py, secret)?;
         let runtime = Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
-        let bound = runtime
-            .block_on(async { ringsum_store::Coordinator::bind(address, &Secret::new(secret)) });
+        let bound = runtime.block_on(async { ringsum_store::Coordinator::bind(address, &secret) });
         let coordinator = bound.map_err(|error| to_python(py, Error::Failed(error.to_string())))?;
         let address = coordinator.local_address().to_string();
         runtime.spawn(coordinator.serve());

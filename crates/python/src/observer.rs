@@ -2,7 +2,6 @@
 
 use pyo3::exceptions::{PyConnectionError, PyPermissionError};
 use pyo3::prelude::*;
-use ringsum_secure::Secret;
 use ringsum_store::StoreError;
 use tokio::runtime::{Builder, Runtime};
 
@@ -18,9 +17,10 @@ pub struct Observer {
 #[pymethods]
 impl Observer {
     #[new]
-    fn new(coordinator: &str, job: &str, secret: Option<&str>) -> PyResult<Self> {
+    fn new(py: Python<'_>, coordinator: &str, job: &str, secret: Option<&str>) -> PyResult<Self> {
+        let secret = crate::config::secret(py, secret)?;
         let runtime = Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
-        let observer = ringsum::Observer::new(coordinator, job, Secret::new(secret));
+        let observer = ringsum::Observer::new(coordinator, job, secret);
         Ok(Self {
             observer: Threaded::new(observer.map_err(to_python)?),
             runtime: Threaded::new(runtime),

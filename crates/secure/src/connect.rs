@@ -18,7 +18,10 @@ pub enum ConnectError {
     #[error("nobody listens there")]
     Refused,
     /// The listener holds another secret, or only one of the two ends has any.
-    #[error("it holds a different secret: give every process of the job the same RINGSUM_SECRET")]
+    #[error(
+        "it holds a different secret: give every process of the job the same RINGSUM_SECRET. \
+         Without one, only the processes of one user, with one home folder, can meet"
+    )]
     WrongSecret,
     /// Anything else, which may well pass.
     #[error(transparent)]
@@ -44,8 +47,8 @@ pub async fn connect(address: SocketAddr, secret: &Secret) -> Result<Stream, Con
 async fn dial(address: SocketAddr, secret: &Secret) -> io::Result<Stream> {
     let socket = crate::tcp::connect(address).await?;
     let connector = TlsConnector::from(secret.0.client.clone());
-    let mut stream =
-        connector.connect(secret.0.name.clone().into(), crate::buffered(socket)).await?;
+    let name = secret.name_for(crate::random());
+    let mut stream = connector.connect(name.into(), crate::buffered(socket)).await?;
     if stream.read_u8().await? != WELCOME {
         return Err(io::Error::new(ErrorKind::InvalidData, "the listener speaks another protocol"));
     }

@@ -6,6 +6,7 @@
 mod connect;
 mod fork;
 mod listener;
+mod own;
 mod secret;
 mod tcp;
 mod tls;
@@ -20,6 +21,7 @@ use tokio::net::{TcpSocket, TcpStream};
 pub use connect::{ConnectError, connect};
 pub use fork::close_on_fork;
 pub use listener::{BindError, Listener};
+pub use own::own_secret;
 pub use secret::{SHORTEST_SECRET, SIGNATURE_LEN, Secret, random};
 pub use tcp::resend_soon;
 pub use value::{read_value, write_value};

@@ -3,12 +3,13 @@
 //! Each handshake holds a descriptor, so their number is bounded. When all places are taken, new
 //! connections wait in the kernel's backlog while the listener hangs up on whoever has outstayed
 //! their grace. A stranger's is so short that even a full backlog of idlers passes in a moment.
+//! A peer earns more with a ticket in its hello. Anyone may overhear that, so each counts only once.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::io;
 use std::net::SocketAddr;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 
 use rustix::process::{Resource, getrlimit};
@@ -26,10 +27,12 @@ const BACKLOG: u32 = 65_535;
 const MOST_HANDSHAKES: u64 = 512;
 /// How long a handshake may last when there is room.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(30);
-/// How long it may last when there is none, once the caller has shown the job's server name.
+/// How long it may last when there is none, once the caller has shown a fresh ticket.
 const PEER_GRACE: Duration = Duration::from_secs(1);
 /// The same, until then.
 const STRANGER_GRACE: Duration = Duration::from_millis(20);
+/// At least so many spent tickets are remembered, and at most twice as many.
+const TICKETS_KEPT: usize = 100_000;
 
 /// Why [`Listener::bind`] failed.
 #[derive(Debug, thiserror::Error)]
@@ -54,19 +57,36 @@ pub struct Listener {
     capacity: usize,
     tasks: JoinSet<Option<Stream>>,
     handshakes: HashMap<Id, Handshake>,
+    spent: Arc<Mutex<SpentTickets>>,
+}
+
+#[derive(Debug, Default)]
+struct SpentTickets {
+    newer: HashSet<u64>,
+    older: HashSet<u64>,
+}
+
+impl SpentTickets {
+    /// Returns whether it was fresh.
+    fn spend(&mut self, ticket: u64) -> bool {
+        if self.newer.len() >= TICKETS_KEPT {
+            self.older = std::mem::take(&mut self.newer);
+        }
+        self.newer.insert(ticket) && !self.older.contains(&ticket)
+    }
 }
 
 #[derive(Debug)]
 struct Handshake {
     task: AbortHandle,
     started: Instant,
-    knows_name: Arc<AtomicBool>,
+    has_ticket: Arc<AtomicBool>,
 }
 
 impl Listener {
     /// Starts to listen. Must be called inside a Tokio runtime.
     pub fn bind(address: SocketAddr, secret: &Secret) -> Result<Self, BindError> {
-        if secret.is_weak() && !address.ip().to_canonical().is_loopback() {
+        if !secret.suffices_for(address.ip()) {
             return Err(BindError::WeakSecret(address));
         }
         let failed = |error| BindError::Io(address, error);
@@ -80,6 +100,7 @@ impl Listener {
             capacity: (descriptors / 4).clamp(1, MOST_HANDSHAKES) as usize,
             tasks: JoinSet::new(),
             handshakes: HashMap::new(),
+            spent: Arc::default(),
         })
     }
 
@@ -116,11 +137,12 @@ impl Listener {
 
     fn start(&mut self, socket: TcpStream) {
         close_on_fork(&socket);
-        let knows_name = Arc::new(AtomicBool::new(false));
-        let handshake = handshake(socket, self.secret.clone(), knows_name.clone());
+        let has_ticket = Arc::new(AtomicBool::new(false));
+        let handshake =
+            handshake(socket, self.secret.clone(), self.spent.clone(), has_ticket.clone());
         let task =
             self.tasks.spawn(async { timeout(HANDSHAKE_TIMEOUT, handshake).await.ok()?.ok() });
-        self.handshakes.insert(task.id(), Handshake { task, started: Instant::now(), knows_name });
+        self.handshakes.insert(task.id(), Handshake { task, started: Instant::now(), has_ticket });
     }
 
     fn finish(&mut self, ended: Result<(Id, Option<Stream>), JoinError>) -> Option<Stream> {
@@ -130,9 +152,9 @@ impl Listener {
     }
 
     fn make_room(&self) {
-        for Handshake { task, started, knows_name } in self.handshakes.values() {
+        for Handshake { task, started, has_ticket } in self.handshakes.values() {
             let grace =
-                if knows_name.load(Ordering::Relaxed) { PEER_GRACE } else { STRANGER_GRACE };
+                if has_ticket.load(Ordering::Relaxed) { PEER_GRACE } else { STRANGER_GRACE };
             if started.elapsed() >= grace {
                 task.abort();
             }
@@ -151,12 +173,15 @@ fn listen(address: SocketAddr) -> io::Result<TcpListener> {
 async fn handshake(
     socket: TcpStream,
     secret: Secret,
-    knows_name: Arc<AtomicBool>,
+    spent: Arc<Mutex<SpentTickets>>,
+    has_ticket: Arc<AtomicBool>,
 ) -> io::Result<Stream> {
     crate::tcp::tune(&socket)?;
     let hello = LazyConfigAcceptor::new(Acceptor::default(), crate::buffered(socket)).await?;
-    let name_matches = hello.client_hello().server_name() == Some(secret.0.name.as_ref());
-    knows_name.store(name_matches, Ordering::Relaxed);
+    if let Some(ticket) = hello.client_hello().server_name().and_then(|n| secret.ticket_in(n)) {
+        let is_fresh = spent.lock().unwrap_or_else(PoisonError::into_inner).spend(ticket);
+        has_ticket.store(is_fresh, Ordering::Relaxed);
+    }
     // Records that came with the hello, as a replay's do, would otherwise wait for the next read.
     let mut buffered = Ok(());
     let rest = hello.into_stream_with(secret.0.server.clone(), |connection| {
@@ -167,4 +192,41 @@ async fn handshake(
     stream.write_u8(WELCOME).await?;
     stream.flush().await?;
     Ok(stream.into())
+}
+
+#[cfg(test)]
+mod tests {
+    use rustls::ClientConnection;
+    use tokio::io::AsyncReadExt;
+
+    use super::*;
+
+    /// Whether this hello earns its caller a peer's grace.
+    async fn earns_grace(listener: &mut Listener, hello: &[u8]) -> bool {
+        let mut caller = TcpStream::connect(listener.local_address()).await.unwrap();
+        caller.write_all(hello).await.unwrap();
+        let (socket, _) = listener.socket.accept().await.unwrap();
+        listener.start(socket);
+        caller.read_u8().await.expect("the listener answers any hello");
+        let (_, handshake) = listener.handshakes.drain().next().unwrap();
+        handshake.has_ticket.load(Ordering::Relaxed)
+    }
+
+    fn hello(secret: &Secret) -> Vec<u8> {
+        let (name, mut bytes) = (secret.name_for(crate::random()).into(), Vec::new());
+        let mut client = ClientConnection::new(secret.0.client.clone(), name).unwrap();
+        client.write_tls(&mut bytes).unwrap();
+        bytes
+    }
+
+    #[tokio::test]
+    async fn an_overheard_hello_earns_nothing() {
+        let secret = Secret::new(None);
+        let listener = &mut Listener::bind(([127, 0, 0, 1], 0).into(), &secret).unwrap();
+        let overheard = hello(&secret);
+        assert!(earns_grace(listener, &overheard).await);
+        assert!(!earns_grace(listener, &overheard).await);
+        assert!(!earns_grace(listener, &hello(&Secret::new(None))).await);
+        assert!(earns_grace(listener, &hello(&secret)).await);
+    }
 }

@@ -1,19 +1,23 @@
 //! A job's secret, the keys derived from it, and random numbers.
 
-use std::fmt;
+use std::net::IpAddr;
 use std::sync::Arc;
+use std::{fmt, io};
 
 use ring::{hkdf, hmac, rand};
 use rustls::pki_types::DnsName;
 use rustls::{ClientConfig, ServerConfig};
 
-use crate::tls;
+use crate::{own_secret, tls};
 
 /// The bytes in a signature made by [`Secret::sign`].
 pub const SIGNATURE_LEN: usize = 32;
 
 /// Beyond loopback. Random hex digits give 64 bits at this length, and base 64 gives 96.
 pub const SHORTEST_SECRET: usize = 16;
+
+/// In hex digits.
+pub(crate) const RANDOM_SECRET_LEN: usize = 64;
 
 /// What the workers of a job share. Cheap to clone.
 ///
@@ -22,25 +26,38 @@ pub const SHORTEST_SECRET: usize = 16;
 pub struct Secret(pub(crate) Arc<Keys>);
 
 pub(crate) struct Keys {
+    /// Of what the user gave.
     len: usize,
     signing: hmac::Key,
-    /// The server name in a client's first message. It travels in the clear and proves nothing,
-    /// but strangers who cannot watch the network don't know it, so it earns time.
-    pub name: DnsName<'static>,
+    naming: hmac::Key,
     pub client: Arc<ClientConfig>,
     pub server: Arc<ServerConfig>,
 }
 
 impl Secret {
-    /// With no secret, or an empty one, the keys are well known, and only loopback may be used.
+    /// With no secret, or an empty one, the keys are random, and only clones share them.
     pub fn new(secret: Option<&str>) -> Self {
-        let secret = secret.unwrap_or_default();
-        let name = u64::from_be_bytes(derive(secret, "server name"));
+        match secret {
+            None | Some("") => Self::derived(&random_text(), 0),
+            Some(secret) => Self::derived(secret, secret.len()),
+        }
+    }
+
+    /// With no secret, or an empty one, the keys are those of [`own_secret`], for loopback only.
+    pub fn given_or_own(secret: Option<&str>) -> io::Result<Self> {
+        match secret {
+            None | Some("") => Ok(Self::derived(&own_secret()?, 0)),
+            given => Ok(Self::new(given)),
+        }
+    }
+
+    fn derived(secret: &str, len: usize) -> Self {
+        let key = |purpose| hmac::Key::new(hmac::HMAC_SHA256, &derive::<32>(secret, purpose));
         let (client, server) = tls::configs(&derive(secret, "key pair"));
         Self(Arc::new(Keys {
-            len: secret.len(),
-            signing: hmac::Key::new(hmac::HMAC_SHA256, &derive::<32>(secret, "signing")),
-            name: format!("{name:016x}.ringsum").try_into().expect("hex digits make a DNS label"),
+            len,
+            signing: key("signing"),
+            naming: key("server name"),
             client: Arc::new(client),
             server: Arc::new(server),
         }))
@@ -49,6 +66,25 @@ impl Secret {
     /// Whether it is missing, or too short to withstand guessing.
     pub fn is_weak(&self) -> bool {
         self.0.len < SHORTEST_SECRET
+    }
+
+    /// Whether it will do for listening or dialling at this address.
+    pub fn suffices_for(&self, ip: IpAddr) -> bool {
+        !self.is_weak() || ip.to_canonical().is_loopback()
+    }
+
+    /// The server name for a client's first message: a ticket's number, and a signature of it. It
+    /// travels in the clear, so it proves nothing. It earns time, once, from a crowded listener.
+    pub(crate) fn name_for(&self, ticket: u64) -> DnsName<'static> {
+        let tag = hmac::sign(&self.0.naming, &ticket.to_be_bytes());
+        let tag = u64::from_be_bytes(*tag.as_ref().first_chunk().expect("SHA-256 has 32 bytes"));
+        format!("{ticket:016x}{tag:016x}.ringsum").try_into().expect("hex digits make a DNS label")
+    }
+
+    /// The ticket in a server name, if a holder of this secret made it.
+    pub(crate) fn ticket_in(&self, name: &str) -> Option<u64> {
+        let ticket = u64::from_str_radix(name.get(..16)?, 16).ok()?;
+        (self.name_for(ticket).as_ref() == name).then_some(ticket)
     }
 
     /// Signs bytes that will rest where others can write.
@@ -72,6 +108,10 @@ impl fmt::Debug for Secret {
 pub fn random() -> u64 {
     let bytes = rand::generate(&rand::SystemRandom::new());
     u64::from_le_bytes(bytes.expect("the operating system supplies random bytes").expose())
+}
+
+pub(crate) fn random_text() -> String {
+    (0..RANDOM_SECRET_LEN / 16).map(|_| format!("{:016x}", random())).collect()
 }
 
 /// Key material that tells nothing about that for any other purpose.

@@ -138,6 +138,11 @@ impl<D: Dialer> Failover<D> {
         }
     }
 
+    async fn dial(&self, endpoint: &str) -> Result<D::Connection, Failure> {
+        self.url.check(endpoint).await?;
+        self.dialer.dial(endpoint).await
+    }
+
     async fn try_at<T, F>(
         &self,
         index: usize,
@@ -150,7 +155,7 @@ impl<D: Dialer> Failover<D> {
         let pool = &self.pools[index];
         let connection = match pool.take() {
             Some(connection) => connection,
-            None => match self.dialer.dial(&self.url.endpoints[index]).await {
+            None => match self.dial(&self.url.endpoints[index]).await {
                 Ok(connection) => connection,
                 Err(failure) => return (index, Outcome::NotConnected(failure)),
             },

@@ -97,7 +97,8 @@ impl Store {
 
     /// Like [`Store::open`], with the given credentials for etcd.
     pub fn open_with(url: &str, secret: &Secret, access: &EtcdAccess) -> Result<Self, StoreError> {
-        let url = Url::parse(url)?;
+        let mut url = Url::parse(url)?;
+        url.is_loopback_only = secret.is_weak();
         let client = match url.scheme {
             Scheme::Embedded => Client::Embedded(embedded::Client::new(&url, secret)),
             Scheme::Etcd | Scheme::EtcdTls => {

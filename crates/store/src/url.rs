@@ -4,9 +4,11 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::{fmt, io};
 
 use futures_util::future::select_ok;
+use ringsum_secure::SHORTEST_SECRET;
 use tokio::net::lookup_host;
 use tokio::time::timeout;
 
+use crate::failover::Failure;
 use crate::{CALL_TIMEOUT, StoreError};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -22,6 +24,8 @@ pub(crate) struct Url {
     pub scheme: Scheme,
     /// One or more of `host:port`.
     pub endpoints: Vec<String>,
+    /// The secret is too weak for any other address.
+    pub is_loopback_only: bool,
 }
 
 impl Url {
@@ -46,7 +50,24 @@ impl Url {
         if scheme == Scheme::Embedded && endpoints.len() > 1 {
             return Err(bad("names several embedded coordinators, which would not agree"));
         }
-        Ok(Self { text: text.to_owned(), scheme, endpoints })
+        Ok(Self { text: text.to_owned(), scheme, endpoints, is_loopback_only: false })
+    }
+
+    /// Refuses an endpoint that the secret is too weak for, before anything is sent to it.
+    pub async fn check(&self, endpoint: &str) -> Result<(), Failure> {
+        if !self.is_loopback_only {
+            return Ok(());
+        }
+        let addresses = resolve(endpoint).await.map_err(|e| Failure::Passing(e.to_string()))?;
+        // Linux takes a dial of 0.0.0.0 for one of 127.0.0.1.
+        let is_local = |ip: IpAddr| ip.to_canonical().is_loopback() || ip.is_unspecified();
+        if addresses.iter().all(|address| is_local(address.ip())) {
+            return Ok(());
+        }
+        Err(Failure::Denied(format!(
+            "it is beyond loopback, which needs a secret of at least {SHORTEST_SECRET} characters: \
+             set RINGSUM_SECRET=$(openssl rand -hex 32) for the whole job"
+        )))
     }
 
     pub async fn local_ip(&self) -> Result<IpAddr, StoreError> {

@@ -29,7 +29,7 @@ def checks(observer: Observer | None, values: int | None) -> Iterator[Check]:
         fix = "Check the host names in RINGSUM_COORDINATOR, RINGSUM_LISTEN and RINGSUM_ADVERTISE."
         yield Check("address", Grade.FAILED, str(error), fix)
     else:
-        is_local = ip_address(listen).is_loopback
+        is_local = all(ip_address(ip).is_loopback for ip in (routed, listen, advertised))
         yield _address(routed, listen, advertised)
         yield _link(_card_of(advertised) or _card_of(routed), values)
     status = observer.look()
@@ -101,9 +101,13 @@ def _secret(status: Status, is_local: bool) -> Check:
     if len(secret) >= _core.SHORTEST_SECRET:
         return Check("secret", Grade.OK, "set")
     found = "short enough to be guessed" if secret else "none"
-    if is_local:
-        return Check("secret", Grade.OK, f"{found}, which will do on loopback")
-    return Check("secret", Grade.FAILED, f"{found}, which will do only on loopback", fix)
+    if not is_local:
+        return Check("secret", Grade.FAILED, f"{found}, which is refused beyond loopback", fix)
+    if secret:
+        found += ", and another user of this machine who guesses it can run code in a worker"
+        return Check("secret", Grade.WARNING, found, fix)
+    found += ", so a random one that only this user can read stands in, on loopback only"
+    return Check("secret", Grade.OK, found)
 
 
 def _peers(status: Status) -> Check:

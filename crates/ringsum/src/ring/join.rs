@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use ringsum_protocol::{Call, Goal, Incarnation, Peer};
-use ringsum_secure::{Listener, random};
+use ringsum_secure::{BindError, Listener, random};
 
 use super::{Caller, Ring};
 use crate::Error;
@@ -135,6 +135,9 @@ async fn open(config: &Config, workspace: Workspace, deadline: Instant) -> Resul
     }
     if address.ip().is_unspecified() {
         address.set_ip(routed().await?);
+    }
+    if !config.secret.suffices_for(address.ip()) {
+        return Err(refused(&BindError::WeakSecret(address)));
     }
 
     let (name, rack) = (config.name.clone(), config.rack.clone());

@@ -1,15 +1,23 @@
 """JSON messages, which may hold arrays, between the processes of a benchmark."""
 
 import base64
+import hmac
 import json
 import os
 import socket
-from multiprocessing.connection import Connection, answer_challenge, deliver_challenge
+from contextlib import suppress
+from multiprocessing.connection import Connection, wait
 from typing import Any
 
 import numpy as np
 
+from ringsum import _core
+
 Message = dict[str, Any]
+
+_CHALLENGE_BYTES = 32
+_MOST_CALLERS = 512
+"""Who have yet to answer. Each holds a descriptor."""
 
 
 class Channel:
@@ -20,7 +28,7 @@ class Channel:
         self._connection: Connection[Any, Any] = Connection(stream.detach())
 
     @classmethod
-    def call(cls, address: str, secret: str, name: str) -> "Channel":
+    def call(cls, address: str, secret: str | None, name: str) -> "Channel":
         """`address` is HOST:PORT, or the path of a Unix socket, which reaches across namespaces."""
         if os.path.isabs(address):
             stream = socket.socket(socket.AF_UNIX)
@@ -28,15 +36,10 @@ class Channel:
         else:
             host, _, port = address.rpartition(":")
             stream = socket.create_connection((host, int(port)))
+        stream.sendall(_answer(secret, stream.recv(_CHALLENGE_BYTES, socket.MSG_WAITALL)))
         channel = cls(stream)
-        answer_challenge(channel._connection, secret.encode())
         channel.send(name=name)
         return channel
-
-    def admit(self, secret: str) -> str:
-        """The other end of `call`. Returns the caller's name."""
-        deliver_challenge(self._connection, secret.encode())
-        return str(self.receive()["name"])
 
     def send(self, **message: object) -> None:
         self._connection.send_bytes(json.dumps(message, default=_pack).encode())
@@ -49,6 +52,54 @@ class Channel:
 
     def close(self) -> None:
         self._connection.close()
+
+
+class Door:
+    """The other end of `Channel.call`. It waits for no caller, so a stranger holds nobody up."""
+
+    def __init__(self, listener: socket.socket, secret: str | None) -> None:
+        self._listener, self._secret = listener, secret
+        self._callers: dict[socket.socket, tuple[bytes, bytearray]] = {}
+        """Oldest first: what each should answer, and what it has so far."""
+
+    def admit(self, timeout: float) -> list[tuple[str, Channel]]:
+        """Those who have now proved that they hold the secret, and their names."""
+        admitted, ready = [], wait([self._listener, *self._callers], timeout)
+        for stream in [each for each in self._callers if each in ready]:
+            right, heard = self._callers[stream]
+            part = b""
+            with suppress(OSError):
+                heard += (part := stream.recv(len(right) - len(heard)))
+            if part and len(heard) < len(right):
+                continue
+            del self._callers[stream]
+            if not hmac.compare_digest(heard, right):
+                stream.close()
+                continue
+            channel = Channel(stream)
+            with suppress(EOFError, OSError):
+                admitted.append((str(channel.receive()["name"]), channel))
+        if self._listener in ready:
+            with suppress(OSError):
+                self._challenge(self._listener.accept()[0])
+        return admitted
+
+    def close(self) -> None:
+        for stream in self._callers:
+            stream.close()
+
+    def _challenge(self, stream: socket.socket) -> None:
+        if len(self._callers) >= _MOST_CALLERS:
+            del self._callers[oldest := next(iter(self._callers))]
+            oldest.close()
+        challenge = os.urandom(_CHALLENGE_BYTES)
+        self._callers[stream] = _answer(self._secret, challenge), bytearray()
+        stream.sendall(challenge)
+
+
+def _answer(secret: str | None, challenge: bytes) -> bytes:
+    key = secret or _core.own_secret()
+    return hmac.digest(key.encode(), b"ringsum bench" + challenge, "sha256")
 
 
 def _pack(array: Any) -> Message:

@@ -31,7 +31,7 @@ class RemoteFleet:
     def __init__(self) -> None:
         settings = resolve()
         self.workers, self._name = settings.workers, settings.name
-        self._secret = settings.secret or ""
+        self._secret = settings.secret
         self._listener = socket.create_server((worker.own_address(), 0))
         self._rank, self._addresses = _meet(self.workers, *self._listener.getsockname())
 

@@ -4,12 +4,10 @@ import selectors
 import socket
 import time
 from collections.abc import Callable, Iterator
-from contextlib import suppress
+from contextlib import closing, suppress
 from functools import reduce
-from multiprocessing import AuthenticationError
-from multiprocessing.connection import wait
 
-from ringsum.lab.bench.channel import Channel, Message
+from ringsum.lab.bench.channel import Channel, Door, Message
 from ringsum.lab.bench.reports import merge
 from ringsum.lab.errors import LabError
 
@@ -21,16 +19,14 @@ class Section:
         self._channels: list[tuple[str, Channel]] = []
 
     def accept(
-        self, listener: socket.socket, secret: str, count: int, all_alive: Callable[[], bool]
+        self, listener: socket.socket, secret: str | None, count: int, all_alive: Callable[[], bool]
     ) -> None:
         deadline = time.monotonic() + _ARRIVAL_SECONDS
-        while len(self._channels) < count:
-            if wait([listener], timeout=0.5):
-                channel = Channel(listener.accept()[0])
-                with suppress(AuthenticationError, EOFError, OSError):
-                    self._channels.append((channel.admit(secret), channel))
-            elif not all_alive() or time.monotonic() > deadline:
-                raise LabError(f"only {len(self._channels)} of {count} workers started")
+        with closing(Door(listener, secret)) as door:
+            while len(self._channels) < count:
+                if not all_alive() or time.monotonic() > deadline:
+                    raise LabError(f"only {len(self._channels)} of {count} workers started")
+                self._channels += door.admit(timeout=0.5)
 
     def ask(self, **message: object) -> Message:
         """Tells everyone the same, and returns their reports merged."""

@@ -115,7 +115,7 @@ def main(conductor: str) -> None:
     rank = int(os.environ.get("RINGSUM_RANK") or os.environ["OMPI_COMM_WORLD_RANK"])
     name = os.environ.get("RINGSUM_NAME", f"w{rank}")
     try:
-        serve(Channel.call(conductor, os.environ.get("RINGSUM_SECRET", ""), name), rank)
+        serve(Channel.call(conductor, os.environ.get("RINGSUM_SECRET"), name), rank)
     except EOFError:
         # The conductor has given up, and says why itself.
         sys.exit(1)

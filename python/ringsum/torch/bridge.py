@@ -98,7 +98,7 @@ class HostBridge(Bridge):
     def expect(self, name: str, parameter: Tensor, dtype: torch.dtype) -> None:
         buffers = self._buffers[name]
         for buffer in buffers:
-            if buffer.dtype is dtype and buffer.count_users() == buffer.own_users:
+            if buffer.dtype is dtype and buffer.is_free():
                 break
         else:
             buffer = _Buffer(parameter.shape, dtype)
@@ -136,3 +136,8 @@ class _Buffer:
         self.array = as_array(self.tensor)
         self.count_users = user_counter(self.tensor)
         self.own_users = self.count_users()
+        self._address = self.tensor.data_ptr()
+
+    def is_free(self) -> bool:
+        """Never again once it has moved to shared memory: another process may be reading that."""
+        return self.count_users() == self.own_users and self.tensor.data_ptr() == self._address

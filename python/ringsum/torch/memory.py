@@ -2,9 +2,12 @@
 
 import math
 import mmap
-from collections.abc import Sequence
-from contextlib import suppress
+import os
+import threading
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager, suppress
 from typing import Any
+from weakref import WeakValueDictionary
 
 import numpy as np
 import torch
@@ -12,6 +15,7 @@ from numpy.typing import NDArray
 from torch import Tensor
 
 from ringsum.outputs import BFLOAT16
+from ringsum.torch import private
 
 NUMPY_DTYPES: dict[torch.dtype, np.dtype[Any]] = {
     torch.float32: np.dtype(np.float32),
@@ -34,13 +38,48 @@ def allocate(shape: Sequence[int], dtype: torch.dtype, *, inherited: bool = True
         pages.madvise(mmap.MADV_HUGEPAGE)
     if not inherited:
         pages.madvise(mmap.MADV_DONTFORK)
-    return torch.frombuffer(pages, dtype=dtype).view(shape).detach()
+    tensor = torch.frombuffer(pages, dtype=dtype).view(shape).detach()
+    _pages[tensor.data_ptr()] = pages
+    return tensor
 
 
 def as_array(tensor: Tensor) -> NDArray[Any]:
-    """The same memory."""
+    """The same memory. If the tensor is moved to shared memory, the array keeps the old."""
     if tensor.requires_grad:
         tensor = tensor.detach()
-    if tensor.dtype == torch.bfloat16:
-        return tensor.view(torch.int16).numpy().view(BFLOAT16)
-    return tensor.numpy()
+    is_bfloat16 = tensor.dtype == torch.bfloat16
+    with _moving:
+        array = (tensor.view(torch.int16) if is_bfloat16 else tensor).numpy()
+        loan = _loans.setdefault(private.identity(tensor.untyped_storage()), _Loan())
+        vars(array.base)["ringsum_loan"] = loan
+    return array.view(BFLOAT16) if is_bfloat16 else array
+
+
+class _Loan:
+    """Lives for as long as any array that was made of one storage."""
+
+    memory: object = None
+    """Owns what the storage has moved out of."""
+
+
+@contextmanager
+def _keeping_lent_memory(storage: torch.UntypedStorage) -> Iterator[None]:
+    """`share_memory()` and a queue's `put()` free a storage's memory, whoever holds its tensors."""
+    with _moving:
+        if (loan := _loans.get(private.identity(storage))) and not storage.is_shared():
+            loan.memory = _pages.get(storage.data_ptr()) or private.co_owner(storage)
+        yield
+
+
+def _unlock() -> None:
+    global _moving
+    _moving = threading.RLock()
+
+
+_pages: WeakValueDictionary[int, mmap.mmap] = WeakValueDictionary()
+"""What `allocate` has made, by address."""
+_loans: WeakValueDictionary[int, _Loan] = WeakValueDictionary()
+_moving = threading.RLock()
+"""A queue moves tensors on a thread of its own."""
+os.register_at_fork(after_in_child=_unlock)
+private.around_sharing(_keeping_lent_memory)

@@ -124,7 +124,11 @@ def set_gradients(
             continue
         if gradient is None or gradient.is_sparse or not _is_own_memory(old):
             parameter.grad = gradient
-        elif old._is_view() or ((users := count_users(old)) > 1 and users > 1 + own_users(old)):
+        elif (
+            old._is_view()
+            or ((users := count_users(old)) > 1 and users > 1 + own_users(old))
+            or (old.is_cpu and old.is_shared())  # Another process may have a view of it.
+        ):
             shared.append((old, gradient))
         else:
             old.data = gradient
@@ -188,6 +192,36 @@ def user_counter(tensor: Tensor) -> Callable[[], int]:
     storage = tensor.untyped_storage()
     count, address = torch._C._storage_Use_Count, storage._cdata
     return lambda _=storage: count(address) - 1  # type: ignore[misc]
+
+
+def identity(storage: torch.UntypedStorage) -> int:
+    """It stays the same when the storage moves to other memory."""
+    return int(storage._cdata)
+
+
+def co_owner(storage: torch.UntypedStorage) -> Tensor:
+    """Keeps the storage's present memory alive, even if the storage moves out of it."""
+    try:
+        return torch._lazy_clone(torch.empty(0, dtype=torch.uint8, device="cpu").set_(storage))
+    except RuntimeError as error:
+        raise Unsupported(
+            "this gradient cannot be moved to shared memory while ringsum reads it; share "
+            "its .clone()"
+        ) from error
+
+
+def around_sharing(block: Callable[[torch.UntypedStorage], Any]) -> None:
+    """From now on, every move of a storage to shared memory is made inside `with block(it)`."""
+
+    def wrap(usual: Callable[..., Any]) -> Callable[..., Any]:
+        def share(storage: torch.UntypedStorage, *args: Any, **kwargs: Any) -> Any:
+            with block(storage):
+                return usual(storage, *args, **kwargs)
+
+        return share
+
+    for name in ("_share_fd_cpu_", "_share_filename_cpu_"):
+        setattr(torch.UntypedStorage, name, wrap(getattr(torch.UntypedStorage, name)))
 
 
 def is_plain(tensor: Tensor) -> bool:

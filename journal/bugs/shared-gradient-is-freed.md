@@ -1,0 +1,33 @@
+# A gradient that was moved to shared memory was used after it was freed
+
+## How it showed
+
+After `queue.put(p.grad)` or `model.share_memory()`, workers died of SIGSEGV, or applied an old
+gradient in every other step and exited 0.
+
+## Cause
+
+Sharing moves a storage to new memory and frees the old, whoever holds its tensors. `HostBridge`
+kept an array of the old memory and had later averages decoded into it. The same held for a gradient
+that the ring was still reading, if a hook or a queue's thread shared it during the backward pass.
+
+## Fix
+
+A buffer that has moved is never used again. Every array that `as_array` makes keeps its memory
+alive: ringsum wraps PyTorch's two methods that move a storage, and takes a share in the old memory
+first. Where PyTorch cannot give one, as for a gradient made by `from_numpy`, the move is refused
+while the ring reads it. A `.grad` in shared memory stays there, as under DDP.
+
+The other holders of an address were read. The device's staging and upload queue, the hook's results
+and a replica's sums are never given to the script. A snapshot's buffers are made afresh and used
+inside one call, on the caller's thread; a script that shares its weights from another thread during
+that call is not covered.
+
+## Test
+
+`tests/pytorch/test_shared_gradients.py`.
+
+## Cost
+
+A lock and a weak reference for each gradient in each step, on the CPU. Importing `ringsum.torch`
+wraps two private methods of `torch.UntypedStorage`.

@@ -197,7 +197,11 @@ impl Codec {
 
     /// Of a whole buffer: the wrapping sum of what `encode` returned as it staged that buffer.
     pub fn checksum(&self, buffer: &[f32]) -> u64 {
-        let blocks = 0..self.layout.block_count();
+        self.checksum_of(0..self.layout.block_count(), buffer)
+    }
+
+    /// As [`Codec::checksum`], for a buffer that is cut to `values(blocks)`.
+    pub fn checksum_of(&self, blocks: Range<usize>, buffer: &[f32]) -> u64 {
         assert_eq!(buffer.len(), self.layout.values(blocks.clone()).len());
         let kernel = checksum::OfBuffer { layout: &self.layout, blocks, buffer };
         with_standard_floats(|| simd::run(self.level, kernel))

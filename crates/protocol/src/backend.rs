@@ -69,6 +69,10 @@ pub trait Backend {
     fn settle(&mut self, settlement: Settlement, is_member: bool) -> Result<(), String>;
     /// `None` if a step staged the residual.
     fn residual_norm(&self) -> Option<f64>;
+    /// Whether, since the last call, a step has counted that dropped a damaged part of the residual.
+    fn take_loss(&mut self) -> bool {
+        false
+    }
 
     /// The codec's state and the epoch, for another worker of this run.
     fn save_state(&self, step: u64) -> Vec<u8> {

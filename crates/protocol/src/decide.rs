@@ -48,6 +48,11 @@ pub enum Proposal {
     WriteOff {
         of: Incarnation,
     },
+    /// This member dropped a part of its residual, of unknown norm, in the ring of this number.
+    Damaged {
+        worker: String,
+        ring: u32,
+    },
     /// This member's link is no longer slow.
     Recovered {
         of: Incarnation,
@@ -136,6 +141,12 @@ impl Decision<'_> {
             matches!(absentee.reason, Reason::Closed | Reason::Left)
                 || self.proposals.contains(&proposal)
         });
+        for proposal in self.proposals {
+            if let Proposal::Damaged { worker, .. } = proposal {
+                let (worker, step, ring) = (worker.clone(), next.start.step, next.ring.number);
+                next.write_offs.push(WriteOff { worker, norm: f64::NAN, step, ring });
+            }
+        }
         Ok(next.put_in_order())
     }
 

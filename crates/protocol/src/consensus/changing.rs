@@ -82,9 +82,18 @@ impl Consensus {
         self.proposals.push(proposal);
     }
 
+    /// Has a view announce that we have dropped part of our residual.
+    pub fn report_damage(&mut self) {
+        let (worker, ring) = (self.me().name.clone(), self.view.ring.number);
+        self.propose(Proposal::Damaged { worker, ring });
+    }
+
     pub(super) fn is_current(&self, proposal: &Proposal) -> bool {
         match *proposal {
             Proposal::Admit { ring, .. } => ring == self.view.ring,
+            Proposal::Damaged { ref worker, ring } => {
+                !self.view.write_offs.iter().any(|lost| lost.worker == *worker && lost.ring > ring)
+            }
             Proposal::Recovered { of } => {
                 self.view.rank_of(of).is_some_and(|rank| self.view.members[rank].slow)
             }

@@ -149,8 +149,11 @@ impl<B: Backend> Worker<B> {
         self.failure.is_none().then(|| self.settling.next(&self.consensus))?
     }
 
-    pub fn settled(&mut self, Settled { erased, norm }: Settled) {
+    pub fn settled(&mut self, Settled { erased, norm, has_lost }: Settled) {
         self.settling.done();
+        if has_lost {
+            self.consensus.report_damage();
+        }
         norm.into_iter().for_each(|norm| self.consensus.set_residual_norm(norm));
         match erased {
             Err(error) => self.fail(Error::Failed(format!("cannot keep the residual: {error}"))),

@@ -425,6 +425,9 @@ impl<B: Backend> Worker<B> {
         let codec = (was_late && is_step).then(|| self.backend.read().save_codec(at.step));
         if is_step {
             self.backend.write().commit(at, &mut sums, &results, !round.skipped.is_empty());
+            if self.backend.write().take_loss() {
+                self.consensus.report_damage();
+            }
         }
 
         let sharding = self.catch_up.history.sharding();

@@ -38,6 +38,7 @@ pub struct Settled {
     /// The norm of an earlier run's residual that was erased unannounced, or zero.
     pub(super) erased: Result<f64, String>,
     pub(super) norm: Option<f64>,
+    pub(super) has_lost: bool,
 }
 
 impl Settling {
@@ -87,6 +88,7 @@ impl Settle {
         let erases = matches!(settlement, Settlement::StartFromZero(_)) && !self.is_announced;
         let erased = if erases { backend.leftover(self.run) } else { 0.0 };
         let erased = backend.settle(settlement, self.is_member).map(|()| erased);
-        Settled { erased, norm: backend.residual_norm() }
+        let has_lost = self.is_member && backend.take_loss();
+        Settled { erased, norm: backend.residual_norm(), has_lost }
     }
 }

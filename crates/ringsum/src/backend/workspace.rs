@@ -205,7 +205,7 @@ impl Backend for Workspace {
             blocks: chunk.blocks.clone(),
             gradients: &Few::from_iter(gradients),
             children: &Few::from_iter(messages),
-            residual: &self.residual.values(values.clone()),
+            residual: &self.residual.checked_values(&self.codec, chunk.blocks.clone()),
             // SAFETY: chunks are disjoint, and a run gives out only one job that encodes this one.
             staged: unsafe { self.residual.staged().slice_mut(values) },
             // SAFETY: the same.
@@ -213,6 +213,7 @@ impl Backend for Workspace {
             extra_bits: chunk.extra_bits(),
             message,
         });
+        let encoded = encoded.inspect(|&sum| self.residual.note_staged(chunk.blocks.clone(), sum));
         encoded.map_err(|bad| BadValue {
             tensor: self.codec.layout().tensors()[bad.tensor].name.clone(),
             is_overflow: matches!(bad.cause, Cause::Overflow),
@@ -308,5 +309,9 @@ impl Backend for Workspace {
 
     fn residual_norm(&self) -> Option<f64> {
         self.residual.norm()
+    }
+
+    fn take_loss(&mut self) -> bool {
+        self.residual.take_loss()
     }
 }

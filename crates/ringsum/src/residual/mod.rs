@@ -2,6 +2,8 @@
 //!
 //! The protocol's [`Holdings`] decides which counts. This only reads and writes them.
 
+mod file;
+mod pieces;
 mod slot;
 
 use std::borrow::Cow;
@@ -16,9 +18,9 @@ use ringsum_codec::Codec;
 use ringsum_protocol::{Attempt, Holdings, ResidualVersion, Settlement, Stamp};
 
 use self::slot::{Home, Slot, UNWRITTEN};
-use crate::Level;
 use crate::config::Config;
 use crate::floats::Floats;
+use crate::{Level, Log};
 use ringsum_protocol::encoding::digest;
 
 /// Enough for any usual chunk. They are never written, and so take no memory.
@@ -31,43 +33,60 @@ pub struct Residual {
     /// As in [`Position::epoch`](ringsum_protocol::Position::epoch), but counting a load that has
     /// yet to commit. Loading a checkpoint changes only this, and leaves the files alone.
     pub epoch: u64,
+    /// A version that counted was staged without some of the one before it.
+    has_lost: bool,
+    log: Log,
 }
 
 impl Residual {
     pub fn open(config: &Config, codec: &Codec) -> io::Result<Self> {
-        let home = |stem| Home {
-            stem,
-            values: codec.layout().buffer_len(),
-            owner: digest(&(&config.name, &config.tensors)),
+        let open = |stem, store| {
+            let values = codec.layout().buffer_len();
+            let owner = digest(&(&config.name, &config.tensors));
+            Self::open_in(&Home { stem, values, owner, store }, codec, &config.log)
         };
         let file =
             |tag: &str| format!("{}.{}{tag}.residual", escape(&config.job), escape(&config.name));
+        // Jobs on different coordinators may share a name, and a machine.
+        let store = digest(&config.coordinator) as u32;
+        let tagged = file(&format!(".{store:08x}"));
         if let Some(dir) = &config.state_dir {
             fs::create_dir_all(dir)?;
-            return Self::open_in(home(Some(dir.join(file("")))), codec);
+            // The plain name is preferred, so that a job which comes back with a new coordinator
+            // announces the loss of its old files, and reuses their room.
+            if !file::with_suffix(&dir.join(&tagged), "0").exists() {
+                match open(Some(dir.join(file(""))), Some(store)) {
+                    Err(error) if error.kind() == io::ErrorKind::ResourceBusy => {}
+                    outcome => return outcome,
+                }
+            }
+            return open(Some(dir.join(tagged)), None);
         }
-        // Jobs on different coordinators may share a name, and a machine.
-        let tag = format!(".{:08x}", digest(&config.coordinator) as u32);
-        let shared = shared_memory().map(|dir| home(Some(dir.join(file(&tag)))));
-        shared.and_then(|home| Self::open_in(home, codec)).or_else(|error| {
+        shared_memory().and_then(|dir| open(Some(dir.join(tagged)), None)).or_else(|error| {
             let line = format!(
                 "shared memory cannot hold the residual ({error}), so it will be written off if \
                  this process dies; set state_dir, or enlarge /dev/shm"
             );
             config.log.say(Level::Warning, line);
-            Self::open_in(home(None), codec)
+            open(None, None)
         })
     }
 
-    fn open_in(home: Home, codec: &Codec) -> io::Result<Self> {
-        let open = |suffix| Slot::open(&home, suffix, |values| codec.checksum(values));
+    fn open_in(home: &Home, codec: &Codec, log: &Log) -> io::Result<Self> {
+        let open = |suffix| Slot::open(home, suffix, codec);
         let first = open("0")?;
         let second = open("1").inspect_err(|_| {
             if first.stamp().is_none() {
                 first.remove();
             }
         })?;
-        Ok(Self { slots: [first, second], current: None, epoch: 0 })
+        Ok(Self {
+            slots: [first, second],
+            current: None,
+            epoch: 0,
+            has_lost: false,
+            log: log.clone(),
+        })
     }
 
     pub fn holdings(&self) -> Holdings {
@@ -100,6 +119,7 @@ impl Residual {
             Settlement::Use(slot) => {
                 self.current = Some(slot);
                 self.slots[slot].mark_committed();
+                self.has_lost |= self.slots[slot].take_loss();
             }
             Settlement::StartFromZero(stamp) => {
                 // Another run's residual stays until its slot is needed. If this run is abandoned
@@ -136,10 +156,32 @@ impl Residual {
         match self.live(self.epoch) {
             // SAFETY: the current slot's values are written only through `&mut self`.
             Some(slot) => unsafe { slot.floats().slice(range) }.into(),
-            None => {
-                ZEROS.get(..range.len()).map_or_else(|| vec![0.0; range.len()].into(), Cow::from)
-            }
+            None => zeros(range.len()),
         }
+    }
+
+    /// What an attempt feeds back for these blocks: zeros, if they have changed since they were
+    /// staged. If the attempt commits, [`Residual::take_loss`] then says so.
+    pub fn checked_values(&self, codec: &Codec, blocks: Range<usize>) -> Cow<'_, [f32]> {
+        let range = codec.layout().values(blocks.clone());
+        // SAFETY: as in `values`.
+        if self.live(self.epoch).is_none_or(|slot| unsafe { slot.is_intact(codec, blocks) }) {
+            return self.values(range);
+        }
+        if self.slots[self.spare()].note_loss() {
+            let line = "part of this worker's residual fails its checksum, and is dropped; suspect \
+                        this machine's memory, or the disk of its state_dir";
+            self.log.say(Level::Warning, line.to_owned());
+        }
+        zeros(range.len())
+    }
+
+    pub fn note_staged(&self, blocks: Range<usize>, checksum: u64) {
+        self.slots[self.spare()].note_staged(blocks, checksum);
+    }
+
+    pub fn take_loss(&mut self) -> bool {
+        std::mem::take(&mut self.has_lost)
     }
 
     /// Where an attempt writes the next version.
@@ -164,6 +206,7 @@ impl Residual {
     pub fn commit(&mut self) {
         let staged = self.spare();
         self.slots[staged].mark_committed();
+        self.has_lost |= self.slots[staged].take_loss();
         self.current = Some(staged);
     }
 
@@ -188,6 +231,10 @@ impl Drop for Residual {
             self.remove_files();
         }
     }
+}
+
+fn zeros(len: usize) -> Cow<'static, [f32]> {
+    ZEROS.get(..len).map_or_else(|| vec![0.0; len].into(), Cow::from)
 }
 
 /// This user's own folder in shared memory.

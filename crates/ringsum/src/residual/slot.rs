@@ -4,14 +4,19 @@
 //! a power loss the file may be old or torn: the seal covers the values, and such a file is not
 //! used.
 
-use std::fs::{self, File, TryLockError};
+use std::fs::File;
 use std::io;
-use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
-use std::path::{Path, PathBuf};
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
+use ringsum_codec::Codec;
 use ringsum_protocol::Stamp;
 
+use super::file::{Backing, with_suffix};
+use super::pieces::Pieces;
 use crate::floats::Floats;
 use ringsum_protocol::encoding::{digest, encode};
 
@@ -20,6 +25,8 @@ const SEAL_FLOATS: usize = 1024;
 /// Where in that page one word marks the version as committed. It is apart from the seal, so that
 /// setting it is a single write.
 const COMMITTED_AT: usize = SEAL_FLOATS - 1;
+/// Where another word has the holder's [`Home::store`].
+const STORE_AT: usize = SEAL_FLOATS - 2;
 /// The checksum of a version that has never counted. It stands for zeros, whatever the slot holds.
 pub const UNWRITTEN: u64 = 0;
 
@@ -31,14 +38,8 @@ pub struct Home {
     pub values: usize,
     /// A digest of the worker's name and tensors, so that another's file never passes for ours.
     pub owner: u64,
-}
-
-struct Backing {
-    /// Locked, for as long as we live.
-    file: File,
-    path: PathBuf,
-    /// Where the file is until we are sure that the name is ours.
-    draft: Option<PathBuf>,
+    /// A digest of the coordinator's URL, unless that is in `stem`.
+    pub store: Option<u32>,
 }
 
 pub struct Slot {
@@ -49,25 +50,46 @@ pub struct Slot {
     stamp: Mutex<Option<Stamp>>,
     /// Of the values, unless a step staged them. The protocol hears of those with our vote.
     norm: Option<f64>,
+    pieces: RwLock<Pieces>,
+    /// It was staged without some of the version before it, and nobody has been told.
+    follows_loss: AtomicBool,
 }
 
 impl Slot {
     /// Opens what an earlier life has left, or else makes an empty slot.
-    pub fn open(home: &Home, suffix: &str, checksum: impl Fn(&[f32]) -> u64) -> io::Result<Self> {
-        let len = home.values + SEAL_FLOATS;
-        let backing = home.path(suffix).map(Backing::open).transpose()?;
+    pub fn open(home: &Home, suffix: &str, codec: &Codec) -> io::Result<Self> {
+        let (len, store_at) = (home.values + SEAL_FLOATS, home.values + STORE_AT);
+        let is_earlier_life = |held: &File| {
+            let mut theirs = [0; 4];
+            home.store.is_none_or(|ours| {
+                held.read_exact_at(&mut theirs, 4 * store_at as u64).is_ok()
+                    && theirs == ours.to_ne_bytes()
+            })
+        };
+        let backing = home.path(suffix).map(|path| Backing::open(path, is_earlier_life));
+        let backing = backing.transpose()?;
         let floats = match &backing {
             Some(backing) => backing.map(len)?,
             None => Floats::zeroed(len)?,
         };
-        let mut slot =
-            Self { floats, home: home.clone(), backing, stamp: Mutex::new(None), norm: None };
+        let mut slot = Self {
+            floats,
+            home: home.clone(),
+            backing,
+            stamp: Mutex::new(None),
+            norm: None,
+            pieces: RwLock::default(),
+            follows_loss: AtomicBool::new(false),
+        };
+        slot.floats.all_mut()[store_at] = f32::from_bits(home.store.unwrap_or(0));
         let page = bytemuck::cast_slice(&slot.floats.all_mut()[home.values..]);
         if let Ok((Some(stamp), seal)) = postcard::from_bytes::<(Option<Stamp>, u64)>(page)
-            && let sum = stamp.version.counted.map_or(UNWRITTEN, |_| checksum(slot.values_mut()))
-            && seal == digest(&(stamp, home.owner, sum))
+            && let pieces = stamp.version.counted.map(|_| Pieces::of(codec, slot.values_mut()))
+            && seal
+                == digest(&(stamp, home.owner, pieces.as_ref().map_or(UNWRITTEN, Pieces::total)))
         {
             *slot.stamp.get_mut() = Some(stamp);
+            *slot.pieces.get_mut() = pieces.unwrap_or_default();
             slot.norm = Some(energy(slot.values_mut()).sqrt());
         }
         Ok(slot)
@@ -89,14 +111,42 @@ impl Slot {
         *self.stamp.lock()
     }
 
+    pub fn note_staged(&self, blocks: Range<usize>, checksum: u64) {
+        self.pieces.write().add(blocks, checksum);
+    }
+
+    /// Whether these blocks are still as they were staged.
+    ///
+    /// # Safety
+    /// Nothing may be writing to the values.
+    pub unsafe fn is_intact(&self, codec: &Codec, blocks: Range<usize>) -> bool {
+        self.pieces.read().overlapping(blocks).iter().all(|(piece, checksum)| {
+            // SAFETY: the caller's promise.
+            let values = unsafe { self.floats.slice(codec.layout().values(piece.clone())) };
+            codec.checksum_of(piece.clone(), values) == *checksum
+        })
+    }
+
+    /// Returns whether it is the first.
+    pub fn note_loss(&self) -> bool {
+        !self.follows_loss.swap(true, Relaxed)
+    }
+
+    pub fn take_loss(&mut self) -> bool {
+        std::mem::take(self.follows_loss.get_mut())
+    }
+
     /// Declares the values, which have this checksum, to be the version that `stamp` names.
     pub fn seal(&self, stamp: Stamp, checksum: u64) {
+        self.pieces.write().sort();
         self.write_seal(Some(stamp), digest(&(stamp, self.home.owner, checksum)));
     }
 
     pub fn unseal(&mut self) {
         self.write_seal(None, 0);
         self.norm = None;
+        self.pieces.get_mut().clear();
+        *self.follows_loss.get_mut() = false;
         self.floats.all_mut()[self.home.values + COMMITTED_AT] = 0.0;
     }
 
@@ -104,8 +154,7 @@ impl Slot {
         let mut current = self.stamp.lock();
         let bytes = encode(&(stamp, seal));
         // SAFETY: through `&self`, the seal's page is reached only here, under the lock.
-        let page =
-            unsafe { self.floats.slice_mut(self.home.values..self.home.values + COMMITTED_AT) };
+        let page = unsafe { self.floats.slice_mut(self.home.values..self.home.values + STORE_AT) };
         bytemuck::cast_slice_mut(page)[..bytes.len()].copy_from_slice(&bytes);
         *current = stamp;
     }
@@ -120,74 +169,22 @@ impl Slot {
 
     /// Takes the file's name over from the earlier life that still held it when we started.
     pub fn publish(&mut self) -> io::Result<()> {
-        let Some(backing) = &mut self.backing else { return Ok(()) };
-        backing.draft.take().map_or(Ok(()), |draft| fs::rename(draft, &backing.path))
+        self.backing.as_mut().map_or(Ok(()), Backing::publish)
     }
 
     pub fn unlock(&self) {
-        _ = self.backing.as_ref().map(|backing| backing.file.unlock());
+        self.backing.iter().for_each(Backing::unlock);
     }
 
     /// Removes the file, unless a later life has taken its name over. The mapping stays usable.
     pub fn remove(&self) {
-        let Some(Backing { file, path, .. }) = &self.backing else { return };
-        if fs::metadata(path).ok().map(|m| m.ino()) == file.metadata().ok().map(|m| m.ino()) {
-            _ = fs::remove_file(path);
-        }
+        self.backing.iter().for_each(Backing::remove);
     }
 }
 
 impl Home {
     pub fn path(&self, suffix: &str) -> Option<PathBuf> {
         self.stem.as_deref().map(|stem| with_suffix(stem, suffix))
-    }
-}
-
-impl Backing {
-    fn open(path: PathBuf) -> io::Result<Self> {
-        let open = |path: &Path| {
-            File::options()
-                .read(true)
-                .write(true)
-                .create(true)
-                .truncate(false)
-                .mode(0o600)
-                .open(path)
-                .inspect(ringsum_secure::close_on_fork)
-        };
-        let mut backing = Self { file: open(&path)?, path, draft: None };
-        match backing.file.try_lock() {
-            Ok(()) => {}
-            Err(TryLockError::Error(error)) => return Err(error),
-            // An earlier life is paused or cut off, and may yet write to its file. It never writes
-            // to the version that counts, so a copy has that version whole.
-            Err(TryLockError::WouldBlock) => {
-                let draft =
-                    with_suffix(&backing.path, &format!("{:016x}", ringsum_secure::random()));
-                let mut held = std::mem::replace(&mut backing.file, open(&draft)?);
-                backing.draft = Some(draft);
-                backing.file.lock()?;
-                io::copy(&mut held, &mut backing.file)?;
-            }
-        }
-        Ok(backing)
-    }
-
-    fn map(&self, len: usize) -> io::Result<Floats> {
-        let fresh = self.file.metadata()?.len() == 0;
-        Floats::in_file(&self.file, len).inspect_err(|_| {
-            if fresh && self.draft.is_none() {
-                _ = fs::remove_file(&self.path);
-            }
-        })
-    }
-}
-
-impl Drop for Backing {
-    fn drop(&mut self) {
-        if let Some(draft) = &self.draft {
-            _ = fs::remove_file(draft);
-        }
     }
 }
 
@@ -200,10 +197,4 @@ fn energy(values: &[f32]) -> f64 {
         }
     }
     energies.iter().sum()
-}
-
-fn with_suffix(path: &Path, suffix: &str) -> PathBuf {
-    let mut name = path.as_os_str().to_owned();
-    name.extend([".".as_ref(), std::ffi::OsStr::new(suffix)]);
-    name.into()
 }

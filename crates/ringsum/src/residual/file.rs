@@ -1,0 +1,117 @@
+//! The file behind a slot, in a folder that other users, and other jobs, may write to as well.
+
+use std::fs::{self, File, Metadata, TryLockError};
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+
+use crate::floats::Floats;
+
+pub struct Backing {
+    /// Locked, for as long as we live.
+    file: File,
+    path: PathBuf,
+    /// Where the file is until we are sure that the name is ours.
+    draft: Option<PathBuf>,
+}
+
+impl Backing {
+    /// Fails with `ResourceBusy` if a process holds the file, unless that `is_earlier_life`.
+    pub fn open(path: PathBuf, is_earlier_life: impl Fn(&File) -> bool) -> io::Result<Self> {
+        let mut backing = Self { file: open_ours(&path)?, path, draft: None };
+        match backing.file.try_lock() {
+            Ok(()) => {}
+            Err(TryLockError::Error(error)) => return Err(error),
+            Err(TryLockError::WouldBlock) if !is_earlier_life(&backing.file) => {
+                return Err(ErrorKind::ResourceBusy.into());
+            }
+            // An earlier life is paused or cut off, and may yet write to its file. It never writes
+            // to the version that counts, so a copy has that version whole.
+            Err(TryLockError::WouldBlock) => {
+                let (draft, file) = create_beside(&backing.path)?;
+                let mut held = std::mem::replace(&mut backing.file, file);
+                backing.draft = Some(draft);
+                backing.file.lock()?;
+                io::copy(&mut held, &mut backing.file)?;
+            }
+        }
+        Ok(backing)
+    }
+
+    pub fn map(&self, len: usize) -> io::Result<Floats> {
+        let fresh = self.file.metadata()?.len() == 0;
+        Floats::in_file(&self.file, len).inspect_err(|_| {
+            if fresh && self.draft.is_none() {
+                _ = fs::remove_file(&self.path);
+            }
+        })
+    }
+
+    /// Takes the file's name over from the earlier life that still held it when we started.
+    pub fn publish(&mut self) -> io::Result<()> {
+        self.draft.take().map_or(Ok(()), |draft| fs::rename(draft, &self.path))
+    }
+
+    pub fn unlock(&self) {
+        _ = self.file.unlock();
+    }
+
+    /// Removes the file, unless a later life has taken its name over.
+    pub fn remove(&self) {
+        let inode = |found: io::Result<Metadata>| found.ok().map(|found| found.ino());
+        if inode(fs::symlink_metadata(&self.path)) == inode(self.file.metadata()) {
+            _ = fs::remove_file(&self.path);
+        }
+    }
+}
+
+impl Drop for Backing {
+    fn drop(&mut self) {
+        if let Some(draft) = &self.draft {
+            _ = fs::remove_file(draft);
+        }
+    }
+}
+
+pub fn with_suffix(path: &Path, suffix: &str) -> PathBuf {
+    let mut name = path.as_os_str().to_owned();
+    name.extend([".".as_ref(), std::ffi::OsStr::new(suffix)]);
+    name.into()
+}
+
+/// Makes the file if it is missing. Refuses whatever another user may have left in its place.
+fn open_ours(path: &Path) -> io::Result<File> {
+    let refused = |why: &str| io::Error::other(format!("{} {why}", path.display()));
+    let file = options().create(true).open(path).map_err(|error| match path.is_symlink() {
+        true => refused("is a link"),
+        false => error,
+    })?;
+    ringsum_secure::close_on_fork(&file);
+    let found = file.metadata()?;
+    if !found.is_file() || found.nlink() > 1 {
+        return Err(refused("is a link, or not a plain file"));
+    }
+    let access = |found: &Metadata| (found.uid(), found.mode() & 0o002);
+    if access(&found) != (rustix::process::geteuid().as_raw(), 0) {
+        // Some file systems give every file one owner and mode, as NFS does to root's.
+        let (sample, ours) = create_beside(path)?;
+        let usual = ours.metadata();
+        _ = fs::remove_file(sample);
+        if access(&found) != access(&usual?) {
+            return Err(refused("belongs to another user, or others may write to it"));
+        }
+    }
+    Ok(file)
+}
+
+fn create_beside(path: &Path) -> io::Result<(PathBuf, File)> {
+    let path = with_suffix(path, &format!("{:016x}", ringsum_secure::random()));
+    let file = options().create_new(true).open(&path).inspect(ringsum_secure::close_on_fork)?;
+    Ok((path, file))
+}
+
+fn options() -> fs::OpenOptions {
+    let mut options = File::options();
+    options.read(true).write(true).truncate(false).mode(0o600).custom_flags(libc::O_NOFOLLOW);
+    options
+}

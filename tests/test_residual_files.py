@@ -1,0 +1,82 @@
+"""A residual's files lie where other users, other jobs and bad memory can reach them."""
+
+import math
+import os
+
+import numpy as np
+import pytest
+import ringsum
+from threaded_job import Job, bits_of, crash, gradient
+
+SHAPES = {"w": (600_000,)}
+
+
+@pytest.mark.parametrize("slot", "01")
+@pytest.mark.parametrize("kind", ["link", "hard link", "open to all", "another's"])
+def test_what_another_user_may_have_planted_is_refused(job: Job, kind: str, slot: str) -> None:
+    planted, victim = job.state_dir / f"job.w0.residual.{slot}", job.state_dir / "checkpoint"
+    victim.write_text("three weeks of training")
+    if kind == "link":
+        planted.symlink_to(victim)
+    elif kind == "hard link":
+        planted.hardlink_to(victim)
+    else:
+        victim = victim.rename(planted)
+        try:
+            planted.chmod(0o666) if kind == "open to all" else os.chown(planted, 65533, -1)
+        except OSError:
+            pytest.skip("only root can give a file away")
+    with pytest.raises(ringsum.JoinError, match=planted.name):
+        job.join("w0", workers=1, job="job")
+    assert victim.read_text() == "three weeks of training"
+    assert {*job.state_dir.iterdir()} == {planted, victim}
+
+
+@pytest.mark.parametrize("scale", [1e-3, 3.0], ids=["to 1e36", "to NaN"])
+def test_a_flipped_bit_is_written_off_by_all_and_never_delivered(job: Job, scale: float) -> None:
+    rings = job.found(3, SHAPES, bits=2)
+
+    def step(ring: ringsum.Ring) -> None:
+        rng = np.random.default_rng([ring.next_step, rings.index(ring)])
+        sums = ring.allreduce({"w": scale * rng.standard_normal(SHAPES["w"], np.float32)}).sums
+        assert np.abs(sums["w"]).max() < 100 * scale
+
+    for _ in range(5):
+        job.each(rings, step)
+    assert not any(ring.write_offs for ring in rings)
+    for path in job.state_dir.glob("*.w1.residual.*"):
+        values = np.memmap(path, np.float32, "r+", shape=SHAPES["w"])
+        values.view(np.uint32)[np.argmin(abs(values - 1.5))] ^= 1 << 30
+    for _ in range(10_000):
+        job.each(rings, step)
+        if all(ring.write_offs for ring in rings):
+            break
+    job.step(rings)
+    for ring in rings:
+        assert [(lost.worker, math.isnan(lost.norm)) for lost in ring.write_offs] == [("w1", True)]
+
+
+@pytest.mark.parametrize(
+    "is_down",
+    [
+        False,
+        pytest.param(
+            True,
+            marks=pytest.mark.xfail(
+                strict=True, reason="a dead worker's files look like those of a finished job"
+            ),
+        ),
+    ],
+)
+def test_another_job_of_the_same_name_leaves_a_residual_alone(job: Job, is_down: bool) -> None:
+    rings = job.found(3)
+    job.step(rings)
+    residual = bits_of(rings[1].residuals())
+    if is_down:
+        crash(rings[1])
+    with ringsum.Coordinator() as other, job.join("w1", workers=1, coordinator=other.url) as ring:
+        ring.allreduce(gradient(ring.shapes))
+        assert not ring.write_offs
+    crash(rings[1])
+    restarted = job.join("w1", workers=3)
+    assert bits_of(restarted.residuals()) == residual

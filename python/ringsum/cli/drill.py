@@ -1,5 +1,6 @@
 """`ringsum drill`: tries faults on a script before production does."""
 
+import atexit
 import math
 import os
 import shlex
@@ -13,11 +14,12 @@ from typing import Annotated
 import typer
 
 from ringsum.cli import options
+from ringsum.drill.fence import Fence, kernel_version
 from ringsum.drill.findings import Finding
 from ringsum.drill.plan import FEWEST_STEPS, Drill
 
 _MOST_STEPS, _MOST_SECONDS = 2000, 15.0
-_INPUTS = (".py", ".sh", ".yaml", ".yml", ".toml")
+_SCRIPTS, _SETTINGS = (".py", ".sh"), (".yaml", ".yml", ".toml")
 
 
 def drill(
@@ -44,8 +46,20 @@ def drill(
     os.environ["PYTHONPATH"] = os.pathsep.join(
         [str(here), *filter(None, [os.getenv("PYTHONPATH")])]
     )
+    scratch = scratch.resolve()
+    # Beside it, and with a short name, since a socket's path may not be long.
+    temporary = Path(tempfile.mkdtemp(prefix=""))
+    atexit.register(shutil.rmtree, temporary, ignore_errors=True)
+    _redirect(temporary)
+    fence = Fence.around([scratch, temporary], here)
+    # A script may write beside its settings, or over them. So each run has copies.
+    copied = [word for word in command[1:] if word.endswith(_SETTINGS) and _is_below(word)]
     command = [
-        str(here / word) if (word.endswith(_INPUTS) or not at) and Path(word).is_file() else word
+        str(here / word)
+        if (word.endswith(_SCRIPTS + _SETTINGS) or not at)
+        and word not in copied
+        and os.path.isfile(word)
+        else word
         for at, word in enumerate(command)
     ]
 
@@ -56,13 +70,24 @@ def drill(
             (work / path).parent.mkdir(parents=True, exist_ok=True)
             if not (work / path).exists():
                 (work / path).symlink_to(here / path)
+        for word in copied:
+            if not (work / word).exists():
+                (work / word).parent.mkdir(parents=True, exist_ok=True)
+                shutil.copyfile(here / word, work / word)
         return work
 
     typer.echo(
-        f"The script runs up to five times, in empty folders under {scratch}.\nWhatever it writes "
-        "elsewhere, by an absolute path, a --link or the network, it really writes.\n"
+        f"The script runs up to five times, in empty folders under {scratch}.\nIt may change no "
+        "file elsewhere, but what it sends over the network is really sent."
     )
-    trial = Drill(command, prepare, steps or _MOST_STEPS, math.inf if steps else _MOST_SECONDS)
+    if not kernel_version():
+        typer.echo(
+            "This kernel has no Landlock, so native code and other programs are not stopped."
+        )
+    typer.echo()
+    trial = Drill(
+        command, prepare, fence, steps or _MOST_STEPS, math.inf if steps else _MOST_SECONDS
+    )
     if trial.calm.was_stopped:
         typer.echo(f"Stopped after {trial.length} steps. What the script does later is not tried.")
     found: list[Finding] = []
@@ -76,6 +101,20 @@ def drill(
     os.chdir(here)
     shutil.rmtree(scratch)
     typer.echo("\nThe script passed.")
+
+
+def _is_below(word: str) -> bool:
+    return os.path.isfile(word) and not os.path.isabs(word) and ".." not in Path(word).parts
+
+
+def _redirect(temporary: Path) -> None:
+    """What the workers write without the script's knowledge."""
+    os.environ["TMPDIR"] = str(temporary)
+    os.environ.setdefault("TRITON_CACHE_DIR", str(temporary / "triton"))
+    if not os.path.isdir(os.path.expanduser("~/.cache")):
+        os.environ.setdefault("XDG_CACHE_HOME", str(temporary / "cache"))
+    # A real job's residuals may be there, under the same names.
+    os.environ.pop("RINGSUM_STATE_DIR", None)
 
 
 def _report(found: list[Finding]) -> None:

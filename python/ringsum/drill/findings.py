@@ -25,6 +25,11 @@ _WORDS = {
         "A resumed job has lost {}{}.",
         "Save it in the checkpoint and load it, or derive it from model.step.",
     ),
+    "refused": (
+        "The script was not allowed to change {}, and went on.",
+        "A drill changes nothing outside its folders. To have that write tried, make its path "
+        "relative.",
+    ),
     "only printed": (
         "A new process starts {} afresh.",
         "That seems only to be printed, and is then harmless.",

@@ -6,6 +6,7 @@ from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 
 from ringsum.drill import files
+from ringsum.drill.fence import Fence
 from ringsum.drill.findings import Finding, finding
 from ringsum.drill.runs import WORKERS, Run
 from ringsum.drill.source import Source
@@ -26,13 +27,21 @@ Prepare = Callable[[str, str], Path]
 class Drill:
     """Making one makes the undisturbed run."""
 
-    def __init__(self, command: Sequence[str], prepare: Prepare, steps: int, seconds: float):
-        self._command, self._prepare = command, prepare
-        self.calm = calm = Run("nothing goes wrong", prepare("calm", "nothing goes wrong"))
+    def __init__(
+        self, command: Sequence[str], prepare: Prepare, fence: Fence, steps: int, seconds: float
+    ):
+        self._command, self._prepare, self._fence = command, prepare, fence
+        self.calm = calm = Run("nothing goes wrong", prepare("calm", "nothing goes wrong"), fence)
         calm.perform(command, steps, seconds, _FIRST_PATIENCE)
         self.length = len(calm.steps)
         if calm.failed or calm.stuck or self.length < FEWEST_STEPS:
             output = "\n".join(calm.lines[[*calm.failed, "w0"][0]][-15:])
+            if "PermissionError" in output or "Permission denied" in output:
+                raise Error(
+                    "the script was stopped, as it seems before it changed a file outside the "
+                    "drill's folders. Give it a relative path to write to, which no --link "
+                    f"covers. Its last lines:\n{output}"
+                )
             raise Error(
                 f"with no fault at all, the script made {self.length} steps. A drill needs "
                 f"{FEWEST_STEPS}, and no error. If it missed a file, name that with --link, and if "
@@ -44,6 +53,8 @@ class Drill:
         self._stop = self.length if calm.was_stopped else self.length * 5 // 4 + FEWEST_STEPS
 
     def findings(self, resume: Sequence[str]) -> Iterator[Finding]:
+        for event in self.calm.events["refused"][:1]:
+            yield finding("refused", event["path"], is_problem=False)
         yield from files.written_by_many(self.calm)
         sizes = [n for n, v in self._state.first.items() if v == len(WORKERS) and n.isidentifier()]
         yield from (finding("divided", line) for line in self._source.sums_divided_by(sizes))
@@ -91,7 +102,7 @@ class Drill:
         if before.steps[-1] >= self._at(1) - 1:
             yield finding("trains on", is_problem=False)
             return
-        run = Run("it resumes", self._prepare("resumed", "the job is started again"))
+        run = Run("it resumes", self._prepare("resumed", "the job is started again"), self._fence)
         run.work = before.work
         stop = self._at(1) - at + 5 if self.calm.was_stopped else self._stop
         run.perform([*self._command, *resume], stop, math.inf, self._patience)
@@ -143,7 +154,7 @@ class Drill:
         return finding(kind, f"{when}, rank {name[1:]} {what}")
 
     def _perform(self, title: str, faults: list[tuple[int, str, str]]) -> Run:
-        run = Run(title, self._prepare(faults[-1][2], title), faults)
+        run = Run(title, self._prepare(faults[-1][2], title), self._fence, faults)
         run.perform(self._command, self._stop, math.inf, self._patience)
         looks = [*run.looks["w0", 1].values()]
         if not looks or looks[0].get("(step)") != self._state.first.get("(step)"):

@@ -5,6 +5,7 @@ just before the gradient is handed in. Nothing in the library knows of it.
 """
 
 import atexit
+import errno
 import faulthandler
 import functools
 import importlib.util
@@ -23,6 +24,7 @@ from typing import Any
 
 from ringsum import joining
 from ringsum.drill import variables
+from ringsum.drill.fence import Fence
 from ringsum.ring import Ring
 from ringsum.step import Step
 
@@ -47,6 +49,7 @@ class Probe:
     def __init__(self, plan: dict[str, Any]) -> None:
         self.name, self.life, self.pid = os.environ["RINGSUM_NAME"], plan["life"], os.getpid()
         self.folder, self.stop = Path(plan["folder"]), plan["stop"]
+        self.fence = Fence(*plan["fence"])
         self.all_faults: list[tuple[int, str, str]] = plan["faults"]
         self.faults = [each for each in self.all_faults if each[1] == self.name and self.life == 1]
         self.is_whole = True
@@ -136,7 +139,13 @@ class Probe:
             }
         self.tell("look", values=values)
 
+    def guard(self, event: str, arguments: tuple[Any, ...]) -> None:
+        if path := self.fence.breach(event, arguments):
+            self.tell("refused", path=path)
+            raise PermissionError(errno.EACCES, "a drill changes nothing outside its folders", path)
+
     def audit(self, event: str, arguments: tuple[Any, ...]) -> None:
+        self.guard(event, arguments)
         if event == "open" and arguments[2] & (os.O_WRONLY | os.O_RDWR):
             self.before_change(arguments[0], "write" if arguments[2] & os.O_TRUNC else "append")
         elif event == "open" and self.step is None and isinstance(arguments[0], str | os.PathLike):
@@ -149,10 +158,15 @@ class Probe:
 
     def before_saving(self, obj: object, f: object, *_: Any, **__: Any) -> None:
         """`torch.save` opens its file natively, which no audit hook hears of."""
+        if isinstance(f, str | os.PathLike):
+            self.guard("open", (f, "w", os.O_WRONLY))
         self.before_change(f, "write")
 
     def before_change(self, target: object, how: str) -> None:
-        if not isinstance(target, str | os.PathLike) or _NOT_OUTPUT.search(os.path.abspath(target)):
+        if not isinstance(target, str | os.PathLike):
+            return
+        # Where the scratch folder itself lies says nothing.
+        if _NOT_OUTPUT.search(os.path.abspath(target).removeprefix(self.fence.scratch[0])):
             return
         line, path = None, Path(os.fspath(target))
         if how == "write" and self.step is not None and os.getpid() == self.pid:

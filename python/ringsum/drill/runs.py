@@ -9,6 +9,7 @@ from collections.abc import Sequence
 from pathlib import Path
 from typing import Any, TextIO
 
+from ringsum.drill.fence import Fence
 from ringsum.drill.probe import SHOW_STACK
 from ringsum.ending import UNFINISHED
 from ringsum.lab import Fleet, Process
@@ -26,8 +27,9 @@ Fault = tuple[int, str, str]
 class Run:
     """The workers run in `work`. Its parent gets the record, and their output."""
 
-    def __init__(self, title: str, work: Path, faults: Sequence[Fault] = ()) -> None:
+    def __init__(self, title: str, work: Path, fence: Fence, faults: Sequence[Fault] = ()) -> None:
         self.title, self.folder, self.work, self.faults = title, work.parent, work, faults
+        self._fence = fence
         self.events: defaultdict[str, list[Event]] = defaultdict(list)
         self.looks: defaultdict[tuple[str, int], dict[int, Event]] = defaultdict(dict)
         """For a worker and which of its processes: its variables at each step."""
@@ -55,14 +57,19 @@ class Run:
     def perform(self, command: Sequence[str], stop: int, seconds: float, patience: float) -> None:
         """Stops after `stop` steps, `seconds` of training, or `patience` with no progress."""
         (self.folder / "record").touch()
-        plan = {"folder": str(self.folder), "stop": stop, "faults": self.faults}
+        plan = {
+            "folder": str(self.folder),
+            "stop": stop,
+            "faults": self.faults,
+            "fence": self._fence,
+        }
         may_skip = any(fault in ("late", "restarted") for _, _, fault in self.faults)
         env = {"RINGSUM_STRAGGLER_WAIT": "0.5" if may_skip else "inf"}
         env["OMP_NUM_THREADS"] = os.environ.get("OMP_NUM_THREADS", "1")
         env["RINGSUM_DRILL"] = json.dumps(plan | {"life": 1})
         os.chdir(self.work)
         with (
-            Fleet(command, len(WORKERS), env=env, output=self._keep) as fleet,
+            Fleet(self._fence.command(command), len(WORKERS), env=env, output=self._keep) as fleet,
             (self.folder / "record").open() as record,
         ):
             fleet.start()

@@ -53,6 +53,7 @@ def doctor(
         machine.memory(count, workers, state_bytes, bool(processes)),
         *([machine.replica(processes)] if processes else []),
         residuals.room(count),
+        *residuals.planted(),
         *residuals.leftovers(),
         machine.simd(),
     ]

@@ -30,7 +30,8 @@ def checks(observer: Observer | None, values: int | None) -> Iterator[Check]:
         yield Check("address", Grade.FAILED, str(error), fix)
     else:
         is_local = all(ip_address(ip).is_loopback for ip in (routed, listen, advertised))
-        yield _address(routed, listen, advertised)
+        address = _address(routed, listen, advertised)
+        yield address if address.grade is Grade.FAILED else _taken_port() or address
         yield _link(_card_of(advertised) or _card_of(routed), values)
     status = observer.look()
     yield _store(status)
@@ -67,6 +68,21 @@ def _address(routed: str, listen: str, advertised: str) -> Check:
         return Check("address", Grade.WARNING, found, fix)
     reach = ", so all workers must be on this machine" if card == "lo" else ""
     return Check("address", Grade.OK, f"{advertised}, on {card}{reach}")
+
+
+def _taken_port() -> Check | None:
+    """Listens for a moment, as a worker would."""
+    if not (text := os.environ.get("RINGSUM_LISTEN")):
+        return None
+    ip, _, port = socket_address(text).rpartition(":")
+    family = socket.AF_INET6 if ip.startswith("[") else socket.AF_INET
+    try:
+        socket.create_server((ip.strip("[]"), int(port)), family=family).close()
+    except OSError as error:
+        found = f"nothing can listen on {ip}:{port}: {os.strerror(error.errno or 0)}"
+        fix = "Unless this machine's worker is running already, give RINGSUM_LISTEN another port."
+        return Check("address", Grade.FAILED, found, fix)
+    return None
 
 
 def _link(card: str | None, values: int | None) -> Check:

@@ -4,6 +4,8 @@ import fcntl
 import os
 import shlex
 import shutil
+import stat
+import tempfile
 from collections import defaultdict
 from collections.abc import Iterator
 from contextlib import suppress
@@ -22,11 +24,11 @@ _FILES = ".*.residual.*"
 
 def room(values: int | None) -> Check:
     folder = _folder()
-    existing = next(path for path in [folder, *folder.parents] if path.exists())
-    free, needed = shutil.disk_usage(existing).free, _VERSIONS * 4 * (values or 0)
-    if not os.access(existing, os.W_OK):
-        found = f"{existing} cannot be written to"
-    elif needed > free:
+    existing = next(path for path in [folder, *folder.parents] if os.path.lexists(path))
+    needed = _VERSIONS * 4 * (values or 0)
+    if flaw := _flaw(existing):
+        found = flaw
+    elif needed > (free := shutil.disk_usage(existing).free):
         found = f"it needs {decimal(needed)} in {folder}, which has {decimal(free)} free"
     else:
         return Check("residual", Grade.OK, f"kept in {folder}, which has {decimal(free)} free")
@@ -34,6 +36,35 @@ def room(values: int | None) -> Check:
         return Check("residual", Grade.FAILED, found, "Set RINGSUM_STATE_DIR to a place with room.")
     fix = "Enlarge it (Docker: --shm-size) or set RINGSUM_STATE_DIR, or a crash loses the residual."
     return Check("residual", Grade.WARNING, found, fix)
+
+
+def _flaw(folder: Path) -> str | None:
+    """Makes and locks a file, as a worker would."""
+    try:
+        with tempfile.TemporaryFile(dir=folder) as file:
+            fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+    except OSError as error:
+        return f"no file can be kept in {folder}: {error.strerror}"
+    return None
+
+
+def planted() -> Iterator[Check]:
+    """What a worker refuses to take for its residual."""
+    for path in sorted(_folder().glob(f"*{_FILES}")):
+        with suppress(OSError):
+            if not _is_plain(path):
+                found = f"{path} is a link, or no plain file, so a worker of that name cannot start"
+                yield Check(
+                    "state_dir", Grade.FAILED, found, "Remove it, and see who put it there."
+                )
+            elif path.stat().st_uid != os.geteuid():
+                found = f"{path} is another user's, so a worker of that name may not start"
+                yield Check("state_dir", Grade.WARNING, found, "Give each user a state_dir.")
+
+
+def _is_plain(path: Path) -> bool:
+    found = path.lstat()
+    return stat.S_ISREG(found.st_mode) and found.st_nlink <= 1
 
 
 def leftovers() -> Iterator[Check]:
@@ -45,6 +76,8 @@ def leftovers() -> Iterator[Check]:
         job = path.name.partition(".")[0]
         # It may have just been removed, or be another user's.
         with suppress(FileNotFoundError, PermissionError):
+            if not _is_plain(path):
+                continue
             if _is_in_use(path):
                 running.add(job)
             job_bytes[job] += path.stat().st_size

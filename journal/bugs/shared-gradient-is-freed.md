@@ -18,10 +18,9 @@ alive: ringsum wraps PyTorch's two methods that move a storage, and takes a shar
 first. Where PyTorch cannot give one, as for a gradient made by `from_numpy`, the move is refused
 while the ring reads it. A `.grad` in shared memory stays there, as under DDP.
 
-The other holders of an address were read. The device's staging and upload queue, the hook's results
-and a replica's sums are never given to the script. A snapshot's buffers are made afresh and used
-inside one call, on the caller's thread; a script that shares its weights from another thread during
-that call is not covered.
+A snapshot's buffers keep their memory in the same way. The other holders of an address were read:
+the device's staging and upload queue, the hook's results and a replica's sums are never given to
+the script.
 
 ## Test
 

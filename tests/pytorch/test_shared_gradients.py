@@ -7,6 +7,7 @@ import sys
 import pytest
 import torch
 from ringsum.torch.memory import as_array
+from ringsum.torch.packing import pack
 from ringsum.torch.support import Unsupported
 
 # In a process of its own, since the failure is a crash. glibc unmaps or poisons what is freed.
@@ -59,6 +60,14 @@ def test_an_array_keeps_the_memory_that_its_tensor_has_left(dtype):
     tensor.share_memory_()
     _reusing = [torch.zeros(1000, dtype=dtype) for _ in range(100)]
     assert array.tobytes() == before and tensor.eq(1).all()
+
+
+def test_a_snapshot_keeps_the_memory_that_its_weights_have_left():
+    weight = torch.ones(1000)
+    _, (buffer,) = pack({"weight": weight})
+    weight.share_memory_()
+    _reusing = [torch.zeros(1000) for _ in range(100)]
+    assert buffer.tobytes() == weight.numpy().tobytes()
 
 
 def test_memory_that_cannot_be_kept_is_not_moved_while_it_is_lent():

@@ -4,6 +4,7 @@ import math
 import mmap
 import os
 import threading
+import weakref
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager, suppress
 from typing import Any
@@ -50,9 +51,17 @@ def as_array(tensor: Tensor) -> NDArray[Any]:
     is_bfloat16 = tensor.dtype == torch.bfloat16
     with _moving:
         array = (tensor.view(torch.int16) if is_bfloat16 else tensor).numpy()
-        loan = _loans.setdefault(private.identity(tensor.untyped_storage()), _Loan())
-        vars(array.base)["ringsum_loan"] = loan
+        vars(array.base)["ringsum_loan"] = _Loan.of(tensor)
     return array.view(BFLOAT16) if is_bfloat16 else array
+
+
+def as_resizable_array(tensor: Tensor) -> NDArray[Any]:
+    """As `as_array`. After that one a tensor can never be resized, as a quantizer's are."""
+    with _moving:
+        if not (array := np.from_dlpack(tensor)).flags.writeable:  # Old NumPy.
+            return as_array(tensor)
+        weakref.finalize(array, lambda _: None, _Loan.of(tensor))
+    return array
 
 
 class _Loan:
@@ -60,6 +69,10 @@ class _Loan:
 
     memory: object = None
     """Owns what the storage has moved out of."""
+
+    @classmethod
+    def of(cls, tensor: Tensor) -> "_Loan":
+        return _loans.setdefault(private.identity(tensor.untyped_storage()), cls())
 
 
 @contextmanager

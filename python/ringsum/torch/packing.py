@@ -16,6 +16,7 @@ from torch import Tensor
 
 from ringsum.state import Buffer, Bytes
 from ringsum.torch import private
+from ringsum.torch.memory import as_resizable_array
 from ringsum.torch.support import Unsupported
 
 _DTYPES = {str(kind): kind for kind in vars(torch).values() if isinstance(kind, torch.dtype)}
@@ -174,10 +175,7 @@ def _fits(tensor: Any, kind: torch.dtype, shape: list[int], order: list[int]) ->
 
 
 def _buffer(raw: Tensor) -> Buffer:
-    if not raw.is_cpu:
-        return OnDevice(raw)
-    # After `numpy()` a tensor can never be resized, as a quantizer's are. Old NumPy needs it.
-    return array if (array := np.from_dlpack(raw)).flags.writeable else raw.numpy()
+    return as_resizable_array(raw) if raw.is_cpu else OnDevice(raw)
 
 
 class OnDevice:

@@ -205,7 +205,7 @@ def co_owner(storage: torch.UntypedStorage) -> Tensor:
         return torch._lazy_clone(torch.empty(0, dtype=torch.uint8, device="cpu").set_(storage))
     except RuntimeError as error:
         raise Unsupported(
-            "this gradient cannot be moved to shared memory while ringsum reads it; share "
+            "this tensor cannot be moved to shared memory while ringsum reads it; share "
             "its .clone()"
         ) from error
 

@@ -360,10 +360,10 @@ def test_a_step_in_which_nobody_has_weight_gives_zeros_that_a_scaler_can_step_on
         assert all(average is not None and not average.any() for average in found)
 
 
-def test_a_step_with_no_member_leaves_an_optimizer_nothing_to_apply(wrap):
+def test_a_step_with_no_member_gives_zeros(wrap):
     (model,) = wrap(Given(), 1)
     model._is_idle = True  # As the Loader says of a worker that has no batch.
-    assert backward(model, gradients(model, 0)) == [None] * 4
+    assert [bool(average.any()) for average in backward(model, gradients(model, 0))] == [False] * 4
     assert model.last_step.members == ()
 
 

@@ -5,11 +5,12 @@ import itertools
 import os
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from dataclasses import replace
 from pathlib import Path
 
 import pytest
 import ringsum
-from ringsum import CallMismatch, CollectiveTimeout, SaveFailed, drafts, saving
+from ringsum import CallMismatch, CollectiveTimeout, SaveFailed, drafts, joining, saving
 from support import until
 from threaded_job import SHAPES, Job, crash, gradient
 
@@ -84,6 +85,17 @@ def test_a_folder_that_holds_other_things_is_never_replaced(job, out):
     assert contents(out) == {"model": "new", "log": "kept"}
 
 
+def test_a_merge_shows_no_folder_until_that_is_whole(job, out):
+    _, groups = start(job)
+
+    def write(draft):
+        folder_of(model="new")(draft)
+        return {"shown": visible(out)}
+
+    saves = job.each(groups, lambda group: group.save(write, out / "last", merge=True))
+    assert saves[1].value == {"shown": {}} and contents(out) == {"last": {"model": "new"}}
+
+
 def test_only_what_most_name_is_removed_and_never_what_was_saved(job, out):
     _, groups = start(job)
     folder_of(a="a", b="b")(out)
@@ -128,7 +140,7 @@ class Stall:
 
 
 def visible(folder):
-    return {p.name: contents(p) if p.is_dir() else p.read_text() for p in folder.glob("[!.]*")}
+    return {p.name: visible(p) if p.is_dir() else p.read_text() for p in folder.glob("[!.]*")}
 
 
 @pytest.mark.parametrize("form", ["file", "folder", "link", "merge"])
@@ -245,12 +257,13 @@ def test_a_writer_that_hangs_times_out_on_all_and_its_draft_is_kept(job, out):
         is_released.wait()
         Path(draft).write_text("1")
 
-    writer, *others = [job.start(group.save, write, out / "last") for group in groups]
+    saves = [job.start(group.save, write, out / "last") for group in groups]
     try:
-        assert [type(other.exception()) for other in others] == [CollectiveTimeout] * 2
+        until(lambda: sum(each.done() for each in saves) == 2)
+        (writer,) = (each for each in saves if not each.done())
     finally:
         is_released.set()
-    assert isinstance(writer.exception(), CollectiveTimeout)
+    assert [type(each.exception()) for each in saves] == [CollectiveTimeout] * 3
     (draft,) = out.glob(".*/whole/last")
     assert str(draft) in str(writer.exception()) and not (out / "last").exists()
 
@@ -284,10 +297,16 @@ def test_a_job_survives_rank_0_only_if_it_declares_its_result(job, out, is_resul
 
 
 @pytest.mark.parametrize("has_ranks", [True, False])
-def test_rank_0_leads_after_a_step_in_which_it_had_no_gradient(job, has_ranks):
+def test_rank_0_leads_after_a_step_in_which_it_had_no_gradient(job, monkeypatch, has_ranks):
     """With no ranks it might have been late, so the next one leads. The job still succeeds."""
-    ranks = [{"rank": rank} if has_ranks else {} for rank in range(3)]
-    rings = job.each(range(3), lambda rank: job.join(f"w{rank}", workers=3, **ranks[rank]))
+    resolve = joining.resolve
+
+    def with_rank(**given):
+        settings = resolve(**given)
+        return replace(settings, rank=int(settings.name[1:]) if has_ranks else None)
+
+    monkeypatch.setattr(joining, "resolve", with_rank)
+    rings = job.found(3)
     groups = [ringsum.Collectives(ring) for ring in rings]
     idle = job.start(lambda: rings[0].begin().finish())
     job.each(rings[1:], lambda ring: ring.allreduce(gradient(SHAPES, 0)))

@@ -8,6 +8,7 @@ its writer may wake at any time, and can then change nothing.
 import ctypes
 import errno
 import hashlib
+import itertools
 import os
 import re
 import secrets
@@ -24,24 +25,29 @@ def new_token() -> str:
 
 
 class Draft:
-    """One attempt to replace or remove `path`. With `merge`, to replace some of what it holds."""
+    """One attempt to replace or remove `path`. With `merge`, to replace some of what it holds.
 
-    def __init__(self, path: str, token: str, *, merge: bool = False) -> None:
+    A merge into a folder that exists has its draft `inside`, since that folder may be a mount.
+    """
+
+    def __init__(self, path: str, token: str, *, merge: bool = False, inside: bool = False) -> None:
         self.path, self._token, self._merge = Path(path).absolute(), token, merge
-        self._parent, self._name = self.path.parent, self.path.name
-        if merge:
-            self._parent, self._name = self.path, self.path.resolve().name
-        self.folder = self._folder_of(token)
+        self._parent, self._name = self.path if inside else self.path.parent, self.path.name
+        self._places = [self.path.parent, self.path]
+        """Where another attempt's folder may be."""
+        self.folder = self._parent / _hidden(self._name, token, "draft")
         self.new, self.whole = (self.folder / stage / self._name for stage in ("new", "whole"))
         """Where it is written, and where it lies once it is complete and synced."""
 
     def open(self) -> list[str]:
         """Returns the tokens of the other attempts at this name that the disk shows."""
-        missing = [each for each in (self._parent, *self._parent.parents) if not each.exists()]
-        (self.new if self._merge else self.new.parent).mkdir(parents=True)
-        for each in missing:
-            _sync(each.parent)
-        found = (_token_in(entry, self._name, "draft") for entry in os.listdir(self._parent))
+        for missing in reversed([each for each in self.path.parents if not each.exists()]):
+            missing.mkdir(exist_ok=True)
+            _sync(missing.parent)
+        for folder in (self.folder, self.new.parent, *[self.new] * self._merge):
+            folder.mkdir()
+        entries = (entry for place in self._places for entry in _entries(place))
+        found = (_token_in(entry, self._name, "draft") for entry in entries)
         return [token for token in found if token and token != self._token]
 
     def sync(self) -> None:
@@ -65,7 +71,8 @@ class Draft:
         """A folder may hold more than an earlier save, such as all the run's checkpoints."""
         for source, target in self._moves():
             is_swap = _is_folder(source) and target.is_dir()
-            if is_swap and (more := sorted({*os.listdir(target)} - {*os.listdir(source)})):
+            lost = {*os.listdir(target)} - {*os.listdir(source)} if is_swap else set()
+            if more := sorted(each for each in lost if not _token_in(each, target.name, "draft")):
                 raise FileExistsError(
                     f"{target} holds {', '.join(more[:3])}, which the new folder lacks. Save "
                     "under another name, or give merge=True to keep what else is there"
@@ -74,9 +81,13 @@ class Draft:
     def fence(self, tokens: Iterable[str]) -> list[Path]:
         """Takes those attempts' folders away from their writers, and returns where they are now."""
         moved = []
-        for token in tokens:
-            with suppress(FileNotFoundError):
-                moved.append(self._folder_of(token).rename(self._folder_of(new_token())))
+        for token, place in itertools.product(tokens, self._places):
+            old, new = (place / _hidden(self._name, each, "draft") for each in (token, new_token()))
+            try:
+                moved.append(old.rename(new))
+            except OSError as error:  # A read-only place refuses even a name that it lacks.
+                if error.errno != errno.ENOENT and os.path.lexists(old):
+                    raise
         return moved
 
     def publish(self) -> None:
@@ -86,7 +97,7 @@ class Draft:
                 self._swap(source, target)
             else:
                 source.replace(target)
-            _sync(self._parent)
+            _sync(target.parent)
             self._take(kept)
 
     def remove(self) -> None:
@@ -96,7 +107,7 @@ class Draft:
         self._take(kept)
 
     def _moves(self) -> list[tuple[Path, Path]]:
-        if self._merge:
+        if self._merge and self.path.is_dir():
             return [(each, self.path / each.name) for each in sorted(self.whole.iterdir())]
         return [(self.whole, self.path)]
 
@@ -118,9 +129,6 @@ class Draft:
         """It is deleted with this attempt's folder, so no name ever stands for half of it."""
         if path is not None and os.path.lexists(path):
             path.rename(self.folder / new_token())
-
-    def _folder_of(self, token: str) -> Path:
-        return self._parent / _hidden(self._name, token, "draft")
 
 
 def delete(folders: Iterable[Path]) -> None:
@@ -155,6 +163,12 @@ def _kept_for(path: Path) -> Path | None:
     """The folder that `path` stands for, if an earlier save made it a link."""
     is_ours = path.is_symlink() and _token_in(os.readlink(path), path.name, "kept")
     return path.with_name(os.readlink(path)) if is_ours else None
+
+
+def _entries(folder: Path) -> list[str]:
+    with suppress(FileNotFoundError, NotADirectoryError, PermissionError):
+        return os.listdir(folder)
+    return []
 
 
 def _is_folder(path: Path) -> bool:

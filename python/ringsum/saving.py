@@ -146,7 +146,8 @@ class _Write(_Change):
         self._write, self._path, self._merge = write, path, merge
 
     def prepare(self, token: str, remove: Sequence[str]) -> Any:
-        self.open(draft := Draft(self._path, token, merge=self._merge))
+        inside = self._merge and self.on_first(Path(self._path).is_dir)
+        self.open(draft := Draft(self._path, token, merge=self._merge, inside=inside))
         value = self.on_each(lambda: self._fill(draft))
         self.on_each(draft.sync)
         self.on_first(draft.seal)

@@ -68,8 +68,10 @@ def finish(ring: Ring, round: int, word: Word, wait: Wait) -> None:
         if _objection({ring.name: word}) is None:
             return logger.warning("%s: it ends without word of the others: %s", ring.name, error)
         raise Unfinished(f"{ring.name} cannot tell whether the job finished: {error}") from None
-    except Error:
-        return  # It has left or failed, or the job has long gone on without it.
+    except Error:  # It has left or failed, or the job has long gone on without it.
+        if word.damage:
+            raise Unfinished(f"{ring.name} {word.damage}", (ring.name,)) from None
+        return
     passed = answer.that_are("passed")
     if len(passed) >= max(len(answer.parts), ring._min_workers):
         return  # The job goes on.

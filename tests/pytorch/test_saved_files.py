@@ -4,10 +4,11 @@ import pytest
 import torch
 from launching import command
 from ringsum.lab import Fleet
+from ringsum.lab.site import print_prefixed
 from support import until
 
 
-def fleet_of(folder, script, workers=3, output=None, **env):
+def fleet_of(folder, script, workers=3, output=print_prefixed, **env):
     env = {"OMP_NUM_THREADS": "1", "RINGSUM_MIN_WORKERS": "2", **env}
     return Fleet(command("saving_scripts.py", folder, script), workers, env=env, output=output)
 

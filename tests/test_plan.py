@@ -4,6 +4,7 @@ import json
 import os
 import subprocess
 import sys
+import time
 
 import pytest
 from ringsum.forecast import FleetSpec, forecast
@@ -12,14 +13,15 @@ from threaded_job import Job, gradient
 
 @pytest.mark.parametrize("schedule", ["flat", "nested", "direct"])
 def test_the_forecast_counts_the_bytes_that_are_really_sent(job: Job, schedule: str) -> None:
-    shapes = {"weight": (2000, 1024)}
+    shapes, began = {"weight": (2000, 1024)}, time.monotonic()
     rings, tensors = job.found(20, shapes, schedule=schedule), gradient(shapes, 0)
     job.each(rings, lambda ring: ring.allreduce(tensors))
     cost = forecast(FleetSpec(20, 2000 * 1024, 1e9, rack_size=20, schedule=schedule)).cost
     # Not `bytes_sent`, in which pings add 0.34% for each second that the workers wait.
     chunks = sum(ring._core.payload_received() for ring in rings)
     assert chunks / 20 == pytest.approx(cost.mean_bytes, rel=0.02)
-    assert sum(ring.bytes_sent for ring in rings) >= chunks
+    sent, pings = sum(ring.bytes_sent for ring in rings), 0.005 * (time.monotonic() - began)
+    assert chunks <= sent <= 20 * cost.mean_bytes * (1.02 + pings)
 
 
 @pytest.mark.parametrize(

@@ -16,7 +16,8 @@ import record
 from generator import HEARTBEAT_TIMEOUT, Case, Launch
 
 _LIMIT_SECONDS = 90
-"""Without a step that no worker had made before. Planned restarts alone may take longer in all."""
+"""Without a step that no worker had made before. Also in all, if none restarts."""
+_SECONDS_FOR_A_RESTART = 30
 _RESTART_SECONDS = 0.1
 _MOST_LIVES = 20
 _PR_SET_PDEATHSIG = 1
@@ -67,11 +68,11 @@ def run(case: Case, launch: Launch, folder: Path) -> None:
 
     for rank in range(launch.workers):
         start(rank, 0)
-    deadline = time.monotonic() + _LIMIT_SECONDS
+    deadline = latest = time.monotonic() + _LIMIT_SECONDS
     while running or due:
         now = time.monotonic()
         if now > deadline:
-            deadline = _last_progress(folder) + _LIMIT_SECONDS
+            deadline = min(latest, _last_progress(folder) + _LIMIT_SECONDS)
         if now > deadline:
             kill_all("hang")
         for action in [action for action in due if action[0] < now]:
@@ -94,6 +95,7 @@ def run(case: Case, launch: Launch, folder: Path) -> None:
         if "crash" in kinds:
             kill_all("crash")
         elif "restart" in kinds and life < _MOST_LIVES:
+            latest += _SECONDS_FOR_A_RESTART
             due.append((now + _RESTART_SECONDS, lambda r=rank, n=life: start(r, n + 1)))
     os.kill(coordinator, signal.SIGKILL)
     os.waitpid(coordinator, 0)

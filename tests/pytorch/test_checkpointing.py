@@ -118,6 +118,15 @@ def test_a_bare_module_and_optimizer_resume_at_their_step(job, launch, kind, whe
     assert "written off. Training goes on at step 3" in caplog.text
 
 
+def test_a_bare_optimizer_that_was_saved_outside_any_loop_brings_its_step(job, launch):
+    (first,) = train(job, launch(1, job="first"), 3)
+    (unsure,) = launch(1, saved=bare(first), job="unsure")
+    with pytest.raises(Unsupported, match="may mean 100 steps or 97"):
+        first_step(unsure)
+    second = launch(2, saved=bare(first))
+    assert [first_step(model, model.step, 100) for model in second] == [3, 3]
+
+
 @pytest.mark.parametrize("way", ["not at all", "step", "start"])
 def test_an_optimizer_that_was_trained_elsewhere_needs_to_be_told_its_step(job, launch, way):
     module = copy.deepcopy(START)

@@ -56,6 +56,20 @@ def test_a_flipped_bit_is_written_off_by_all_and_never_delivered(job: Job, scale
         assert [(lost.worker, math.isnan(lost.norm)) for lost in ring.write_offs] == [("w1", True)]
 
 
+@pytest.mark.parametrize("_race", range(4))
+def test_a_worker_announces_its_damaged_residual_before_it_leaves(job: Job, _race: int) -> None:
+    *others, leaver = rings = job.found(3, SHAPES, bits=2, min_workers=1)
+    job.step(rings)
+    for path in job.state_dir.glob("*.w2.residual.*"):
+        np.memmap(path, np.uint32, "r+", shape=SHAPES["w"])[1234] ^= 1 << 30
+    leaving = job.start(leaver.leave)
+    while not leaving.done():
+        job.each(others, lambda ring: ring.allreduce(gradient(SHAPES)))
+    job.step(others)
+    for ring in others:
+        assert [(lost.worker, math.isnan(lost.norm)) for lost in ring.write_offs] == [("w2", True)]
+
+
 @pytest.mark.parametrize(
     "is_down",
     [

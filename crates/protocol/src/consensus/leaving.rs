@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use super::{Consensus, Phase};
+use crate::decide::Proposal;
 use crate::reports::Reports;
 use crate::view::Reason;
 
@@ -60,6 +61,10 @@ impl Consensus {
     pub(super) fn tick_leaving(&mut self, now: Duration) {
         // A view may have been written before its writer heard that we were flushed.
         if self.leaving == Leaving::No || (self.is_flushed() && self.is_stopped()) {
+            return;
+        }
+        // Nobody else knows what we have dropped, and so nobody else can announce it.
+        if self.proposals.iter().any(|proposal| matches!(proposal, Proposal::Damaged { .. })) {
             return;
         }
         let latest = self.position.max(self.view.start);

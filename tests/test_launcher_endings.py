@@ -37,6 +37,23 @@ def test_a_preempted_job_has_time_to_save_and_is_not_restarted(tmp_path):
     assert (tmp_path / "saved").exists() and (tmp_path / "starts").read_text() == "\n"
 
 
+def test_a_script_has_time_to_save_though_its_shell_has_died_of_the_signal(tmp_path):
+    inner = "trap 'sleep 1; touch saved; exit' TERM; touch ready; while :; do sleep 0.1; done"
+    with launch(tmp_path, f'sh -c "{inner}"; echo done', "-n1") as launcher:
+        wait_for(tmp_path / "ready", launcher)
+        launcher.terminate()
+        assert launcher.wait(120) == 128 + signal.SIGTERM
+    assert (tmp_path / "saved").exists()
+
+
+def test_what_outlives_its_shell_is_killed_when_the_grace_is_over(tmp_path):
+    script = """sh -c "trap '' TERM; touch ready; sleep 600"; echo done"""
+    with launch(tmp_path, script, "-n1", "--grace=1") as launcher:
+        wait_for(tmp_path / "ready", launcher)
+        launcher.terminate()
+        assert launcher.wait(120) == 128 + signal.SIGTERM
+
+
 def test_a_second_signal_ends_workers_that_ignore_the_first(tmp_path):
     with launch(tmp_path, "trap '' TERM; touch ready; sleep 600", "-n1") as launcher:
         wait_for(tmp_path / "ready", launcher)

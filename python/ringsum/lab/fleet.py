@@ -94,8 +94,7 @@ class Fleet:
         """
         self._deadline = time.monotonic() + grace
         for worker in self.workers.values():
-            worker.signal(signal.SIGTERM)
-            worker.resume()
+            worker.ask_to_stop()
 
     def wait(self, restarts: int = 0, *, keeps_store: bool = False) -> int:
         """Waits for all the workers, starting each one that fails again up to `restarts` times.
@@ -119,7 +118,7 @@ class Fleet:
                     self._announce(worker, code, f"restart {worker.starts} of {restarts}")
                     worker.start()
                     if self._deadline is not None:  # The signal came in between.
-                        worker.signal(signal.SIGTERM)
+                        worker.ask_to_stop()
                     continue
                 waiting.remove(worker)
                 if code != 0:

@@ -66,6 +66,13 @@ class Process:
         self.kill()
         self.start(extra_env)
 
+    def ask_to_stop(self) -> None:
+        """Sends SIGTERM. From now on it runs for as long as any of its children does."""
+        if self._child:
+            self._child.may_linger = True
+        self.signal(signal.SIGTERM)
+        self.resume()
+
     def pause(self) -> None:
         self.signal(signal.SIGSTOP)
 

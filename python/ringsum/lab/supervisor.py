@@ -36,6 +36,8 @@ class Child:
         self.popen = popen
         self.ended = threading.Event()
         """Set once the process is gone and all that it wrote has been relayed."""
+        self.may_linger = False
+        """It lasts until its whole group has ended. A shell may die while its script saves."""
 
     def signal(self, number: int) -> None:
         if self.popen.returncode is None:
@@ -130,14 +132,18 @@ class Supervisor:
             pipe.drain_and_close()
 
     def _reap(self, child: Child, exit_watch: int, pipes: list["_Pipe"]) -> None:
+        self._selector.unregister(exit_watch)
+        os.close(exit_watch)
+        if child.may_linger and (watch := _watch_a_member(child.popen.pid)) is not None:
+            reap = partial(self._reap, child, watch, pipes)
+            self._selector.register(watch, selectors.EVENT_READ, reap)
+            return
         # Its own children go with it. Until it is reaped, the group's number cannot be reused.
         child.signal(signal.SIGKILL)
         self._tell_janitor(f"-{child.popen.pid}")
         for pipe in pipes:
             self._finish(pipe)
         child.popen.wait()
-        self._selector.unregister(exit_watch)
-        os.close(exit_watch)
         child.ended.set()
         self.exits.put(child)
 
@@ -145,6 +151,17 @@ class Supervisor:
         assert self._janitor.stdin
         with suppress(BrokenPipeError):
             self._janitor.stdin.write(f"{line}\n".encode())
+
+
+def _watch_a_member(group: int) -> int | None:
+    """A descriptor that is readable once some live process of the group has ended."""
+    for pid in map(int, filter(str.isdigit, os.listdir("/proc"))):
+        with suppress(OSError):
+            if os.getpgid(pid) == group:
+                state = Path(f"/proc/{pid}/stat").read_bytes().rpartition(b") ")[2]
+                if not state.startswith(b"Z"):
+                    return os.pidfd_open(pid)
+    return None
 
 
 class _Pipe:

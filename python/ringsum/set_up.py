@@ -64,8 +64,8 @@ class SetUp:
         self._log = b""
         self._entries: list[Answer] = []
         self._recalled: set[int] = set()
-        self._unchecked: dict[tuple[str, int], Answer] = {}
-        """The last answer that each line has been given from the log, until `check_turns`."""
+        self._unchecked: dict[tuple[str, int], list[Answer]] = {}
+        """The answers that each line has been given from the log, until `check_turns`."""
         self._heard_at, self._patience = 0.0, _MOST_SILENCE_SECONDS
         if ring is None:
             settings = resolve(**given)
@@ -129,8 +129,8 @@ class SetUp:
                 break
             if at in self._recalled or entry.is_in_loop:
                 continue
-            given = (self._unchecked.get((entry.kind, site)) for site in entry.sites)
-            if any(each is not None and each.parts != entry.parts for each in given):
+            given = (self._unchecked.get((entry.kind, site), []) for site in entry.sites)
+            if any(each.parts != entry.parts for answers in given for each in answers):
                 raise CallMismatch(
                     f"{self.name} joined a job that had begun, and called a {entry.kind} in fewer "
                     "turns of a loop than the job's first workers did, so it cannot tell which "
@@ -181,7 +181,7 @@ class SetUp:
             self.cursor += 1
             if entry.kind == kind:
                 if kind != BARRIER and site in entry.sites:
-                    self._unchecked[kind, site] = entry
+                    self._unchecked.setdefault((kind, site), []).append(entry)
                 return entry
         if kind == BARRIER:
             return Answer(BARRIER, {self.name: b""}, {})

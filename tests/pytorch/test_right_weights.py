@@ -99,6 +99,63 @@ def test_weights_that_are_loaded_in_place_get_no_residual_of_the_old_ones(wrap, 
     assert len(model.ring.write_offs) == (not is_put_back)
 
 
+def test_a_scripts_own_change_of_the_weights_is_not_taken_for_a_rollback(job, wrap):
+    def worker(rank):
+        model, optimizer = wrap(rank, 3)
+        for _ in model.steps(3):
+            train(model, optimizer, 100)
+            if rank == 0:
+                model.state_dict()  # To save it.
+            model.module.weight.data.mul_(0.99)
+            own = copy.deepcopy(model.module.state_dict())
+            model.module.load_state_dict(START.state_dict())  # To evaluate an average.
+            model.module.load_state_dict(own)
+        assert not model.ring.write_offs
+
+    assert job.errors(range(3), worker) == [None] * 3
+
+
+@pytest.mark.xfail(strict=True, reason="no digest is taken between the update and the overwriting")
+def test_a_rollback_through_a_state_dict_of_an_earlier_step_gets_no_residual(wrap):
+    model, optimizer = wrap()
+    old = copy.deepcopy(state := model.state_dict())
+    train(model, optimizer, 100)
+    for key, value in old.items():
+        state[key].copy_(value)
+    model.load_state_dict(state)
+    assert train(model, optimizer, 0) == 0
+
+
+def trained_optimizer(wrap, *stops):
+    model, optimizer = wrap(job="earlier")
+    for stop in stops:
+        for _ in model.steps(stop):
+            train(model, optimizer)
+    return copy.deepcopy(optimizer.state_dict())
+
+
+@pytest.mark.parametrize(
+    "way",
+    [
+        "flush",
+        pytest.param(
+            "log", marks=pytest.mark.xfail(strict=True, reason="any read of the step is consent")
+        ),
+    ],
+)
+def test_a_warm_start_is_noticed_whatever_else_the_set_up_does(wrap, way):
+    model, _ = wrap(saved=trained_optimizer(wrap, 2))
+    model.flush_at(5) if way == "flush" else print(model.step)
+    with pytest.raises(Unsupported, match="may mean 5 steps or 3"):
+        next(model.steps(5))
+
+
+@pytest.mark.xfail(strict=True, raises=Unsupported, reason="it looks like a warm start")
+def test_a_script_with_a_loop_for_each_epoch_resumes_from_its_optimizer(wrap):
+    model, _ = wrap(saved=trained_optimizer(wrap, 2, 4))
+    assert next(model.steps(6)) == 4
+
+
 def test_another_jobs_optimizer_does_not_shorten_a_loop_in_silence(wrap):
     model, optimizer = wrap()
     for step in model.steps(4):
@@ -124,6 +181,32 @@ def test_a_restart_that_copies_the_weights_of_now_into_a_second_model_is_refused
         reference.load_state_dict(model.module.state_dict())
         with contextlib.closing(model), pytest.raises(Unsupported, match="another model"):
             next(train(model, optimizer) for _ in model.steps(10**9))
+
+
+def test_a_second_model_may_equal_the_job_in_what_no_optimizer_updates(job):
+    stop, started = threading.Event(), threading.Event()
+
+    def worker(rank):
+        module, _teacher = nn.Linear(WIDTH, WIDTH), copy.deepcopy(START)
+        optimizer = torch.optim.AdamW([module.bias])
+        place = {"coordinator": job.coordinator.url, "state_dir": job.state_dir}
+        model = DataParallel(module, optimizer, name=f"w{rank}", workers=2, **place)
+        with contextlib.closing(model):
+            if rank < 2:
+                module.load_state_dict(START.state_dict())
+            for step in model.steps(10**9):
+                train(model, optimizer)
+                if rank == 2 or model.collectives.max(stop.is_set()):
+                    return
+                if step == 2:
+                    started.set()
+
+    founders = [job.start(worker, rank) for rank in range(2)]
+    started.wait()
+    error = job.start(worker, 2).exception()
+    stop.set()
+    [each.result() for each in founders]
+    assert error is None
 
 
 @pytest.mark.xfail(strict=True, reason="plain clones of the weights are not looked for")
@@ -164,6 +247,41 @@ def test_a_restart_that_leaves_out_a_turn_of_a_set_up_loop_is_refused(job, wrap)
     finally:
         stop.set()
     [each.result() for each in founders]
+
+
+def test_a_left_out_turn_is_noticed_though_the_last_answers_are_alike(job, wrap):
+    def worker(rank, turns):
+        model, optimizer = wrap(rank, 2)
+        with contextlib.closing(model):
+            for turn in turns:
+                model.collectives.broadcast(turn, "w0")
+            for step in model.steps(10**9):
+                if rank == 2:
+                    return
+                train(model, optimizer)
+                if model.collectives.max(stop.is_set()):
+                    return
+                if step == 2:
+                    started.set()
+
+    started, stop = threading.Event(), threading.Event()
+    founders = [job.start(worker, rank, [1.0, 2.0, 2.0]) for rank in range(2)]
+    started.wait()
+    error = job.start(worker, 2, [2.0, 2.0]).exception()
+    stop.set()
+    [each.result() for each in founders]
+    assert isinstance(error, ringsum.CallMismatch) and "fewer turns" in str(error)
+
+
+def test_a_step_without_members_does_not_hide_the_next_steps_mistake(wrap):
+    model, optimizer = wrap()
+    model._is_idle = True
+    train(model, optimizer)
+    model._is_idle = False
+    with model.no_sync():
+        model(torch.randn(8, WIDTH)).sum().backward()
+    with pytest.raises(Unsupported, match="no_sync"):
+        optimizer.step()
 
 
 def test_a_step_without_members_gives_zeros_that_move_nothing(wrap):

@@ -76,3 +76,20 @@ def test_memory_that_cannot_be_kept_is_not_moved_while_it_is_lent():
         tensor.share_memory_()
     del array
     assert tensor.share_memory_().is_shared()
+
+
+@pytest.mark.xfail(strict=True, reason="memory that is shared already is taken never to move")
+def test_an_array_keeps_shared_memory_that_is_shared_again_in_another_way():
+    script = """
+import torch
+from multiprocessing.reduction import ForkingPickler
+from ringsum.torch.memory import as_array
+
+array = as_array(tensor := torch.ones(100_000).share_memory_())
+torch.multiprocessing.set_sharing_strategy("file_system")
+ForkingPickler.dumps(tensor)
+with open("/proc/self/mem", "rb", 0) as memory:  # It fails where a read would crash.
+    memory.seek(array.ctypes.data)
+    assert memory.read(4) == torch.ones(1).numpy().tobytes()
+"""
+    subprocess.run([sys.executable, "-c", script], check=True)

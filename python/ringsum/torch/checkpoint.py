@@ -117,11 +117,16 @@ class RingsumState:
         self.load_state_dict(fitting or torch.load(paths[0], weights_only=True))
         self.check_step()
 
-    def _before_loading(self, *_: object) -> None:
+    def _before_loading(self, state: Mapping[str, Any], *_: object) -> None:
         """The script is about to load weights. It may yet put these back, as after evaluating."""
         if self._owner is None:
             self._owner, self._awaits_state = self._digest(), True
-            self._is_overwritten = self._has_changed_since_read()
+            self._is_overwritten = self._has_changed_since_read() and self._is_own(state)
+
+    def _is_own(self, state: Mapping[str, Any]) -> bool:
+        """Whether it holds the very weights. If not, what changed them was the script's update."""
+        ours = {*map(_memory, self._parameters)} - {None}
+        return any(_memory(value) in ours for value in state.values())
 
     def _before_reading(self, *_: object) -> None:
         if self._as_read is None and not private.is_running():
@@ -178,6 +183,12 @@ class RingsumState:
 
     def _digest(self) -> int:
         return digest(self._parameters)
+
+
+def _memory(value: object) -> int | None:
+    if isinstance(value, torch.Tensor) and private.is_plain(local := private.local(value)):
+        return private.identity(local.untyped_storage())
+    return None
 
 
 def digest(weights: Iterable[torch.Tensor]) -> int:

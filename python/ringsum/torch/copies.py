@@ -23,8 +23,10 @@ _wrapped: "weakref.WeakValueDictionary[int, Tensor]" = weakref.WeakValueDictiona
 class Copies:
     """Made before the worker joins."""
 
-    def __init__(self, parameters: Mapping[str, nn.Parameter]) -> None:
-        self._parameters = parameters
+    def __init__(self, parameters: Mapping[str, nn.Parameter], updated: Iterable[Tensor]) -> None:
+        # One that is not updated has the weights of the start. An optimizer may hold only copies.
+        moving = set(updated)
+        self._parameters = {name: p for name, p in parameters.items() if p in moving} or parameters
         self._own = {name: _sample(parameter) for name, parameter in parameters.items()}
         self._given: dict[torch.Size, list[tuple[str, Tensor]]] = {}
         _wrapped.update((id(parameter), parameter) for parameter in parameters.values())

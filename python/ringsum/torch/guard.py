@@ -56,7 +56,8 @@ class Guard:
 
     def _check(self, optimizer: Optimizer) -> None:
         # PyTorch's own optimizers pass over a `.grad` that is None. Any other may crash on it.
-        if self.is_empty and type(optimizer).step.__module__.startswith("torch.optim."):
+        is_empty = self.is_empty and not self.objection
+        if is_empty and type(optimizer).step.__module__.startswith("torch.optim."):
             groups = optimizer.param_groups
             self._hidden = {p: p.grad for group in groups for p in group["params"]}
             for parameter in self._hidden:

@@ -154,7 +154,7 @@ class DataParallel(nn.Module):
         settings |= {"state": self._replica, "same_start": True}
         settings["bits"] = choose_bits(parameters, optimizers, settings)
         settings["tuning"] = choose_tuning(optimizers, settings)
-        self._copies = Copies(parameters)
+        self._copies = Copies(parameters, self._progress.parameters())
         self._exchange = self._Exchange(module, parameters, metadata, quorum_timeout, settings)
         self.ring = self._exchange.ring
         try:
@@ -259,7 +259,7 @@ class DataParallel(nn.Module):
 
     def flush_at(self, step: int) -> bool:
         """Has the residuals be zero once `step` is that. False if it is not 2 steps ahead."""
-        return self._flushes.add(operator.index(step), self.step)
+        return self._flushes.add(operator.index(step), self._progress.step)
 
     @torch.compiler.disable(recursive=False)
     def forward(self, *args: Any, **kwargs: Any) -> Any:

@@ -19,3 +19,7 @@ It says `unchecked`, and exits 2. The published figures of runs on separate mach
 ## Cost
 
 A record of faults that were not the lab's own no longer exits 0.
+
+## Attack
+
+The change was read, and no flaw was seen. No variant was run.

@@ -30,3 +30,9 @@ none.
 
 A script that writes to an absolute path, or through a `--link`, now stops the drill. A file that a
 configuration includes needs a `--link`.
+
+## Attack
+
+Under the fence, a shell tried to write, truncate, move and remove a real file, to move its folder,
+and to reach it through a hard link, a symbolic link, `/proc/self/root` and `/proc/self/fd`. All
+were refused. `chmod` is not, since Landlock does not cover it; the contents stay.

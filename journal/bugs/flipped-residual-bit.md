@@ -25,3 +25,12 @@ in between, only its log tells of the loss.
 
 Each step reads the residual twice, the second time mostly from cache; that was not timed. Damage
 costs one change of ring. The write-off's norm is NaN, since the values are gone.
+
+## Attack
+
+Skips and a leaver, in all three schedules, dropped nothing wrongly. Two flips in turn gave two
+write-offs, in rings of one and of three, and the larger then survived a kill.
+
+**Found and fixed:** a worker that found the damage while it was leaving went before its proposal
+was in a view, so no other heard of the loss. It now stays until then:
+`test_a_worker_announces_its_damaged_residual_before_it_leaves`.

@@ -19,3 +19,7 @@ It says so, and starts the store's member again.
 ## Cost
 
 None.
+
+## Attack
+
+The change was read, and no flaw was seen. No variant was run.

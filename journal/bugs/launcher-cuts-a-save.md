@@ -19,3 +19,12 @@ It passes SIGTERM on, restarts nobody, keeps the store, and waits for `--grace` 
 ## Cost
 
 Workers that ignore SIGTERM now last 30 minutes, unless it is sent again.
+
+## Attack
+
+SIGHUP, and a replica of two processes, had time to save.
+
+**Found and fixed:** under `sh -c 'python train.py; echo done'`, or with `| tee`, the shell died of
+SIGTERM and its group was killed at once, in the middle of the save. A worker that has been asked to
+stop now lasts until its whole group has ended, or the grace has:
+`test_a_script_has_time_to_save_though_its_shell_has_died_of_the_signal`.

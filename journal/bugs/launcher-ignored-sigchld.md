@@ -19,3 +19,7 @@ The supervisor puts the signal's default back.
 ## Cost
 
 None.
+
+## Attack
+
+The change was read, and no flaw was seen. No variant was run.

@@ -19,3 +19,7 @@ The janitor ignores such signals, and the launcher can do without it.
 ## Cost
 
 None.
+
+## Attack
+
+The change was read, and no flaw was seen. No variant was run.

@@ -20,3 +20,7 @@ A thread of its own writes it.
 ## Cost
 
 Beyond 64 MB of unread lines the rest are dropped and counted. At the end, a reader that takes nothing for 5 s loses what is left.
+
+## Attack
+
+The change was read, and no flaw was seen. No variant was run.

@@ -30,3 +30,8 @@ advertising such an address. The doctor warns of a short secret on loopback.
 Processes of different users, or with different home folders, need `RINGSUM_SECRET` even on one
 machine. So does a job on one machine whose etcd is on another. What an older version left in etcd
 with no secret is refused: use a new job name.
+
+## Attack
+
+Eight processes that raced in an empty home folder left one file. An empty file, a pipe, a link, a
+folder and a file that others can read were each refused, with an error that names it.

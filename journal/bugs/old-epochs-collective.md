@@ -21,3 +21,7 @@ anything.
 ## Cost
 
 That worker needs a restart, as the documents already said.
+
+## Attack
+
+The change was read, and no flaw was seen. No variant was run.

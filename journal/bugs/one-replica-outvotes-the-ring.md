@@ -21,3 +21,8 @@ and left to the next step. If none follows, the job fails at its end.
 ## Cost
 
 A damaged worker that is idle in such a step is found a step later.
+
+## Attack
+
+In five rings of 3 to 5 workers, with 1 to 3 of them idle and the damaged one a member or idle, it
+alone raised `Diverged`.

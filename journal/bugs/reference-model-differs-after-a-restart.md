@@ -23,3 +23,9 @@ fail: `test_a_restart_that_clones_the_weights_of_now_is_refused`.
 ## Cost
 
 Such a script cannot restart a worker until it tracks the copy. A restart searches the process's objects once.
+
+## Attack
+
+A teacher that rightly equals the job in a frozen layer is allowed. **A new bug, fixed:** one that
+equalled it in a layer which was only left out of the optimizer was refused. Only what an optimizer
+updates is now compared: `test_a_second_model_may_equal_the_job_in_what_no_optimizer_updates`.

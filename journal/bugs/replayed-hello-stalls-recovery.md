@@ -23,3 +23,7 @@ hellos can still spend each once at each listener, for a second of one of its 51
 ## Cost
 
 The server name on the wire has changed. Two HMACs a connection, and at most 3 MB a listener.
+
+## Attack
+
+The change was read, and no flaw was seen. No variant was run.

@@ -20,3 +20,7 @@ the others.
 ## Cost
 
 One more restart.
+
+## Attack
+
+The change was read, and no flaw was seen. No variant was run.

@@ -22,3 +22,16 @@ own update.
 ## Cost
 
 One digest of 64 values a parameter in each step that takes a `state_dict()`.
+
+## Attack
+
+Two rollbacks in turn through `torch.distributed.checkpoint` itself were right.
+
+**A new bug, fixed:** a script that took a `state_dict()`, changed its weights itself, and then
+swapped others in and out lost its residuals. If one worker alone had taken it, that worker failed.
+A load now counts as made in place only if it is given the parameters' own memory:
+`test_a_scripts_own_change_of_the_weights_is_not_taken_for_a_rollback`.
+
+**Open:** a rollback through a `state_dict()` that was taken before the last update keeps the
+residuals. Seeing it would take a digest after every update. Expected to fail:
+`test_a_rollback_through_a_state_dict_of_an_earlier_step_gets_no_residual`.

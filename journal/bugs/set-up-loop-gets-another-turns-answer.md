@@ -19,3 +19,9 @@ At the top of the training loop, a line that has used only some of its differing
 ## Cost
 
 Such a restart fails, even if the turns that it left out were the last ones.
+
+## Attack
+
+**Found and fixed:** with answers of 1, 2 and 2, a restart that left out the first turn was given 1
+and 2 in silence, since only its last answer was compared with the unused ones. All are now:
+`test_a_left_out_turn_is_noticed_though_the_last_answers_are_alike`.

@@ -30,3 +30,9 @@ the script.
 
 A lock and a weak reference for each gradient in each step, on the CPU. Importing `ringsum.torch`
 wraps two private methods of `torch.UntypedStorage`.
+
+## Attack
+
+**Open:** a tensor that is shared already moves once more if the script changes PyTorch's sharing
+strategy, and an array of it is then left with unmapped memory. Expected to fail:
+`test_an_array_keeps_shared_memory_that_is_shared_again_in_another_way`.

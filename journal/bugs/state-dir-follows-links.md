@@ -24,3 +24,8 @@ exclusively.
 
 A residual file that has a second hard link, or that was made by another account, now stops `join`
 until it is removed.
+
+## Attack
+
+A pipe, a folder and a dangling link under a residual's name were each refused, and the link's
+target was not made.

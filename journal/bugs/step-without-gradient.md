@@ -21,3 +21,9 @@ None was chosen so that the weights would not move. Under DDP it is never None.
 ## Cost
 
 Any other optimizer makes one update with a gradient of zero, the same on all, where it may have skipped one.
+
+## Attack
+
+**A new bug, fixed:** after such a step, an update from gradients that were made inside `no_sync()`
+was passed over in silence, where it should raise:
+`test_a_step_without_members_does_not_hide_the_next_steps_mistake`.

@@ -19,3 +19,8 @@ Sums widen as `np.sum` does, float16 to float32, and means are made in float64.
 ## Cost
 
 The sum of such values has a wider type.
+
+## Attack
+
+`int8`, `int32` near its limit, an empty array, and means of flags, of large `float16` and of 2^62
+were all right.

@@ -28,3 +28,7 @@ second case is expected to fail.
 ## Cost
 
 One more word in the seal's page.
+
+## Attack
+
+The change was read, and no flaw was seen. No variant was run.

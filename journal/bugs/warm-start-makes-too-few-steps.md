@@ -22,3 +22,13 @@ end. A warm start from the middle of a loop with the very same stop is still a r
 
 A script that extends a run from its optimizer alone must write `model.steps(model.step, stop)`. So must one that resumes from an
 older checkpoint, which lacks the new key `ringsum_stop`.
+
+## Attack
+
+Making a `Loader` first does not get round the check. **Found and fixed:** `model.flush_at()` did,
+since it read `model.step`: `test_a_warm_start_is_noticed_whatever_else_the_set_up_does`.
+
+**Open:** so does a script that only prints `model.step`, which is that test's second case. And a
+script with one `model.steps(stop)` for each epoch is now refused when it resumes at an epoch's end
+from its optimizer alone. Expected to fail:
+`test_a_script_with_a_loop_for_each_epoch_resumes_from_its_optimizer`.

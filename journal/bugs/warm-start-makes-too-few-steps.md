@@ -10,7 +10,7 @@ The optimizer's state carries the step, and every load of one was taken for a re
 
 ## Fix
 
-It now carries its loop's stop too. If the step comes from the optimizer alone, and the script has neither read nor set
+It now carries its loop's stop too. If the step comes from the optimizer alone, and the script has not set
 `model.step`, a loop with another stop raises before its first step and gives both spellings. One with nothing to do fails at its
 end. A warm start from the middle of a loop with the very same stop is still a resume: nothing tells the two apart.
 
@@ -28,7 +28,7 @@ older checkpoint, which lacks the new key `ringsum_stop`.
 Making a `Loader` first does not get round the check. **Found and fixed:** `model.flush_at()` did,
 since it read `model.step`: `test_a_warm_start_is_noticed_whatever_else_the_set_up_does`.
 
-**Open:** so does a script that only prints `model.step`, which is that test's second case. And a
+So did a script that only printed `model.step`, and so reading it no longer counts. **Open:** a
 script with one `model.steps(stop)` for each epoch is now refused when it resumes at an epoch's end
 from its optimizer alone. Expected to fail:
 `test_a_script_with_a_loop_for_each_epoch_resumes_from_its_optimizer`.

@@ -134,15 +134,7 @@ def trained_optimizer(wrap, *stops):
     return copy.deepcopy(optimizer.state_dict())
 
 
-@pytest.mark.parametrize(
-    "way",
-    [
-        "flush",
-        pytest.param(
-            "log", marks=pytest.mark.xfail(strict=True, reason="any read of the step is consent")
-        ),
-    ],
-)
+@pytest.mark.parametrize("way", ["flush", "log"])
 def test_a_warm_start_is_noticed_whatever_else_the_set_up_does(wrap, way):
     model, _ = wrap(saved=trained_optimizer(wrap, 2))
     model.flush_at(5) if way == "flush" else print(model.step)
@@ -170,7 +162,7 @@ def test_another_jobs_optimizer_does_not_shorten_a_loop_in_silence(wrap):
     with pytest.raises(Unsupported, match="may mean 5 steps or 3"):
         steps("unclear", lambda _: [5])
     assert steps("resumed", lambda _: [4]) == [2, 3]
-    assert steps("extended", lambda model: [model.step + 3]) == [2, 3, 4]
+    assert steps("extended", lambda model: [model.step, model.step + 3]) == [2, 3, 4]
     assert steps("tuned", lambda _: [0, 5]) == [0, 1, 2, 3, 4]
 
 

@@ -129,8 +129,6 @@ class DataParallel(nn.Module):
         self._guard, self._flushes, self._bystanders = Guard(self._summed), Flushes(), Bystanders()
 
         self._has_looped = self._is_step_read = self._has_jumped = False
-        self._is_start_read = False
-        """The script has asked where it resumes, and so knows that `steps()` goes on from there."""
         self._first_stop = -1
         """Of a loop over `steps()` that has run from step 0 to its end."""
         self._refetched_at = -1
@@ -199,7 +197,6 @@ class DataParallel(nn.Module):
         job, that does nothing.
         """
         self._is_step_read |= self._progress.first_step is None
-        self._is_start_read |= not self._has_looped
         return self._progress.step
 
     @step.setter
@@ -404,7 +401,7 @@ class DataParallel(nn.Module):
     def _check_warm_start(self, stop: int) -> None:
         """A later loop may train, and a job that died after its last save must be able to end."""
         progress = self._progress
-        is_stated = self._is_start_read or progress.source != "counting" or progress.is_new
+        is_stated = progress.source != "counting" or progress.is_new
         if not is_stated and self.step == progress.saved_step:
             progress.is_resumed |= stop == progress.saved_stop
             if 0 < self.step < stop and not progress.is_resumed:

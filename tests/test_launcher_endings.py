@@ -8,6 +8,7 @@ from contextlib import contextmanager, suppress
 from pathlib import Path
 
 import psutil
+import pytest
 from support import until
 
 FAILS_ONCE = "[ -e failed ] || { touch failed; exit 3; }"
@@ -113,3 +114,24 @@ def words_of(process: psutil.Process) -> list[str]:
         return process.cmdline()
     except psutil.Error:
         return []
+
+
+@pytest.mark.parametrize(
+    ("lost", "last_line", "succeeds"),
+    [("w2", "pass", True), ("w0", "pass", False), ("w2", "assert ring.name != 'w0'", False)],
+    ids=["survived", "without rank 0", "rank 0 fails afterwards"],
+)
+def test_the_exit_code_is_the_jobs_own_verdict(tmp_path, lost, last_line, succeeds):
+    (tmp_path / "train.py").write_text(f"""
+import os, numpy, ringsum
+with ringsum.join({{"x": (4,)}}) as ring:
+    collectives = ringsum.Collectives(ring)
+    for step in range(3):
+        ring.allreduce({{"x": numpy.ones(4, numpy.float32)}})
+        if ring.name == {lost!r}:
+            os._exit(9)
+    collectives.finish()
+{last_line}
+""")
+    with launch(tmp_path, f"exec {sys.executable} train.py", "-n3") as launcher:
+        assert (launcher.wait(300) == 0) == succeeds

@@ -6,6 +6,7 @@ import logging
 import os
 import sys
 from collections.abc import Callable, Mapping
+from contextlib import suppress
 from typing import NamedTuple
 
 from ringsum import _core
@@ -22,6 +23,8 @@ USE_SAVE = (
     "is_result=True for the job's result. A job that needs no file from rank 0 can say so with "
     "model.collectives.declare_result()"
 )
+VERDICT_FILE = "RINGSUM_VERDICT_FILE"
+"""Set by `ringsum run`. If the job succeeds, the names of those that finished are written there."""
 _STILL_TRAINING = (
     "It is still training. If it has restarted and counts from 0, loop over model.steps(). If "
     "this worker was meant to end early, call leave()"
@@ -87,6 +90,9 @@ def finish(ring: Ring, round: int, word: Word, wait: Wait) -> None:
         name, why = objection
         advice = _STILL_TRAINING if name in passed else USE_SAVE
         raise Unfinished(f"{ring.name}: {why}. {advice}", (name,))
+    if (path := os.environ.get(VERDICT_FILE)) and not (late or passed):
+        with suppress(OSError), open(path, "a") as file:
+            file.write(json.dumps([*{*words, ring.name}]) + "\n")
 
 
 def finish_at_exit(ring: Ring, finish: Callable[[], None]) -> None:

@@ -33,8 +33,8 @@ def run(
     """Start a store and workers on this machine: ringsum run -n 8 -- python train.py
 
     When a worker dies the others go on. The exit code is 0 if every worker's last run succeeded,
-    and otherwise that of the first to fail for good. Workers exit with 70, and are not restarted,
-    if the job ended without its rank 0.
+    or if those that finished found the job's result saved. Otherwise it is that of the first to
+    fail for good. Workers exit with 70, and are not restarted, if the result may be missing.
     """
     with (
         closing(Printer()) as printer,
@@ -57,4 +57,7 @@ def run(
             if signal.getsignal(number) is not signal.SIG_IGN:
                 signal.signal(number, pass_on)
         code = fleet.wait(restarts, keeps_store=True)
+        if code and fleet.has_succeeded():
+            printer("ringsum", "the job has succeeded without the workers that it lost", True)
+            code = 0
         raise typer.Exit(128 + heard[0][0] if heard else code)

@@ -13,7 +13,7 @@ from queue import Empty
 from typing import Any
 
 from ringsum import _core, set_up
-from ringsum.ending import UNFINISHED
+from ringsum.ending import UNFINISHED, VERDICT_FILE
 from ringsum.lab import replica
 from ringsum.lab.errors import LabError
 from ringsum.lab.network import Network
@@ -128,6 +128,15 @@ class Fleet:
                     first_failure = first_failure or (code if code > 0 else 128 - code)
         return first_failure
 
+    def has_succeeded(self) -> bool:
+        """Whether the workers that finished found that the job had, and then all exited with 0."""
+        with suppress(OSError, ValueError):
+            verdicts = Path(self.env[VERDICT_FILE]).read_text().splitlines()
+            finished = {name for line in verdicts for name in json.loads(line)}
+            codes = {name: worker.returncode for name, worker in self.workers.items()}
+            return UNFINISHED not in codes.values() and {*map(codes.get, finished)} == {0}
+        return False
+
     def look(self, suffix: str = "") -> dict[str, Any] | None:
         """The job's status as the native observer gives it, or None if the store is down."""
         # Threads stay in the namespace in which they were started.
@@ -194,6 +203,7 @@ class Fleet:
             **{key: os.environ.get(key, value) for key, value in defaults.items()},
             "RINGSUM_COORDINATOR": self.store.url,
             "RINGSUM_SECRET": self.secret,
+            VERDICT_FILE: str(self.directory / "verdict"),
             "RINGSUM_WORKERS": str(len(names)),
             # As torchrun sets them, so that a DistributedDataParallel script runs unchanged.
             "WORLD_SIZE": str(len(names)),

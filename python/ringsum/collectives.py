@@ -276,9 +276,9 @@ class Collectives:
         return {name: _decode(data) for name, data in gathered.items()}
 
     @_repeatable
-    def gather_objects(self, own: T) -> dict[str, T]:
-        """Each contributor's object, by name."""
-        gathered = self.gather_bytes(pickle.dumps(own), "gather of objects")
+    def gather_objects(self, own: T, *, what: str = "objects") -> dict[str, T]:
+        """Each contributor's object, by name. Calls that differ in `what` are never mixed."""
+        gathered = self.gather_bytes(pickle.dumps(own), f"gather of {what}")
         return {name: pickle.loads(data) for name, data in gathered.items()}
 
     @_repeatable
@@ -302,11 +302,9 @@ class Collectives:
         return _decode(self.broadcast_bytes(lambda: _encode(values), source == self.name, source))
 
     @_repeatable
-    def broadcast_object(self, own: T, source: str | None = None) -> T:
-        """As `broadcast`."""
-        sent = self.broadcast_bytes(
-            lambda: pickle.dumps(own), source == self.name, source, "objects"
-        )
+    def broadcast_object(self, own: T, source: str | None = None, *, what: str = "objects") -> T:
+        """As `broadcast`. Calls that differ in `what` are never mixed."""
+        sent = self.broadcast_bytes(lambda: pickle.dumps(own), source == self.name, source, what)
         return pickle.loads(sent)  # type: ignore[no-any-return]
 
     @_repeatable

@@ -50,7 +50,7 @@ class Gathering(accelerate.Accelerator):
         leaves: list[Any] = []
         recursively_apply(leaves.append, input_data, test_type=_is_leaf)
         are_objects = use_gather_object or not all(map(torch.is_tensor, leaves))
-        parts = self._parts(input_data) if are_objects else self._gather(input_data)
+        parts = self._parts(input_data, "samples") if are_objects else self._gather(input_data)
         state = self.gradient_state
         if state.end_of_dataloader and (left := state.remainder) > 0:
 
@@ -73,21 +73,22 @@ class Gathering(accelerate.Accelerator):
                 return values
             # A worker that was gone at the time is not in the answer, and may have the longest.
             shape = list(values.shape)
-            shape[dim] = max(shape[dim], *self._parts(shape[dim]).values()) - shape[dim]
+            shape[dim] = max(shape[dim], *self._parts(shape[dim], "lengths").values()) - shape[dim]
             parts = [values, values.new_full(shape, pad_index)]
             return torch.cat(parts[::-1] if pad_first else parts, dim) if shape[dim] else values
 
         return recursively_apply(pad, tensor, error_on_other_type=True)
 
-    def _parts(self, own: Any) -> dict[int, Any]:
+    def _parts(self, own: Any, what: str) -> dict[int, Any]:
         """By each worker's place in the sharding of the data."""
-        return self._job.gather(own)
+        return self._job.gather(own, what)
 
     def _gather(self, tensors: Any) -> dict[int, Any]:
         def prepared(tensor: torch.Tensor) -> torch.Tensor:
             return portable(torch.atleast_1d(tensor))
 
-        return self._parts(recursively_apply(prepared, tensors, error_on_other_type=True))
+        own = recursively_apply(prepared, tensors, error_on_other_type=True)
+        return self._parts(own, "tensors")
 
     def _joined(self, parts: list[Any]) -> Any:
         return send_to_device(concatenate(parts), self.device)
@@ -264,7 +265,7 @@ class Accelerator(Gathering):
         if is_plain(loader):
             is_even = loader.drop_last or not usual.total_dataset_length % usual.total_batch_size
             kind = _Loader if is_even or self.even_batches else _UnpaddedLoader
-            seed = self._job.collectives.broadcast_object(_seed_of(usual))
+            seed = self._job.collectives.broadcast_object(_seed_of(usual), what="the loader's seed")
             settings = {"seed": seed, "is_whole": True}
         elif is_batched:
             loader = unprepared(usual)

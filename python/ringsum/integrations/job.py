@@ -89,7 +89,7 @@ class Job:
         call = (self._has_restarted, str(path), self.joined_late)
         try:
             with self.over_present(path is None):
-                calls = self.collectives.gather_objects(call)
+                calls = self.collectives.gather_objects(call, what="paths to save to")
         except CallMismatch as error:
             if not is_repeat:
                 raise Unsupported(
@@ -134,11 +134,11 @@ class Job:
             self.collectives.note_saved()
         return writes
 
-    def gather(self, own: T) -> dict[int, T]:
+    def gather(self, own: T, what: str = "parts by rank") -> dict[int, T]:
         """By rank, from those that are there. One that has been missing stays out until the next
         step, so that the parts of one evaluation are of the same workers. Newcomers have none."""
         size, step = dist.get_world_size(), -1 if self.model is None else self.model.step
-        parts = dict(self.collectives.gather_objects((dist.get_rank(), own)).values())
+        parts = dict(self.collectives.gather_objects((dist.get_rank(), own), what=what).values())
         before = self._missing[1] if self._missing[0] == step else set()
         missing = before | (set(range(size)) - parts.keys())
         if missing != before:
@@ -150,15 +150,15 @@ class Job:
         self._missing = (step, missing)
         return {rank: parts[rank] for rank in range(size) if rank not in missing}
 
-    def gather_tensors(self, own: torch.Tensor) -> list[torch.Tensor]:
-        return [part.to(own.device) for part in self.gather(portable(own)).values()]
+    def gather_tensors(self, own: torch.Tensor, what: str = "tensors") -> list[torch.Tensor]:
+        return [part.to(own.device) for part in self.gather(portable(own), what).values()]
 
     def reduce(self, own: torch.Tensor, operation: str, is_training: bool) -> torch.Tensor:
         """In training a mean waits for nobody who is behind. An evaluation waits for all."""
         if is_training:
             dist.all_reduce(reduced := own.detach().clone(), OPERATIONS[operation])
             return reduced
-        parts = torch.stack(self.gather_tensors(own))
+        parts = torch.stack(self.gather_tensors(own, f"tensors for a {operation}"))
         if operation == "mean":
             return parts.sum(0) / len(parts)
         reductions = {"sum": torch.sum, "min": torch.amin, "max": torch.amax}

@@ -225,7 +225,7 @@ class Trainer(transformers.Trainer):
 
         noting = {"compute_metrics": by_batch} if compute and self.args.batch_eval_metrics else {}
         while True:
-            names = [*collectives.gather_objects("evaluation")]
+            names = [*collectives.gather_objects(None, what="evaluators")]
             self.accelerator.sharers = names = names if shard is not None else names[:1]
             if shard is not None:
                 shard.num_processes = len(names)
@@ -327,7 +327,7 @@ class Trainer(transformers.Trainer):
         if logs:
             # Timings differ, and a joiner takes a part of the job's state from every worker.
             with collectives.over_present():
-                history[before:] = collectives.broadcast_object(history[before:])
+                history[before:] = collectives.broadcast_object(history[before:], what="logs")
 
     def _loss_since_logging(self, own: torch.Tensor, _mode: object = None) -> torch.Tensor:
         """Summed over the job's steps, of which a worker that has restarted has made fewer."""
@@ -421,11 +421,11 @@ class _Accelerator(Gathering):
         """A loss that is divided by the tokens of all is multiplied by this, and then averaged."""
         return super().num_processes if self.sharers is None else len(self.sharers)
 
-    def _parts(self, own: Any) -> dict[int, Any]:
+    def _parts(self, own: Any, what: str) -> dict[int, Any]:
         if self.sharers is None:
-            return super()._parts(own)
+            return super()._parts(own, what)
         try:
-            parts = self._job.collectives.gather_objects(own)
+            parts = self._job.collectives.gather_objects(own, what=f"an evaluation's {what}")
         except TooLarge as error:
             raise TooLarge(
                 f"{error}. Give Trainer preprocess_logits_for_metrics, to keep only what the "

@@ -78,7 +78,7 @@ class Following:
         """It has a row for each worker that is there."""
         if sync_grads:
             raise Unsupported("gradients through all_gather need every rank alive; gather without")
-        return torch.stack(self._job.gather_tensors(tensor))
+        return torch.stack(self._job.gather_tensors(tensor, "all_gather's tensors"))
 
     def remove_checkpoint(self, filepath: Any) -> None:
         if self._job.writes(is_model=False):

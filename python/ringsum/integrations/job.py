@@ -150,6 +150,14 @@ class Job:
         self._missing = (step, missing)
         return {rank: parts[rank] for rank in range(size) if rank not in missing}
 
+    def present(self, what: str) -> list[int]:
+        """The ranks that `gather` would give, for a caller that has them cover for the others."""
+        size, step = dist.get_world_size(), -1 if self.model is None else self.model.step
+        there = self.collectives.gather_objects(dist.get_rank(), what=what).values()
+        before = self._missing[1] if self._missing[0] == step else set()
+        self._missing = (step, before | set(range(size)).difference(there))
+        return [rank for rank in range(size) if rank not in self._missing[1]]
+
     def gather_tensors(self, own: torch.Tensor, what: str = "tensors") -> list[torch.Tensor]:
         return [part.to(own.device) for part in self.gather(portable(own), what).values()]
 

@@ -21,6 +21,7 @@ from torchmetrics import Metric
 
 from ringsum.integrations.fabric import STATE_KEY, Following
 from ringsum.integrations.job import Job, overriding, portable, received, sendable
+from ringsum.integrations.lightning_evaluation import share_among_the_living
 from ringsum.integrations.lightning_names import fabric, pl
 from ringsum.torch import DataParallel, Unsupported
 from ringsum.torch.loader import EndlessLoader
@@ -79,8 +80,8 @@ class RingsumStrategy(Following, pl.strategies.DDPStrategy):
         if self._trainer().state.fn == TrainerFn.FITTING:
             _keep_log_folders(self._trainer(), self._job)
             _ = self._trainer().log_dir
-            if self._job.joined_late:
-                connector["resume_start"] = lambda *_, **__: None
+            usual = self._trainer()._checkpoint_connector.resume_start
+            connector["resume_start"] = partial(self._resume, usual)
 
     def setup(self, trainer: pl.Trainer) -> None:
         """DDP's wraps the model before there are optimizers, and for testing sends the weights."""
@@ -92,6 +93,7 @@ class RingsumStrategy(Following, pl.strategies.DDPStrategy):
         for metric in module.modules():
             if isinstance(metric, Metric) and metric.dist_sync_fn is None:
                 metric.dist_sync_fn = _gather_metric
+        share_among_the_living(trainer, self._job)
         if trainer.state.fn == TrainerFn.FITTING:
             try:
                 _check(trainer, module)
@@ -158,7 +160,8 @@ class RingsumStrategy(Following, pl.strategies.DDPStrategy):
         trainer = self._trainer()
         for timer in (each for each in trainer.callbacks if isinstance(each, Timer)):
             # A restarted worker is told when the first workers began.
-            began = self._job.collectives.broadcast_object(time.time() - timer.time_elapsed())
+            began = time.time() - timer.time_elapsed()
+            began = self._job.collectives.broadcast_object(began, what="the timer's start")
             if self._job.joined_late:
                 timer._offset += time.time() - began - timer.time_elapsed()
         if trainer.enable_validation:
@@ -172,6 +175,11 @@ class RingsumStrategy(Following, pl.strategies.DDPStrategy):
 
     def on_train_batch_start(self, batch: Any, batch_idx: int) -> None:
         assert self._loader is not None
+        if self._callbacks.extra_batches is None:
+            trainer, loader = self._trainer(), self._loader
+            made = self._earlier_batches(trainer.global_step, 0)
+            made += loader.place()[1] * loader.accumulation
+            self._callbacks.extra_batches = trainer.fit_loop.epoch_loop.total_batch_idx - made
         if batch_idx == 0:
             self._follow()  # Lightning has just begun to count an epoch from 0.
         if not self._loader.samples:
@@ -224,6 +232,7 @@ class RingsumStrategy(Following, pl.strategies.DDPStrategy):
 
     def load_optimizer_state_dict(self, checkpoint: Mapping[str, Any]) -> None:
         super().load_optimizer_state_dict(checkpoint)
+        self._rewind_to_step()
         self._job.load_state_dict(checkpoint.get(STATE_KEY, {}))
         if self._job.model is not None:
             self._job.model.step = checkpoint["global_step"]
@@ -238,7 +247,28 @@ class RingsumStrategy(Following, pl.strategies.DDPStrategy):
 
     def _of_any(self, own: Any) -> Any:
         with self._job.over_present():
-            return self._job.collectives.broadcast_object(own)
+            return self._job.collectives.broadcast_object(own, what="Lightning's objects")
+
+    def _resume(self, usual: Callable[..., None], path: Any = None, **options: Any) -> None:
+        """A restarted worker reads no checkpoint. But it must know which one the job resumed
+        from, since Lightning never deletes that."""
+        jobs = self._job.collectives.broadcast_object(path, what="the path to resume from")
+        if self._job.joined_late:
+            self._trainer()._checkpoint_connector._ckpt_path = jobs
+        else:
+            usual(path, **options)
+
+    def _rewind_to_step(self) -> None:
+        """A checkpoint from inside a step has none of its gradients, so the step begins again."""
+        trainer = self._trainer()
+        loop = trainer.fit_loop.epoch_loop
+        batches = loop.batch_progress
+        inside = batches.current.ready % trainer.accumulate_grad_batches
+        if inside and not batches.is_last_batch:
+            _shift(batches.current, -inside)
+            _shift(batches.total, -inside)
+            # Lightning would take the step before for one that it has yet to count.
+            loop._batches_that_stepped -= batches.current.completed < batches.current.ready
 
     def _as_rank_0(self, acts: Callable[[], bool], method: Callable[..., Any], *args: Any) -> Any:
         """Rank 0 may be gone."""
@@ -250,7 +280,9 @@ class RingsumStrategy(Following, pl.strategies.DDPStrategy):
         checkpoints by 0. A copy of the model cannot bring them, since they differ by worker."""
         own = usual(trainer)
         with self._job.over_present():
-            parts = self._job.collectives.gather_objects({k: portable(v) for k, v in own.items()})
+            parts = self._job.collectives.gather_objects(
+                {k: portable(v) for k, v in own.items()}, what="scores"
+            )
         return {**ChainMap(own, *parts.values())}
 
     def _limit(self, loader: EndlessLoader, batches: float) -> None:
@@ -341,9 +373,10 @@ class RingsumStrategy(Following, pl.strategies.DDPStrategy):
         trainer = self._trainer()
         assert self._loader is not None
         epoch, position = self._loader.place(ahead)
+        extra = self._callbacks.extra_batches or 0
         if self._loader.has_length:
-            return epoch * int(trainer.num_training_batches)
-        return (step - position) * self._loader.accumulation
+            return extra + epoch * int(trainer.num_training_batches)
+        return extra + (step - position) * self._loader.accumulation
 
     def _follow(self, *, has_stepped: bool = False) -> None:
         """Moves Lightning's counters on to the job's, once this worker has taken a copy."""
@@ -362,23 +395,20 @@ class RingsumStrategy(Following, pl.strategies.DDPStrategy):
             is_last = ready == length or (has_stepped and not self._loader.place()[1])
             fetcher.fetched, fetcher.done, batches.is_last_batch = ready, is_last, is_last
         missed, shift = step - trainer.global_step, ready - batches.current.ready
-        if not missed and not (shift and under_way):
+        in_all = self._earlier_batches(step, -has_stepped) + ready - batches.total.ready
+        if not missed and not ((shift or in_all) and under_way):
             return
         is_in_later_epoch = under_way and epoch != trainer.current_epoch
         epochs = trainer.fit_loop.epoch_progress
         for tracker, amount in [
             (epochs.total, epoch - trainer.current_epoch),
             (epochs.current, epoch - trainer.current_epoch),
-            (
-                batches.total,
-                self._earlier_batches(step, -has_stepped) + ready - batches.total.ready,
-            ),
+            (batches.total, in_all),
             (batches.current, shift),
             (updates.step.total, missed),
             (updates.step.current, position - updates.step.current.completed),
         ]:
-            for field in fields(tracker):
-                setattr(tracker, field.name, getattr(tracker, field.name) + amount)
+            _shift(tracker, amount)
         loop._batches_that_stepped += missed
         self._owes_epoch_start |= is_in_later_epoch
 
@@ -390,6 +420,9 @@ class _Callbacks:
         # A timer's state differs between workers, and a joiner takes a part from each.
         self._callbacks = [each for each in trainer.callbacks if not isinstance(each, Timer)]
         self._trainer: Any = trainer
+        self.extra_batches: int | None = None
+        """How many more Lightning has counted than epochs of today's length would have had, as
+        after a resume on another number of workers. It is known from the job's first batch."""
         module = trainer.lightning_module
         self._hooks: list[tuple[Any, tuple[Any, ...]]] = [
             (each, (trainer, module) if each is not module else ())
@@ -411,7 +444,10 @@ class _Callbacks:
         for owner, arguments in self._hooks:
             owner.on_save_checkpoint(*arguments, checkpoint)
         weights = checkpoint.get("state_dict", {}).items()
+        scores = self._trainer._logger_connector._callback_metrics
         return {
+            "extra batches": self.extra_batches,
+            "scores": sendable({key: scores[key] for key in self._monitored() if key in scores}),
             "states": sendable(states),
             "added": sendable({key: each for key, each in checkpoint.items() if key not in usual}),
             "weights": sendable(
@@ -429,6 +465,12 @@ class _Callbacks:
         }
 
     def load_state_dict(self, saved: Mapping[str, Any]) -> None:
+        self.extra_batches = saved["extra batches"]
+        # Its own are of validations that the job has since repeated.
+        device = self._trainer.strategy.root_device
+        self._trainer._logger_connector._callback_metrics = {
+            key: score.to(device) for key, score in received(saved["scores"]).items()
+        }
         for each in self._callbacks:
             vars(each).update(saved["unsaved"].get(each.state_key, {}))
             if state := saved["states"].get(each.state_key):
@@ -460,6 +502,12 @@ class _Callbacks:
             "hyper_parameters": dict(trainer.lightning_module.hparams),
         }
 
+    def _monitored(self) -> list[str]:
+        """The scores by which checkpoints are kept, training is stopped or a rate is lowered."""
+        watchers = [*self._callbacks, *self._trainer.lr_scheduler_configs]
+        names = (getattr(each, "monitor", None) for each in watchers)
+        return sorted({name for name in names if isinstance(name, str)})
+
     def _averaging(self) -> list[Any]:
         """Their `state_dict` leaves the average out."""
         return [each for each in self._callbacks if isinstance(each, WeightAveraging)]
@@ -469,7 +517,7 @@ def _keep_log_folders(trainer: pl.Trainer, job: Job) -> None:
     """A restarted rank 0 would begin the next version. It is told the first workers' answer."""
     kinds = (pl.loggers.CSVLogger, pl.loggers.TensorBoardLogger)
     loggers = [each for each in trainer.loggers if isinstance(each, kinds)]
-    versions = job.collectives.broadcast_object([each.version for each in loggers])
+    versions = job.collectives.broadcast_object([x.version for x in loggers], what="log folders")
     for each, version in zip(loggers, versions, strict=False):  # Some give only rank 0 a logger.
         if each._experiment is not None:
             continue  # The script has begun to write.
@@ -486,7 +534,12 @@ def _keep_log_folders(trainer: pl.Trainer, job: Job) -> None:
 
 def _gather_metric(state: torch.Tensor, group: Any = None) -> list[torch.Tensor]:
     """For TorchMetrics, whose own needs every rank. A plain function, since metrics are pickled."""
-    return Job(None).gather_tensors(state)
+    return Job(None).gather_tensors(state, "a metric's states")
+
+
+def _shift(tracker: Any, amount: int) -> None:
+    for field in fields(tracker):
+        setattr(tracker, field.name, getattr(tracker, field.name) + amount)
 
 
 def _place(value: object) -> object:
@@ -501,7 +554,7 @@ def _copied(state: Mapping[str, Any]) -> dict[str, Any]:
 def _check_same_weights(module: pl.LightningModule, job: Job) -> None:
     """DDP sends rank 0's before an evaluation, and there is no ring yet to carry them."""
     sums = [int(checksum(each)) for each in module.parameters() if each.numel()]
-    if len(set(job.collectives.gather_objects(hash(tuple(sums))).values())) > 1:
+    if len({*job.collectives.gather_objects(hash(tuple(sums)), what="checksums").values()}) > 1:
         raise Unsupported(
             "the workers would evaluate different weights; call seed_everything() before the "
             "model is made, or load them on every worker"

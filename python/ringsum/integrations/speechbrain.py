@@ -202,7 +202,7 @@ class Brain(sb.Brain):
             return False
         is_time = time.time() - last_ckpt_time > 60 * self.ckpt_interval_minutes
         with self._job.over_present():
-            return bool(self._job.collectives.broadcast_object(is_time))
+            return bool(self._job.collectives.broadcast_object(is_time, what="whether to save"))
 
     def _on_one_worker(
         self, name: str, method: Callable[..., Any], /, *args: Any, **kwargs: Any
@@ -298,7 +298,13 @@ class _Recipe:
         hparams = vars(brain.hparams) if getattr(brain, "hparams", None) else {}
         parts = [*brain.modules.modules(), *(hparams[name] for name in sorted(hparams))]
         self._normalizers = [each for each in parts if isinstance(each, InputNormalization)]
-        self._schedulers = {name: each for name, each in hparams.items() if _is_scheduler(each)}
+        self._hparams = hparams
+
+    @property
+    def _schedulers(self) -> dict[str, Any]:
+        saved = getattr(self._brain.checkpointer, "recoverables", {})
+        parts = self._hparams | {f"recoverable {name}": each for name, each in saved.items()}
+        return {name: each for name, each in parts.items() if _is_scheduler(each)}
 
     def fingerprint(self) -> bytes:
         """Workers' statistics may differ a little, and schedulers show in the rates."""
@@ -326,7 +332,7 @@ class _Recipe:
         brain = self._brain
         brain.optimizer_step, brain._epochs.current, brain._epochs.limit = state["counters"]
         for name, each in self._schedulers.items():
-            vars(each).update(state["schedulers"][name])
+            vars(each).update(state["schedulers"].get(name, {}))
         for each, (count, *moments) in zip(self._normalizers, state["statistics"], strict=True):
             each.count = count.item()
             each.glob_mean, each.glob_std = (moment.to(brain.device) for moment in moments)

@@ -1,0 +1,212 @@
+"""Lightning's validation, test and prediction cover every sample, whichever workers are gone."""
+
+import logging
+import math
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import ExitStack, contextmanager
+from functools import partial
+from itertools import islice
+from typing import Any
+
+import torch.distributed as dist
+from torch.utils import data
+
+from ringsum.errors import WorkerMissing
+from ringsum.integrations.job import Job, overriding
+from ringsum.integrations.lightning_names import fabric, pl
+from ringsum.torch.reading import is_stream
+
+logger = logging.getLogger("ringsum")
+
+_Unrepeated = pl.overrides.distributed.UnrepeatedDistributedSampler
+_KNOWN_ORDERS = (
+    data.DistributedSampler.__iter__,
+    fabric.utilities.distributed.DistributedSamplerWrapper.__iter__,
+    _Unrepeated.__iter__,
+    pl.overrides.distributed.UnrepeatedDistributedSamplerWrapper.__iter__,
+)
+"""These look at the sampler's rank and size in each pass."""
+
+
+def share_among_the_living(trainer: pl.Trainer, job: Job) -> None:
+    for loop in trainer.fit_loop.epoch_loop.val_loop, trainer.validate_loop, trainer.test_loop:
+        vars(loop)["run"] = partial(_evaluate, job, loop)
+    vars(trainer.predict_loop)["run"] = partial(_predict, job, trainer.predict_loop)
+
+
+def _evaluate(job: Job, loop: Any) -> Any:
+    if loop.trainer.sanity_checking:
+        return type(loop).run(loop)
+    while True:
+        with _Evaluation(job, loop) as attempt:
+            outputs = type(loop).run(loop)
+        if not attempt.lost:
+            return outputs
+        logger.warning("ranks %s went during an evaluation, so it starts again", attempt.lost)
+
+
+def _predict(job: Job, loop: Any) -> Any:
+    with _Prediction(job, loop) as prediction:
+        predictions = type(loop).run(loop)
+        prediction.finish()
+    return predictions
+
+
+class _Pass(ExitStack):
+    """One run of a loop. Its samples are cut as DDP would cut them for the workers that are there."""
+
+    def __init__(self, job: Job, loop: Any) -> None:
+        super().__init__()
+        self._job, self._loop = job, loop
+        self._ranks: list[int] = []
+        self._loaders: list[Any] = []
+        self._wrap(loop, "setup_data", self._share)
+
+    def _wrap(self, owner: object, name: str, method: Callable[..., Any]) -> None:
+        self.enter_context(overriding(owner, **{name: partial(method, getattr(owner, name))}))
+
+    def _share(self, set_up: Callable[[], None]) -> None:
+        set_up()
+        if self._loop.skip:
+            return
+        self._loaders = self._loop._combined_loader.flattened
+        self._ranks = ranks = self._job.present("evaluators")
+        self._check_can_cover(ranks)
+        # Any other worker only listens, and must make as many calls as these do.
+        place = ranks.index(dist.get_rank()) if dist.get_rank() in ranks else 0
+        batches = self._loop.max_batches
+        self.callback(batches.__setitem__, slice(None), [*batches])
+        for index, loader in enumerate(self._loaders):
+            if _is_movable(loader) and 0 < len(ranks) < dist.get_world_size():
+                self.enter_context(_moved(_sampler(loader), place, len(ranks)))
+                batches[index] = self._batches(loader)
+
+    def _batches(self, loader: Any) -> int:
+        trainer = self._loop.trainer
+        limit = getattr(trainer, f"limit_{trainer.state.stage.dataloader_prefix}_batches")
+        count = len(loader)
+        return min(count, limit if isinstance(limit, int) else max(1, int(count * limit)))
+
+    def _check_can_cover(self, ranks: Sequence[int]) -> None:
+        gone = sorted({*range(dist.get_world_size())} - {*ranks})
+        if not gone or all(_is_movable(each) or _is_whole(each) for each in self._loaders):
+            return
+        why = (
+            f"ranks {gone} are gone, and the others cannot read their samples from a stream or "
+            "from a sampler of the script's own. Give the evaluation a plain DataLoader"
+        )
+        if self._loop.trainer.state.fn != pl.trainer.states.TrainerFn.FITTING:
+            names = tuple(f"w{rank}" for rank in gone)
+            raise WorkerMissing(f"{why}, or run it as a job of its own", names)
+        logger.warning("this validation is partial: %s", why)
+
+
+class _Evaluation(_Pass):
+    """One that has lost a worker ends as a sanity check does. So the script's hooks clear what
+    they have collected, and no logger, checkpoint or early stop takes notice of it."""
+
+    def __init__(self, job: Job, loop: Any) -> None:
+        super().__init__(job, loop)
+        self.lost: list[int] = []
+        self._wrap(loop, "on_run_end", self._check)
+        # By then the last reduction has been made.
+        self._wrap(loop.trainer._logger_connector, "log_eval_end_metrics", self._check)
+
+    def _check(self, usual: Callable[..., Any], *args: Any) -> Any:
+        if not self.lost:
+            self.lost = sorted({*self._ranks} - {*self._job.present("evaluators at the end")})
+            if self.lost:
+                self.enter_context(overriding(type(self._loop.trainer), sanity_checking=True))
+                self.enter_context(overriding(self._loop, verbose=False))
+        return usual(*args)
+
+
+class _Prediction(_Pass):
+    """Each worker keeps its own predictions, so the others go on with those of one that goes."""
+
+    def __init__(self, job: Job, loop: Any) -> None:
+        super().__init__(job, loop)
+        self._wrap(loop, "on_run_end", self._end)
+        self._is_spare = False
+
+    def finish(self) -> None:
+        if self._is_spare:
+            self._cover_the_lost()
+        if self._ranks and (lost := {*self._ranks} - {*self._job.present("predictors at the end")}):
+            raise WorkerMissing(
+                f"ranks {sorted(lost)} went at the end of predict(), and may not have written "
+                "their predictions. Run it again",
+                tuple(f"w{rank}" for rank in sorted(lost)),
+            )
+
+    def _share(self, set_up: Callable[[], None]) -> None:
+        super()._share(set_up)
+        self._is_spare = bool(self._ranks) and dist.get_rank() not in self._ranks
+        if self._is_spare:
+            self._loop.max_batches[:] = [0] * len(self._loaders)
+
+    def _end(self, usual: Callable[[], Any]) -> Any:
+        self._cover_the_lost()
+        if dist.get_rank() not in self._ranks:  # The others have taken its samples.
+            self.enter_context(overriding(self._loop, _on_predict_epoch_end=list))
+        return usual()
+
+    def _cover_the_lost(self) -> None:
+        """A part is every so many samples, from a first one. The others cut it between them."""
+        parts = {rank: [(at, len(self._ranks))] for at, rank in enumerate(self._ranks)}
+        while True:
+            self._ranks = ranks = self._job.present("predictors")
+            if not (lost := [part for rank in sorted({*parts} - {*ranks}) for part in parts[rank]]):
+                return
+            self._check_can_cover(ranks)
+            more = {
+                rank: [(first + at * stride, stride * len(ranks)) for first, stride in lost]
+                for at, rank in enumerate(ranks)
+            }
+            parts = {rank: parts[rank] + more[rank] for rank in ranks}
+            for first, stride in more.get(dist.get_rank(), ()):
+                for index, loader in enumerate(self._loaders):
+                    if _is_movable(loader) and first < len(_sampler(loader).dataset):
+                        with _moved(_sampler(loader), first, stride):
+                            self._go_on(index, loader)
+
+    def _go_on(self, index: int, loader: Any) -> None:
+        """Predicts further batches, whose numbers follow those that were made."""
+        loop = self._loop
+        made, indices = loop.max_batches[index], loop._get_batch_indices
+        with overriding(loop, _get_batch_indices=lambda each: [[]] * made + indices(each)):
+            for batch in islice(loader, self._batches(loader)):
+                loop.max_batches[index] += 1
+                loop._predict_step(batch, loop.max_batches[index] - 1, index, None)
+
+
+def _sampler(loader: Any) -> Any:
+    """The one that decides a DataLoader's samples, if that is known."""
+    if not isinstance(loader, data.DataLoader) or is_stream(loader):
+        return None
+    batches = getattr(loader.batch_sampler, "_batch_sampler", loader.batch_sampler)
+    if batches is None:
+        return loader.sampler
+    return batches.sampler if type(batches) is data.BatchSampler else None
+
+
+def _is_movable(loader: Any) -> bool:
+    """Whether it gives each rank a part, and can be made to give any other."""
+    is_known = getattr(type(sampler := _sampler(loader)), "__iter__", None) in _KNOWN_ORDERS
+    return is_known and sampler.num_replicas == dist.get_world_size()
+
+
+def _is_whole(loader: Any) -> bool:
+    return type(_sampler(loader)) in (data.SequentialSampler, data.RandomSampler)
+
+
+@contextmanager
+def _moved(sampler: Any, rank: int, size: int) -> Iterator[None]:
+    samples = len(sampler.dataset)
+    if isinstance(sampler, _Unrepeated):
+        own, total = len(range(rank, samples, size)), samples
+    else:
+        own = samples // size if sampler.drop_last else math.ceil(samples / size)
+        total = own * size
+    with overriding(sampler, rank=rank, num_replicas=size, num_samples=own, total_size=total):
+        yield

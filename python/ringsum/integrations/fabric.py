@@ -1,8 +1,13 @@
 """Lightning Fabric: `Fabric(strategy=RingsumStrategy())`, and a `ringsum.torch.Loader`."""
 
 import os
+import secrets
+import tempfile
+from collections.abc import Callable
+from concurrent.futures import Executor
 from contextlib import AbstractContextManager, nullcontext
 from functools import cached_property, partial
+from pathlib import Path
 from typing import Any
 
 import torch
@@ -42,6 +47,7 @@ class Following:
     local_rank: Any
     global_rank: Any
     world_size: Any
+    checkpoint_io: Any
 
     def __init__(self, **settings: Any) -> None:
         usual = {"cluster_environment": Environment(), "process_group_backend": backend.NAME}
@@ -81,8 +87,39 @@ class Following:
         return torch.stack(self._job.gather_tensors(tensor, "all_gather's tensors"))
 
     def remove_checkpoint(self, filepath: Any) -> None:
-        if self._job.writes(is_model=False):
-            self.checkpoint_io.remove_checkpoint(filepath)  # type: ignore[attr-defined]
+        if (path := _local(filepath)) is not None:
+            self._job.collectives.remove([path])
+        elif self._job.writes():
+            self.checkpoint_io.remove_checkpoint(filepath)
+
+    def _save(self, write: Callable[[str], None], filepath: Any) -> bool:
+        """One worker calls `write`. Unless this returns False, all have confirmed its file."""
+        if (target := self._job.agree_on_path(filepath)) is None:
+            return False
+        path = _local(target)
+
+        def fill(draft: str) -> None:
+            with overriding(type(self), is_global_zero=True):
+                write(target if path is None else draft)
+            _wait_until_written(self.checkpoint_io)
+            if path is None:
+                Path(draft).touch()
+            elif others := sorted({*os.listdir(Path(draft).parent)} - {Path(draft).name}):
+                raise Unsupported(
+                    f"{type(self.checkpoint_io).__name__} writes {others[0]} beside the checkpoint, "
+                    "which would be lost. Have it write one file or one folder, at the given path"
+                )
+
+        collectives = self._job.collectives
+        if path is not None:
+            collectives.save(fill, path)
+            return True
+        # An object store has no rename. So an upload is confirmed, by a receipt, but not fenced.
+        receipt = Path(tempfile.gettempdir(), f"ringsum-upload-{secrets.token_hex(8)}")
+        receipt = collectives.broadcast_object(receipt, what="an upload's receipt")
+        collectives.save(fill, receipt)
+        collectives.remove([receipt])
+        return True
 
     @cached_property
     def _job(self) -> Job:
@@ -127,10 +164,12 @@ class RingsumStrategy(Following, fabric.strategies.DDPStrategy):
         return self._reduce(tensor, reduce_op, self._job.is_training())
 
     def save_checkpoint(self, path: Any, state: dict[str, Any], *args: Any, **kwargs: Any) -> None:
-        if self._job.writes(path):
-            with overriding(type(self), is_global_zero=True):
-                ours = {STATE_KEY: self._job.state_dict()} if _is_resumable(state) else {}
-                super().save_checkpoint(path, state | ours, *args, **kwargs)
+        def write(draft: str) -> None:
+            ours = {STATE_KEY: self._job.state_dict()} if _is_resumable(state) else {}
+            usual(draft, state | ours, *args, **kwargs)
+
+        usual = super().save_checkpoint
+        self._save(write, path)
 
     def load_checkpoint(self, path: Any, state: Any = None, *args: Any, **kwargs: Any) -> Any:
         remainder = super().load_checkpoint(path, state, *args, **kwargs)
@@ -143,6 +182,23 @@ class RingsumStrategy(Following, fabric.strategies.DDPStrategy):
 class _NoSync(fabric.strategies.strategy._BackwardSyncControl):
     def no_backward_sync(self, module: nn.Module, enabled: bool) -> AbstractContextManager[Any]:
         return module.no_sync() if enabled and isinstance(module, DataParallel) else nullcontext()
+
+
+def _local(path: Any) -> str | None:
+    """None for an address such as s3://bucket/last.ckpt."""
+    name = os.fspath(path).removeprefix("file://")
+    return None if "://" in name else os.path.expanduser(name)
+
+
+def _wait_until_written(plugin: Any) -> None:
+    """`AsyncCheckpointIO` has one thread, and keeps its error for a later call."""
+    while plugin is not None:
+        if isinstance(executor := vars(plugin).get("_executor"), Executor):
+            executor.submit(int).result()
+            if (error := vars(plugin).get("_error")) is not None:
+                plugin._error = None
+                raise error
+        plugin = vars(plugin).get("checkpoint_io")
 
 
 def _is_resumable(state: Any) -> bool:

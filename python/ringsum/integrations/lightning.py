@@ -5,9 +5,9 @@ import csv
 import inspect
 import math
 import re
+import signal
 import sys
 import time
-from collections import ChainMap
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import contextmanager, nullcontext
 from dataclasses import fields
@@ -19,8 +19,10 @@ import torch
 from torch.optim import Optimizer
 from torchmetrics import Metric
 
+from ringsum import ending
 from ringsum.integrations.fabric import STATE_KEY, Following
-from ringsum.integrations.job import Job, overriding, portable, received, sendable
+from ringsum.integrations.job import Job, overriding, received, sendable
+from ringsum.integrations.lightning_checkpoints import Keeper, Requeuing
 from ringsum.integrations.lightning_evaluation import share_among_the_living
 from ringsum.integrations.lightning_names import fabric, pl
 from ringsum.torch import DataParallel, Unsupported
@@ -70,7 +72,7 @@ class RingsumStrategy(Following, pl.strategies.DDPStrategy):
     def is_global_zero(self) -> bool:
         """Once training has ended, a script's last save under it does not need rank 0 alive."""
         if self._has_trained:
-            return self._job.writes_unasked(is_model=False)
+            return self._job.writes_unasked()
         return bool(self.global_rank == 0)
 
     def setup_environment(self) -> None:
@@ -116,12 +118,8 @@ class RingsumStrategy(Following, pl.strategies.DDPStrategy):
             self.model.track(self._callbacks)
             for each in trainer.checkpoint_callbacks:
                 if isinstance(each, ModelCheckpoint):
-                    links = partial(self._job.writes, is_model=False)
-                    vars(each).update(
-                        file_exists=partial(self._as_rank_0, lambda: True, each.file_exists),
-                        _link_checkpoint=partial(self._as_rank_0, links, each._link_checkpoint),
-                        _monitor_candidates=partial(self._scores, each._monitor_candidates),
-                    )
+                    Keeper(each, self._job)
+            Requeuing(trainer, self._job)
             # Lightning would take a batch ahead from a loader that has no length.
             fetcher = pl.loops.fetchers._PrefetchDataFetcher(prefetch_batches=0)
             with overriding(pl.loops.fit_loop, _select_data_fetcher=lambda *_: fetcher):
@@ -224,11 +222,14 @@ class RingsumStrategy(Following, pl.strategies.DDPStrategy):
     def save_checkpoint(
         self, checkpoint: dict[str, Any], filepath: Any, storage_options: Any = None
     ) -> None:
-        if self._job.writes():
+        def write(path: str) -> None:
             if "optimizer_states" in checkpoint:
                 checkpoint[STATE_KEY] = self._job.state_dict()
-            with overriding(type(self), is_global_zero=True):
-                super().save_checkpoint(checkpoint, filepath, storage_options)
+            usual(checkpoint, path, storage_options)
+
+        usual = super().save_checkpoint
+        if self._save(write, filepath):
+            self._job.declare_at_end()
 
     def load_optimizer_state_dict(self, checkpoint: Mapping[str, Any]) -> None:
         super().load_optimizer_state_dict(checkpoint)
@@ -236,6 +237,13 @@ class RingsumStrategy(Following, pl.strategies.DDPStrategy):
         self._job.load_state_dict(checkpoint.get(STATE_KEY, {}))
         if self._job.model is not None:
             self._job.model.step = checkpoint["global_step"]
+
+    def on_exception(self, exception: BaseException) -> None:
+        """Lightning answers a SIGTERM with exit code 0, which would pass for a finished job."""
+        if isinstance(exception, pl.utilities.exceptions.SIGTERMException):
+            exception.code = 128 + signal.SIGTERM
+            if self._job.model is not None:
+                ending.forget(self._job.model.ring)
 
     def teardown(self) -> None:
         self.model = self.lightning_module
@@ -269,21 +277,6 @@ class RingsumStrategy(Following, pl.strategies.DDPStrategy):
             _shift(batches.total, -inside)
             # Lightning would take the step before for one that it has yet to count.
             loop._batches_that_stepped -= batches.current.completed < batches.current.ready
-
-    def _as_rank_0(self, acts: Callable[[], bool], method: Callable[..., Any], *args: Any) -> Any:
-        """Rank 0 may be gone."""
-        with overriding(type(self), is_global_zero=acts()):
-            return method(*args)
-
-    def _scores(self, usual: Callable[[Any], Any], trainer: pl.Trainer) -> dict[str, Any]:
-        """A restarted worker lacks those that were logged before it came, and would name its
-        checkpoints by 0. A copy of the model cannot bring them, since they differ by worker."""
-        own = usual(trainer)
-        with self._job.over_present():
-            parts = self._job.collectives.gather_objects(
-                {k: portable(v) for k, v in own.items()}, what="scores"
-            )
-        return {**ChainMap(own, *parts.values())}
 
     def _limit(self, loader: EndlessLoader, batches: float) -> None:
         if batches < (len(loader) if loader.has_length else math.inf):

@@ -4,13 +4,16 @@ import base64
 import copy
 import functools
 import logging
+import os
+import pickle
+import shutil
 import sys
 import tempfile
 import time
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager, nullcontext
 from pathlib import Path
-from typing import Any
+from typing import Any, TypeVar
 
 from ringsum.integrations.job import check_version
 
@@ -36,6 +39,8 @@ start_backend_early()  # Recipes prepare their data with run_on_main, before the
 
 logger = logging.getLogger("ringsum")
 
+T = TypeVar("T")
+
 
 class Brain(sb.Brain):
     """As SpeechBrain's, with two more keywords. All the modules are one model, and one worker.
@@ -55,16 +60,13 @@ class Brain(sb.Brain):
         self._job = Job(ringsum)
         super().__init__(*args, **kwargs)
         self._lengths = lengths
-        methods = [
-            (self.checkpointer, "save_checkpoint"),
-            (self.checkpointer, "delete_checkpoints"),
-        ]
         hparams = vars(self.hparams).values() if getattr(self, "hparams", None) else ()
-        methods += [(each, "log_stats") for each in hparams if isinstance(each, TrainLogger)]
-        for owner, name in methods:
-            if owner is not None:
-                method = functools.partial(self._on_one_worker, name, getattr(owner, name))
-                setattr(owner, name, method)
+        methods = [(each, "log_stats", self._log) for each in hparams if isinstance(each, TrainLogger)]
+        if self.checkpointer is not None:
+            methods.append((self.checkpointer, "save_checkpoint", self._save))
+            methods.append((self.checkpointer, "delete_checkpoints", self._delete))
+        for owner, name, ours in methods:
+            setattr(owner, name, functools.partial(_unless_chosen, ours, getattr(owner, name)))
 
     def fit(self, epoch_counter: Any, train_set: Any, *args: Any, **kwargs: Any) -> None:
         if type(epoch_counter) is not EpochCounter:
@@ -204,20 +206,89 @@ class Brain(sb.Brain):
         with self._job.over_present():
             return bool(self._job.collectives.broadcast_object(is_time, what="whether to save"))
 
-    def _on_one_worker(
-        self, name: str, method: Callable[..., Any], /, *args: Any, **kwargs: Any
-    ) -> Any:
-        """SpeechBrain has rank 0 write, and sends the others what it did, so needs it alive."""
-        is_chosen = distributed.MAIN_PROC_ONLY or getattr(distributed, "NODE_ONCE_ONLY", 0)
-        if is_chosen or not distributed.is_distributed_initialized():
-            return method(*args, **kwargs)  # The script has chosen the worker.
+    def _log(self, usual: Callable[..., Any], /, *args: Any, **kwargs: Any) -> Any:
         result = None
-        if self._job.writes(is_model=name == "save_checkpoint"):
+        if self._job.writes():
             with _alone():
-                result = method(*args, **kwargs)
+                result = usual(*args, **kwargs)
         with self._job.over_present():
-            self._job.collectives.barrier()  # The recipe may go on to read the checkpoints.
+            self._job.collectives.barrier()  # The recipe may go on to read the log.
         return result
+
+    def _save(
+        self,
+        usual: Callable[..., Any],
+        /,
+        meta: Mapping[str, Any] | None = None,
+        end_of_epoch: bool = True,
+        name: str | None = None,
+        verbosity: int = logging.INFO,
+        **kwargs: Any,
+    ) -> Any:
+        """A folder gets a name that SpeechBrain lists only once it is whole, and confirmed."""
+        checkpointer = self.checkpointer
+        if name is None:
+            path = self._on_any("a checkpoint's name", checkpointer._new_checkpoint_dirpath)
+        else:
+            path = self._on_any("a checkpoint's name", checkpointer._custom_checkpoint_dirpath, name)
+
+        def write(draft: str) -> dict[str, Any]:
+            names = ("_new_checkpoint_dirpath", "_custom_checkpoint_dirpath")
+            with _alone(), overriding(checkpointer, **dict.fromkeys(names, lambda *_: Path(draft))):
+                written = usual(meta or {}, end_of_epoch, name, logging.NOTSET, **kwargs)
+            # Under a name that is used again, SpeechBrain leaves the folder's other files.
+            for old in path.iterdir() if path.is_dir() else ():
+                if not os.path.lexists(new := Path(draft, old.name)):
+                    shutil.copytree(old, new) if old.is_dir() else shutil.copy2(old, new)
+            return {"meta": written.meta, "files": {k: v.name for k, v in written.paramfiles.items()}}
+
+        saved = self._job.collectives.save(write, path)
+        self._job.declare_at_end()
+        if saved.value is None or not (saved.is_writer or distributed.if_main_process()):
+            return None
+        checkpoints.logger.log(verbosity, f"Saved a checkpoint in {path}")
+        files = {key: path / file for key, file in saved.value["files"].items()}
+        return checkpoints.Checkpoint(path, saved.value["meta"], files)
+
+    def _delete(self, usual: Callable[..., Any], /, **choice: Any) -> None:
+        """One worker lists what is to go, and nothing goes until all have agreed on those names."""
+
+        def choose() -> list[str]:
+            chosen: list[str] = []
+            note = staticmethod(lambda each, **_: chosen.append(str(each.path)))
+            with _alone(), overriding(checkpoints.Checkpointer, _delete_checkpoint=note):
+                usual(**choice)
+            return chosen
+
+        if paths := self._on_any("checkpoints to delete", choose):
+            for path in self._job.collectives.remove(paths):
+                if distributed.if_main_process():
+                    level = choice.get("verbosity", logging.INFO)
+                    checkpoints.logger.log(level, f"Deleted checkpoint in {path}")
+
+    def _on_any(self, what: str, work: Callable[..., T], *args: Any) -> T:
+        """The first worker that is there does it, and all get its result or its error."""
+
+        def outcome() -> bytes:
+            try:
+                return pickle.dumps((work(*args), None))
+            except Exception as error:  # If this worker has been evicted, nobody hears of it.
+                return pickle.dumps((None, error))
+
+        with self._job.over_present():
+            sent = self._job.collectives.broadcast_bytes(outcome, False, None, what)
+        result, error = pickle.loads(sent)
+        if error is not None:
+            raise error
+        return result  # type: ignore[no-any-return]
+
+
+def _unless_chosen(ours: Any, usual: Any, /, *args: Any, **kwargs: Any) -> Any:
+    """SpeechBrain has rank 0 write, and sends the others what it did, so needs it alive."""
+    is_chosen = distributed.MAIN_PROC_ONLY or getattr(distributed, "NODE_ONCE_ONLY", 0)
+    if is_chosen or not distributed.is_distributed_initialized():
+        return usual(*args, **kwargs)  # The script has chosen the worker.
+    return ours(usual, *args, **kwargs)
 
 
 class _Loader(Loader):

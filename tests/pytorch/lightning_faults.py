@@ -1,0 +1,254 @@
+"""Small jobs of Lightning's, each of which meets a fault and checks what comes of it."""
+
+import os
+import signal
+import time
+from pathlib import Path
+
+import forked_jobs
+import lightning
+import torch
+from forked_jobs import die, freeze, note, notes, once, run, wake
+from lightning.pytorch.callbacks import BasePredictionWriter, EarlyStopping, ModelCheckpoint
+from ringsum import WorkerMissing
+from ringsum.integrations.lightning import RingsumStrategy
+from torch.utils.data import DataLoader, IterableDataset
+
+
+class Module(lightning.LightningModule):
+    def __init__(self):
+        super().__init__()
+        self.layer = torch.nn.Linear(4, 4)
+
+    def training_step(self, batch):
+        return self.layer(batch).square().mean()
+
+    def configure_optimizers(self):
+        return torch.optim.SGD(self.parameters(), 0.01)
+
+
+def trainer_of(*callbacks, **options):
+    options |= {"logger": False, "enable_progress_bar": False, "enable_model_summary": False}
+    options["enable_checkpointing"] = any(isinstance(each, ModelCheckpoint) for each in callbacks)
+    return lightning.Trainer(
+        strategy=RingsumStrategy(), accelerator="cpu", callbacks=[*callbacks], **options
+    )
+
+
+def rows(count):
+    return DataLoader(torch.rand(count, 4, generator=torch.Generator().manual_seed(0)))
+
+
+def evaluations():
+    """Of five workers, one dies in a validation, one as a test is summed, and one as it predicts."""
+    samples = [*range(60)]
+
+    class Scoring(Module):
+        seen = ()
+
+        def validation_step(self, ids, index):
+            if (self.global_rank, self.current_epoch, index) == (4, 1, 1):
+                die()
+            self.seen += tuple(self.all_gather(ids).flatten().tolist())
+            hard = (ids % 5 == 4).float().mean()
+            self.log("error", 1 - self.current_epoch / 100 + hard, sync_dist=True, batch_size=3)
+
+        def on_validation_epoch_end(self):
+            assert self.trainer.sanity_checking or sorted(self.seen) == samples
+            self.seen = ()
+
+        def test_step(self, ids):
+            self.log("mean", ids.float().mean(), sync_dist=True, batch_size=len(ids))
+
+        def on_test_epoch_end(self):
+            if self.global_rank == 0:
+                die()
+            self.log("late", 1.0, sync_dist=True)
+
+        def predict_step(self, ids, index):
+            if (self.global_rank, index) == (2, 2):
+                die()
+            return ids
+
+    class Writer(BasePredictionWriter):
+        def write_on_epoch_end(self, trainer, module, predictions, indices):
+            assert [each.tolist() for each in predictions] == indices[0]
+            note("predicted", torch.cat(predictions).tolist())
+
+    class Stream(IterableDataset):
+        def __iter__(self):
+            return iter(samples[int(os.environ["RANK"]) :: 5])
+
+    def work(_):
+        best, loader = ModelCheckpoint("best", "{epoch}", monitor="error"), DataLoader(samples, 3)
+        stopping = EarlyStopping("error", patience=1)
+        trainer = trainer_of(best, stopping, Writer("epoch"), max_epochs=4)
+        trainer.fit(module := Scoring(), rows(10), loader)
+        note("mean", trainer.test(module, loader, verbose=False)[0]["mean"])
+        trainer.predict(module, loader)
+        try:
+            trainer.predict(module, DataLoader(Stream()))
+        except WorkerMissing as error:
+            note("refused", error.workers)
+
+    assert run(work, 5, min_workers=2) == [-9, 0, -9, 0, -9]
+    assert os.listdir("best") == ["epoch=3.ckpt"]
+    assert notes("mean") == [29.5] * 3
+    assert sorted(sum(notes("predicted"), [])) == samples
+    assert notes("refused") == [["w0", "w2", "w4"]] * 2
+
+
+def validation_of_a_stream():
+    class Stream(IterableDataset):
+        def __iter__(self):
+            return iter(range(int(os.environ["RANK"]), 6, 3))
+
+    class Scoring(Module):
+        def validation_step(self, ids):
+            if self.global_rank == 2:
+                die()
+            self.log("mean", ids.float().mean(), sync_dist=True, batch_size=1)
+
+    def work(_):
+        trainer = trainer_of(max_epochs=1, num_sanity_val_steps=0)
+        trainer.fit(Scoring(), rows(6), DataLoader(Stream()))
+        note("mean", trainer.callback_metrics["mean"].item())
+
+    assert run(work, 3, min_workers=2) == [0, 0, -9]
+    assert notes("mean") == [2.5] * 2, "the score is partial"
+
+
+def scores_after_a_copy():
+    """w2 misses the only good validation, by whose score the next checkpoint is to be kept."""
+
+    class Scoring(Module):
+        def validation_step(self, batch):
+            self.log("error", 1.0 if self.global_step >= 8 else 5.0, sync_dist=True)
+
+        def on_train_batch_end(self, *_):
+            if self.global_step == 7 and self.global_rank == 2:
+                freeze()
+            if self.global_step == 11 and once("woken"):
+                wake()
+            model = self.trainer.strategy.model
+            is_back = self.global_step > 11 and len(model.last_step.members) == 3
+            self.trainer.limit_val_batches = 1.0 if self.global_step <= 8 else 0
+            if self.global_step == 6 or is_back:
+                scores = best._monitor_candidates(self.trainer)
+                best._save_topk_checkpoint(self.trainer, scores)
+                note("scores", self.trainer.callback_metrics["error"].item())
+            self.trainer.should_stop = is_back
+            time.sleep(0.02)
+
+    def work(_):
+        trainer_of(best, max_epochs=1, val_check_interval=4).fit(Scoring(), rows(30_000), rows(3))
+
+    best = ModelCheckpoint("best", "{error}", monitor="error", every_n_epochs=0)
+    assert run(work, 3, history=0, heartbeat_timeout=1, min_workers=2) == [0, 0, 0]
+    assert os.listdir("best") == ["error=1.0.ckpt"]
+    assert notes("scores")[-3:] == [1.0] * 3
+
+
+def scores_that_differ_by_worker():
+    """As under DDP, a save needs every worker's score to improve, and rank 0's names it."""
+
+    class Scoring(Module):
+        def validation_step(self, batch):
+            self.log("error", [[5.0, 9.0], [4.0, 8.0], [3.0, 9.0]][self.current_epoch][self.global_rank])
+
+    def work(_):
+        best = ModelCheckpoint("best", "{error}", monitor="error")
+        trainer_of(best, max_epochs=3).fit(Scoring(), rows(4), rows(2))
+        note("best", Path(best.best_model_path).name)
+
+    assert run(work, 2) == [0, 0]
+    assert notes("best") == os.listdir("best") * 2 == ["error=4.0.ckpt"] * 2
+
+
+def restart_after_a_resume(first_workers):
+    """The restarted worker is back for the save that would delete the file that was resumed from."""
+
+    class Scoring(Module):
+        def on_train_batch_end(self, *_):
+            if self.trainer.max_epochs < 0:
+                if self.global_rank == 2 and self.global_step > 9 and once("killed"):
+                    die()
+                members = self.trainer.strategy.model.last_step.members
+                note("steps", [self.global_step, self.trainer.fit_loop.total_batch_idx])
+                note("paths", self.trainer.ckpt_path)
+                self.trainer.should_stop = self.global_step > 12 and len(members) == 3
+                time.sleep(0.02)
+
+        def validation_step(self, batch):
+            self.log("error", 1 / (1 + self.global_step), sync_dist=True)
+
+    def work(epochs, path):
+        latest = ModelCheckpoint("saved", "{epoch}", save_on_train_epoch_end=True)
+        options = {"val_check_interval": 5, "check_val_every_n_epoch": None}
+        trainer = trainer_of(latest, max_epochs=epochs, **options)
+        trainer.fit(Scoring(), rows(12), rows(3), ckpt_path=path)
+
+    first, path = int(first_workers), "saved/epoch=0.ckpt"
+    assert run(lambda _: work(1, None), first) == [0] * first
+    assert run(lambda _: work(-1, path), 3, restarts=True, min_workers=2) == [0, 0, 0]
+    assert all(batch == step - 1 for step, batch in notes("steps"))
+    assert {*notes("paths")} == {path}
+    assert len(os.listdir("saved")) == 2
+
+
+def resume_from_inside_a_step():
+    class Saving(Module):
+        def on_train_batch_end(self, _, batch, index):
+            if self.trainer.ckpt_path is None and self.current_epoch == 1 and index in (0, 5):
+                self.trainer.save_checkpoint(f"{index}.ckpt")
+
+    def work(path):
+        trainer = trainer_of(max_epochs=3, accumulate_grad_batches=4)
+        trainer.fit(module := Saving(), rows(22), ckpt_path=path)
+        loop = trainer.fit_loop
+        counts = [trainer.global_step, loop.total_batch_idx, loop.epoch_loop._batches_that_stepped]
+        note("ends", [counts, module.layer.weight.tolist()])
+
+    for path in None, "0.ckpt", "5.ckpt":
+        assert run(lambda _, path=path: work(path), 2, bits=32) == [0, 0]
+    assert notes("ends") == notes("ends")[:1] * 6
+
+
+def slurms_signal():
+    """It reaches one worker, inside a step. The requeued job ends with the same weights."""
+    Path("scontrol").write_text('#!/bin/sh\necho "$@" >> requeued\n')
+    Path("scontrol").chmod(0o755)
+    os.environ.update(SLURM_NTASKS="2", SLURM_JOB_NAME="train", SLURM_JOB_ID="12", PATH=os.getcwd())
+
+    class Signalled(Module):
+        def on_train_batch_start(self, batch, index):
+            if (self.global_rank, index) == (1, 2) and once("signalled"):
+                os.kill(os.getpid(), signal.SIGUSR1)
+
+    def work(_):
+        trainer = trainer_of(max_epochs=2, accumulate_grad_batches=2)
+        trainer.fit(module := Signalled(), rows(16))
+        note("ends", module.layer.weight.tolist())
+        note("paths", trainer.ckpt_path and Path(trainer.ckpt_path).name)
+
+    assert run(work, 2, bits=32) == [0, 0]
+    assert Path("requeued").read_text() == "requeue 12\n"
+    assert torch.load("hpc_ckpt_1.ckpt", weights_only=False)["global_step"] == 2
+    Path(".hpc_ckpt_2.ckpt.0123456789abcdef.draft").mkdir()  # As a killed writer may leave.
+    assert run(work, 2, bits=32) == [0, 0]
+    assert notes("paths") == [None, None, "hpc_ckpt_1.ckpt", "hpc_ckpt_1.ckpt"]
+    assert notes("ends") == notes("ends")[:1] * 4
+
+
+def sigterm():
+    class Stopped(Module):
+        def on_train_batch_end(self, *_):
+            if self.global_step == 2:
+                os.kill(os.getpid(), signal.SIGTERM)
+
+    codes = run(lambda _: trainer_of(max_epochs=1).fit(Stopped(), rows(16)), 2)
+    assert codes == [128 + signal.SIGTERM] * 2
+
+
+if __name__ == "__main__":
+    forked_jobs.main(globals())

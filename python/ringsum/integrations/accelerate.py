@@ -241,7 +241,7 @@ class Accelerator(Gathering):
         return output_dir
 
     def load_state(self, *args: Any, **kwargs: Any) -> None:
-        if self._job.joined_late:
+        if self._job.awaits_copy:
             return
         super().load_state(*args, **kwargs)
         self.step = 0  # The loader resumes at the first batch of a step.

@@ -65,6 +65,12 @@ class Job:
         """A running job overrides any checkpoint, so a worker that joins one need read none."""
         return self.collectives.joined_late if self.model is None else self.model.ring.joined_late
 
+    @property
+    def awaits_copy(self) -> bool:
+        """Whether the job's model will yet replace whatever the script loads. After its first
+        backward pass a restarted worker loads what the others do, though it may never count."""
+        return self.joined_late if self.model is None else self.model._replica.joined_late
+
     def wrap(
         self, module: nn.Module, optimizers: Sequence[Optimizer], **found: Any
     ) -> DataParallel:

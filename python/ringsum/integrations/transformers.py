@@ -4,7 +4,6 @@ import copy
 import inspect
 import json
 import logging
-import os
 import re
 import sys
 from collections.abc import Callable, Iterator, Mapping, Sequence
@@ -36,9 +35,17 @@ from transformers.models.auto.modeling_auto import MODEL_FOR_CAUSAL_LM_MAPPING_N
 from transformers.trainer_callback import ExportableState
 from transformers.trainer_pt_utils import LengthGroupedSampler
 
+from ringsum.collectives import Collectives
 from ringsum.exchanges import TooLarge
 from ringsum.integrations.accelerate import Gathering, check_accelerator, check_buffers, unprepared
-from ringsum.integrations.job import Job, overriding, release, start_backend_early
+from ringsum.integrations.job import (
+    Job,
+    overriding,
+    received,
+    release,
+    sendable,
+    start_backend_early,
+)
 from ringsum.torch import Unsupported
 from ringsum.torch.loader import EndlessLoader
 from ringsum.torch.prefetch import loading_settings
@@ -50,7 +57,10 @@ logger = logging.getLogger("ringsum")
 
 _COUNTS_BATCHES = release(transformers.__version__) < [5, 27]
 """It makes an epoch's last, shorter step by its own count of batches. See `_Measured`."""
-_COPIED = ("best_metric", "best_global_step", "total_flos", "num_input_tokens_seen")
+_COPIED = (
+    *("best_metric", "best_global_step", "total_flos", "num_input_tokens_seen"),
+    *("logging_steps", "eval_steps", "save_steps"),  # A resumed job keeps its checkpoint's.
+)
 _LOSSES = ("_total_loss_scalar", "_globalstep_last_logged", "_initial_global_step")
 _KNOWN_OPTIONS = re.compile(
     r"""(adam|ddp|dataloader|do|eval|hub|include|log|logging|lr|per_device|trackio)_.*
@@ -86,6 +96,7 @@ class Trainer(transformers.Trainer):
     """
 
     current_flos: float
+    _train_batch_size: int
     _tr_loss: torch.Tensor
     _has_trained = False
     _loss_before: Any = 0.0
@@ -131,9 +142,14 @@ class Trainer(transformers.Trainer):
         return bool(super().is_world_process_zero())
 
     def _following(self, usual: Callable[[], Any]) -> Any:
-        loader, args, lengths = usual(), self.args, self._lengths
         if self._loader is not None:
-            return loader
+            return usual()
+        # Release 4 resumes with the checkpoint's size, which a restarted worker does not read.
+        is_changed = self._train_batch_size != self.args.train_batch_size
+        restored = self._train_batch_size if is_changed else None
+        size = self._job.collectives.broadcast_object(restored, what="the batch size")
+        self._train_batch_size = size or self._train_batch_size
+        loader, args, lengths = usual(), self.args, self._lengths
         self._set_epoch = getattr(loader, "set_epoch", lambda _: None)  # It may tell the dataset.
         settings: dict[str, Any] = {"sharding": "padded"}
         if isinstance(loader, DataLoaderShard):
@@ -213,10 +229,12 @@ class Trainer(transformers.Trainer):
             # Its shards are filled up with repeats, and nothing says which those are.
             whole = DataLoader(stream.dataset, stream.batch_size, **loading_settings(dataloader))
             dataloader = prepare_data_loader(whole, num_processes=1, process_index=0)
-        sampler = dataloader.batch_sampler
-        shard = sampler if isinstance(sampler, BatchSamplerShard) else None
-        dataloader.rng_types = None  # Its sampler has a seed, and needs none from rank 0.
+        samplers = (dataloader.batch_sampler, getattr(dataloader, "sampler", None))
+        shard = next((each for each in samplers if isinstance(each, BatchSamplerShard)), None)
+        dataloader.rng_types = None  # It would need rank 0 alive.
         collectives, compute = self._job.collectives, self.compute_metrics
+        if shard is not None and not _is_in_one_order(shard.batch_sampler):
+            shard.batch_sampler = _AgreedOrder(shard.batch_sampler, collectives)
         unfinished: list[Any] = []
 
         def by_batch(batch: Any, compute_result: bool) -> Any:
@@ -399,6 +417,26 @@ class _Measured:
         return length if self.is_counted else sys.maxsize
 
 
+class _AgreedOrder:
+    """Workers share an evaluation by taking batches in turn, so all must have the same batches.
+
+    A restarted worker's generators are not where the others' are. Each still draws its own order,
+    to leave them where DDP would.
+    """
+
+    def __init__(self, batches: Any, collectives: Collectives) -> None:
+        self._batches, self._collectives = batches, collectives
+
+    def __iter__(self) -> Iterator[Any]:
+        yield from self._collectives.broadcast_object([*self._batches], what="batches")
+
+    def __len__(self) -> int:
+        return len(self._batches)
+
+    def __getattr__(self, name: str) -> Any:
+        return getattr(self._batches, name)
+
+
 class _SharerGone(Exception):
     pass
 
@@ -496,7 +534,10 @@ class _Follower(transformers.TrainerCallback):
     def state_dict(self) -> dict[str, Any]:
         history = json.dumps(self._trainer.state.log_history, default=str)
         losses = {key: getattr(self._trainer, key, 0) for key in _LOSSES}
-        return self._steering() | {"history": history, "losses": losses}
+        best = self._trainer.state.best_model_checkpoint
+        arguments = [each.state().get("args", {}) for each in self._stateful_callbacks()]
+        rest = {"history": history, "losses": losses, "best": best, "args": sendable(arguments)}
+        return self._steering() | rest
 
     def _steering(self) -> dict[str, Any]:
         state = {key: getattr(self._trainer.state, key) for key in _COPIED}
@@ -510,12 +551,13 @@ class _Follower(transformers.TrainerCallback):
             setattr(self._trainer, name, value)
         for name, value in saved["state"].items():
             setattr(state, name, value)
-        if state.best_global_step:
-            folder = f"checkpoint-{state.best_global_step}"
-            state.best_model_checkpoint = os.path.join(self._trainer.args.output_dir, folder)
-        for callback, attributes in zip(
-            self._stateful_callbacks(), saved["callbacks"], strict=True
+        state.best_model_checkpoint = saved["best"]
+        for callback, arguments, attributes in zip(
+            self._stateful_callbacks(), received(saved["args"]), saved["callbacks"], strict=True
         ):
+            is_restored = self._trainer.args.restore_callback_states_from_checkpoint
+            if is_restored and arguments != callback.state().get("args", {}):
+                vars(callback).update(vars(type(callback)(**arguments)))  # As the resume made it.
             for name, value in attributes.items():
                 setattr(callback, name, value)
 
@@ -541,9 +583,15 @@ class _Follower(transformers.TrainerCallback):
         state.epoch = epoch + min(1.0, (position + has_stepped) / length)
 
     def _stateful_callbacks(self) -> list[Any]:
-        return [
-            c for c in self._trainer.callback_handler.callbacks if isinstance(c, ExportableState)
-        ]
+        """By name, since a resume that restores them also changes their order."""
+        callbacks = self._trainer.callback_handler.callbacks
+        stateful = (each for each in callbacks if isinstance(each, ExportableState))
+        return sorted(stateful, key=lambda each: type(each).__name__)
+
+
+def _is_in_one_order(batches: Any) -> bool:
+    is_plain = type(batches) is BatchSampler and type(batches.sampler) is SequentialSampler
+    return is_plain or isinstance(batches, _AgreedOrder)
 
 
 def _only_orders(sampler: Any, dataset: Any) -> bool:

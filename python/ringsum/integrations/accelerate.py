@@ -1,8 +1,10 @@
 """Accelerate: import `Accelerator` from here, and loop over `train_loader.epochs(n)`."""
 
 import logging
-from collections.abc import Iterator, Mapping, Sequence
+import os
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from functools import partial
+from pathlib import Path
 from typing import Any
 
 from ringsum.integrations.job import check_version
@@ -18,7 +20,9 @@ from accelerate.utils import DistributedType, concatenate, recursively_apply, se
 from torch.optim import Optimizer
 from torch.utils.data import BatchSampler, DataLoader
 
+from ringsum.integrations import folders
 from ringsum.integrations.job import Job, Registered, overriding, portable
+from ringsum.integrations.lone_saves import LoneSaves
 from ringsum.torch import DataParallel, Loader, Unsupported
 from ringsum.torch.loader import is_plain
 from ringsum.torch.prefetch import loading_settings
@@ -156,6 +160,7 @@ class Accelerator(Gathering):
         **kwargs: Any,
     ) -> None:
         self._job = Job(ringsum)
+        self._lone_saves = LoneSaves(self._job)
         super().__init__(*args, **kwargs)
         check_accelerator(self)
         self._lengths = lengths
@@ -182,7 +187,9 @@ class Accelerator(Gathering):
         results = super().prepare(*rest, device_placement=[placement[id(each)] for each in rest])
         prepared = dict(zip(map(id, rest), results if len(rest) > 1 else [results], strict=True))
 
+        self._lone_saves.begin()
         model = self._job.wrap(module, optimizers, scaler=self.scaler)
+        let_save_pretrained(module, lambda: bool(model.collectives._place.is_leader))
         moves = self.device_placement if placement[id(loader)] is None else placement[id(loader)]
         model.track(Registered(partial(self._registered, module)))
         self._job.loader = ours = self._following(model, loader, moves)
@@ -230,15 +237,33 @@ class Accelerator(Gathering):
         return super().skip_first_batches(dataloader, num_batches)
 
     def save_state(self, output_dir: Any = None, *args: Any, **kwargs: Any) -> Any:
-        """Every worker calls it, and one writes."""
-        if self._job.writes(output_dir):
-            self._job.save(output_dir)
+        """Every worker calls it, and one writes. When it returns, the checkpoint is whole."""
+        usual, config = super().save_state, self.project_configuration
+        if (path := self._job.agree_on_path(os.fspath(output_dir))) is None:
+            return Path(output_dir)
+
+        def write(folder: str, plan: folders.Plan | None = None) -> None:
+            """Without a plan it writes only this worker's random state, and runs the hooks."""
+            with (
+                overriding(PartialState, is_main_process=plan is not None),
+                overriding(config, iteration=config.iteration),
+            ):
+                usual(folder, *args, **kwargs)
+
+        plan = folders.Plan(path, merges=folders.cannot_be_replaced(path))
+        folders.save(self._job, plan, write, write)
+        config.iteration += 1
+        return Path(path)
+
+    def save_model(self, model: Any, save_directory: Any, *args: Any, **kwargs: Any) -> None:
+        """On every worker, or on rank 0 alone."""
+        usual = super().save_model
+
+        def write(draft: str) -> None:
             with overriding(PartialState, is_main_process=True):
-                return super().save_state(output_dir, *args, **kwargs)
-        if self._job.is_saving:
-            with overriding(PartialState, is_main_process=False):
-                return super().save_state(output_dir, *args, **kwargs)  # For its random state.
-        return output_dir
+                usual(model, draft, *args, **kwargs)
+
+        self._lone_saves.save(write, save_directory)
 
     def load_state(self, *args: Any, **kwargs: Any) -> None:
         if self._job.awaits_copy:
@@ -322,6 +347,18 @@ def check_accelerator(accelerator: accelerate.Accelerator) -> None:
             "automatic_checkpoint_naming counts checkpoints in each process, so a restarted worker "
             "would count from 0 again; name them by model.step, in the call of save_state()"
         )
+
+
+def let_save_pretrained(module: torch.nn.Module, was_told_to: Callable[[], bool]) -> None:
+    """It writes nothing on any rank but 0, even for a script that calls it on the leader."""
+    name = "should_save_on_this_rank"
+    for kind in {kind for each in module.modules() for kind in type(each).__mro__}:
+        if usual := vars(kind).get(name):
+
+            def should_save(self: Any, is_main_process: bool, usual: Any = usual) -> bool:
+                return usual(self, is_main_process) or (is_main_process and was_told_to())
+
+            setattr(kind, name, should_save)
 
 
 def check_buffers(module: torch.nn.Module, broadcasts: bool | None) -> None:

@@ -6,7 +6,7 @@ import logging
 import os
 import pickle
 import re
-from collections import OrderedDict
+from collections import Counter, OrderedDict
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import AbstractContextManager, contextmanager, nullcontext
 from importlib import metadata
@@ -18,6 +18,7 @@ import torch.distributed as dist
 from torch import nn
 from torch.optim import Optimizer
 
+from ringsum import ending
 from ringsum.errors import CallMismatch
 from ringsum.torch import DataParallel, Loader, Unsupported, backend, private
 
@@ -54,9 +55,10 @@ class Job:
         self.is_saving = False
         """Whether this worker was among those that agreed on the last checkpoint. One that
         replays would bring back a folder that has been deleted since, with nothing else in it."""
-        self._has_restarted = False
+        self.before_finishing: Callable[[], None] = lambda: None
+        self._result_round: int | None = None
         self._wrote_at: int | None = None
-        """The last step after which this worker was chosen to write."""
+        """The last round in which this worker was chosen to write."""
         self._missing: tuple[int, set[int]] = (-1, set())
         """A step, and the ranks that have been missing from a gather since it."""
 
@@ -80,65 +82,93 @@ class Job:
                 "further start a new job that resumes from this one's checkpoint"
             )
         self.model = DataParallel(module, optimizers, **found | self._settings)
-        self._has_restarted = self.joined_late
+        ending.finish_at_exit(self.model.ring, self._finish)
         return self.model
 
-    def writes(self, path: object = None, *, is_model: bool = True) -> bool:
-        """All workers call it, and it is True on the one that is to write a checkpoint.
+    @property
+    def round(self) -> int:
+        """It grows with every step of the job, even if the script loads an earlier one."""
+        return self.collectives._locate().round
 
-        That is the leader, unless it has died since the last step. Give the `path` if the script
-        chose it: it may count steps for itself, and then a restarted worker calls at other steps.
-        The first worker that calls with the right path then writes.
+    def agree_on_path(self, path: object) -> str | None:
+        """All call it with the path that the script chose, and get the one to save to.
+
+        The script may count steps or epochs for itself, which goes wrong on a worker that has been
+        given a copy of the model. So the others decide. It is None if they make no save here.
         """
-        self.is_saving = False
-        is_repeat = self._has_restarted and path is not None and os.path.exists(str(path))
-        call = (self._has_restarted, str(path), self.joined_late)
+        ring, own = self.collectives._set_up.ring, str(path)
+        copied_at = (ring and ring._core.collective_place()[1]) or 0
+        is_repeat = bool(copied_at) and os.path.exists(own)
         try:
-            with self.over_present(path is None):
-                calls = self.collectives.gather_objects(call, what="paths to save to")
+            calls = self.collectives.gather_objects((copied_at, own), what="paths to save to")
         except CallMismatch as error:
             if not is_repeat:
                 raise Unsupported(
-                    f"{self.collectives.name} saves {path or 'a checkpoint'}, and the others do "
-                    "not. Save on every worker, and not on rank 0 alone, at steps that depend on "
-                    "model.step or the loader's epoch: a count of the script's own starts again "
-                    "when its worker restarts"
+                    f"{self.collectives.name} saves {path}, and the others do not. Save on every "
+                    "worker, and not on rank 0 alone, at steps that depend on model.step or the "
+                    "loader's epoch: a count of the script's own starts again when its worker "
+                    "restarts"
                 ) from error
             calls = {}
-        if is_repeat and len(calls) < min(2, len(self.model.ring.members if self.model else ())):
+        is_alone = is_repeat and len(calls) < min(2, len(ring.members if ring else ()))
+        agreed = None if is_alone else most_trusted([*calls.values()])
+        if agreed != own:
             logger.warning(
-                "%s: it has restarted, and saves %s when the others do not, so nothing is "
-                "written. Count steps with model.step",
-                *(self.collectives.name, path),
+                "%s: it saves %s when the others %s, so nothing is written there. If it has "
+                "restarted, count steps with model.step",
+                *(self.collectives.name, path, f"save {agreed}" if agreed else "do not"),
             )
+        return agreed
+
+    def writes(self, path: object = None, *, is_model: bool = True) -> bool:
+        """All workers call it, and it is True on one: the leader, unless that has died since the
+        last step. Nothing confirms what it writes, so it is for logs and the like."""
+        self.is_saving = False
+        if path is not None and self.agree_on_path(path) != str(path):
             return False
-        usual = min(calls.values(), key=lambda each: each[0], default=call)[1]
-        able = [name for name, (_, each, is_new) in calls.items() if each == usual and not is_new]
-        # Not `.leader`, which would tell the job that the script can end without rank 0.
+        with self.over_present():
+            calls = self.collectives.gather_objects(self.joined_late, what="writers")
+        able = [name for name, is_new in calls.items() if not is_new]
+        # Not `.leader`, which would count as the script's question.
         leader = self.collectives._leader()
         writer = leader if leader in able else next(iter(able), None)
         # One that has yet to count may be hearing the answer that its last process got.
         self.is_saving = self.collectives.name in able and not self.joined_late
-        writes = self.is_saving and writer == self.collectives.name
-        self._wrote_at = self.model.step if writes and self.model else self._wrote_at
-        # A script that chooses its own paths may well leave its last save to rank 0.
-        if writes and is_model and path is None:
-            self.collectives.note_saved()
-        return writes
+        self.note_writer(writer if self.is_saving else None)
+        return self.is_saving and writer == self.collectives.name
+
+    def note_writer(self, name: str | None) -> None:
+        """All have agreed that this worker is there, and stands in for the leader if need be."""
+        if name == self.collectives.name:
+            self._wrote_at = self.round
 
     def writes_unasked(self, *, is_model: bool = True) -> bool:
         """With no call to the others, since a script may save the model on rank 0 alone.
 
         So that rank writes whenever it comes here. If it missed the last step, the leader does too,
-        or whoever has written in the leader's place since then.
+        or whoever has stood in for the leader since then.
         """
         is_leader = self.collectives._leader() == self.collectives.name
-        is_leader |= self.model is not None and self.model.step == self._wrote_at
-        has_trained = self.model is not None and self.model._progress.last_outcome is not None
-        writes = (is_leader or dist.get_rank() == 0) and (has_trained or not self.joined_late)
-        if writes and is_model:
-            self.collectives.note_saved()
-        return writes
+        is_leader |= self.round == self._wrote_at
+        if self.model is None:
+            has_trained = self.collectives._set_up.has_ended  # Under another Trainer.
+        else:
+            has_trained = self.model._progress.last_outcome is not None
+        return (is_leader or dist.get_rank() == 0) and (has_trained or not self.joined_late)
+
+    def declare_at_end(self) -> None:
+        """This step's model has been saved. If no step follows, that is the job's result."""
+        self._result_round = self.round
+
+    def withdraw_result(self) -> None:
+        self._result_round = None
+
+    def _finish(self) -> None:
+        assert self.model is not None
+        self.before_finishing()
+        if self._result_round == self.round:
+            self.model.collectives.declare_result()
+        self.model.collectives.finish()
 
     def gather(self, own: T, what: str = "parts by rank") -> dict[int, T]:
         """By rank, from those that are there. One that has been missing stays out until the next
@@ -243,6 +273,14 @@ class Registered:
                 part.load_state_dict(received(states[name]))
 
 
+def most_trusted(calls: Sequence[tuple[int, str]]) -> str:
+    """Each is the round of a worker's last copy of the model, or 0, and what it says. Only those
+    that have been through the whole job vote, if there are any. A tie goes to the oldest."""
+    oldest_first = sorted(calls, key=lambda call: call[0])
+    voters = [said for copied_at, said in oldest_first if not copied_at or oldest_first[0][0]]
+    return Counter(voters).most_common(1)[0][0]
+
+
 def sendable(state: Any) -> Any:
     """A checkpoint may hold any object, which a copy of the model may not. Single values go as
     numbers, since a joiner's tensors are written in place, and scores share theirs."""
@@ -296,11 +334,11 @@ def release(version: str) -> list[int]:
 @contextmanager
 def overriding(kind: object, **values: Any) -> Iterator[None]:
     """Frameworks decide who writes a checkpoint in read-only properties that look at the rank."""
-    usual = {name: vars(kind).get(name) for name in values}
+    usual = {name: vars(kind)[name] for name in values if name in vars(kind)}
     try:
         for name, value in values.items():
             setattr(kind, name, value)
         yield
     finally:
-        for name, value in usual.items():
-            delattr(kind, name) if value is None else setattr(kind, name, value)
+        for name in values:
+            setattr(kind, name, usual[name]) if name in usual else delattr(kind, name)

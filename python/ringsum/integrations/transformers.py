@@ -4,13 +4,13 @@ import copy
 import inspect
 import json
 import logging
+import os
 import re
 import sys
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import AbstractContextManager, ExitStack
 from dataclasses import fields
 from functools import cached_property, partial
-from pathlib import Path
 from typing import Any
 
 from ringsum.integrations.job import check_version
@@ -37,7 +37,14 @@ from transformers.trainer_pt_utils import LengthGroupedSampler
 
 from ringsum.collectives import Collectives
 from ringsum.exchanges import TooLarge
-from ringsum.integrations.accelerate import Gathering, check_accelerator, check_buffers, unprepared
+from ringsum.integrations import folders
+from ringsum.integrations.accelerate import (
+    Gathering,
+    check_accelerator,
+    check_buffers,
+    let_save_pretrained,
+    unprepared,
+)
 from ringsum.integrations.job import (
     Job,
     overriding,
@@ -46,6 +53,7 @@ from ringsum.integrations.job import (
     sendable,
     start_backend_early,
 )
+from ringsum.integrations.lone_saves import LoneSaves
 from ringsum.torch import Unsupported
 from ringsum.torch.loader import EndlessLoader
 from ringsum.torch.prefetch import loading_settings
@@ -98,7 +106,8 @@ class Trainer(transformers.Trainer):
     current_flos: float
     _train_batch_size: int
     _tr_loss: torch.Tensor
-    _has_trained = False
+    _has_trained = _is_in_draft = False
+    _saved_step: int | None = None
     _loss_before: Any = 0.0
     """The loss since the last log, as it was before this step."""
 
@@ -110,6 +119,7 @@ class Trainer(transformers.Trainer):
         **kwargs: Any,
     ) -> None:
         self._job = Job(ringsum)
+        self._lone_saves = LoneSaves(self._job)
         with overriding(hugging_face, Accelerator=_Accelerator):
             super().__init__(*args, **kwargs)
         self.accelerator._job = self._job
@@ -132,13 +142,16 @@ class Trainer(transformers.Trainer):
         with (
             overriding(hugging_face, skip_first_batches=self.get_resumed_dataloader),
             overriding(self, get_train_dataloader=following),
+            # See `_keep_only_the_best`. The second is release 4's.
+            overriding(hugging_face, sort_checkpoints=lambda *_, **__: []),
+            overriding(self, _sorted_checkpoints=lambda *_, **__: []),
         ):
             return super().train(resume_from_checkpoint, *args, **kwargs)
 
     def is_world_process_zero(self) -> bool:
         """Once training has ended, a script's last save under it does not need rank 0 alive."""
         if self._has_trained:
-            return self._job.writes_unasked(is_model=False)
+            return self._job.writes_unasked()
         return bool(super().is_world_process_zero())
 
     def _following(self, usual: Callable[[], Any]) -> Any:
@@ -262,18 +275,28 @@ class Trainer(transformers.Trainer):
     def store_flos(self) -> None:
         with self._job.over_present():
             self.state.total_flos += float(self._job.collectives.sum(float(self.current_flos)))
+        self._job.note_writer(self._job.collectives.members[0])
         self.current_flos = 0
 
     def save_model(self, output_dir: str | None = None, _internal_call: bool = False) -> None:
-        with ExitStack() if _internal_call else self._writing(self._job.writes_unasked()):
-            super().save_model(output_dir, _internal_call)
+        """On every worker, or on rank 0 alone."""
+        usual = super().save_model
+
+        def write(draft: str) -> None:
+            self._as_writer(lambda: True, usual, draft, True)
+
+        if self._is_in_draft:
+            return write(output_dir or self.args.output_dir)
+        writes = self._lone_saves.save(write, output_dir or self.args.output_dir)
+        if self.args.push_to_hub and not _internal_call:
+            options = {"commit_message": "Model save", "revision": self.args.hub_revision}
+            self._as_writer(lambda: writes, self.push_to_hub, **options)
 
     def save_state(self) -> None:
-        self._as_writer(partial(self._job.writes_unasked, is_model=False), super().save_state)
+        self._as_writer(self._job.writes_unasked, super().save_state)
 
     def save_metrics(self, *args: Any, **kwargs: Any) -> None:
-        writes = partial(self._job.writes_unasked, is_model=False)
-        self._as_writer(writes, super().save_metrics, *args, **kwargs)
+        self._as_writer(self._job.writes_unasked, super().save_metrics, *args, **kwargs)
 
     def _as_writer(self, writes: Callable[[], bool], method: Any, *args: Any, **kwargs: Any) -> Any:
         """What is written under `is_world_process_zero` does not need rank 0 alive."""
@@ -312,7 +335,9 @@ class Trainer(transformers.Trainer):
         assert self._loader is not None
         check_buffers(model, self.args.ddp_broadcast_buffers)
         module = self.accelerator.prepare_model(model, evaluation_mode=True)
+        self._lone_saves.begin()
         wrapper = self._job.wrap(module, [self.optimizer], scaler=self.accelerator.scaler)
+        let_save_pretrained(module, lambda: self._has_trained and self._job.writes_unasked())
         self._loader.follow(wrapper)
         wrapper.track(follower := _Follower(self, self._loader))
         self.callback_handler.callbacks.insert(0, follower)
@@ -336,6 +361,7 @@ class Trainer(transformers.Trainer):
             loss.zero_().add_(self._loss_before + step)
         history, collectives = self.state.log_history, self._job.collectives
         before, logs = len(history), self.control.should_log or self.control.should_evaluate
+        has_hooks = self.control.should_evaluate or self.control.should_save
         with (
             overriding(self, _nested_gather=self._loss_since_logging),  # Until release 5.2.
             overriding(hugging_face, nested_gather=self._loss_since_logging),
@@ -346,6 +372,9 @@ class Trainer(transformers.Trainer):
             # Timings differ, and a joiner takes a part of the job's state from every worker.
             with collectives.over_present():
                 history[before:] = collectives.broadcast_object(history[before:], what="logs")
+        if has_hooks:  # A callback may have called save_model().
+            with collectives.over_present():
+                self._lone_saves.settle()
 
     def _loss_since_logging(self, own: torch.Tensor, _mode: object = None) -> torch.Tensor:
         """Summed over the job's steps, of which a worker that has restarted has made fewer."""
@@ -362,16 +391,58 @@ class Trainer(transformers.Trainer):
         return super()._finalize_training(*args, **kwargs)
 
     def _save_checkpoint(self, model: Any, trial: Any) -> None:
-        self._has_written = writes = self._job.writes()
-        with self._writing(writes), self._job.over_present():
-            if writes:
-                run = self._get_output_dir(trial)
-                self._job.save(Path(run, f"checkpoint-{self.state.global_step}"))
-            super()._save_checkpoint(model, trial)
+        """The best checkpoint changes, and old ones go, only once this one is confirmed."""
+        state, usual, self._has_written = self.state, super()._save_checkpoint, False
+        if self.hp_search_backend is None and trial is None:
+            self.store_flos()
 
-    def _save_rng_state(self, output_dir: str) -> None:
-        if self._job.is_saving:
-            super()._save_rng_state(output_dir)
+        def write_own(folder: str) -> None:
+            if not self.args.save_only_model:
+                self._save_rng_state(folder)
+
+        def write(draft: str, plan: folders.Plan) -> None:
+            def save_to_json(path: str) -> None:
+                with overriding(state, best_model_checkpoint=plan.best):  # And not its draft.
+                    type(state).save_to_json(state, path)
+
+            skipped = dict.fromkeys(("store_flos", "_push_from_checkpoint"), lambda *_: None)
+            best = state.best_model_checkpoint
+            with (
+                overriding(self, _get_output_dir=lambda trial: os.path.dirname(draft), **skipped),
+                overriding(self, _is_in_draft=True),
+                overriding(state, save_to_json=save_to_json, best_model_checkpoint=best),
+            ):
+                self._as_writer(lambda: True, usual, model, trial)
+
+        saved, plan = folders.save(self._job, self._plan_checkpoint(trial), write_own, write)
+        state.best_model_checkpoint, self._has_written = plan.best, saved.is_writer
+        self._saved_step = state.global_step
+        self._job.note_writer(saved.writer if saved.is_writer else None)
+        if self.args.push_to_hub:
+            self._as_writer(lambda: saved.is_writer, self._push_from_checkpoint, plan.path)
+
+    def _plan_checkpoint(self, trial: Any) -> folders.Plan:
+        run, state = self._get_output_dir(trial), self.state
+        path, best = (
+            os.path.join(run, f"checkpoint-{step}")
+            for step in (state.global_step, state.best_global_step)
+        )
+        if best != path and not os.path.exists(best):
+            best = state.best_model_checkpoint
+        surplus = folders.surplus(
+            folders.checkpoints_in(run), path, best, self.args.save_total_limit
+        )
+        return folders.Plan(path, surplus, best=best)
+
+    def _keep_only_the_best(self) -> None:
+        """As Trainer does at the end, where rank 0 would delete whatever it found."""
+        if self.args.save_total_limit != 1:
+            return
+        best, others = self.state.best_model_checkpoint, []
+        if best is not None and os.path.isdir(best):
+            found = folders.checkpoints_in(self._get_output_dir(getattr(self, "_trial", None)))
+            others = [each for each in found if os.path.realpath(each) != os.path.realpath(best)]
+        self._job.collectives.remove(others)
 
     def _load_optimizer_and_scheduler(self, checkpoint: str | None) -> None:
         device = self.args.device  # Version 4 loads to it, and PyTorch cannot load to "cpu:0".
@@ -524,8 +595,12 @@ class _Follower(transformers.TrainerCallback):
 
     def on_train_end(self, args: Any, state: TrainerState, *_: Any, **__: Any) -> None:
         self._loader.warn_of_samples_left()
+        self._trainer._keep_only_the_best()
         self._trainer._has_trained = True
         state.is_world_process_zero = self._trainer.is_world_process_zero()
+        # Only the worker that the script's own last files are left to can vouch for the job.
+        if state.is_world_process_zero and self._trainer._saved_step == state.global_step:
+            self._trainer._job.declare_at_end()
 
     def fingerprint(self) -> bytes:
         """Of what decides when training stops. A script may log on one worker alone."""

@@ -1,0 +1,457 @@
+"""Jobs of Trainer and Accelerate whose writer is lost, or one of whose workers restarts.
+
+Workers are forked, to save their imports. Every weight equals the number of steps that it has had.
+"""
+
+import errno
+import json
+import os
+import signal
+import sys
+import time
+from contextlib import suppress
+from pathlib import Path
+
+import accelerate  # noqa: F401
+import pytest
+import ringsum.torch
+import torch
+import torch._dynamo
+import transformers
+from safetensors.torch import load_file
+from torch.utils.data import DataLoader
+from transformers import EarlyStoppingCallback, TrainerCallback
+from transformers import Trainer as _  # noqa: F401
+
+SAMPLES = [{"x": torch.ones(4), "labels": index} for index in range(840)]
+HELD_OUT = SAMPLES[:24]
+RANK = None
+
+
+def run(work, workers, *, restarts=False, **settings):
+    """Returns once all have ended but those that a fault has stopped. None may fail."""
+    run.jobs += 1
+    settings |= {"coordinator": URL, "workers": workers, "job": f"job{run.jobs}", "bits": 32}
+    settings |= {"min_workers": 1, "threads": 1, "state_dir": Path("state").absolute()}
+    os.environ.update({f"RINGSUM_{key.upper()}": str(value) for key, value in settings.items()})
+    ranks = {}
+
+    def start(rank):
+        global RANK
+        if not (pid := os.fork()):
+            RANK = rank
+            os.environ.update(RANK=str(rank), LOCAL_RANK=str(rank), WORLD_SIZE=str(workers))
+            work()
+            sys.exit()
+        ranks[pid] = rank
+
+    for rank in range(workers):
+        start(rank)
+    try:
+        while any(restarts or not Path(f"down-{pid}").exists() for pid in ranks):
+            pid, status = os.waitpid(-1, os.WNOHANG)
+            if not pid:
+                time.sleep(0.02)
+            elif Path(f"down-{pid}").exists():
+                rank = ranks.pop(pid)
+                if restarts:
+                    start(rank)
+            else:
+                rank, code = ranks.pop(pid), os.waitstatus_to_exitcode(status)
+                assert not code, f"rank {rank} exited with {code}"
+    finally:
+        for pid in ranks if RANK is None else ():
+            os.kill(pid, signal.SIGKILL)
+
+
+run.jobs = 0
+
+
+def fail_once(stage, fault="SIGKILL"):
+    """The first worker that comes here is killed or frozen."""
+    with suppress(FileExistsError):
+        Path(f"fault-{stage}").touch(exist_ok=False)
+        Path(f"down-{os.getpid()}").touch()
+        os.kill(os.getpid(), getattr(signal, fault))
+        while fault == "SIGTERM":
+            time.sleep(1)
+
+
+def wake_all(fault="SIGSTOP"):
+    """Returns their process ids."""
+    pids = [int(path.name[5:]) for path in Path().glob("down-*") if fault == "SIGSTOP"]
+    for pid in pids:
+        Path(f"down-{pid}").unlink()
+        os.kill(pid, signal.SIGCONT)
+    return pids
+
+
+def wait_for(*names):
+    while not all(Path(name).exists() for name in names):
+        time.sleep(0.02)
+
+
+def call_at_stages(call):
+    """In a save, and in the removal that follows it."""
+    from ringsum.drafts import Draft
+
+    def around(name, usual):
+        def method(self):
+            call(f"before {name}")
+            usual(self)
+            call(f"after {name}")
+
+        setattr(Draft, name, method)
+
+    around("publish", Draft.publish)
+    around("remove", Draft.remove)
+    call_before_the_optimizer_is_saved(lambda: call("writing"))
+
+
+def call_before_the_optimizer_is_saved(call):
+    usual = torch.save
+
+    def save(state, path, **options):
+        if Path(path).name.startswith("optimizer"):
+            call()
+        usual(state, path, **options)
+
+    torch.save = save
+
+
+def fill_the_disk():
+    raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+
+
+def is_back(model, name="w0"):
+    """For a loop that goes on until a worker has been away and has counted again."""
+    is_there = name in model.last_step.members
+    if not is_there and model.ring.name in model.last_step.members:
+        time.sleep(0.1)
+    return is_there and bool([*Path().glob("fault-*")])
+
+
+def steps_in(folder):
+    return round(load_file(f"{folder}/model.safetensors")["weight"][0].item())
+
+
+def assert_is_whole(folder, step):
+    assert steps_in(folder) == torch.load(f"{folder}/ringsum.pt")["model"]["step"] == step
+    assert [*Path(folder).glob("optimizer.*")]
+
+
+class Model(transformers.PreTrainedModel):
+    config_class = transformers.PretrainedConfig
+
+    def __init__(self):
+        super().__init__(transformers.PretrainedConfig())
+        self.weight = torch.nn.Parameter(torch.zeros(4))
+        self.post_init()
+
+    def forward(self, x, labels):
+        return {"loss": -self.weight.sum(), "logits": x}
+
+    def state_dict(self, *args, **kwargs):
+        self.on_state_dict()
+        return super().state_dict(*args, **kwargs)
+
+    def on_state_dict(self):
+        pass
+
+
+def trainer_with(*callbacks, best_step=None, on_labels=lambda _: None, **options):
+    from ringsum.integrations.transformers import Trainer
+
+    def score(result):
+        on_labels(result.label_ids.tolist())
+        return {"error": abs(trainer.state.global_step - (best_step or 0))}
+
+    if best_step:
+        options |= {"metric_for_best_model": "error", "greater_is_better": False}
+        options |= {"load_best_model_at_end": True, "eval_strategy": "steps"}
+    options |= {"optim": "sgd", "learning_rate": 1.0, "lr_scheduler_type": "constant"}
+    options |= {"max_grad_norm": 0, "per_device_eval_batch_size": 2, "logging_strategy": "no"}
+    options |= {"use_cpu": True, "disable_tqdm": True, "report_to": []}
+    arguments = transformers.TrainingArguments("out", **options)
+    trainer = Trainer(
+        Model(), arguments, None, SAMPLES, HELD_OUT, compute_metrics=score, callbacks=[*callbacks]
+    )
+    return trainer
+
+
+def checkpoints():
+    return sorted(int(path.name[11:]) for path in Path("out").glob("checkpoint-*"))
+
+
+def accelerated():
+    """Returns the steps of a loop too, as this process counts them."""
+    from ringsum.integrations.accelerate import Accelerator
+
+    accelerator, module = Accelerator(cpu=True), Model()
+    model, optimizer, loader = accelerator.prepare(
+        module, torch.optim.SGD(module.parameters(), 1.0), DataLoader(SAMPLES * 10)
+    )
+
+    def steps():
+        for count, batch in enumerate(loader, 1):
+            accelerator.backward(model(**batch)["loss"])
+            optimizer.step()
+            optimizer.zero_grad()
+            yield count
+
+    return accelerator, model, steps()
+
+
+def trainer_loses_writers(fault):
+    """Each writer is lost at a later stage than the last, the first as it saves the best."""
+    stages = {2: "writing", 3: "before publish", 4: "after publish"}
+    stages |= {5: "before remove", 6: "after remove"}
+
+    class Check(TrainerCallback):
+        def on_save(self, args, state, control, **_):
+            Path(f"saved-{os.getpid()}").touch()
+            if len(stages) != RANK:
+                return
+            if (step := state.global_step) == 7:
+                for path in Path().glob("saved-*"):
+                    path.unlink()
+                wait_for(*(f"saved-{pid}" for pid in wake_all(fault)))
+            assert checkpoints() == ([2, step] if step > 2 else [*range(1, step + 1)])
+            for each in checkpoints():
+                assert_is_whole(f"out/checkpoint-{each}", each)
+            saved = json.loads(Path(f"out/checkpoint-{step}/trainer_state.json").read_text())
+            best = f"out/checkpoint-{min(step, 2)}"
+            assert saved["best_model_checkpoint"] == state.best_model_checkpoint == best
+
+    def work():
+        options = {"max_steps": 8, "eval_steps": 1, "save_steps": 1, "save_total_limit": 2}
+        trainer = trainer_with(Check(), best_step=2, **options)
+        call_at_stages(
+            lambda stage: stages.get(trainer.state.global_step) == stage and fail_once(stage, fault)
+        )
+        trainer.train()
+        trainer.save_model("final")
+
+    run(work, len(stages) + 1)
+    assert len([*Path().glob("fault-*")]) == len(stages)
+    assert checkpoints() == [2, 8] and steps_in("final") == 2
+
+
+def accelerate_loses_writers(fault):
+    """All save under one name, beside a file of the script's and one of each rank's."""
+    stages = {2: "writing", 3: "before publish", 4: "after publish"}
+
+    def work():
+        accelerator, model, steps = accelerated()
+        accelerator.register_save_state_pre_hook(
+            lambda _, __, folder: Path(folder, f"rank-{RANK}").write_text(str(model.step))
+        )
+        call_at_stages(lambda stage: stages.get(model.step) == stage and fail_once(stage, fault))
+        for step in steps:
+            accelerator.save_state("latest")
+            Path(f"saved-{os.getpid()}-{step}").touch()
+            if len(stages) == RANK:
+                if step == 5:
+                    wait_for(*(f"saved-{pid}-5" for pid in wake_all(fault)))
+                assert_is_whole("latest", step)
+                assert Path(f"latest/rank-{RANK}").read_text() == str(step)
+                assert Path(f"latest/random_states_{RANK}.pkl").exists()
+                assert Path("latest/notes").exists()
+            if step == 6:
+                break
+        accelerator.save_model(model, "final")
+
+    Path("latest").mkdir()
+    Path("latest/notes").touch()
+    run(work, len(stages) + 1)
+    assert len([*Path().glob("fault-*")]) == len(stages) and steps_in("final") == 6
+
+
+def disks_fill():
+    def trainer_work():
+        options = {"max_steps": 4, "eval_steps": 1, "save_steps": 1, "save_total_limit": 1}
+        trainer = trainer_with(best_step=2, **options)
+        call_before_the_optimizer_is_saved(
+            lambda: trainer.state.global_step > 1 and fill_the_disk()
+        )
+        with pytest.raises(ringsum.Error, match="No space left"):
+            trainer.train()
+        assert trainer.state.best_model_checkpoint == "out/checkpoint-1"
+
+    def accelerate_work():
+        accelerator, model, steps = accelerated()
+        call_before_the_optimizer_is_saved(lambda: model.step > 1 and fill_the_disk())
+        next(steps), accelerator.save_state("latest"), next(steps)
+        with pytest.raises(ringsum.Error, match="No space left"):
+            accelerator.save_state("latest")
+
+    run(trainer_work, 2)
+    assert os.listdir("out") == ["checkpoint-1"]
+    assert_is_whole("out/checkpoint-1", 1)
+    run(accelerate_work, 2)
+    assert_is_whole("latest", 1)
+
+
+def last_save_loses_its_writer(fault):
+    """Trainer's goes beside its checkpoints, of which only the best is kept."""
+
+    def trainer_work():
+        options = {"max_steps": 3, "eval_steps": 1, "save_steps": 1, "save_total_limit": 1}
+        (trainer := trainer_with(best_step=2, **options)).train()
+        trainer.model.on_state_dict = lambda: fail_once("trainer", fault)
+        trainer.save_model()
+
+    def accelerate_work():
+        accelerator, model, steps = accelerated()
+        next(steps)
+        model.module.on_state_dict = lambda: fail_once("accelerate", fault)
+        accelerator.save_model(model, "final")
+
+    run(trainer_work, 3)
+    assert steps_in("out") == 2 and checkpoints() == [2]
+    run(accelerate_work, 3)
+    assert steps_in("final") == 1 and not [*Path("final").glob("*.draft")]
+
+
+def rank_0_dies_in_the_last_evaluation(saver):
+    def work():
+        options = {"max_steps": 2, "eval_strategy": "steps", "eval_steps": 2}
+        options["save_strategy"] = "no" if saver == "save_model" else "steps"
+        trainer = trainer_with(on_labels=lambda _: RANK or fail_once("evaluation"), **options)
+        trainer.train()
+        if saver == "save_model":
+            trainer.save_model("final")
+        elif trainer.is_world_process_zero():
+            trainer.model.save_pretrained("final")
+
+    run(work, 3)
+    assert steps_in("final") == 2
+
+
+class Restart(TrainerCallback):
+    """Rank 0 is killed at a step. Once it is back, the job goes on to a multiple of 4."""
+
+    def __init__(self, step):
+        self.step, self.is_back = step, False
+
+    def on_step_end(self, args, state, control, **_):
+        if RANK == 0 and state.global_step == self.step:
+            fail_once("restart")
+        is_late = state.global_step > self.step
+        control.should_training_stop = self.is_back and not state.global_step % 4
+        self.is_back |= is_late and is_back(self.trainer.model_wrapped)
+
+
+def trainer_restarts_after_a_resume(workers):
+    """Trainer keeps the checkpoint's intervals and callbacks, and not those that it is given."""
+
+    def work(resumes):
+        restart = Restart(6 if resumes else 10**4)
+        options = {"max_steps": 10**4 if resumes else 4, "eval_steps": 1 if resumes else 2}
+        options |= {"save_steps": 3 if resumes else 4}
+        stopping = EarlyStoppingCallback(1 if resumes else 10**4)
+        restart.trainer = trainer = trainer_with(
+            *(restart, stopping),
+            **options | {"best_step": 4, "restore_callback_states_from_checkpoint": True},
+        )
+        trainer.train(resume_from_checkpoint=resumes)
+        assert trainer.pop_callback(EarlyStoppingCallback).early_stopping_patience == 10**4
+        trainer.save_model("final")
+
+    run(lambda: work(False), 2)
+    run(lambda: work(True), int(workers), restarts=True)
+    assert checkpoints() == [*range(4, checkpoints()[-1] + 1, 4)] and checkpoints()[-1] > 6
+    assert steps_in("final") == 4
+
+
+def trainer_restarts_after_a_best_score_with_no_checkpoint():
+    def work():
+        options = {"max_steps": 10**4, "eval_steps": 1, "save_steps": 2, "save_total_limit": 2}
+        restart = Restart(5)
+        restart.trainer = trainer = trainer_with(restart, best_step=3, **options)
+        trainer.train()
+        assert trainer.state.best_model_checkpoint == "out/checkpoint-2"
+        trainer.save_model("final")
+
+    run(work, 2, restarts=True)
+    assert steps_in("final") == 2
+
+
+def trainer_restarts_and_evaluates_in_a_random_order():
+    def check(labels):
+        assert sorted(labels) == [*range(len(HELD_OUT))]
+
+    def work():
+        options = {"max_steps": 10**4, "eval_strategy": "steps", "eval_steps": 1}
+        restart = Restart(2)
+        restart.trainer = trainer = trainer_with(restart, on_labels=check, **options)
+        lengths = [*range(len(HELD_OUT))]
+        trainer._get_eval_sampler = lambda _: transformers.trainer_pt_utils.LengthGroupedSampler(
+            2, lengths=lengths
+        )
+        trainer.train()
+
+    run(work, 2, restarts=True)
+
+
+def accelerate_restarts_after_a_resume(workers):
+    def work(resumes):
+        accelerator, model, steps = accelerated()
+        if resumes:
+            accelerator.load_state("step-2")
+        for _ in steps:
+            accelerator.save_state(f"step-{model.step}")
+            if (RANK, model.step) == (0, 4):
+                fail_once("restart")
+            if model.step > 4 and is_back(model) if resumes else model.step == 2:
+                break
+
+    run(lambda: work(False), 2)
+    run(lambda: work(True), int(workers), restarts=True)
+    assert len(saved := [*Path().glob("step-*")]) > 4
+    for step in range(1, len(saved) + 1):
+        assert_is_whole(f"step-{step}", step)
+
+
+def accelerate_loads_on_a_worker_that_has_yet_to_count():
+    def work():
+        accelerator, model, steps = accelerated()
+        for _ in steps:
+            if model.step == 1:
+                accelerator.save_state("best")
+                continue
+            accelerator.load_state("best")
+            assert model.module.weight[0] == 1
+            if RANK == 0:
+                fail_once("restart")
+            if not model.ring.joined_late and model.last_step.step > 1 and is_back(model):
+                break
+
+    run(work, 2, restarts=True)
+
+
+def accelerate_is_given_an_old_name_by_rank_0():
+    """It is frozen for longer than history lasts, so its own count falls behind."""
+
+    def work():
+        accelerator, model, steps = accelerated()
+        for count in steps:
+            accelerator.save_state(f"step-{count}")
+            if (RANK, model.step) == (0, 2):
+                fail_once("frozen", "SIGSTOP")
+            if (RANK, model.step) == (1, 8):
+                wake_all()
+            if model.step > 8 and is_back(model):
+                break
+        Path("steps").write_text(str(model.step))
+
+    run(work, 2, history=0)
+    for step in range(1, int(Path("steps").read_text()) + 1):
+        assert_is_whole(f"step-{step}", step)
+
+
+if __name__ == "__main__":
+    URL, folder, case, *arguments = sys.argv[1:]
+    os.chdir(folder)
+    transformers.logging.disable_progress_bar()
+    globals()[case](*arguments)

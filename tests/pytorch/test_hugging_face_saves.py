@@ -1,0 +1,116 @@
+"""What Trainer and Accelerate have saved stays saved, and a restart changes no result of theirs."""
+
+import os
+import subprocess
+from pathlib import Path
+
+import pytest
+import ringsum
+from launching import command
+from ringsum.integrations.folders import checkpoints_in, surplus
+from ringsum.integrations.job import most_trusted
+from ringsum.integrations.lone_saves import Turn, write_into
+
+FAULTS = ["SIGKILL", "SIGSTOP"]
+
+
+@pytest.fixture
+def run(tmp_path):
+    def run(*case):
+        env = os.environ | {"OMP_NUM_THREADS": "1", "CUDA_VISIBLE_DEVICES": ""}
+        with ringsum.Coordinator() as coordinator:
+            script = command("hugging_face_faults.py", coordinator.url, tmp_path, *case)
+            assert subprocess.run(script, env=env).returncode == 0
+
+    return run
+
+
+@pytest.mark.parametrize("fault", FAULTS)
+def test_trainers_best_and_last_checkpoints_outlive_a_writer_lost_at_any_stage(run, fault):
+    run("trainer_loses_writers", fault)
+
+
+@pytest.mark.parametrize("fault", FAULTS)
+def test_accelerates_state_outlives_a_writer_lost_at_any_stage(run, fault):
+    run("accelerate_loses_writers", fault)
+
+
+def test_a_full_disk_raises_on_all_and_leaves_the_old_checkpoint(run):
+    run("disks_fill")
+
+
+def test_another_worker_makes_the_last_save_if_its_writer_dies_in_it(run):
+    run("last_save_loses_its_writer", "SIGKILL")
+
+
+@pytest.mark.parametrize("saver", ["save_model", "save_pretrained"])
+def test_the_model_is_saved_if_rank_0_dies_after_the_last_step(run, saver):
+    run("rank_0_dies_in_the_last_evaluation", saver)
+
+
+@pytest.mark.parametrize("workers", [2, 3])
+@pytest.mark.parametrize("framework", ["accelerate", "trainer"])
+def test_a_worker_restarts_in_a_job_that_was_resumed(run, framework, workers):
+    run(f"{framework}_restarts_after_a_resume", workers)
+
+
+def test_a_restarted_worker_knows_which_folder_is_the_best(run):
+    run("trainer_restarts_after_a_best_score_with_no_checkpoint")
+
+
+def test_an_evaluation_in_a_random_order_has_each_sample_once_after_a_restart(run):
+    run("trainer_restarts_and_evaluates_in_a_random_order")
+
+
+def test_a_restarted_worker_loads_a_state_before_it_has_counted(run):
+    run("accelerate_loads_on_a_worker_that_has_yet_to_count")
+
+
+def test_a_rank_0_that_has_missed_steps_does_not_name_the_checkpoint(run):
+    run("accelerate_is_given_an_old_name_by_rank_0")
+
+
+def test_workers_that_missed_no_step_outvote_any_number_that_did():
+    assert most_trusted([(7, "old"), (9, "old"), (0, "new")]) == "new"
+    assert most_trusted([(7, "old"), (9, "new"), (8, "new")]) == "new"
+    assert most_trusted([(9, "old"), (7, "new")]) == "new"
+
+
+@pytest.mark.parametrize("pause", ["before", "writing", "renaming"])
+def test_a_lone_save_never_replaces_a_later_one(tmp_path, monkeypatch, pause):
+    def overtake(stage):
+        if stage == pause:
+            monkeypatch.undo()
+            assert write_into(tmp_path, Turn("run", 2, 0), lambda draft: fill(draft, "new"))
+
+    def fill(draft, text):
+        os.makedirs(draft, exist_ok=True)
+        Path(draft, "weights").write_text(text)
+
+    def write(draft):
+        overtake("writing")
+        fill(draft, "old")
+        usual = Path.replace
+        monkeypatch.setattr(Path, "replace", lambda *paths: (overtake("renaming"), usual(*paths)))
+
+    overtake("before")
+    assert not write_into(tmp_path, Turn("run", 1, 0), write)
+    assert (tmp_path / "weights").read_text() == "new"
+    assert write_into(tmp_path, Turn("next", 1, 0), lambda draft: fill(draft, "next run's"))
+
+
+def test_rotation_spares_the_best_and_is_not_misled_by_a_folder_that_was_touched(tmp_path):
+    for step, time in (900, 1), (10, 100), (20, 200), (30, 300), (40, None):
+        (folder := tmp_path / f"checkpoint-{step}").mkdir()
+        if time:
+            (folder / "trainer_state.json").touch()
+            os.utime(folder / "trainer_state.json", (time, time))
+    (tmp_path / "checkpoint-10/adapter").touch()
+    found = checkpoints_in(str(tmp_path))
+    assert [Path(each).name[11:] for each in found] == ["40", "900", "10", "20", "30"]
+    new = str(tmp_path / "checkpoint-50")
+    assert surplus(found, new, None, 2) == tuple(found[:4])
+    assert surplus(found, new, found[2], 3) == (*found[:2], found[3])
+    assert surplus(found, new, found[2], 1) == (*found[:2], *found[3:])
+    assert surplus(found, found[4], found[4], 2) == tuple(found[:3])
+    assert surplus(found, new, None, None) == ()

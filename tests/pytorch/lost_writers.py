@@ -56,6 +56,8 @@ class Faults:
         if self.has_frozen:
             self.has_frozen = False
             note("woke")
+            if len(notes("woke")) > 1:
+                die()  # A process that keeps freezing is kept out for longer and longer.
         frozen = len(notes("frozen"))
         is_overtaken = frozen > len(notes("woke")) and self.epoch > notes("faults")[-1]
         if is_overtaken and once(f"wake-{frozen}"):

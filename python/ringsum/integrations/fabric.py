@@ -184,6 +184,25 @@ class _NoSync(fabric.strategies.strategy._BackwardSyncControl):
         return module.no_sync() if enabled and isinstance(module, DataParallel) else nullcontext()
 
 
+def _reach_our_wrapper(usual: Callable[[Any, str], Any]) -> Callable[[Any, str], Any]:
+    """Fabric's wrapper looks past ours, and so would have no `step`, `save` or `is_leader`."""
+
+    def attribute(module: Any, name: str) -> Any:
+        try:
+            return usual(module, name)
+        except AttributeError:
+            ours = vars(module).get("_modules", {}).get("_forward_module")
+            if name.startswith("_") or not isinstance(ours, DataParallel):
+                raise
+            return getattr(ours, name)
+
+    return attribute
+
+
+_Wrapper: Any = fabric.wrappers._FabricModule
+_Wrapper.__getattr__ = _reach_our_wrapper(_Wrapper.__getattr__)
+
+
 def _local(path: Any) -> str | None:
     """None for an address such as s3://bucket/last.ckpt."""
     name = os.fspath(path).removeprefix("file://")

@@ -53,13 +53,15 @@ def _predict(job: Job, loop: Any) -> Any:
 
 
 class _Pass(ExitStack):
-    """One run of a loop. Its samples are cut as DDP would cut them for the workers that are there."""
+    """One run of a loop. Its samples are cut as DDP would, for the workers that are there."""
 
     def __init__(self, job: Job, loop: Any) -> None:
         super().__init__()
         self._job, self._loop = job, loop
         self._ranks: list[int] = []
         self._loaders: list[Any] = []
+        self._movable: dict[int, Any] = {}
+        """Those that can be cut anew, by index."""
         self._wrap(loop, "setup_data", self._share)
 
     def _wrap(self, owner: object, name: str, method: Callable[..., Any]) -> None:
@@ -70,14 +72,15 @@ class _Pass(ExitStack):
         if self._loop.skip:
             return
         self._loaders = self._loop._combined_loader.flattened
+        self._movable = {at: each for at, each in enumerate(self._loaders) if _is_movable(each)}
         self._ranks = ranks = self._job.present("evaluators")
         self._check_can_cover(ranks)
         # Any other worker only listens, and must make as many calls as these do.
         place = ranks.index(dist.get_rank()) if dist.get_rank() in ranks else 0
         batches = self._loop.max_batches
         self.callback(batches.__setitem__, slice(None), [*batches])
-        for index, loader in enumerate(self._loaders):
-            if _is_movable(loader) and 0 < len(ranks) < dist.get_world_size():
+        for index, loader in self._movable.items():
+            if 0 < len(ranks) < dist.get_world_size():
                 self.enter_context(_moved(_sampler(loader), place, len(ranks)))
                 batches[index] = self._batches(loader)
 
@@ -89,7 +92,8 @@ class _Pass(ExitStack):
 
     def _check_can_cover(self, ranks: Sequence[int]) -> None:
         gone = sorted({*range(dist.get_world_size())} - {*ranks})
-        if not gone or all(_is_movable(each) or _is_whole(each) for each in self._loaders):
+        fixed = (each for at, each in enumerate(self._loaders) if at not in self._movable)
+        if not gone or all(map(_is_whole, fixed)):
             return
         why = (
             f"ranks {gone} are gone, and the others cannot read their samples from a stream or "
@@ -165,8 +169,8 @@ class _Prediction(_Pass):
             }
             parts = {rank: parts[rank] + more[rank] for rank in ranks}
             for first, stride in more.get(dist.get_rank(), ()):
-                for index, loader in enumerate(self._loaders):
-                    if _is_movable(loader) and first < len(_sampler(loader).dataset):
+                for index, loader in self._movable.items():
+                    if first < len(_sampler(loader).dataset):
                         with _moved(_sampler(loader), first, stride):
                             self._go_on(index, loader)
 

@@ -1,6 +1,7 @@
 """Jobs of Trainer and Accelerate whose writer is lost, or one of whose workers restarts.
 
-Workers are forked, to save their imports. Every weight equals the number of steps that it has had.
+Each line of input names a case. Cases and workers are forked, to save their imports.
+Every weight equals the number of steps that it has had.
 """
 
 import errno
@@ -12,16 +13,14 @@ import time
 from contextlib import suppress
 from pathlib import Path
 
-import accelerate  # noqa: F401
 import pytest
 import ringsum.torch
 import torch
 import torch._dynamo
-import transformers
+import transformers.trainer
 from safetensors.torch import load_file
 from torch.utils.data import DataLoader
 from transformers import EarlyStoppingCallback, TrainerCallback
-from transformers import Trainer as _  # noqa: F401
 
 SAMPLES = [{"x": torch.ones(4), "labels": index} for index in range(840)]
 HELD_OUT = SAMPLES[:24]
@@ -34,6 +33,7 @@ def run(work, workers, *, restarts=False, **settings):
     settings |= {"coordinator": URL, "workers": workers, "job": f"job{run.jobs}", "bits": 32}
     settings |= {"min_workers": 1, "threads": 1, "state_dir": Path("state").absolute()}
     os.environ.update({f"RINGSUM_{key.upper()}": str(value) for key, value in settings.items()})
+    os.environ.update(MASTER_ADDR="127.0.0.1", MASTER_PORT="1")  # Only Accelerate looks at them.
     ranks = {}
 
     def start(rank):
@@ -124,11 +124,11 @@ def fill_the_disk():
 
 
 def is_back(model, name="w0"):
-    """For a loop that goes on until a worker has been away and has counted again."""
+    """For a loop that goes on until a worker that has been away has counted again."""
     is_there = name in model.last_step.members
     if not is_there and model.ring.name in model.last_step.members:
         time.sleep(0.1)
-    return is_there and bool([*Path().glob("fault-*")])
+    return is_there
 
 
 def steps_in(folder):
@@ -408,7 +408,8 @@ def accelerate_restarts_after_a_resume(workers):
 
     run(lambda: work(False), 2)
     run(lambda: work(True), int(workers), restarts=True)
-    assert len(saved := [*Path().glob("step-*")]) > 4
+    saved = [*Path().glob("step-*")]
+    assert len(saved) > 4
     for step in range(1, len(saved) + 1):
         assert_is_whole(f"step-{step}", step)
 
@@ -417,14 +418,14 @@ def accelerate_loads_on_a_worker_that_has_yet_to_count():
     def work():
         accelerator, model, steps = accelerated()
         for _ in steps:
-            if model.step == 1:
+            if (step := model.last_step.number) == 0:
                 accelerator.save_state("best")
                 continue
             accelerator.load_state("best")
             assert model.module.weight[0] == 1
             if RANK == 0:
                 fail_once("restart")
-            if not model.ring.joined_late and model.last_step.step > 1 and is_back(model):
+            if step > 1 and is_back(model):
                 break
 
     run(work, 2, restarts=True)
@@ -451,7 +452,13 @@ def accelerate_is_given_an_old_name_by_rank_0():
 
 
 if __name__ == "__main__":
-    URL, folder, case, *arguments = sys.argv[1:]
-    os.chdir(folder)
     transformers.logging.disable_progress_bar()
-    globals()[case](*arguments)
+    answers = open(os.dup(1), "w")  # noqa: SIM115
+    while line := sys.stdin.readline():
+        if not (child := os.fork()):
+            URL, folder, case, *arguments = json.loads(line)
+            os.chdir(folder)
+            log = os.open("log", os.O_WRONLY | os.O_CREAT | os.O_APPEND)
+            os.dup2(log, 1), os.dup2(log, 2), answers.close()
+            sys.exit(globals()[case](*arguments))
+        print(os.waitstatus_to_exitcode(os.waitpid(child, 0)[1]), file=answers, flush=True)

@@ -1,7 +1,11 @@
 """What Trainer and Accelerate have saved stays saved, and a restart changes no result of theirs."""
 
+import json
 import os
+import signal
 import subprocess
+from contextlib import closing
+from functools import partial
 from pathlib import Path
 
 import pytest
@@ -14,15 +18,44 @@ from ringsum.integrations.lone_saves import Turn, write_into
 FAULTS = ["SIGKILL", "SIGSTOP"]
 
 
-@pytest.fixture
-def run(tmp_path):
-    def run(*case):
-        env = os.environ | {"OMP_NUM_THREADS": "1", "CUDA_VISIBLE_DEVICES": ""}
-        with ringsum.Coordinator() as coordinator:
-            script = command("hugging_face_faults.py", coordinator.url, tmp_path, *case)
-            assert subprocess.run(script, env=env).returncode == 0
+class Cases:
+    """The process that forks each case. One that has not answered is ended with all its workers."""
 
-    return run
+    process = None
+
+    def run(self, folder, *case):
+        env = os.environ | {"OMP_NUM_THREADS": "1", "CUDA_VISIBLE_DEVICES": ""}
+        pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}
+        self.process = self.process or subprocess.Popen(
+            command("hugging_face_faults.py"), env=env, start_new_session=True, **pipes
+        )
+        try:
+            with ringsum.Coordinator() as coordinator:
+                line = json.dumps([coordinator.url, str(folder), *case])
+                print(line, file=self.process.stdin, flush=True)
+                assert self.process.stdout.readline() == "0\n"
+        except BaseException:
+            self.close()
+            raise
+        finally:
+            print(*(log.read_text() for log in folder.glob("log")))
+
+    def close(self):
+        if process := self.process:
+            self.process = None
+            os.killpg(process.pid, signal.SIGKILL)
+            process.communicate()
+
+
+@pytest.fixture(scope="module")
+def cases():
+    with closing(Cases()) as cases:
+        yield cases
+
+
+@pytest.fixture
+def run(cases, tmp_path):
+    return partial(cases.run, tmp_path)
 
 
 @pytest.mark.parametrize("fault", FAULTS)

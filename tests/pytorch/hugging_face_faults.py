@@ -112,7 +112,7 @@ def call_before_the_optimizer_is_saved(call):
     usual = torch.save
 
     def save(state, path, **options):
-        if Path(path).name.startswith("optimizer"):
+        if os.path.basename(str(path)).startswith("optimizer"):
             call()
         usual(state, path, **options)
 

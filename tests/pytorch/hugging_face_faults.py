@@ -338,7 +338,7 @@ class Restart(TrainerCallback):
         if RANK == 0 and state.global_step == self.step:
             fail_once("restart")
         is_late = state.global_step > self.step
-        control.should_training_stop = self.is_back and not state.global_step % 4
+        control.should_training_stop |= self.is_back and not state.global_step % 4
         self.is_back |= is_late and is_back(self.trainer.model_wrapped)
 
 

@@ -251,7 +251,7 @@ class Accelerator(Gathering):
                 usual(folder, *args, **kwargs)
 
         plan = folders.Plan(path, merges=folders.cannot_be_replaced(path))
-        folders.save(self._job, plan, write, write)
+        folders.save(self._job, plan, write, write, is_doubtful=path != os.fspath(output_dir))
         config.iteration += 1
         return Path(path)
 

@@ -37,6 +37,8 @@ def save(
     plan: Plan,
     write_own: Callable[[str], object],
     write: Callable[[str, Plan], object],
+    *,
+    is_doubtful: bool = False,
 ) -> tuple[Saved, Plan]:
     """All call it. Each runs `write_own` in a folder of its own, and the writer runs `write`."""
     with tempfile.TemporaryDirectory(prefix="ringsum-") as scratch:
@@ -61,7 +63,9 @@ def save(
                 _keep_the_rest(Path(plan.path), Path(draft))
             return {"files": written}
 
-        saved = job.collectives.save(fill, plan.path, remove=plan.remove, merge=plan.merges)
+        saved = job.collectives.save(
+            fill, plan.path, remove=plan.remove, merge=plan.merges, is_doubtful=is_doubtful
+        )
         if job.collectives.name in parts and not job.joined_late:
             for name in set(kept).difference(saved.value["files"]):
                 _add(Path(scratch, name), Path(plan.path, name))

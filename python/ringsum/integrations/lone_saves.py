@@ -14,6 +14,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import NamedTuple
 
+from ringsum.drafts import _sync
 from ringsum.errors import CallMismatch, CollectiveTimeout, Error, Unfinished
 from ringsum.integrations.folders import alone
 from ringsum.integrations.job import Job
@@ -129,7 +130,8 @@ def write_into(folder: Path, turn: Turn, write: Callable[[str], object]) -> bool
         if not (entries := sorted(draft.iterdir())):
             raise Error(f"nothing was written for {folder}")
         for each in draft.rglob("*"):
-            _sync(each)
+            if not each.is_symlink():
+                _sync(each)
         for entry in entries:
             _move(entry, folder / entry.name)
         _sync(folder)
@@ -176,11 +178,3 @@ def _move(source: Path, target: Path) -> None:
         _sync(target)
     else:
         source.replace(target)
-
-
-def _sync(path: Path) -> None:
-    descriptor = os.open(path, os.O_RDONLY)
-    try:
-        os.fsync(descriptor)
-    finally:
-        os.close(descriptor)

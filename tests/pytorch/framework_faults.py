@@ -186,7 +186,8 @@ def with_lightning():
             self.seen.update(batch["labels"])
 
         def on_validation_epoch_end(self):
-            report(self.seen.compute())
+            if not self.trainer.sanity_checking:  # One that is to be made again counts as such.
+                report(self.seen.compute())
             self.seen.reset()
 
         def configure_optimizers(self):

@@ -19,7 +19,7 @@ ENV = {"OMP_NUM_THREADS": "1", "CUDA_VISIBLE_DEVICES": "", "PYTHONWARNINGS": "ig
 FRAMEWORKS = {
     "accelerate": ("*/ringsum.pt", [s for s in range(HELD_OUT) if s // BATCH % 3 == 0]),
     "fabric": ("*.ckpt", range(0, HELD_OUT, 3)),
-    "lightning": ("epoch*.ckpt", range(0, HELD_OUT, 3)),
+    "lightning": ("epoch*.ckpt", []),
     "speechbrain": ("*/ringsum.ckpt", []),
     "transformers": ("*/ringsum.pt", []),
 }

@@ -40,7 +40,7 @@ def rows(count):
 
 
 def evaluations():
-    """Of five workers, one dies in a validation, one as a test is summed, and one as it predicts."""
+    """One worker dies in a validation, one as a test is summed, and one as it predicts."""
     samples = [*range(60)]
 
     class Scoring(Module):
@@ -94,7 +94,7 @@ def evaluations():
     assert run(work, 5, min_workers=2) == [-9, 0, -9, 0, -9]
     assert os.listdir("best") == ["epoch=3.ckpt"]
     assert notes("mean") == [29.5] * 3
-    assert sorted(sum(notes("predicted"), [])) == samples
+    assert sorted(each for part in notes("predicted") for each in part) == samples
     assert notes("refused") == [["w0", "w2", "w4"]] * 2
 
 
@@ -115,7 +115,25 @@ def validation_of_a_stream():
         note("mean", trainer.callback_metrics["mean"].item())
 
     assert run(work, 3, min_workers=2) == [0, 0, -9]
-    assert notes("mean") == [2.5] * 2, "the score is partial"
+
+
+def validation_in_fabric():
+    from ringsum.integrations.fabric import RingsumStrategy
+
+    def work(rank):
+        (fabric := lightning.Fabric(strategy=RingsumStrategy(), accelerator="cpu")).launch()
+        model = torch.nn.Linear(4, 4)
+        model, optimizer = fabric.setup(model, torch.optim.SGD(model.parameters(), 0.01))
+        validation = fabric.setup_dataloaders(DataLoader(range(6)))
+        for step in model.steps(3):
+            if (rank, step) == (2, 1):
+                die()
+            fabric.backward(model(torch.ones(4)).sum())
+            optimizer.step()
+        with torch.no_grad():
+            note("mean", fabric.all_reduce(torch.cat([*validation]).float().mean()).item())
+
+    assert run(work, 3, min_workers=2) == [0, 0, -9]
 
 
 def scores_after_a_copy():
@@ -144,7 +162,7 @@ def scores_after_a_copy():
         trainer_of(best, max_epochs=1, val_check_interval=4).fit(Scoring(), rows(30_000), rows(3))
 
     best = ModelCheckpoint("best", "{error}", monitor="error", every_n_epochs=0)
-    assert run(work, 3, history=0, heartbeat_timeout=1, min_workers=2) == [0, 0, 0]
+    assert run(work, 3, history=0, min_workers=2) == [0, 0, 0]
     assert os.listdir("best") == ["error=1.0.ckpt"]
     assert notes("scores")[-3:] == [1.0] * 3
 
@@ -154,7 +172,9 @@ def scores_that_differ_by_worker():
 
     class Scoring(Module):
         def validation_step(self, batch):
-            self.log("error", [[5.0, 9.0], [4.0, 8.0], [3.0, 9.0]][self.current_epoch][self.global_rank])
+            self.log(
+                "error", [[5.0, 9.0], [4.0, 8.0], [3.0, 9.0]][self.current_epoch][self.global_rank]
+            )
 
     def work(_):
         best = ModelCheckpoint("best", "{error}", monitor="error")
@@ -165,8 +185,8 @@ def scores_that_differ_by_worker():
     assert notes("best") == os.listdir("best") * 2 == ["error=4.0.ckpt"] * 2
 
 
-def restart_after_a_resume(first_workers):
-    """The restarted worker is back for the save that would delete the file that was resumed from."""
+def restart_after_a_resume(first):
+    """The job resumes on three workers, and one of them is restarted."""
 
     class Scoring(Module):
         def on_train_batch_end(self, *_):
@@ -188,12 +208,16 @@ def restart_after_a_resume(first_workers):
         trainer = trainer_of(latest, max_epochs=epochs, **options)
         trainer.fit(Scoring(), rows(12), rows(3), ckpt_path=path)
 
-    first, path = int(first_workers), "saved/epoch=0.ckpt"
+    path = "saved/epoch=0.ckpt"
     assert run(lambda _: work(1, None), first) == [0] * first
     assert run(lambda _: work(-1, path), 3, restarts=True, min_workers=2) == [0, 0, 0]
     assert all(batch == step - 1 for step, batch in notes("steps"))
     assert {*notes("paths")} == {path}
     assert len(os.listdir("saved")) == 2
+
+
+def restart_after_a_resize():
+    restart_after_a_resume(2)
 
 
 def resume_from_inside_a_step():

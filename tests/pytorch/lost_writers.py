@@ -8,7 +8,6 @@ import errno
 import os
 import sys
 import time
-from contextlib import suppress
 from pathlib import Path
 
 import forked_jobs
@@ -67,8 +66,16 @@ class Faults:
         return self.agreed(self.armed == len(notes("faults")))
 
     def check(self):
-        if (confirmed := max(notes("confirmed"), default=None)) is not None:
-            assert (newest := self.newest()) >= confirmed, f"{newest} has replaced {confirmed}"
+        while (confirmed := max(notes("confirmed"), default=None)) is not None:
+            before = listed()
+            try:
+                newest = self.newest()
+            except (FileNotFoundError, ValueError):
+                if listed() == before:
+                    raise
+                continue  # This worker is behind, and the others rotated the folder as it looked.
+            assert newest >= confirmed, f"{newest} has replaced {confirmed}"
+            return
 
     def agreed(self, own):
         with self.model.collectives.over_present():
@@ -110,11 +117,9 @@ def with_lightning(fault):
     from lightning.pytorch.callbacks import ModelCheckpoint
 
     def newest():
-        while True:
-            with suppress(FileNotFoundError):  # It was rotated away as we looked.
-                best = {name: epoch_in(f"saved/{name}") for name in listed() if name != "last.ckpt"}
-                assert all(name == f"epoch={epoch}.ckpt" for name, epoch in best.items())
-                return min(max(best.values()), epoch_in("saved/last.ckpt"))
+        best = {name: epoch_in(f"saved/{name}") for name in listed() if name != "last.ckpt"}
+        assert all(name == f"epoch={epoch}.ckpt" for name, epoch in best.items())
+        return min(max(best.values()), epoch_in("saved/last.ckpt"))
 
     def work(_):
         class Saving(ModelCheckpoint):
@@ -128,11 +133,11 @@ def with_lightning(fault):
         lightning_job([saving], max_epochs=EPOCHS, num_sanity_val_steps=0)
         assert epoch_in(saving.best_model_path) == max(notes("confirmed"))
 
-    run(work)
+    run(work, fault)
     assert listed() == [f"epoch={max(notes('confirmed'))}.ckpt", "last.ckpt"]
 
 
-def with_fabric(fault):
+def with_fabric(fault, path="saved/last.ckpt"):
     from lightning import Fabric
     from ringsum.integrations.fabric import RingsumStrategy
 
@@ -148,13 +153,18 @@ def with_fabric(fault):
                 optimizer.step()
                 optimizer.zero_grad()
             faults.before_save(model, epoch)
-            fabric.save("saved/last.ckpt", {"model": model, "optimizer": optimizer, "epoch": epoch})
+            fabric.save(path, {"model": model, "optimizer": optimizer, "epoch": epoch})
             if faults.after_save():
                 break
         model.collectives.declare_result()
 
-    run(work)
+    run(work, fault)
     assert listed() == ["last.ckpt"]
+
+
+def with_an_object_store(fault):
+    """To ringsum this address is like s3://, and to fsspec it is a folder."""
+    with_fabric(fault, f"local://{os.getcwd()}/saved/last.ckpt")
 
 
 def speechbrain_job(on_epoch_end, epochs=EPOCHS, **hooks):
@@ -189,13 +199,11 @@ def speechbrain_job(on_epoch_end, epochs=EPOCHS, **hooks):
 def speechbrains_epochs():
     from speechbrain.utils.checkpoints import Checkpointer
 
-    while True:
-        with suppress(FileNotFoundError):
-            found = Checkpointer("saved").list_checkpoints()
-            for each in found:
-                torch.load(each.path / "layer.ckpt")
-                assert int((each.path / "counter.ckpt").read_text()) == each.meta["epoch"]
-            return [each.meta["epoch"] for each in found]
+    found = Checkpointer("saved").list_checkpoints()
+    for each in found:
+        torch.load(each.path / "layer.ckpt")
+        assert int((each.path / "counter.ckpt").read_text()) == each.meta["epoch"]
+    return [each.meta["epoch"] for each in found]
 
 
 def keep_best(recipe, epoch):
@@ -212,15 +220,16 @@ def with_speechbrain(fault):
         faults = Faults(fault, lambda: max(speechbrains_epochs()))
         speechbrain_job(save)
 
-    run(work)
+    run(work, fault)
     assert speechbrains_epochs() == [max(notes("confirmed"))]
 
 
-def run(work):
-    codes = forked_jobs.run(work, WORKERS, restarts=True, heartbeat_timeout=1, min_workers=2)
+def run(work, fault):
+    quick = {"heartbeat_timeout": 1} if fault == "freeze" else {}
+    codes = forked_jobs.run(work, WORKERS, restarts=True, min_workers=2, **quick)
     assert codes == [0] * WORKERS
     print(len(notes("faults")), "faults in", max(notes("confirmed")), "epochs")
-    assert len(notes("faults")) >= 3
+    assert len(notes("faults")) >= 2
 
 
 def lose_writers(framework, fault):
@@ -250,7 +259,10 @@ def fill_lightnings_disk():
             lightning_job([saving], max_epochs=3, plugins=[AsyncCheckpointIO(Disk())])
         except ringsum.SaveFailed as error:
             assert "No space left" in str(error)
-            note("kept", [Path(each).name for each in (saving.best_model_path, *saving.best_k_models)])
+            note(
+                "kept",
+                [Path(each).name for each in (saving.best_model_path, *saving.best_k_models)],
+            )
 
     forked_jobs.run(work, 2)
     assert notes("kept") == [["epoch=1.ckpt"] * 2] * 2

@@ -20,6 +20,10 @@ def test_no_confirmed_checkpoint_is_lost_at_any_stage_of_a_save_or_a_rotation(
     check("lost_writers.py", tmp_path, "lose_writers", framework, fault)
 
 
+def test_a_frozen_writer_spoils_no_checkpoint_in_an_object_store(tmp_path):
+    check("lost_writers.py", tmp_path, "lose_writers", "an_object_store", "freeze")
+
+
 @pytest.mark.parametrize("framework", ["lightning", "speechbrain"])
 def test_a_full_disk_raises_on_all_and_leaves_the_old_checkpoint(tmp_path, framework):
     check("lost_writers.py", tmp_path, f"fill_{framework}s_disk")

@@ -5,7 +5,7 @@ import secrets
 import tempfile
 from collections.abc import Callable
 from concurrent.futures import Executor
-from contextlib import AbstractContextManager, nullcontext
+from contextlib import AbstractContextManager, nullcontext, suppress
 from functools import cached_property, partial
 from pathlib import Path
 from typing import Any
@@ -15,8 +15,10 @@ import torch.distributed as dist
 from torch import nn
 from torch.optim import Optimizer
 
+from ringsum.collectives import Collectives
 from ringsum.integrations.job import OPERATIONS, Job, overriding
 from ringsum.integrations.lightning_names import fabric
+from ringsum.saving import Saved
 from ringsum.torch import DataParallel, Unsupported, backend
 from ringsum.torch.private import rank_and_size
 
@@ -92,34 +94,31 @@ class Following:
         elif self._job.writes():
             self.checkpoint_io.remove_checkpoint(filepath)
 
-    def _save(self, write: Callable[[str], None], filepath: Any) -> bool:
+    def _save(self, write: Callable[[str], None], filepath: Any, is_doubtful: bool = False) -> bool:
         """One worker calls `write`. Unless this returns False, all have confirmed its file."""
         if (target := self._job.agree_on_path(filepath)) is None:
             return False
-        path = _local(target)
 
         def fill(draft: str) -> None:
             with overriding(type(self), is_global_zero=True):
-                write(target if path is None else draft)
+                write(draft)
             _wait_until_written(self.checkpoint_io)
-            if path is None:
-                Path(draft).touch()
-            elif others := sorted({*os.listdir(Path(draft).parent)} - {Path(draft).name}):
+
+        def fill_alone(draft: str) -> None:
+            fill(draft)
+            if others := sorted({*os.listdir(Path(draft).parent)} - {Path(draft).name}):
                 raise Unsupported(
-                    f"{type(self.checkpoint_io).__name__} writes {others[0]} beside the checkpoint, "
-                    "which would be lost. Have it write one file or one folder, at the given path"
+                    f"{type(self.checkpoint_io).__name__} writes {others[0]} beside the path that "
+                    "it is given, where that would be lost. Have it write one file or one folder"
                 )
 
-        collectives = self._job.collectives
-        if path is not None:
-            collectives.save(fill, path)
-            return True
-        # An object store has no rename. So an upload is confirmed, by a receipt, but not fenced.
-        receipt = Path(tempfile.gettempdir(), f"ringsum-upload-{secrets.token_hex(8)}")
-        receipt = collectives.broadcast_object(receipt, what="an upload's receipt")
-        collectives.save(fill, receipt)
-        collectives.remove([receipt])
-        return True
+        is_doubtful |= target != str(filepath)
+        if (path := _local(target)) is None:
+            saved = _upload(self._job.collectives, fill, target, is_doubtful)
+        else:
+            saved = self._job.collectives.save(fill_alone, path, is_doubtful=is_doubtful)
+        self._job.note_writer(saved.writer)
+        return bool(saved.writer)
 
     @cached_property
     def _job(self) -> Job:
@@ -169,7 +168,9 @@ class RingsumStrategy(Following, fabric.strategies.DDPStrategy):
             usual(draft, state | ours, *args, **kwargs)
 
         usual = super().save_checkpoint
-        self._save(write, path)
+        # The script's own counters are in `state`, and no copy of the model brings those.
+        ring = self._job.collectives._set_up.ring
+        self._save(write, path, bool(ring and ring._core.collective_place()[1]))
 
     def load_checkpoint(self, path: Any, state: Any = None, *args: Any, **kwargs: Any) -> Any:
         remainder = super().load_checkpoint(path, state, *args, **kwargs)
@@ -207,6 +208,41 @@ def _local(path: Any) -> str | None:
     """None for an address such as s3://bucket/last.ckpt."""
     name = os.fspath(path).removeprefix("file://")
     return None if "://" in name else os.path.expanduser(name)
+
+
+def _upload(calls: Collectives, write: Callable[[str], None], url: str, is_doubtful: bool) -> Saved:
+    """To a store of fsspec's. One agreed step makes a draft there, and another moves it, so a
+    stale writer finds nothing to move. Each step is the save of an empty receipt."""
+    store = fabric.utilities.cloud_io.get_filesystem(url)
+    receipt = os.path.join(tempfile.gettempdir(), f"ringsum-upload-{secrets.token_hex(8)}")
+    receipt = calls.broadcast_object(receipt, what="an upload's receipt")
+    own = f"{url.rpartition('/')[0]}/.ringsum-{secrets.token_hex(8)}.draft"
+    has_begun = False
+
+    def upload(proof: str) -> dict[str, str]:
+        nonlocal has_begun
+        has_begun = True
+        write(own)
+        if not store.isfile(own):
+            raise FileNotFoundError(f"no file was written at {own}")
+        Path(proof).touch()
+        return {"draft": own}
+
+    def move(proof: str) -> None:
+        store.invalidate_cache()
+        if store.exists(draft := saved.value["draft"]):  # Or a writer that was lost has moved it.
+            store.mv(draft, url)
+        store.info(url)  # It raises if there is none.
+        Path(proof).touch()
+
+    saved = calls.save(upload, receipt, is_doubtful=is_doubtful)
+    if has_begun and not saved.is_writer:
+        with suppress(OSError):
+            store.rm(own)
+    if saved.writer:
+        saved = calls.save(move, receipt)
+        calls.remove([receipt])
+    return saved
 
 
 def _wait_until_written(plugin: Any) -> None:

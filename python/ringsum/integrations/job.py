@@ -52,9 +52,6 @@ class Job:
         self.collectives = backend.init(self._settings)
         self.model: DataParallel | None = None
         self.loader: Loader | None = None
-        self.is_saving = False
-        """Whether this worker was among those that agreed on the last checkpoint. One that
-        replays would bring back a folder that has been deleted since, with nothing else in it."""
         self.before_finishing: Callable[[], None] = lambda: None
         self._result_round: int | None = None
         self._wrote_at: int | None = None
@@ -120,12 +117,9 @@ class Job:
             )
         return agreed
 
-    def writes(self, path: object = None, *, is_model: bool = True) -> bool:
+    def writes(self) -> bool:
         """All workers call it, and it is True on one: the leader, unless that has died since the
         last step. Nothing confirms what it writes, so it is for logs and the like."""
-        self.is_saving = False
-        if path is not None and self.agree_on_path(path) != str(path):
-            return False
         with self.over_present():
             calls = self.collectives.gather_objects(self.joined_late, what="writers")
         able = [name for name, is_new in calls.items() if not is_new]
@@ -133,16 +127,16 @@ class Job:
         leader = self.collectives._leader()
         writer = leader if leader in able else next(iter(able), None)
         # One that has yet to count may be hearing the answer that its last process got.
-        self.is_saving = self.collectives.name in able and not self.joined_late
-        self.note_writer(writer if self.is_saving else None)
-        return self.is_saving and writer == self.collectives.name
+        is_able = self.collectives.name in able and not self.joined_late
+        self.note_writer(writer if is_able else None)
+        return is_able and writer == self.collectives.name
 
     def note_writer(self, name: str | None) -> None:
         """All have agreed that this worker is there, and stands in for the leader if need be."""
         if name == self.collectives.name:
             self._wrote_at = self.round
 
-    def writes_unasked(self, *, is_model: bool = True) -> bool:
+    def writes_unasked(self) -> bool:
         """With no call to the others, since a script may save the model on rank 0 alone.
 
         So that rank writes whenever it comes here. If it missed the last step, the leader does too,

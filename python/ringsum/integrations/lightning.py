@@ -71,9 +71,12 @@ class RingsumStrategy(Following, pl.strategies.DDPStrategy):
     @property
     def is_global_zero(self) -> bool:
         """Once training has ended, a script's last save under it does not need rank 0 alive."""
-        if self._has_trained:
-            return self._job.writes_unasked()
-        return bool(self.global_rank == 0)
+        if not self._has_trained:
+            return bool(self.global_rank == 0)
+        if not (is_zero := self._job.writes_unasked()) and not _is_lightning_asking():
+            # The job then succeeds only if the worker that was told otherwise finishes.
+            self._job.before_finishing = self._job.withdraw_result
+        return is_zero
 
     def setup_environment(self) -> None:
         super().setup_environment()
@@ -528,6 +531,14 @@ def _keep_log_folders(trainer: pl.Trainer, job: Job) -> None:
 def _gather_metric(state: torch.Tensor, group: Any = None) -> list[torch.Tensor]:
     """For TorchMetrics, whose own needs every rank. A plain function, since metrics are pickled."""
     return Job(None).gather_tensors(state, "a metric's states")
+
+
+def _is_lightning_asking() -> bool:
+    """From inside the strategy's `is_global_zero`, to which the trainer's own passes the call."""
+    caller = sys._getframe(2)
+    while caller.f_code.co_name == "is_global_zero" and caller.f_back is not None:
+        caller = caller.f_back
+    return bool(caller.f_globals.get("__name__", "").startswith((pl.__name__, fabric.__name__)))
 
 
 def _shift(tracker: Any, amount: int) -> None:

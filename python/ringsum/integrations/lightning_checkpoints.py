@@ -12,7 +12,6 @@ from ringsum.integrations.job import Job, overriding, portable
 from ringsum.integrations.lightning_names import fabric, pl
 
 
-
 class Keeper:
     """Takes over the parts of one `ModelCheckpoint` that need rank 0, or trust a single write."""
 
@@ -24,7 +23,7 @@ class Keeper:
         """By path, the record's score and this worker's own."""
         self._superseded: list[str] = []
         self._is_confirmed = False
-        for name, method in {
+        ours: dict[str, Callable[..., Any]] = {
             "file_exists": self._exists,
             "check_monitor_top_k": self._is_better,
             "_monitor_candidates": self._scores,
@@ -32,7 +31,8 @@ class Keeper:
             "_save_last_checkpoint": self._save_last,
             "_link_checkpoint": self._link,
             "_remove_checkpoint": self._remove,
-        }.items():
+        }
+        for name, method in ours.items():
             vars(callback).pop(name, None)  # An earlier trainer's.
             vars(callback)[name] = partial(method, getattr(callback, name))
 
@@ -49,7 +49,9 @@ class Keeper:
             parts = self._job.collectives.gather_objects(own, what="scores")
         return {**ChainMap(*parts.values())}
 
-    def _is_better(self, usual: Callable[..., bool], trainer: pl.Trainer, score: Any = None) -> bool:
+    def _is_better(
+        self, usual: Callable[..., bool], trainer: pl.Trainer, score: Any = None
+    ) -> bool:
         """As under DDP, each worker votes by its own scores, if it has both."""
         callback = self._callback
         worst, own = callback.kth_best_model_path, self._own.get(callback.monitor)
@@ -132,8 +134,10 @@ class Requeuing:
         self._handled = max(received, handled)
         if received <= handled:
             return
-        trainer.save_checkpoint(trainer._checkpoint_connector.hpc_save_path(trainer.default_root_dir))
-        if self._job.writes(is_model=False):
+        trainer.save_checkpoint(
+            trainer._checkpoint_connector.hpc_save_path(trainer.default_root_dir)
+        )
+        if self._job.writes():
             with (
                 overriding(trainer, save_checkpoint=lambda *_: None),
                 overriding(type(trainer.strategy), is_global_zero=True),

@@ -61,7 +61,9 @@ class Brain(sb.Brain):
         super().__init__(*args, **kwargs)
         self._lengths = lengths
         hparams = vars(self.hparams).values() if getattr(self, "hparams", None) else ()
-        methods = [(each, "log_stats", self._log) for each in hparams if isinstance(each, TrainLogger)]
+        methods = [
+            (each, "log_stats", self._log) for each in hparams if isinstance(each, TrainLogger)
+        ]
         if self.checkpointer is not None:
             methods.append((self.checkpointer, "save_checkpoint", self._save))
             methods.append((self.checkpointer, "delete_checkpoints", self._delete))
@@ -230,7 +232,9 @@ class Brain(sb.Brain):
         if name is None:
             path = self._on_any("a checkpoint's name", checkpointer._new_checkpoint_dirpath)
         else:
-            path = self._on_any("a checkpoint's name", checkpointer._custom_checkpoint_dirpath, name)
+            path = self._on_any(
+                "a checkpoint's name", checkpointer._custom_checkpoint_dirpath, name
+            )
 
         def write(draft: str) -> dict[str, Any]:
             names = ("_new_checkpoint_dirpath", "_custom_checkpoint_dirpath")
@@ -240,11 +244,16 @@ class Brain(sb.Brain):
             for old in path.iterdir() if path.is_dir() else ():
                 if not os.path.lexists(new := Path(draft, old.name)):
                     shutil.copytree(old, new) if old.is_dir() else shutil.copy2(old, new)
-            return {"meta": written.meta, "files": {k: v.name for k, v in written.paramfiles.items()}}
+            return {
+                "meta": written.meta,
+                "files": {k: v.name for k, v in written.paramfiles.items()},
+            }
 
         saved = self._job.collectives.save(write, path)
+        if not saved.writer:  # It has restarted, and the job is long past this save.
+            return None
         self._job.declare_at_end()
-        if saved.value is None or not (saved.is_writer or distributed.if_main_process()):
+        if not (saved.is_writer or distributed.if_main_process()):
             return None
         checkpoints.logger.log(verbosity, f"Saved a checkpoint in {path}")
         files = {key: path / file for key, file in saved.value["files"].items()}
@@ -374,7 +383,7 @@ class _Recipe:
     @property
     def _schedulers(self) -> dict[str, Any]:
         saved = getattr(self._brain.checkpointer, "recoverables", {})
-        parts = self._hparams | {f"recoverable {name}": each for name, each in saved.items()}
+        parts = {**self._hparams} | {f"recoverable {name}": each for name, each in saved.items()}
         return {name: each for name, each in parts.items() if _is_scheduler(each)}
 
     def fingerprint(self) -> bytes:

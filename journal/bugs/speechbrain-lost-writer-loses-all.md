@@ -1,0 +1,14 @@
+# SpeechBrain deleted every whole checkpoint after its writer died
+
+**How it showed.** The writer died inside `save_and_keep_only`. The next worker found the broken folder both newest and best, and
+deleted all the others.
+
+**Cause.** SpeechBrain writes a checkpoint's description first, in its final place. Nobody confirmed the rest, and
+whichever worker came next deleted by listing the folder.
+
+**Fix.** The folder is written as a draft, by `Collectives.save`. One worker then lists what SpeechBrain would delete,
+and those names go by `Collectives.remove`.
+
+**Test.** `tests/pytorch/test_lost_writers.py`, its `speechbrain` cases.
+
+**Cost.** A few more collectives and an fsync for each save. A save hook is given a path inside the draft.

@@ -1,0 +1,32 @@
+"""Lightning's scores, counts and resumes are those of DDP, whichever workers come and go."""
+
+import pytest
+from test_lost_writers import check
+
+
+@pytest.mark.parametrize(
+    "case",
+    [
+        "evaluations",
+        "scores_after_a_copy",
+        "scores_that_differ_by_worker",
+        "restart_after_a_resize",
+        "resume_from_inside_a_step",
+        "slurms_signal",
+        "sigterm",
+    ],
+)
+def test_a_job_of_lightnings_has_the_right_outcome(tmp_path, case):
+    check("lightning_faults.py", tmp_path, case)
+
+
+class Partial(Exception):
+    pass
+
+
+@pytest.mark.xfail(strict=True, raises=Partial, reason="a dead rank's samples are left out")
+@pytest.mark.parametrize("case", ["validation_of_a_stream", "validation_in_fabric"])
+def test_a_validation_that_ringsum_cannot_cut_anew_still_covers_every_sample(tmp_path, case):
+    check("lightning_faults.py", tmp_path, case)
+    if (tmp_path / "mean.notes").read_text().split() != ["2.5"] * 2:
+        raise Partial

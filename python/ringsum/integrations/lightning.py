@@ -49,6 +49,9 @@ _WAYS_ROUND = {
     "StochasticWeightAveraging": "a restarted worker could not follow it; use WeightAveraging",
 }
 
+_jobs: list[Job] = []
+"""That of the strategy that was set up last. It knows which workers share an evaluation."""
+
 
 class RingsumStrategy(Following, pl.strategies.DDPStrategy):
     """Takes the place of `strategy="ddp"`. Workers are started from outside, as by `ringsum run`.
@@ -95,6 +98,7 @@ class RingsumStrategy(Following, pl.strategies.DDPStrategy):
         self.accelerator.setup(trainer)
         self.precision_plugin.convert_module(module)
         self.model_to_device()
+        _jobs[:] = [self._job]
         for metric in module.modules():
             if isinstance(metric, Metric) and metric.dist_sync_fn is None:
                 metric.dist_sync_fn = _gather_metric
@@ -530,7 +534,7 @@ def _keep_log_folders(trainer: pl.Trainer, job: Job) -> None:
 
 def _gather_metric(state: torch.Tensor, group: Any = None) -> list[torch.Tensor]:
     """For TorchMetrics, whose own needs every rank. A plain function, since metrics are pickled."""
-    return Job(None).gather_tensors(state, "a metric's states")
+    return (_jobs[0] if _jobs else Job(None)).gather_tensors(state, "a metric's states")
 
 
 def _is_lightning_asking() -> bool:

@@ -2,6 +2,7 @@
 
 The first writer is killed or frozen at the first change that it makes to the folder, the second at
 the second, and so on, until one gets through. One that froze is woken after a later epoch's save.
+The job resumes from an earlier one's checkpoint: for kills that had fewer workers.
 """
 
 import errno
@@ -63,7 +64,7 @@ class Faults:
             wake()
             wait_until(lambda: len(notes("woke")) == frozen)
         time.sleep(0.05)
-        return self.agreed(self.armed == len(notes("faults")))
+        return self.agreed(not notes("resumed") or self.armed == len(notes("faults")))
 
     def check(self):
         while (confirmed := max(notes("confirmed"), default=None)) is not None:
@@ -90,7 +91,7 @@ def epoch_in(path):
     return torch.load(path, weights_only=False)["epoch"]
 
 
-def lightning_job(hooks, **options):
+def lightning_job(hooks, path=None, **options):
     import lightning
     from ringsum.integrations.lightning import RingsumStrategy
 
@@ -110,7 +111,7 @@ def lightning_job(hooks, **options):
 
     options |= {"logger": False, "enable_progress_bar": False, "enable_model_summary": False}
     trainer = lightning.Trainer(strategy=RingsumStrategy(), callbacks=hooks, **options)
-    trainer.fit(Module(), DataLoader(DATA), DataLoader(DATA))
+    trainer.fit(Module(), DataLoader(DATA), DataLoader(DATA), ckpt_path=path)
 
 
 def with_lightning(fault):
@@ -130,7 +131,8 @@ def with_lightning(fault):
 
         faults = Faults(fault, newest)
         saving = Saving("saved", "{epoch}", monitor="error", save_last=True)
-        lightning_job([saving], max_epochs=EPOCHS, num_sanity_val_steps=0)
+        path = "saved/last.ckpt" if notes("resumed") else None
+        lightning_job([saving], path, max_epochs=EPOCHS, num_sanity_val_steps=0)
         assert epoch_in(saving.best_model_path) == max(notes("confirmed"))
 
     run(work, fault)
@@ -147,13 +149,16 @@ def with_fabric(fault, path="saved/last.ckpt"):
         model = torch.nn.Linear(4, 4)
         model, optimizer = fabric.setup(model, torch.optim.SGD(model.parameters(), 0.01))
         loader = ringsum.torch.Loader(model, DataLoader(DATA))
+        state = {"model": model, "optimizer": optimizer, "data": loader}
+        if notes("resumed"):
+            fabric.load(path, state)
         for epoch in loader.epochs(EPOCHS):
             for batch in loader:
                 fabric.backward(model(batch).square().mean())
                 optimizer.step()
                 optimizer.zero_grad()
             faults.before_save(model, epoch)
-            fabric.save(path, {"model": model, "optimizer": optimizer, "epoch": epoch})
+            fabric.save(path, state | {"epoch": epoch})
             if faults.after_save():
                 break
         model.collectives.declare_result()
@@ -167,7 +172,7 @@ def with_an_object_store(fault):
     with_fabric(fault, f"local://{os.getcwd()}/saved/last.ckpt")
 
 
-def speechbrain_job(on_epoch_end, epochs=EPOCHS, **hooks):
+def speechbrain_job(on_epoch_end, epochs=EPOCHS, on_batch=bool, data=DATA, batch=1, **hooks):
     """Its scheduler is one of the recoverables, and not in `hparams`."""
     from ringsum.integrations.speechbrain import Brain
     from speechbrain.nnet.schedulers import NoamScheduler
@@ -176,6 +181,7 @@ def speechbrain_job(on_epoch_end, epochs=EPOCHS, **hooks):
 
     class Recipe(Brain):
         def compute_forward(self, batch, stage):
+            on_batch(self)
             return self.modules.layer(batch)
 
         def compute_objectives(self, outputs, batch, stage):
@@ -193,7 +199,7 @@ def speechbrain_job(on_epoch_end, epochs=EPOCHS, **hooks):
     checkpointer = Checkpointer("saved", parts, custom_save_hooks=hooks)
     options = {"noprogressbar": True, "device": "cpu"}
     recipe = Recipe({"layer": layer}, torch.optim.SGD, {"sorting": "none"}, options, checkpointer)
-    recipe.fit(counter, DATA, train_loader_kwargs={"batch_size": 1})
+    recipe.fit(counter, data, train_loader_kwargs={"batch_size": batch})
 
 
 def speechbrains_epochs():
@@ -226,8 +232,12 @@ def with_speechbrain(fault):
 
 def run(work, fault):
     quick = {"heartbeat_timeout": 1} if fault == "freeze" else {}
+    assert not any(forked_jobs.run(work, WORKERS - (fault == "kill")))
+    note("resumed")
     codes = forked_jobs.run(work, WORKERS, restarts=True, min_workers=2, **quick)
     assert codes == [0] * WORKERS
+    first = min(notes("confirmed"))
+    assert notes("confirmed").count(first) <= WORKERS, "it began again"
     print(len(notes("faults")), "faults in", max(notes("confirmed")), "epochs")
     assert len(notes("faults")) >= 2
 
@@ -235,6 +245,22 @@ def run(work, fault):
 def lose_writers(framework, fault):
     __import__("speechbrain" if framework == "speechbrain" else "lightning")
     globals()[f"with_{framework}"](fault)
+
+
+def lose_speechbrains_last_batch():
+    import speechbrain  # noqa: F401
+
+    def work(rank):
+        def on_batch(recipe):
+            if (rank, recipe.optimizer_step) == (2, 1):
+                die()
+            for sample in recipe._loader.samples:
+                note("samples", sample)
+
+        speechbrain_job(lambda *_: False, 1, on_batch, torch.ones(51, 4), 16)
+
+    assert forked_jobs.run(work, WORKERS, min_workers=2) == [0, 0, -9]
+    assert sorted(notes("samples")) == [*range(51)]
 
 
 def fail():

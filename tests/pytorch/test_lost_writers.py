@@ -27,3 +27,7 @@ def test_a_frozen_writer_spoils_no_checkpoint_in_an_object_store(tmp_path):
 @pytest.mark.parametrize("framework", ["lightning", "speechbrain"])
 def test_a_full_disk_raises_on_all_and_leaves_the_old_checkpoint(tmp_path, framework):
     check("lost_writers.py", tmp_path, f"fill_{framework}s_disk")
+
+
+def test_speechbrains_last_epoch_makes_up_for_a_sample_that_its_last_step_lost(tmp_path):
+    check("lost_writers.py", tmp_path, "lose_speechbrains_last_batch")

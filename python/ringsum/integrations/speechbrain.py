@@ -170,6 +170,8 @@ class Brain(sb.Brain):
         for epoch in self._loader.epochs(sys.maxsize):
             if epoch >= counter.limit:
                 return
+            # The recipe may change its limit. The last epoch can postpone no sample to the next.
+            self._loader._dealer.last_epoch = counter.limit - 1
             counter.current = epoch
             yield next(counter)
 

@@ -8,7 +8,8 @@ good, `predict()` left out a third of the samples. All exited 0.
 **Fix.** Each pass begins by cutting it for the workers that are there. If one goes in the middle, the pass is ended as
 a sanity check, so that the script's hooks clear their lists, and is made again. Adding the lost samples to
 the same pass was rejected: the workers would then make different numbers of calls. `predict()` does add them,
-since its shares are uneven anyway. A stream or a sampler of the script's own makes `test()`, `validate()` and
+since its shares are uneven anyway. A sampler of the script's own is told of fewer ranks if the workers see that it then gives the same samples in all,
+as lhotse's do. Any other, or a stream, makes `test()`, `validate()` and
 `predict()` raise when a rank is gone.
 
 **Test.** `tests/pytorch/test_lightning_faults.py`, case `evaluations`.

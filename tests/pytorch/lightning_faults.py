@@ -7,10 +7,12 @@ from pathlib import Path
 
 import forked_jobs
 import lightning
+import pytest
 import torch
 from forked_jobs import die, freeze, note, notes, once, run, wake
 from lightning.pytorch.callbacks import BasePredictionWriter, EarlyStopping, ModelCheckpoint
 from ringsum import WorkerMissing
+from ringsum.integrations.job import overriding
 from ringsum.integrations.lightning import RingsumStrategy
 from torch.utils.data import DataLoader, IterableDataset
 
@@ -37,6 +39,26 @@ def trainer_of(*callbacks, **options):
 
 def rows(count):
     return DataLoader(torch.rand(count, 4, generator=torch.Generator().manual_seed(0)))
+
+
+class Buckets:
+    """Like lhotse's, it has no length, and looks at its rank in each pass."""
+
+    def __init__(self, samples):
+        self.rank, self.world_size = (int(os.environ[name]) for name in ("RANK", "WORLD_SIZE"))
+        self.batches = [samples[at : at + 2] for at in range(0, len(samples), 2)]
+
+    def __iter__(self):
+        return iter(self.batches[self.rank :: self.world_size])
+
+
+class FixedBuckets(Buckets):
+    def __init__(self, samples):
+        super().__init__(samples)
+        self.batches = self.batches[self.rank :: self.world_size]
+
+    def __iter__(self):
+        return iter(self.batches)
 
 
 def evaluations():
@@ -85,6 +107,11 @@ def evaluations():
         trainer = trainer_of(best, stopping, Writer("epoch"), max_epochs=4)
         trainer.fit(module := Scoring(), rows(10), loader)
         note("mean", trainer.test(module, loader, verbose=False)[0]["mean"])
+        with overriding(trainer._accelerator_connector, use_distributed_sampler=False):
+            own = DataLoader(samples, batch_sampler=Buckets(samples))
+            note("mean", trainer.test(module, own, verbose=False)[0]["mean"])
+            with pytest.raises(WorkerMissing):
+                trainer.test(module, DataLoader(samples, batch_sampler=FixedBuckets(samples)))
         trainer.predict(module, loader)
         try:
             trainer.predict(module, DataLoader(Stream()))
@@ -93,7 +120,7 @@ def evaluations():
 
     assert run(work, 5, min_workers=2) == [-9, 0, -9, 0, -9]
     assert os.listdir("best") == ["epoch=3.ckpt"]
-    assert notes("mean") == [29.5] * 3
+    assert notes("mean") == [29.5] * 6
     assert sorted(each for part in notes("predicted") for each in part) == samples
     assert notes("refused") == [["w0", "w2", "w4"]] * 2
 

@@ -2,8 +2,8 @@
 
 import logging
 import math
-from collections.abc import Callable, Iterator, Sequence
-from contextlib import ExitStack, contextmanager
+from collections.abc import Callable, Container, Iterable, Iterator, Sequence
+from contextlib import AbstractContextManager, ExitStack, contextmanager, suppress
 from functools import partial
 from itertools import islice
 from typing import Any
@@ -26,6 +26,7 @@ _KNOWN_ORDERS = (
     pl.overrides.distributed.UnrepeatedDistributedSamplerWrapper.__iter__,
 )
 """These look at the sampler's rank and size in each pass."""
+_SIZES = ("num_replicas", "world_size")
 
 
 def share_among_the_living(trainer: pl.Trainer, job: Job) -> None:
@@ -74,30 +75,67 @@ class _Pass(ExitStack):
         self._loaders = self._loop._combined_loader.flattened
         self._movable = {at: each for at, each in enumerate(self._loaders) if _is_movable(each)}
         self._ranks = ranks = self._job.present("evaluators")
-        self._check_can_cover(ranks)
+        if not 0 < len(ranks) < dist.get_world_size():
+            return
+        followers = self._that_follow_their_rank()
+        ranks = self._ranks
+        self._check_can_cover(ranks, {*self._movable, *followers})
         # Any other worker only listens, and must make as many calls as these do.
         place = ranks.index(dist.get_rank()) if dist.get_rank() in ranks else 0
         batches = self._loop.max_batches
         self.callback(batches.__setitem__, slice(None), [*batches])
         for index, loader in self._movable.items():
-            if 0 < len(ranks) < dist.get_world_size():
-                self.enter_context(_moved(_sampler(loader), place, len(ranks)))
-                batches[index] = self._batches(loader)
+            self.enter_context(_moved(_sampler(loader), place, len(ranks)))
+            batches[index] = self._batches(loader)
+        for index, loader in followers.items():
+            self.enter_context(_told(loader, place, len(ranks)))
+            batches[index] = len(_listed(loader))
+
+    def _that_follow_their_rank(self) -> dict[int, Any]:
+        """The loaders whose samplers are the script's own, as lhotse's, and which are seen to give
+        the same samples in all when they are told of fewer ranks."""
+        size, limit = dist.get_world_size(), self._limit
+        others = {at: x for at, x in enumerate(self._loaders) if at not in self._movable}
+        loaders = {at: each for at, each in others.items() if _ranked_sampler(each) is not None}
+        if not loaders or isinstance(limit, int) or limit != 1:  # With a limit it may be endless.
+            return {}
+        while True:
+            ranks, own = self._ranks, {}
+            if dist.get_rank() in ranks:
+                place = ranks.index(dist.get_rank())
+                for index, loader in loaders.items():
+                    before = (_part(loader, rank, size) for rank in range(place, size, len(ranks)))
+                    own[index] = set().union(*before), _part(loader, place, len(ranks))
+            parts = self._job.gather(own, "evaluators' samples")
+            if [*parts] == ranks:
+                break
+            self._ranks = [*parts]
+
+        def is_covered(index: int) -> bool:
+            old, new = zip(*(part[index] for part in parts.values()), strict=True)
+            # One that has fixed its part beforehand gives that, whatever it is told.
+            is_deaf = all(was == now for was, now in zip(old, new, strict=True))
+            return set().union(*old) == set().union(*new) and not is_deaf
+
+        return {index: loader for index, loader in loaders.items() if is_covered(index)}
+
+    @property
+    def _limit(self) -> float:
+        trainer = self._loop.trainer
+        return getattr(trainer, f"limit_{trainer.state.stage.dataloader_prefix}_batches")  # type: ignore[no-any-return]
 
     def _batches(self, loader: Any) -> int:
-        trainer = self._loop.trainer
-        limit = getattr(trainer, f"limit_{trainer.state.stage.dataloader_prefix}_batches")
-        count = len(loader)
+        count, limit = len(loader), self._limit
         return min(count, limit if isinstance(limit, int) else max(1, int(count * limit)))
 
-    def _check_can_cover(self, ranks: Sequence[int]) -> None:
+    def _check_can_cover(self, ranks: Sequence[int], covered: Container[int]) -> None:
         gone = sorted({*range(dist.get_world_size())} - {*ranks})
-        fixed = (each for at, each in enumerate(self._loaders) if at not in self._movable)
+        fixed = (each for at, each in enumerate(self._loaders) if at not in covered)
         if not gone or all(map(_is_whole, fixed)):
             return
         why = (
             f"ranks {gone} are gone, and the others cannot read their samples from a stream or "
-            "from a sampler of the script's own. Give the evaluation a plain DataLoader"
+            "a sampler that has fixed its part. Give the evaluation a plain DataLoader"
         )
         if self._loop.trainer.state.fn != pl.trainer.states.TrainerFn.FITTING:
             names = tuple(f"w{rank}" for rank in gone)
@@ -162,7 +200,7 @@ class _Prediction(_Pass):
             self._ranks = ranks = self._job.present("predictors")
             if not (lost := [part for rank in sorted({*parts} - {*ranks}) for part in parts[rank]]):
                 return
-            self._check_can_cover(ranks)
+            self._check_can_cover(ranks, self._movable)
             more = {
                 rank: [(first + at * stride, stride * len(ranks)) for first, stride in lost]
                 for at, rank in enumerate(ranks)
@@ -188,16 +226,52 @@ def _sampler(loader: Any) -> Any:
     """The one that decides a DataLoader's samples, if that is known."""
     if not isinstance(loader, data.DataLoader) or is_stream(loader):
         return None
-    batches = getattr(loader.batch_sampler, "_batch_sampler", loader.batch_sampler)
-    if batches is None:
-        return loader.sampler
-    return batches.sampler if type(batches) is data.BatchSampler else None
+    outer = _index_sampler(loader)
+    return outer.sampler if type(outer) is data.BatchSampler else outer
 
 
 def _is_movable(loader: Any) -> bool:
     """Whether it gives each rank a part, and can be made to give any other."""
     is_known = getattr(type(sampler := _sampler(loader)), "__iter__", None) in _KNOWN_ORDERS
     return is_known and sampler.num_replicas == dist.get_world_size()
+
+
+def _index_sampler(loader: Any) -> Any:
+    batches = getattr(loader.batch_sampler, "_batch_sampler", loader.batch_sampler)
+    return loader.sampler if batches is None else batches
+
+
+def _ranked_sampler(loader: Any) -> Any:
+    """The one that holds this worker's rank, and the job's size."""
+    if not isinstance(loader, data.DataLoader) or is_stream(loader):
+        return None
+    outer = _index_sampler(loader)
+    for each in outer, getattr(outer, "sampler", None):
+        known = getattr(each, "__dict__", {})
+        if "rank" in known and dist.get_world_size() in map(known.get, _SIZES):
+            return each
+    return None
+
+
+def _told(loader: Any, rank: int, size: int) -> AbstractContextManager[None]:
+    sampler = _ranked_sampler(loader)
+    if type(sampler).__iter__ in _KNOWN_ORDERS:  # Under a batch sampler of the script's own.
+        return _moved(sampler, rank, size)
+    return overriding(sampler, rank=rank, **{key: size for key in _SIZES if key in vars(sampler)})
+
+
+def _part(loader: Any, rank: int, size: int) -> set[str]:
+    """Nothing, if the sampler cannot stand being told so."""
+    with suppress(Exception), _told(loader, rank, size):
+        batches = [each if isinstance(each, Iterable) else [each] for each in _listed(loader)]
+        # Lightning stops at the loader's length, which may have been worked out beforehand.
+        if fabric.utilities.data.sized_len(loader) in (None, len(batches)):
+            return {str(getattr(sample, "id", sample)) for batch in batches for sample in batch}
+    return set()
+
+
+def _listed(loader: Any) -> list[Any]:
+    return [each for each in _index_sampler(loader)]  # `list` would ask for a length.
 
 
 def _is_whole(loader: Any) -> bool:

@@ -313,6 +313,31 @@ def last_save_loses_its_writer(fault):
     assert steps_in("final") == 1 and not [*Path("final").glob("*.draft")]
 
 
+def saves_of_the_model_in_training_lose_their_writer():
+    class Save(TrainerCallback):
+        def on_step_end(self, args, state, control, **_):
+            if state.global_step == 2:
+                trainer = self.trainer
+                trainer.model.on_state_dict = lambda: RANK or fail_once("trainer")
+                trainer.save_model("trainer")
+
+    def trainer_work():
+        save = Save()
+        save.trainer = trainer_with(save, max_steps=4)
+        save.trainer.train()
+
+    def accelerate_work():
+        accelerator, model, steps = accelerated()
+        next(steps), accelerator.save_model(model, "best"), next(steps)
+        model.module.on_state_dict = lambda: RANK or fail_once("accelerate")
+        accelerator.save_model(model, "best"), next(steps), next(steps)
+        accelerator.save_model(model, "final")
+
+    run(trainer_work, 2)
+    run(accelerate_work, 2)
+    assert (steps_in("trainer"), steps_in("best"), steps_in("final")) == (2, 2, 4)
+
+
 def rank_0_dies_in_the_last_evaluation(saver):
     def work():
         options = {"max_steps": 2, "eval_strategy": "steps", "eval_steps": 2}

@@ -76,6 +76,10 @@ def test_another_worker_makes_the_last_save_if_its_writer_dies_in_it(run):
     run("last_save_loses_its_writer", "SIGKILL")
 
 
+def test_another_worker_saves_the_same_weights_if_a_writer_dies_during_training(run):
+    run("saves_of_the_model_in_training_lose_their_writer")
+
+
 @pytest.mark.parametrize("saver", ["save_model", "save_pretrained"])
 def test_the_model_is_saved_if_rank_0_dies_after_the_last_step(run, saver):
     run("rank_0_dies_in_the_last_evaluation", saver)

@@ -187,7 +187,7 @@ class Accelerator(Gathering):
         results = super().prepare(*rest, device_placement=[placement[id(each)] for each in rest])
         prepared = dict(zip(map(id, rest), results if len(rest) > 1 else [results], strict=True))
 
-        self._lone_saves.begin()
+        self._lone_saves.begin(optimizers)
         model = self._job.wrap(module, optimizers, scaler=self.scaler)
         let_save_pretrained(module, lambda: bool(model.collectives._place.is_leader))
         moves = self.device_placement if placement[id(loader)] is None else placement[id(loader)]

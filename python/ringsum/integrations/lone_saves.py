@@ -1,18 +1,24 @@
 """`save_model()`, which a script may call on every worker or on rank 0 alone.
 
-So the call can wait for nobody. The writer saves by itself, fenced through the folder, and the save
-is confirmed at the next point that all reach. If the writer has gone by then, another writes it.
+So the call can wait for nobody. The writer saves by itself, fenced through the folder. The others
+learn that it came through from its gradient in the next step, or by asking it at the job's end. If
+it did not, they still hold the same weights, and one of them writes in its place.
 """
 
+import logging
 import os
 import re
 import secrets
 import shutil
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 from typing import NamedTuple
+
+import torch
+from torch.optim import Optimizer
 
 from ringsum.drafts import _sync
 from ringsum.errors import CallMismatch, CollectiveTimeout, Error, Unfinished
@@ -20,9 +26,16 @@ from ringsum.integrations.folders import alone
 from ringsum.integrations.job import Job
 from ringsum.torch.checkpoint import digest
 
+logger = logging.getLogger("ringsum")
+
+_LOST = (
+    "the worker that was to save the model in {} has gone, and the weights have changed since. "
+    "That folder may hold an earlier model, or none"
+)
+
 
 class Turn(NamedTuple):
-    """Orders a run's saves to one folder."""
+    """Orders a run's saves to one folder. An odd `call` is a successor's."""
 
     run: str
     round: int
@@ -33,79 +46,121 @@ class Turn(NamedTuple):
 class _Request:
     write: Callable[[str], object]
     turn: Turn
+    writer: str
     weights: int
+    buffers: list[torch.Tensor]
+    """A forward pass may change these."""
     is_written: bool = False
+
+    @property
+    def successors_turn(self) -> Turn:
+        return self.turn._replace(call=self.turn.call + 1)
 
 
 class LoneSaves:
     def __init__(self, job: Job) -> None:
         self._job, self._run = job, secrets.token_hex(4)
-        self._requests: dict[str, _Request] = {}
-        """By folder, those that have not been confirmed."""
         self._turns: dict[str, Turn] = {}
-        job.before_finishing = self._settle_at_end
+        self._requests: dict[str, _Request] = {}
+        """By folder, the last one, unless it is known to have been made."""
+        self._lost: set[str] = set()
+        job.before_finishing = self._settle
 
-    def begin(self) -> None:
+    def begin(self, optimizers: Sequence[Optimizer]) -> None:
         """All call it as they set up."""
         self._run = self._job.collectives.broadcast_object(self._run, what="the run's token")
+        for optimizer in optimizers:
+            optimizer.register_step_pre_hook(lambda *_: self._before_update())
 
     def save(self, write: Callable[[str], object], folder: str | os.PathLike[str]) -> bool:
         """`write` fills a draft, whose entries go into `folder`. It is True on a writer."""
-        key, round = os.path.abspath(folder), self._job.round
+        job, key = self._job, os.path.abspath(folder)
         last = self._turns.get(key)
-        call = last.call + 2 if last and last.round == round else 0  # Odd ones are for a successor.
-        turn = self._turns[key] = Turn(self._run, round, call)
-        self._job.withdraw_result()
-        self._requests = self._current()
-        self._requests[key] = request = _Request(write, turn, self._weights())
-        if self._job.writes_unasked():
+        call = last.call + 2 if last and last.round == job.round else 0
+        turn = self._turns[key] = Turn(self._run, job.round, call)
+        buffers = [each.clone() for each in self._buffers()]
+        request = _Request(write, turn, job.collectives._leader(), self._weights(), buffers)
+        if job.model is not None and not job.awaits_copy:  # Else it is part of the set-up.
+            self._requests[key] = request
+        self._lost.discard(key)
+        job.withdraw_result()
+        if job.writes_unasked():
             with alone():
                 request.is_written = write_into(Path(folder), turn, write)
         return request.is_written
 
-    def settle(self) -> bool:
-        """All call it. A save that all asked for, and that none of them has made, is made now.
-
-        It returns whether every save of this step is on disk.
-        """
-        requests, self._requests = self._current(), {}
-        own = {folder: request.is_written for folder, request in requests.items()}
-        parts = self._job.collectives.gather_objects(own, what="saved models").values()
-        folders = sorted({folder for part in parts for folder in part})
-        unwritten = [each for each in folders if not any(part.get(each) for part in parts)]
-        lost = [each for each in unwritten if all(each in part for part in parts)]
-        for folder in lost:
-            self._write_again(folder, requests.get(folder))
-        return lost == unwritten
-
-    def _write_again(self, folder: str, request: _Request | None) -> None:
-        def write(draft: str) -> None:
-            if request is None or request.weights != self._weights():
-                raise Error("its writer has gone, and the weights have changed since save_model()")
-            fence(Path(folder), request.turn._replace(call=request.turn.call + 1))
-            with alone():
-                request.write(draft)
-
-        self._job.collectives.save(write, folder, merge=True)
-
-    def _settle_at_end(self) -> None:
-        """Those that did not save are not in this call, and have finished or soon will."""
-        if not (requests := self._current()):
+    def _before_update(self) -> None:
+        """The last moment at which the weights are those that were to be saved."""
+        model, calls = self._job.model, self._job.collectives
+        if not self._requests or model is None or (step := model.last_step) is None:
             return
-        if all(request.is_written for request in requests.values()):
+        for folder, request in [*self._requests.items()]:
+            if request.turn.round == self._job.round:
+                continue
+            if request.is_written or request.writer in step.members or not step.members:
+                del self._requests[folder]
+            elif request.weights != self._weights():
+                logger.warning("%s: %s", calls.name, _LOST.format(folder))
+                self._lost.add(folder)
+                del self._requests[folder]
+            else:
+                request.writer = calls._leader()
+                if request.writer == calls.name:
+                    write = partial(self._write_as_it_was, request)
+                    request.is_written = write_into(Path(folder), request.successors_turn, write)
+
+    def _settle(self) -> None:
+        """At the end. Those that did not save are not in its calls, and finish or soon will."""
+        now = self._job.round
+        requests = {key: each for key, each in self._requests.items() if each.turn.round == now}
+        own = {folder: request.is_written for folder, request in requests.items()}
+        if own and all(own.values()):
             self._job.declare_at_end()
         try:
-            if self.settle():
-                self._job.declare_at_end()
+            if own:
+                self._confirm(requests, own)
         except (CallMismatch, CollectiveTimeout):
-            return  # Few have called save_model(), or its writer is still at work.
+            pass  # Few have called save_model(), or its writer is still at work.
         except Error as error:
-            if not all(request.is_written for request in requests.values()):
+            if not all(own.values()):
                 raise Unfinished(f"the model has not been saved: {error}") from error
+        if self._lost:
+            raise Unfinished(_LOST.format(min(self._lost)))
 
-    def _current(self) -> dict[str, _Request]:
-        now = self._job.round
-        return {key: each for key, each in self._requests.items() if each.turn.round == now}
+    def _confirm(self, requests: dict[str, _Request], own: dict[str, bool]) -> None:
+        """A save that all asked for, and that none of them has made, is made now."""
+        calls = self._job.collectives
+        parts = calls.gather_objects(own, what="saved models").values()
+        folders = sorted({folder for part in parts for folder in part})
+        unwritten = [each for each in folders if not any(part.get(each) for part in parts)]
+        missing = [each for each in unwritten if all(each in part for part in parts)]
+
+        def write(folder: str, draft: str) -> None:
+            if (request := requests[folder]).weights != self._weights():
+                raise Error(_LOST.format(folder))
+            fence(Path(folder), request.successors_turn)
+            self._write_as_it_was(request, draft)
+
+        for folder in missing:
+            calls.save(partial(write, folder), folder, merge=True)
+        if missing == unwritten:
+            self._job.declare_at_end()
+
+    def _write_as_it_was(self, request: _Request, draft: str) -> None:
+        def load(values: list[torch.Tensor]) -> None:
+            for buffer, value in zip(self._buffers(), values, strict=True):
+                buffer.data = value
+
+        now = [each.data for each in self._buffers()]
+        try:
+            load(request.buffers)
+            with alone():
+                request.write(draft)
+        finally:
+            load(now)
+
+    def _buffers(self) -> list[torch.Tensor]:
+        return [] if self._job.model is None else [*self._job.model.buffers()]
 
     def _weights(self) -> int:
         return 0 if self._job.model is None else digest(self._job.model.parameters())

@@ -335,7 +335,7 @@ class Trainer(transformers.Trainer):
         assert self._loader is not None
         check_buffers(model, self.args.ddp_broadcast_buffers)
         module = self.accelerator.prepare_model(model, evaluation_mode=True)
-        self._lone_saves.begin()
+        self._lone_saves.begin([self.optimizer])
         wrapper = self._job.wrap(module, [self.optimizer], scaler=self.accelerator.scaler)
         let_save_pretrained(module, lambda: self._has_trained and self._job.writes_unasked())
         self._loader.follow(wrapper)
@@ -361,7 +361,6 @@ class Trainer(transformers.Trainer):
             loss.zero_().add_(self._loss_before + step)
         history, collectives = self.state.log_history, self._job.collectives
         before, logs = len(history), self.control.should_log or self.control.should_evaluate
-        has_hooks = self.control.should_evaluate or self.control.should_save
         with (
             overriding(self, _nested_gather=self._loss_since_logging),  # Until release 5.2.
             overriding(hugging_face, nested_gather=self._loss_since_logging),
@@ -372,9 +371,6 @@ class Trainer(transformers.Trainer):
             # Timings differ, and a joiner takes a part of the job's state from every worker.
             with collectives.over_present():
                 history[before:] = collectives.broadcast_object(history[before:], what="logs")
-        if has_hooks:  # A callback may have called save_model().
-            with collectives.over_present():
-                self._lone_saves.settle()
 
     def _loss_since_logging(self, own: torch.Tensor, _mode: object = None) -> torch.Tensor:
         """Summed over the job's steps, of which a worker that has restarted has made fewer."""

@@ -11,7 +11,7 @@ The writer was the last step's leader, alive or not, and it wrote in place. Scri
 
 ## Fix
 
-`integrations/lone_saves.py`. The writer fills a draft and renames its files, behind a fence of marks in the folder. The other callers remember the call.
+`integrations/lone_saves.py`. The writer fills a draft and renames its files, behind a fence of marks in the folder. While shards replace older ones, their index names spare links to the new ones. The other callers remember the call.
 If the writer has no gradient in the next step, the new leader writes before its optimizer changes the weights. At the job's end the callers ask one another,
 and make a save that nobody has made with `Collectives.save`. If the weights have changed by then, the job fails and says which folder is in doubt.
 
@@ -23,4 +23,4 @@ In `tests/pytorch/test_hugging_face_saves.py`: `test_the_model_is_saved_if_rank_
 ## Cost
 
 The folder keeps an empty hidden file for each run. A successor's save appears only at the next step or at the job's end, so a script that reads the folder straight
-after a barrier may not find it yet. Files are replaced one by one: if the whole job is killed between two renames, a model of several shards that replaces another is mixed.
+after a barrier may not find it yet.

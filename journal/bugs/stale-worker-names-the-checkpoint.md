@@ -15,6 +15,8 @@ In `Job.agree_on_path` only workers that have never taken a copy vote, if there 
 ## Test
 
 In `tests/pytorch/test_hugging_face_saves.py`: `test_a_rank_0_that_has_missed_steps_does_not_name_the_checkpoint`, and `test_workers_that_missed_no_step_outvote_any_number_that_did`.
+The reproducer ends with a save of its own under `is_leader`, so it now exits 70, and its harness then runs the whole job again over the same folders.
+It was rerun as a copy that ends with `model.save(..., is_result=True)` instead.
 
 ## Cost
 

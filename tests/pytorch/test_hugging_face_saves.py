@@ -4,14 +4,16 @@ import json
 import os
 import signal
 import subprocess
-from contextlib import closing
+import sys
+from contextlib import closing, suppress
 from functools import partial
 from pathlib import Path
 
 import pytest
 import ringsum
+import torch
 from launching import command
-from ringsum.integrations.folders import checkpoints_in, surplus
+from ringsum.integrations.folders import cannot_be_replaced, checkpoints_in, surplus
 from ringsum.integrations.job import most_trusted
 from ringsum.integrations.lone_saves import Turn, write_into
 
@@ -134,6 +136,38 @@ def test_a_lone_save_never_replaces_a_later_one(tmp_path, monkeypatch, pause):
     assert not write_into(tmp_path, Turn("run", 1, 0), write)
     assert (tmp_path / "weights").read_text() == "new"
     assert write_into(tmp_path, Turn("next", 1, 0), lambda draft: fill(draft, "next run's"))
+
+
+@pytest.mark.parametrize("renames", range(7))
+def test_a_model_in_shards_is_never_a_mix_of_two_saves(tmp_path, monkeypatch, renames):
+    def write(text, draft):
+        shards = {name: f"model-{name}.safetensors" for name in "ab"}
+        Path(draft, "model.index.json").write_text(json.dumps({"weight_map": shards}))
+        for shard in shards.values():
+            Path(draft, shard).write_text(text)
+
+    def held():
+        shards = json.loads((tmp_path / "model.index.json").read_text())["weight_map"]
+        return {(tmp_path / shard).read_text() for shard in shards.values()}
+
+    def replace(*paths, usual=Path.replace, counts=iter(range(9))):  # noqa: B008
+        return usual(*paths) if next(counts) < renames else sys.exit()
+
+    write_into(tmp_path, Turn("run", 1, 0), partial(write, "old"))
+    with monkeypatch.context() as patch, suppress(SystemExit):
+        patch.setattr(Path, "replace", replace)
+        write_into(tmp_path, Turn("run", 2, 0), partial(write, "new"))
+    assert len(held()) == 1
+    write_into(tmp_path, Turn("run", 3, 0), partial(write, "last"))
+    assert held() == {"last"} and len(os.listdir(tmp_path)) == 4
+
+
+def test_a_folder_is_replaced_in_one_step_unless_it_has_subfolders_of_the_scripts(tmp_path):
+    (tmp_path / "adapter").mkdir()
+    torch.save({"entries": ["adapter"]}, tmp_path / "ringsum.pt")
+    assert not cannot_be_replaced(str(tmp_path))
+    (tmp_path / "logs").mkdir()
+    assert cannot_be_replaced(str(tmp_path))
 
 
 def test_rotation_spares_the_best_and_is_not_misled_by_a_folder_that_was_touched(tmp_path):

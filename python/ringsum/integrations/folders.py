@@ -14,10 +14,11 @@ from contextlib import contextmanager
 from pathlib import Path
 from typing import NamedTuple
 
+import torch
 import torch.distributed as dist
 
 from ringsum import Saved
-from ringsum.integrations.job import Job, overriding
+from ringsum.integrations.job import STATE_FILE, Job, overriding
 
 _SENT_BYTES = 1 << 25
 """Of all workers' own files. A random state takes 14 kB."""
@@ -52,12 +53,12 @@ def save(
             os.makedirs(draft, exist_ok=True)
             with alone():
                 write(draft, plan)
-            job.save(draft)
             for _, files in parts.values():
                 for name, data in files.items():
                     if not (file := Path(draft, name)).exists():
                         file.parent.mkdir(parents=True, exist_ok=True)
                         file.write_bytes(zlib.decompress(data))
+            torch.save(job.state_dict() | {"entries": os.listdir(draft)}, Path(draft, STATE_FILE))
             written = _files_in(Path(draft))
             if not plan.merges and os.path.isdir(plan.path):
                 _keep_the_rest(Path(plan.path), Path(draft))
@@ -84,7 +85,10 @@ def cannot_be_replaced(path: str) -> bool:
     if not (folder := Path(path).resolve()).is_dir():
         return False
     is_fixed = folder.is_mount() or folder == Path.cwd() or not os.access(folder.parent, os.W_OK)
-    return is_fixed or any(each.is_dir() for each in folder.iterdir())
+    subfolders = {each.name for each in folder.iterdir() if each.is_dir()}
+    if subfolders and (state := folder / STATE_FILE).exists():
+        subfolders -= {*torch.load(state, weights_only=True).get("entries", ())}
+    return is_fixed or bool(subfolders)
 
 
 def checkpoints_in(run: str) -> list[str]:
@@ -138,10 +142,14 @@ def _keep_the_rest(old: Path, new: Path) -> None:
                 target.mkdir(exist_ok=True)
                 _keep_the_rest(entry, target)
         elif not os.path.lexists(target):
-            try:
-                os.link(entry, target, follow_symlinks=False)
-            except OSError:
-                shutil.copy2(entry, target, follow_symlinks=False)
+            link_or_copy(entry, target)
+
+
+def link_or_copy(source: Path, target: Path) -> None:
+    try:
+        os.link(source, target, follow_symlinks=False)
+    except OSError:
+        shutil.copy2(source, target, follow_symlinks=False)
 
 
 def _add(source: Path, target: Path) -> None:

@@ -5,6 +5,8 @@ learn that it came through from its gradient in the next step, or by asking it a
 it did not, they still hold the same weights, and one of them writes in its place.
 """
 
+import glob
+import json
 import logging
 import os
 import re
@@ -22,12 +24,13 @@ from torch.optim import Optimizer
 
 from ringsum.drafts import _sync
 from ringsum.errors import CallMismatch, CollectiveTimeout, Error, Unfinished
-from ringsum.integrations.folders import alone
+from ringsum.integrations.folders import alone, link_or_copy
 from ringsum.integrations.job import Job
 from ringsum.torch.checkpoint import digest
 
 logger = logging.getLogger("ringsum")
 
+_SPARE = ".ringsum-shard-of-"
 _LOST = (
     "the worker that was to save the model in {} has gone, and the weights have changed since. "
     "That folder may hold an earlier model, or none"
@@ -138,8 +141,9 @@ class LoneSaves:
         def write(folder: str, draft: str) -> None:
             if (request := requests[folder]).weights != self._weights():
                 raise Error(_LOST.format(folder))
-            fence(Path(folder), request.successors_turn)
-            self._write_as_it_was(request, draft)
+            turn = request.successors_turn
+            if write_into(Path(folder), turn, partial(self._write_as_it_was, request)):
+                Path(draft, _mark(turn)).touch()  # The save itself only confirms that.
 
         for folder in missing:
             calls.save(partial(write, folder), folder, merge=True)
@@ -172,10 +176,11 @@ def write_into(folder: Path, turn: Turn, write: Callable[[str], object]) -> bool
     A writer makes its draft and then looks for a later mark. A later one leaves its mark and then
     takes away earlier drafts. So one of the two sees the other, however they are paused.
     """
-    draft = folder / f"{_mark(turn)}-{secrets.token_hex(4)}.draft"
-    fence(folder, turn)
-    draft.mkdir()
+    attempt = folder / f"{_mark(turn)}-{secrets.token_hex(4)}.draft"
+    draft = attempt / (folder.resolve().name or "model")
+    _fence(folder, turn)
     try:
+        draft.mkdir(parents=True)
         if _is_overtaken(folder, turn):
             return False
         write(str(draft))
@@ -187,19 +192,45 @@ def write_into(folder: Path, turn: Turn, write: Callable[[str], object]) -> bool
         for each in draft.rglob("*"):
             if not each.is_symlink():
                 _sync(each)
-        for entry in entries:
+        indexes = [each for each in entries if each.name.endswith(".index.json")]
+        for index in indexes:
+            _switch_shards(index, folder)
+        for entry in sorted(entries, key=indexes.__contains__):
             _move(entry, folder / entry.name)
         _sync(folder)
+        for index in indexes:
+            for spare in folder.glob(f"{_SPARE}{glob.escape(index.name)}-*"):
+                spare.rename(draft / spare.name)
         return True
     except Exception:
         if _is_overtaken(folder, turn):
             return False
         raise
     finally:
-        shutil.rmtree(draft, ignore_errors=True)
+        shutil.rmtree(attempt, ignore_errors=True)
 
 
-def fence(folder: Path, turn: Turn) -> None:
+def _switch_shards(index: Path, folder: Path) -> None:
+    """Shards cannot all be replaced at once, but their index can. So while they are replaced, it
+    names the new ones under spare names."""
+    if not (folder / index.name).exists():
+        return
+    draft, contents, token = index.parent, json.loads(index.read_text()), secrets.token_hex(4)
+    shards = contents.get("weight_map", {})
+    spares = {shard: f"{_SPARE}{index.name}-{token}-{shard}" for shard in shards.values()}
+    for shard, spare in spares.items():
+        link_or_copy(draft / shard, draft / spare)
+        _sync(draft / spare)
+        _move(draft / spare, folder / spare)
+    contents["weight_map"] = {key: spares[shard] for key, shard in shards.items()}
+    (interim := draft / token).write_text(json.dumps(contents))
+    _sync(interim)
+    _sync(folder)
+    _move(interim, folder / index.name)
+    _sync(folder)
+
+
+def _fence(folder: Path, turn: Turn) -> None:
     """Once this has returned, the writer of an earlier turn can change nothing in `folder`."""
     folder.mkdir(parents=True, exist_ok=True)
     (folder / _mark(turn)).touch()

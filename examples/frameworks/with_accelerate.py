@@ -42,6 +42,7 @@ def main(epochs: int = 5, recordings: int = 1440, folder: Path = Path("build/acc
         loss = accelerator.reduce(loss.detach(), "mean")
         accelerator.print(f"epoch {epoch}: loss {loss:.3f}, accuracy {accuracy:.2f}")
         accelerator.save_state(folder / f"epoch-{epoch:02}")
+    accelerator.save_model(model, folder / "final")
     accelerator.end_training()
 
 

@@ -37,6 +37,7 @@ def main(epochs: int = 5, recordings: int = 1440, folder: Path = Path("build/tra
         compute_metrics=lambda e: {"accuracy": (e.predictions.argmax(1) == e.label_ids).mean()},
     )
     trainer.train(resume_from_checkpoint=any(folder.glob("checkpoint-*")))
+    trainer.save_model()
 
 
 if __name__ == "__main__":

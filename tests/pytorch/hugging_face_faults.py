@@ -62,6 +62,7 @@ def run(work, workers, *, restarts=False, **settings):
     finally:
         for pid in ranks if RANK is None else ():
             os.kill(pid, signal.SIGKILL)
+            os.waitpid(pid, 0)
 
 
 run.jobs = 0

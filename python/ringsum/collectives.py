@@ -17,7 +17,7 @@ from dataclasses import dataclass, replace
 from typing import Any, Concatenate, ParamSpec, TypeVar
 
 import numpy as np
-from numpy.typing import ArrayLike, NDArray
+from numpy.typing import ArrayLike, DTypeLike, NDArray
 
 from ringsum import ending, exchanges, saving
 from ringsum.errors import (
@@ -135,6 +135,7 @@ class Collectives:
         """The round in which the script first asked who leads, once it was training."""
         self._doubt = -1, ""
         """Unless the job gets past that round, `finish` raises with that message."""
+        self._astray: str | None = None
         self._known: set[str] = set()
         self._logged_missing: tuple[str, ...] = ()
         self._start()
@@ -191,8 +192,13 @@ class Collectives:
         Only the first call after a step counts. A loop whose collectives all follow its step needs
         none.
         """
+        self._astray = None
         self._set_up.note_top()
         self._mark_top()
+
+    def refuse_until_top(self, why: str) -> None:
+        """For wrappers: the script is at lines that the others are not at, until `begin_step`."""
+        self._astray = why
 
     def resume_set_up(self) -> None:
         """For wrappers: takes back the first `begin_step`, which no step has followed."""
@@ -354,18 +360,26 @@ class Collectives:
 
     @_repeatable
     def sum(self, values: ArrayLike) -> NDArray[Any]:
-        """Added in the order of the workers' names, so it has the same bits everywhere."""
-        return self._reduce(values, "sum", np.add)
+        """Added in the order of the workers' names, so it has the same bits everywhere.
+
+        Booleans and small integers are summed in 64 bits, as by `np.sum`, and float16 in float32.
+        """
+        parts = self._gather_alike(values, "sum")
+        dtype = np.float32 if parts[0].dtype == np.float16 else parts[0].sum().dtype
+        return _add(parts, dtype)
 
     @_repeatable
     def max(self, values: ArrayLike) -> NDArray[Any]:
-        return self._reduce(values, "max", np.maximum)
+        return np.asarray(functools.reduce(np.maximum, self._gather_alike(values, "max")))
 
     @_repeatable
     def mean(self, values: ArrayLike) -> NDArray[Any]:
         """Over the workers that are present, as a gradient's is."""
         with self.over_present():
-            return np.asarray(self._reduce(values, "mean", np.add) / len(self.members))
+            parts = self._gather_alike(values, "mean")
+        dtype = parts[0].dtype
+        mean = _add(parts, np.promote_types(dtype, np.float64)) / len(parts)
+        return np.asarray(mean, dtype if dtype.kind in "fc" else None)
 
     @_repeatable
     def broadcast(self, values: ArrayLike, source: str | None = None) -> NDArray[Any]:
@@ -416,6 +430,8 @@ class Collectives:
         return answer.parts
 
     def _call(self, data: bytes, kind: str, for_behind: bool, timeout: float) -> Answer:
+        if self._astray is not None:
+            raise CallMismatch(f"{self._astray}, so its {kind} is none of the others'. Restart it")
         site = _call_site() + (self._set_up.epoch or 0)
         if (ring := self._set_up.ring) is None or self._is_recalling():
             return self._set_up.recall(kind, site, timeout)
@@ -423,7 +439,7 @@ class Collectives:
         answer = self._ask(ring, kind, site, data, wait)
         self._check_kind(kind, answer, wait)
         if self._place.round == 0 or self._is_pinned:
-            self._set_up.record(answer)
+            self._set_up.record(replace(answer, is_in_loop=self._place.since_top is not None))
         return answer
 
     def _is_recalling(self) -> bool:
@@ -509,6 +525,7 @@ class Collectives:
 
     def _mark_top(self) -> None:
         if (place := self._locate()).since_top is None:
+            self._set_up.check_turns()
             self._place = replace(place, since_top=0)
 
     def _is_setting_up_again(self, ring: Ring) -> bool:
@@ -571,10 +588,14 @@ class Collectives:
         if missing and missing != before:
             logger.warning("%s: a %s went on without %s", self.name, answer.kind, some_of(missing))
 
-    def _reduce(self, values: ArrayLike, verb: str, combine: np.ufunc) -> NDArray[Any]:
+    def _gather_alike(self, values: ArrayLike, verb: str) -> list[NDArray[Any]]:
         array = np.asarray(values)
         gathered = self.gather_bytes(_encode(array), f"{verb} of {array.dtype}{list(array.shape)}")
-        return np.asarray(functools.reduce(combine, map(_decode, gathered.values())))
+        return [*map(_decode, gathered.values())]
+
+
+def _add(parts: list[NDArray[Any]], dtype: DTypeLike) -> NDArray[Any]:
+    return np.asarray(functools.reduce(np.add, (part.astype(dtype) for part in parts)))
 
 
 def _call_site() -> int:

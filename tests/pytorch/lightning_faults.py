@@ -9,7 +9,7 @@ import forked_jobs
 import lightning
 import pytest
 import torch
-from forked_jobs import die, freeze, note, notes, once, run, wake
+from forked_jobs import die, freeze, note, notes, once, run, wait_until, wake
 from lightning.pytorch.callbacks import BasePredictionWriter, EarlyStopping, ModelCheckpoint
 from ringsum import WorkerMissing
 from ringsum.integrations.job import overriding
@@ -274,7 +274,7 @@ def slurms_signal():
     class Signalled(Module):
         def on_train_batch_start(self, batch, index):
             if (self.global_rank, index) == (1, 2) and once("signalled"):
-                os.kill(os.getpid(), signal.SIGUSR1)
+                signal.raise_signal(signal.SIGUSR1)
 
     def work(_):
         trainer = trainer_of(max_epochs=2, accumulate_grad_batches=2)
@@ -294,7 +294,10 @@ def sigterm():
     class Stopped(Module):
         def on_train_batch_end(self, *_):
             if self.global_step == 2:
-                os.kill(os.getpid(), signal.SIGTERM)
+                # One that was still in the step would wait for a quorum, which is no exit at all.
+                note("stepped")
+                wait_until(lambda: len(notes("stepped")) == 2)
+                signal.raise_signal(signal.SIGTERM)
 
     codes = run(lambda _: trainer_of(max_epochs=1).fit(Stopped(), rows(16)), 2)
     assert codes == [128 + signal.SIGTERM] * 2

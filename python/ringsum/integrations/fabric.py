@@ -1,8 +1,13 @@
 """Lightning Fabric: `Fabric(strategy=RingsumStrategy())`, and a `ringsum.torch.Loader`."""
 
 import os
-from contextlib import AbstractContextManager, nullcontext
+import secrets
+import tempfile
+from collections.abc import Callable
+from concurrent.futures import Executor
+from contextlib import AbstractContextManager, nullcontext, suppress
 from functools import cached_property, partial
+from pathlib import Path
 from typing import Any
 
 import torch
@@ -10,8 +15,10 @@ import torch.distributed as dist
 from torch import nn
 from torch.optim import Optimizer
 
+from ringsum.collectives import Collectives
 from ringsum.integrations.job import OPERATIONS, Job, overriding
 from ringsum.integrations.lightning_names import fabric
+from ringsum.saving import Saved
 from ringsum.torch import DataParallel, Unsupported, backend
 from ringsum.torch.private import rank_and_size
 
@@ -42,6 +49,7 @@ class Following:
     local_rank: Any
     global_rank: Any
     world_size: Any
+    checkpoint_io: Any
 
     def __init__(self, **settings: Any) -> None:
         usual = {"cluster_environment": Environment(), "process_group_backend": backend.NAME}
@@ -78,11 +86,39 @@ class Following:
         """It has a row for each worker that is there."""
         if sync_grads:
             raise Unsupported("gradients through all_gather need every rank alive; gather without")
-        return torch.stack(self._job.gather_tensors(tensor))
+        return torch.stack(self._job.gather_tensors(tensor, "all_gather's tensors"))
 
     def remove_checkpoint(self, filepath: Any) -> None:
-        if self._job.writes(is_model=False):
-            self.checkpoint_io.remove_checkpoint(filepath)  # type: ignore[attr-defined]
+        if (path := _local(filepath)) is not None:
+            self._job.collectives.remove([path])
+        elif self._job.writes():
+            self.checkpoint_io.remove_checkpoint(filepath)
+
+    def _save(self, write: Callable[[str], None], filepath: Any, is_doubtful: bool = False) -> bool:
+        """One worker calls `write`. Unless this returns False, all have confirmed its file."""
+        if (target := self._job.agree_on_path(filepath)) is None:
+            return False
+
+        def fill(draft: str) -> None:
+            with overriding(type(self), is_global_zero=True):
+                write(draft)
+            _wait_until_written(self.checkpoint_io)
+
+        def fill_alone(draft: str) -> None:
+            fill(draft)
+            if others := sorted({*os.listdir(Path(draft).parent)} - {Path(draft).name}):
+                raise Unsupported(
+                    f"{type(self.checkpoint_io).__name__} writes {others[0]} beside the path that "
+                    "it is given, where that would be lost. Have it write one file or one folder"
+                )
+
+        is_doubtful |= target != str(filepath)
+        if (path := _local(target)) is None:
+            saved = _upload(self._job.collectives, fill, target, is_doubtful)
+        else:
+            saved = self._job.collectives.save(fill_alone, path, is_doubtful=is_doubtful)
+        self._job.note_writer(saved.writer)
+        return bool(saved.writer)
 
     @cached_property
     def _job(self) -> Job:
@@ -127,10 +163,14 @@ class RingsumStrategy(Following, fabric.strategies.DDPStrategy):
         return self._reduce(tensor, reduce_op, self._job.is_training())
 
     def save_checkpoint(self, path: Any, state: dict[str, Any], *args: Any, **kwargs: Any) -> None:
-        if self._job.writes(path):
-            with overriding(type(self), is_global_zero=True):
-                ours = {STATE_KEY: self._job.state_dict()} if _is_resumable(state) else {}
-                super().save_checkpoint(path, state | ours, *args, **kwargs)
+        def write(draft: str) -> None:
+            ours = {STATE_KEY: self._job.state_dict()} if _is_resumable(state) else {}
+            usual(draft, state | ours, *args, **kwargs)
+
+        usual = super().save_checkpoint
+        # The script's own counters are in `state`, and no copy of the model brings those.
+        ring = self._job.collectives._set_up.ring
+        self._save(write, path, bool(ring and ring._core.collective_place()[1]))
 
     def load_checkpoint(self, path: Any, state: Any = None, *args: Any, **kwargs: Any) -> Any:
         remainder = super().load_checkpoint(path, state, *args, **kwargs)
@@ -143,6 +183,77 @@ class RingsumStrategy(Following, fabric.strategies.DDPStrategy):
 class _NoSync(fabric.strategies.strategy._BackwardSyncControl):
     def no_backward_sync(self, module: nn.Module, enabled: bool) -> AbstractContextManager[Any]:
         return module.no_sync() if enabled and isinstance(module, DataParallel) else nullcontext()
+
+
+def _reach_our_wrapper(usual: Callable[[Any, str], Any]) -> Callable[[Any, str], Any]:
+    """Fabric's wrapper looks past ours, and so would have no `step`, `save` or `is_leader`."""
+
+    def attribute(module: Any, name: str) -> Any:
+        try:
+            return usual(module, name)
+        except AttributeError:
+            ours = vars(module).get("_modules", {}).get("_forward_module")
+            if name.startswith("_") or not isinstance(ours, DataParallel):
+                raise
+            return getattr(ours, name)
+
+    return attribute
+
+
+_Wrapper: Any = fabric.wrappers._FabricModule
+_Wrapper.__getattr__ = _reach_our_wrapper(_Wrapper.__getattr__)
+
+
+def _local(path: Any) -> str | None:
+    """None for an address such as s3://bucket/last.ckpt."""
+    name = os.fspath(path).removeprefix("file://")
+    return None if "://" in name else os.path.expanduser(name)
+
+
+def _upload(calls: Collectives, write: Callable[[str], None], url: str, is_doubtful: bool) -> Saved:
+    """To a store of fsspec's. One agreed step makes a draft there, and another moves it, so a
+    stale writer finds nothing to move. Each step is the save of an empty receipt."""
+    store = fabric.utilities.cloud_io.get_filesystem(url)
+    receipt = os.path.join(tempfile.gettempdir(), f"ringsum-upload-{secrets.token_hex(8)}")
+    receipt = calls.broadcast_object(receipt, what="an upload's receipt")
+    own = f"{url.rpartition('/')[0]}/.ringsum-{secrets.token_hex(8)}.draft"
+    has_begun = False
+
+    def upload(proof: str) -> dict[str, str]:
+        nonlocal has_begun
+        has_begun = True
+        write(own)
+        if not store.isfile(own):
+            raise FileNotFoundError(f"no file was written at {own}")
+        Path(proof).touch()
+        return {"draft": own}
+
+    def move(proof: str) -> None:
+        store.invalidate_cache()
+        if store.exists(draft := saved.value["draft"]):  # Or a writer that was lost has moved it.
+            store.mv(draft, url)
+        store.info(url)  # It raises if there is none.
+        Path(proof).touch()
+
+    saved = calls.save(upload, receipt, is_doubtful=is_doubtful)
+    if has_begun and not saved.is_writer:
+        with suppress(OSError):
+            store.rm(own)
+    if saved.writer:
+        saved = calls.save(move, receipt)
+        calls.remove([receipt])
+    return saved
+
+
+def _wait_until_written(plugin: Any) -> None:
+    """`AsyncCheckpointIO` has one thread, and keeps its error for a later call."""
+    while plugin is not None:
+        if isinstance(executor := vars(plugin).get("_executor"), Executor):
+            executor.submit(int).result()
+            if (error := vars(plugin).get("_error")) is not None:
+                plugin._error = None
+                raise error
+        plugin = vars(plugin).get("checkpoint_io")
 
 
 def _is_resumable(state: Any) -> bool:

@@ -169,7 +169,7 @@ def main(directory, device, sizes, *layouts):
     sizes = [*map(int, sizes.split(","))]
     dist.init_process_group("gloo")
     replica = os.environ.get("RINGSUM_REPLICA")
-    rank = dist.get_rank() + sum(sizes[: int(replica or 0)])
+    rank = dist.get_rank(dist.group.WORLD) + sum(sizes[: int(replica or 0)])
     for layout in layouts:
         mesh = None
         if layout.endswith("sharded") and replica:

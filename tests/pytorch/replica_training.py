@@ -20,6 +20,10 @@ from torch.utils.data import DataLoader, DistributedSampler
 WIDTH, MICRO_BATCHES, FAULT_STEP, SAVE_STEP = 63, 2, 5, 4
 
 
+def process():
+    return dist.get_rank(dist.group.WORLD)
+
+
 class Trainer:
     def __init__(self, is_sharded, ballast=0):
         torch.manual_seed(0)
@@ -65,7 +69,7 @@ class Trainer:
     def save(self, model, path, **more):
         weights = {key: value.full_tensor() for key, value in self.module.state_dict().items()}
         write_offs = [*map(tuple, model.ring.write_offs)]
-        if dist.get_rank() == 0:
+        if process() == 0:
             torch.save({"weights": weights, "write_offs": write_offs, **more}, path)
 
 
@@ -126,21 +130,21 @@ def refusals(directory):
         (directory / words).touch()
 
     def apart(model):
-        model.collectives.barrier() if dist.get_rank() else model.collectives.sum(1)
+        model.collectives.barrier() if process() else model.collectives.sum(1)
 
     def raising_alone(model):
-        hook = model.module[0].weight.register_hook(lambda _: 1 / dist.get_rank() * _)
+        hook = model.module[0].weight.register_hook(lambda _: 1 / process() * _)
         try:
             model(torch.ones(WIDTH)).backward()
         except ZeroDivisionError:
             hook.remove()
 
     def asking_alone(model):
-        return dist.get_rank() and model.ringsum_state.state_dict()
+        return process() and model.ringsum_state.state_dict()
 
     class LikeLhotses(torch.utils.data.Sampler):
         def __init__(self):
-            self.rank, self.world_size = dist.get_rank(), dist.get_world_size()
+            self.rank, self.world_size = process(), dist.get_world_size()
 
     def with_zero(trainer):
         parameters = trainer.module.parameters()
@@ -152,7 +156,7 @@ def refusals(directory):
             model(torch.ones(WIDTH)).backward()
             zero[0].step()
         zero[0].consolidate_state_dict()
-        dist.broadcast_object_list(saved := [dist.get_rank() or zero[0].state_dict()])
+        dist.broadcast_object_list(saved := [process() or zero[0].state_dict()])
         zero[0].load_state_dict(saved[0])
         next(model.steps(2))
 
@@ -166,7 +170,7 @@ def refusals(directory):
     refused("only ringsum.replicas.DataParallel", False, wrap=ringsum.torch.DataParallel)
     refused("the same samples", after=lambda _: DistributedSampler(data))
     refused("Give samplers and seeds", after=lambda _: LikeLhotses())
-    refused("one weight", after=lambda model: model.weigh(1 + dist.get_rank()))
+    refused("one weight", after=lambda model: model.weigh(1 + process()))
     refused("Loader", after=lambda model: ringsum.torch.Loader(model, DataLoader(data)))
     refused("sparse=False", False, lambda t: t.module.append(nn.Embedding(2, 2, sparse=True)))
     refused("not sharded by fully_shard alone", before=lambda t: t.module.append(nn.Linear(1, 1)))

@@ -67,7 +67,7 @@ def measure(layout: str, is_ours: bool, values: float, backward: float, steps: i
     memory = psutil.Process().memory_full_info().pss
     periods = [b[0] - a[0] for a, b in zip(marks[WARM_UP - 1 :], marks[WARM_UP:], strict=False)]
     _, cpu, sent = ((b - a) / steps for a, b in zip(marks[WARM_UP - 1], marks[-1], strict=True))
-    sent *= dist.get_rank() == 0
+    sent *= dist.get_rank(dist.group.WORLD) == 0
     print(json.dumps([statistics.median(periods) / dist.get_world_size(), cpu, memory, sent]))
     dist.barrier()
     if is_ours:

@@ -9,10 +9,13 @@ ring. The others are told all that it says, at the same points of the script, so
     gradients   the sum inside the replica, and the shared memory that the ring reads and writes
     state       the shards of the model and its optimizer, as one state to copy
     layout      who holds what, and what is refused
+    scope       the calls of `torch.distributed` that would be taken for the whole job's
+    batches     whether the replicas train on the same samples
     parallel    the wrapper
 """
 
 from ringsum.replicas.layout import rank, world_size
 from ringsum.replicas.parallel import DataParallel
+from ringsum.replicas.scope import locally
 
-__all__ = ["DataParallel", "rank", "world_size"]
+__all__ = ["DataParallel", "locally", "rank", "world_size"]

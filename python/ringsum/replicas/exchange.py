@@ -9,18 +9,18 @@ import torch
 from torch import Tensor, nn
 
 from ringsum.errors import BadInput
-from ringsum.replicas import layout
+from ringsum.replicas import batches, layout
 from ringsum.replicas.gradients import Gradients, shared_bytes
 from ringsum.replicas.processes import Processes
 from ringsum.replicas.ring import SharedRing
 from ringsum.replicas.state import Shares
 from ringsum.ring import Ring
 from ringsum.settings import resolve
-from ringsum.step import Step
+from ringsum.step import Array, Step
 from ringsum.torch.exchange import Exchange, Metadata, Outcome
 from ringsum.torch.support import Unsupported
 
-_FINGERPRINT, _PROCESSES = "(fingerprint)", "(processes)"
+_FINGERPRINT, _PROCESSES, _BATCH = "(fingerprint)", "(processes)", "(batch)"
 
 
 class ReplicaExchange:
@@ -34,6 +34,7 @@ class ReplicaExchange:
     ) -> None:
         settings = dict(settings)
         self._layout: layout.Layout = settings.pop("layout")
+        self._batches: batches.Batches = settings.pop("batches")
         self._by_name, self._parameters = parameters, list(parameters.values())
         self._index: dict[Tensor, int] = {p: index for index, p in enumerate(self._parameters)}
         self._is_open, self._abstains = False, True
@@ -51,6 +52,7 @@ class ReplicaExchange:
         self._slots = self._layout.processes if self._layout.is_split else 1
         sizes = {**metadata_sizes, _PROCESSES: 1, **dict.fromkeys(self._layout.marks, 1)}
         sizes[_FINGERPRINT] *= self._slots
+        sizes[_BATCH] = batches.FLOAT_COUNT
 
         def join() -> Ring:
             stand_ins = dict(zip(parameters, self._stand_ins, strict=True))
@@ -121,16 +123,22 @@ class ReplicaExchange:
             self._gradients.flush()
         own = {} if self._abstains else metadata()
 
-        def finish(fingerprints: list[Any]) -> None:
+        def finish(parts: list[Any]) -> Array:
+            fingerprints, digests = zip(*parts, strict=True)
+            batch = self._batches.combine([*digests])
             joined = {_FINGERPRINT: np.concatenate(fingerprints[: self._slots])} if own else {}
             count = np.array([self._layout.processes], np.float32)
-            self._real.finish(lambda: {**own, **joined, _PROCESSES: count})
+            self._real.finish(lambda: {**own, **joined, _PROCESSES: count, _BATCH: batch})
+            return batch
 
         try:
-            self.ring.call("the end of a backward pass", finish, own.get(_FINGERPRINT))
+            part = own.get(_FINGERPRINT), self._batches.take()
+            batch = self.ring.call("the end of a backward pass", finish, part)
         finally:
             self._is_open, self._abstains = False, True
-        return self._outcome()
+        if isinstance(outcome := self._outcome(), Step) and self.ring.name in outcome.members:
+            batches.check(batch, outcome.sums[_BATCH], len(outcome.members))
+        return outcome
 
     def next_missed(self) -> Outcome | None:
         self.abandon()

@@ -4,7 +4,9 @@ Each process puts a part of every gradient there: its shard under `fully_shard`,
 part of an allreduce. The ring sees whole tensors in their true shapes, as its codec needs.
 """
 
+import atexit
 import queue
+import weakref
 from collections import Counter
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import contextmanager
@@ -56,6 +58,7 @@ class Gradients:
         self._jobs: queue.SimpleQueue[Callable[[], None] | None] = queue.SimpleQueue()
         self._carrier: background.Completion | None = None
         self._share = 0.0
+        atexit.register(_stop_at_exit, weakref.ref(self))
 
     def begin(self, order: list[int], share: float) -> None:
         """`order` is that of an earlier pass. An unsharded gradient counts `share` times."""
@@ -187,6 +190,12 @@ def _beside_computation(device: torch.device, computed: Any) -> Iterator[None]:
 
 
 _streams: dict[torch.device, Any] = {}
+
+
+def _stop_at_exit(reference: "weakref.ref[Gradients]") -> None:
+    """The interpreter would wait for the carrier of a backward pass that never ended."""
+    if (gradients := reference()) is not None:
+        gradients._jobs.put(None)
 
 
 def _run(jobs: "queue.SimpleQueue[Callable[[], None] | None]") -> None:

@@ -4,10 +4,12 @@ import atexit
 import os
 import sys
 import weakref
-from collections.abc import Sequence
+import zlib
+from collections.abc import Iterable, Sequence
 from functools import partial
 from typing import Any, NoReturn
 
+import numpy as np
 import torch
 import torch.distributed as dist
 from torch import Tensor, nn
@@ -16,9 +18,12 @@ from torch.optim import Optimizer
 from ringsum import ending
 from ringsum.collectives import Collectives
 from ringsum.replicas import layout
+from ringsum.replicas.batches import Batches
 from ringsum.replicas.exchange import ReplicaExchange
+from ringsum.step import Array
 from ringsum.torch import backend, checkpoint, parallel, private
 from ringsum.torch.guard import NOT_SYNCHRONIZED
+from ringsum.torch.progress import STEP_KEY
 from ringsum.torch.support import Unsupported
 
 
@@ -47,16 +52,34 @@ class _Collectives(Collectives):
 
 class _RingsumState(checkpoint.RingsumState):
     def _digest(self) -> int:
-        """Of each sharded parameter's first row, which the first process has in any sharding."""
+        """That of the whole model, however it is sharded. Every shard has a part in it."""
         if not private.is_fully_sharded(self._parameters[0]):
             return super()._digest()
-        shards: list[Any] = self._parameters
+        processes = self._ring.processes  # type: ignore[attr-defined]
+        own = [_sample(each, processes.rank, processes.size) for each in self._parameters]
 
-        def digest(_: object) -> int:
-            rows = [private.local(p).narrow(p.placements[0].dim, 0, 1) for p in shards if p.numel()]
-            return checkpoint.digest(rows)
+        def digest(parts: list[list[tuple[Array, Array]]]) -> int:
+            samples = []
+            for shards in zip(*parts, strict=True):
+                places, values = map(np.concatenate, zip(*shards, strict=True))
+                samples.append(values[np.argsort(places)])
+            return zlib.crc32(np.concatenate(samples).data)
 
-        return self._ring.processes.call("ringsum_state", digest)  # type: ignore[attr-defined,no-any-return]
+        return processes.call("ringsum_state", digest, own)  # type: ignore[no-any-return]
+
+
+def _sample(parameter: Any, rank: int, size: int) -> tuple[Array, Array]:
+    """Of the values that `checkpoint.digest` takes, this shard's: their places, and themselves."""
+    count, dimension = parameter.numel(), parameter.placements[0].dim
+    places = np.arange(0, count, 1 + count // checkpoint.VALUES_SAMPLED)
+    if not count:
+        return places, np.empty(0, np.float32)
+    indices = np.stack(np.unravel_index(places, parameter.shape))
+    rows = -(-parameter.shape[dimension] // size)
+    is_ours = indices[dimension] // rows == rank
+    indices[dimension] -= rank * rows
+    values = private.local(parameter).detach()[tuple(torch.from_numpy(indices[:, is_ours]))]
+    return places[is_ours], values.float().cpu().numpy()
 
 
 class _ZeroGroups:
@@ -82,6 +105,7 @@ class DataParallel(parallel.DataParallel):
 
     Args:
         own_ranks: The script gives each replica other data without `ringsum.replicas.rank()`.
+        check_batches: Raise if all replicas give the model the same inputs in their first steps.
     """
 
     _Exchange, _RingsumState = ReplicaExchange, _RingsumState  # type: ignore[assignment]
@@ -94,10 +118,13 @@ class DataParallel(parallel.DataParallel):
         optimizer: Optimizer | Sequence[Optimizer],
         *,
         own_ranks: bool = False,
+        check_batches: bool = True,
         **settings: Any,
     ) -> None:
         held = layout.Layout(module, optimizer if isinstance(optimizer, Sequence) else [optimizer])
         self._sharded = tuple(held.sharded_modules)
+        self._zero, self._batches = tuple(held.zero), Batches()
+        self._batches.steps_left *= check_batches
         self._own_ranks, self._is_checked = own_ranks, False
         self._has_graph = False
         """A forward pass of this step has kept its graph."""
@@ -114,7 +141,11 @@ class DataParallel(parallel.DataParallel):
             if private.is_plain(tensor):
                 dist.broadcast(shared := tensor.detach().contiguous(), 0)  # As DDP does.
                 tensor.detach().copy_(shared)
-        super().__init__(module, optimizer, layout=held, **settings)
+        super().__init__(module, optimizer, layout=held, batches=self._batches, **settings)
+        processes = self._exchange.ring.processes  # type: ignore[attr-defined]
+        self._replica.on_all = lambda holds: all(processes.gather("a look at the copy", holds))
+        for each in self._replica.optimizers:
+            self._hooks += [each.register_state_dict_post_hook(self._after_saving)]
         note_load = self._progress._after_loading
         for each in held.zero:  # It fills its shard's state with no call that a hook would see.
             self._hooks += [each.register_load_state_dict_post_hook(lambda z: note_load(z.optim))]
@@ -136,12 +167,21 @@ class DataParallel(parallel.DataParallel):
             "model.collectives.broadcast(values, model.collectives.leader)"
         )
 
+    def weigh(self, weight: float) -> None:
+        """FSDP calls no gradient hook in a pass that it does not reduce, so we ask it."""
+        is_changed = self._is_weighed and float(weight) != self._weight
+        if is_changed and any(map(private.holds_unreduced, self._sharded)):
+            raise Unsupported(parallel.ONE_WEIGHT)
+        super().weigh(weight)
+
     def replay(self) -> bool:
         return not (self._sharded and self._has_graph) and super().replay()
 
     @torch.compiler.disable
     def _after_forward(self, outputs: Any, inputs: Any, marks: Any) -> Any:
         """FSDP keeps what it has accumulated and not reduced, until a whole backward pass."""
+        if torch.is_grad_enabled():
+            self._batches.note(inputs)
         if self._sharded and self._has_graph and not self._takes_part:
             return outputs
         self._has_graph |= self._takes_part and torch.is_grad_enabled()
@@ -166,6 +206,9 @@ class DataParallel(parallel.DataParallel):
                 "DistributedSampler, in a loop over model.steps()"
             )
         super()._before_pass()
+        # ZeRO does this in step() and in a save, so a leader's would differ from the others'.
+        for each in self._zero:
+            _ZeroGroups(each.optim).load_state_dict(_ZeroGroups(each).state_dict())
         if self._sharded and self._replica.scaler is not None:
             raise Unsupported("a sharded replica cannot use a GradScaler; train in bfloat16")
 
@@ -188,7 +231,17 @@ class DataParallel(parallel.DataParallel):
 
     def _reshard(self) -> None:
         for each in self._sharded:
-            each.reshard()
+            private.reshard(each)
+
+    def _updated(self) -> Iterable[Tensor]:
+        """A GradScaler looks at all of a ZeRO optimizer's, and not only at this process's shard."""
+        groups = [group for each in self._zero for group in each.param_groups]
+        return [*super()._updated(), *(p for group in groups for p in group["params"])]
+
+    def _after_saving(self, _: Optimizer, state: dict[str, Any]) -> None:
+        """A restarted script's set-up must ask its checkpoint for no more than the first did."""
+        if self._replica.joined_late and not self._has_looped:
+            state["param_groups"][0].pop(STEP_KEY, None)
 
 
 def _part_at_exit(reference: "weakref.ref[Any]") -> None:

@@ -22,11 +22,13 @@ import psutil
 import torch.distributed as dist
 
 from ringsum.errors import Error
+from ringsum.torch import private
 from ringsum.torch.support import Unsupported
 
 logger = logging.getLogger("ringsum")
 
 _LOOKS_PER_TIMEOUT = 10
+_SECONDS_BETWEEN_COUNTS = 0.05
 _ASIDE = ...
 T = TypeVar("T")
 
@@ -39,11 +41,18 @@ class Processes:
         self.group: Any = dist.new_group(backend="gloo")
         """For tensors on the CPU, apart from the script's own collectives."""
         self.is_closed = False
+        self.answer: Callable[[Any], Any] = lambda _: None
+        """The first process's to a `question`. It is called on any thread."""
+        self._count_collectives = private.collectives_counter()
+        self._has_parted = False
+        self._last_words: dict[int, Any] = {}
+        """Of those that have said goodbye. None, unless the script has run to its end there."""
         self._links: dict[int, Any] = {}
         """The first process has one to each of the others, and they have only that."""
         pids = self._connect(shared_bytes)
         self._inboxes = {rank: queue.SimpleQueue[tuple[str, Any]]() for rank in self._links}
         self._reports = {rank: queue.SimpleQueue[tuple[str, Any]]() for rank in self._links}
+        self._answers = queue.SimpleQueue[tuple[str, Any]]()
         self._sending, self._asides = threading.Lock(), 0
         _all.add(self)
         for rank in self._links:
@@ -97,12 +106,49 @@ class Processes:
             _, result = self._receive(0)
         return _unwrap(result)  # type: ignore[no-any-return]
 
+    def question(self, subject: object) -> Any:
+        """The first process's `answer`, whatever its script is doing. None once it has gone."""
+        if self.rank == 0:
+            return self.answer(subject)
+        if self.is_closed:
+            return None
+        self._send(0, "question", subject)
+        while (message := self._answers.get())[0] != "goodbye":
+            if message[1][0] == subject:  # An earlier one may have been interrupted.
+                return _unwrap(message[1][1])
+        self._answers.put(message)
+        return None
+
+    def part(self, own: T, timeout: float) -> list[T | None]:
+        """At exit, where no process may keep another waiting. Only the first waits, until the
+        others' scripts have ended too. It gets what each left, or None for one that did not end."""
+        was_closed, deadline = self.is_closed, time.monotonic() + timeout
+        self._say_goodbye(own)
+        for rank in () if self.rank or was_closed else self._links:
+            with suppress(queue.Empty):
+                while rank not in self._last_words:
+                    self._inboxes[rank].get(timeout=max(0, deadline - time.monotonic()))
+        self.is_closed = True
+        return [own, *map(self._last_words.get, sorted(self._links))]
+
     def close(self) -> None:
         """The others go on until they need this process."""
-        if not self.is_closed:
-            for rank in self._links:
-                self._send(rank, "goodbye", None)
+        self._say_goodbye(None)
+        self.is_closed = True
+
+    def crash(self) -> None:
+        """The others take this process for dead, though its interpreter may take seconds to end."""
+        if self.rank and not self.is_closed:
             self.is_closed = True
+            self._send(0, "crash", None)
+
+    def _say_goodbye(self, last_words: object) -> None:
+        if not (self.is_closed or self._has_parted):
+            self._has_parted = True
+            # After close() the script goes on, and may make more collectives.
+            counts = None if last_words is None else self._count_collectives()
+            for rank in self._links:
+                self._send(rank, "goodbye", (last_words, counts))
 
     def _lead(self, what: str, work: Callable[[list[Any]], T], own: object) -> tuple[Any, Any]:
         calls, asides, self._asides = {0: (what, own)}, self._asides, 0
@@ -137,38 +183,63 @@ class Processes:
             self._links[rank].send((kind, body))
 
     def _receive(self, rank: int, inboxes: Any = None) -> tuple[str, Any]:
-        kind, body = (inboxes or self._inboxes)[rank].get()
+        inbox = (inboxes or self._inboxes)[rank]
+        kind, body = inbox.get()
         if kind == "goodbye":
+            inbox.put((kind, body))  # Whoever catches the error must not wait the next time.
             raise Error(f"process {rank} of {self.name} has ended or was interrupted, so all must")
         return kind, body
 
     def _listen(self, rank: int) -> None:
+        inboxes = {"report": self._reports[rank], "answer": self._answers}
         try:
-            while (message := self._links[rank].recv())[0] != "goodbye":
-                (self._reports if message[0] == "report" else self._inboxes)[rank].put(message)
-            self._inboxes[rank].put(message)
-            self._reports[rank].put(message)
+            while (message := self._links[rank].recv())[0] != "crash":
+                if message[0] == "question":
+                    self._send(rank, "answer", (message[1], _attempt(self.answer, message[1])))
+                elif message[0] == "goodbye":
+                    self._hear_goodbye(rank, *message[1])
+                else:
+                    inboxes.get(message[0], self._inboxes[rank]).put(message)
+            self._exit(f"process {rank} raised an exception")
+        except (EOFError, OSError):
+            if rank not in self._last_words:
+                self._exit(f"process {rank} died")
         except Exception as error:
-            self._exit(
-                f"process {rank} "
-                + ("died" if isinstance(error, EOFError | OSError) else f"sent {error!r}")
-            )
+            self._exit(f"process {rank} sent {error!r}")
+        self._answers.put(("goodbye", None))
+
+    def _hear_goodbye(self, rank: int, last_words: object, counts: list[int] | None) -> None:
+        self._last_words[rank] = last_words
+        for inbox in (self._inboxes[rank], self._reports[rank]):
+            inbox.put(("goodbye", None))
+        if counts is not None and rank == 0:
+            threading.Thread(target=self._watch_counts, args=(counts,), daemon=True).start()
+
+    def _watch_counts(self, theirs: list[int]) -> None:
+        """The first one's script has ended, and it waits for ours. We must not wait for it."""
+        while not (self.is_closed or self._has_parted):
+            if any(map(int.__gt__, self._count_collectives(), theirs)):
+                return self._exit("process 0 has ended, and is awaited in torch.distributed")
+            time.sleep(_SECONDS_BETWEEN_COUNTS)
 
     def _watch(self, pids: list[int], patience: float) -> None:
         """The ring hears only the first process, and would take a stopped one for a slow one.
 
         It counts looks and not seconds, so a replica that is stopped and continued whole lives on.
         """
-        with suppress(psutil.Error):
-            looks = dict.fromkeys(map(psutil.Process, pids[1:]), 0)
-            while looks and not self.is_closed:
-                time.sleep(patience / _LOOKS_PER_TIMEOUT)
-                for rank, process in enumerate(looks, 1):
+        looks: dict[tuple[int, psutil.Process], int] = {}
+        for rank, pid in enumerate(pids[1:], 1):
+            with suppress(psutil.Error):
+                looks[rank, psutil.Process(pid)] = 0
+        while looks and not self.is_closed:
+            time.sleep(patience / _LOOKS_PER_TIMEOUT)
+            for (rank, process), count in looks.items():
+                with suppress(psutil.Error):  # One that has ended leaves the others to be watched.
                     is_stopped = process.status() == psutil.STATUS_STOPPED
-                    looks[process] = looks[process] + 1 if is_stopped else 0
-                    if looks[process] > _LOOKS_PER_TIMEOUT:
+                    looks[rank, process] = count + 1 if is_stopped else 0
+                    if looks[rank, process] > _LOOKS_PER_TIMEOUT:
                         logger.error("%s: process %d is stopped, and so is killed", self.name, rank)
-                        return process.kill()
+                        process.kill()
 
     def _exit(self, why: str) -> None:
         """The script may be blocked in a collective, where no exception would reach it."""

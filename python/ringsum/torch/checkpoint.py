@@ -20,7 +20,7 @@ from ringsum.torch.weak import WeakHook
 
 logger = logging.getLogger("ringsum")
 
-_VALUES_SAMPLED = 64
+VALUES_SAMPLED = 64
 _FILES = "ringsum-{}.pt"
 
 
@@ -159,5 +159,5 @@ class RingsumState:
 def digest(weights: Iterable[torch.Tensor]) -> int:
     """Of a few values of each."""
     flat = (weight.detach().reshape(-1) for weight in weights)
-    samples = [values[:: 1 + len(values) // _VALUES_SAMPLED].float() for values in flat]
+    samples = [values[:: 1 + len(values) // VALUES_SAMPLED].float() for values in flat]
     return zlib.crc32(torch.cat(samples).cpu().numpy().data)

@@ -48,6 +48,10 @@ logger = logging.getLogger("ringsum")
 
 _MOST_REPEATS = 1000
 _NO_NOTES: Array = np.zeros(NOTE_FLOATS, np.float32)
+ONE_WEIGHT = (
+    "a step has one weight. Divide each micro-batch's summed loss by the frames of them all, and "
+    "give that number"
+)
 _COPIED = (
     "since the script copies the model after wrapping it, and would then get the weights of that "
     "time. Make the copy before wrapping, or give it to model.track()"
@@ -291,10 +295,7 @@ class DataParallel(nn.Module):
             raise ValueError(f"a weight must be finite and not negative, and this is {weight}")
         is_again = self._is_weighed and self._guard.objection is NOT_SYNCHRONIZED
         if is_again and float(weight) != self._weight:
-            raise Unsupported(
-                "a step has one weight. Divide each micro-batch's summed loss by the frames of "
-                "them all, and give that number"
-            )
+            raise Unsupported(ONE_WEIGHT)
         self._weight, self._is_weighed = float(weight), True
 
     def track(self, part: Tracked) -> None:
@@ -584,7 +585,7 @@ class DataParallel(nn.Module):
         elif scaler is not None:
             note_overflow(self.ring.name, outcome, scaler)
             # Only where an optimizer will zero it, or the next step would overflow too.
-            updated = {p for p in self._progress.parameters() if p.requires_grad}
+            updated = {p for p in self._updated() if p.requires_grad}
             gradients = {p: self._exchange.overflowed(p) for p in self._summed if p in updated}
         own_users = self._exchange.bridge.own_users
         private.set_gradients({p: gradients.get(p) for p in self._summed}, own_users)
@@ -609,6 +610,9 @@ class DataParallel(nn.Module):
             self._guard.objection = None
             raise BadInput(*outcome.args)  # The ring keeps its own, which must get no traceback.
         self._guard.objection = outcome if isinstance(outcome, BadInput) else None
+
+    def _updated(self) -> Iterable[Tensor]:
+        return self._progress.parameters()
 
     def _start_over(self, why: str) -> None:
         logger.warning("%s: %s, so the model is fetched again", self.ring.name, why)

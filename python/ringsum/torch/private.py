@@ -215,6 +215,29 @@ def reduces_gradients(sharded: Any) -> bool:
     return all(group.reduce_grads and group.all_reduce_grads for group in _groups_of(sharded))
 
 
+def holds_unreduced(sharded: Any) -> bool:
+    """Whether FSDP has kept the gradients of a backward pass that it did not reduce."""
+    groups = [*_groups_of(sharded)]
+    return any(group._partial_reduce_output is not None for group in groups) or any(
+        getattr(each, "unsharded_accumulated_grad", None) is not None
+        or getattr(getattr(each, "_unsharded_param", None), "grad", None) is not None
+        for group in groups
+        for each in group.fsdp_params
+    )
+
+
+def reshard(sharded: Any) -> None:
+    """FSDP's own keeps a gather that `unshard(async_op=True)` began, for the next forward pass."""
+    for group in _groups_of(sharded):
+        if (pending := group._all_gather_result) is not None:
+            if pending.all_gather_event is not None:
+                group.device_handle.current_stream().wait_event(pending.all_gather_event)
+            if isinstance(pending.all_gather_work, distributed_c10d.Work):
+                pending.all_gather_work.wait()
+            group._all_gather_result = None
+    sharded.reshard()
+
+
 def has_own_divisor(sharded: Any) -> bool:
     return any(group.gradient_divide_factor is not None for group in _groups_of(sharded))
 
@@ -330,6 +353,48 @@ def keep_restarts_apart() -> None:
 
     if count != "0":
         handlers["env"] = handler
+
+
+def watch_default_group(check: Callable[[str, FrameType], None]) -> None:
+    """Gives `check` each function of `torch.distributed` that is called with no group, and its
+    caller. It is done from inside, since a script may have imported the function already."""
+    usual = distributed_c10d._get_default_group
+
+    def watched() -> Any:
+        if not torch.compiler.is_compiling():
+            call, frame = None, sys._getframe().f_back
+            while frame is not None and frame.f_globals is vars(distributed_c10d):
+                call, frame = frame, frame.f_back
+            while frame is not None and _is_logging_decorator(frame):
+                frame = frame.f_back
+            if call and frame and call.f_locals.get("group", ...) is None:
+                check(call.f_code.co_name, frame)
+        return usual()
+
+    distributed_c10d._get_default_group = watched
+
+
+def _is_logging_decorator(frame: FrameType) -> bool:
+    module = frame.f_globals.get("__name__")
+    is_deprecation = module in ("typing_extensions", "warnings", "_py_warnings")
+    return frame.f_code.co_name == "wrapper" and (
+        is_deprecation or module == "torch.distributed.c10d_logger"
+    )
+
+
+def collectives_counter() -> Callable[[], list[int]]:
+    """How many collectives this process has begun, in each of the groups that it now has with all
+    the others. It goes on answering once the script has destroyed them."""
+    size = distributed_c10d.get_world_size()
+    groups = [group for group in distributed_c10d._world.pg_map if group.size() == size]
+
+    def count(group: Any) -> int:
+        try:
+            return int(group._get_sequence_number_for_group())
+        except RuntimeError:  # Not every backend counts.
+            return 0
+
+    return lambda: [*map(count, groups)]
 
 
 def rank_and_size(url: str = "") -> tuple[int, int]:

@@ -96,6 +96,8 @@ class Replica:
         self.progress = Progress(optimizers)
         self.on_load: Callable[[], None] = lambda: None
         """Is called when a copy has replaced the model that a pass may be using."""
+        self.on_all: Callable[[bool], bool] = bool
+        """Whether a finding holds on all of this worker's processes."""
         self.optimizers = optimizers
         self.scaler = scaler
         """None, once a pass has begun, unless it is enabled."""
@@ -260,7 +262,7 @@ class Replica:
 
     def _intact_state(self, reload: Callable[[], None]) -> dict[str, Any]:
         assert self._copy is not None
-        if self.is_half_loaded or not self._copy.is_intact():
+        if self.is_half_loaded or not self.on_all(self._copy.is_intact()):
             logger.warning("the script changed the model that it was given, so it is fetched again")
             reload()
         return self._copy.state

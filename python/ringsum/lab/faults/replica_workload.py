@@ -70,7 +70,7 @@ class Model(nn.Module):
 class Trainer:
     def __init__(self, options: argparse.Namespace) -> None:
         self.options, self.name = options, os.environ["RINGSUM_NAME"]
-        self.rank, self.size = dist.get_rank(), dist.get_world_size()
+        self.rank, self.size = dist.get_rank(dist.group.WORLD), dist.get_world_size()
         self.note = record.Writer(record.run_path(options.record / f"shard-{self.rank}", self.name))
         dist.broadcast_object_list(seed := [random.getrandbits(64)])
         self.random = np.random.default_rng(seed)

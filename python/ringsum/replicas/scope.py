@@ -38,7 +38,7 @@ def _check(function: str, caller: FrameType) -> None:
     else:
         return
     package = caller.f_globals.get("__name__", "").partition(".")[0]
-    is_whole_job = os.environ.get("RINGSUM_WORKERS") == "1"
+    is_whole_job = "RINGSUM_REPLICA" not in os.environ or os.environ.get("RINGSUM_WORKERS") == "1"
     if not (package in ("torch", "ringsum") or is_whole_job or _is_local.get()):
         raise Unsupported(
             f"{caller.f_code.co_filename}, line {caller.f_lineno}: torch.distributed.{function}() "
@@ -47,5 +47,4 @@ def _check(function: str, caller: FrameType) -> None:
         )
 
 
-if "RINGSUM_REPLICA" in os.environ:
-    private.watch_default_group(_check)
+private.watch_default_group(_check)

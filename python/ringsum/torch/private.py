@@ -363,9 +363,11 @@ def watch_default_group(check: Callable[[str, FrameType], None]) -> None:
     def watched() -> Any:
         if not torch.compiler.is_compiling():
             call, frame = None, sys._getframe().f_back
-            while frame is not None and frame.f_globals is vars(distributed_c10d):
-                call, frame = frame, frame.f_back
-            while frame is not None and _is_logging_decorator(frame):
+            while frame is not None:
+                if frame.f_globals is vars(distributed_c10d):
+                    call = frame
+                elif not _only_passes_on(frame):
+                    break
                 frame = frame.f_back
             if call and frame and call.f_locals.get("group", ...) is None:
                 check(call.f_code.co_name, frame)
@@ -374,12 +376,12 @@ def watch_default_group(check: Callable[[str, FrameType], None]) -> None:
     distributed_c10d._get_default_group = watched
 
 
-def _is_logging_decorator(frame: FrameType) -> bool:
-    module = frame.f_globals.get("__name__")
-    is_deprecation = module in ("typing_extensions", "warnings", "_py_warnings")
-    return frame.f_code.co_name == "wrapper" and (
-        is_deprecation or module == "torch.distributed.c10d_logger"
-    )
+def _only_passes_on(frame: FrameType) -> bool:
+    """As the decorators do that log and deprecate, and the mode of `set_default_device`."""
+    module, function = frame.f_globals.get("__name__"), frame.f_code.co_name
+    if function == "wrapper":
+        return module in ("torch.distributed.c10d_logger", "typing_extensions", "warnings")
+    return function in ("handle_torch_function", "__torch_function__")
 
 
 def collectives_counter() -> Callable[[], list[int]]:

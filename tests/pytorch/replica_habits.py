@@ -1,0 +1,295 @@
+"""What scripts that were written for DDP, ZeRO or HSDP do, as cases for `forked_replicas`."""
+
+import atexit
+import signal
+import sys
+import time
+from pathlib import Path
+
+from forked_replicas import PATIENT, WIDTH, build, is_back, log, main, once, run, train, until, wrap
+
+# isort: split
+import pytest
+import ringsum.replicas
+import torch
+import torch.distributed as dist
+import torch.distributed.checkpoint as checkpoints
+from ringsum.torch import Unsupported
+from torch import nn
+from torch.distributed import all_reduce
+from torch.distributed.checkpoint.state_dict import get_state_dict, set_state_dict
+from torch.distributed.optim import ZeroRedundancyOptimizer
+
+
+def calls_that_name_no_group_are_refused():
+    def script(rank):
+        one = torch.ones(1)
+        for call in [
+            lambda: all_reduce(one),
+            lambda: dist.reduce(one, 0),
+            lambda: dist.all_gather([one, one], one),
+            lambda: dist.all_gather_into_tensor(torch.ones(2), one),
+            lambda: dist.all_gather_object([None, None], 1),
+            lambda: dist.gather_object(1, None if rank % 2 else [None, None]),
+            lambda: dist.get_rank(),
+        ]:
+            with pytest.raises(Unsupported, match=f"line {call.__code__.co_firstlineno}: "):
+                call()
+        dist.barrier()
+        dist.broadcast_object_list([1])
+        all_reduce(one, group=dist.group.WORLD)
+        with ringsum.replicas.locally():
+            all_reduce(one)
+            assert (dist.get_rank(), one) == (rank % 2, 4)
+
+    assert run(script) == [0, 0]
+
+
+def replicas_with_the_same_samples_are_refused():
+    def script(rank):
+        own = torch.full((4, WIDTH), rank % 2.0)
+        model, optimizer = wrap("whole", job="checked")
+        train(model, optimizer, torch.ones(4, WIDTH))  # As a warm-up may be, under DDP too.
+        with pytest.raises(Unsupported, match="the same samples in this step"):
+            train(model, optimizer, own)
+        model.close()
+        train(*wrap("whole", job="unchecked", check_batches=False), own)
+
+    assert run(script, **PATIENT) == [0, 0]
+
+
+def each_process_has_a_name_of_its_own():
+    def script(rank):
+        model, optimizer = wrap("whole")
+        calls = model.collectives
+        for _ in range(2):
+            assert calls.gather(rank)[calls.name] == rank
+            assert [calls.broadcast(rank, name) for name in ("w1.1", "w1", None)] == [3, 2, 0]
+            assert (calls.is_leader, calls.leader, model.leads) == (rank == 0, "w0", rank < 2)
+            train(model, optimizer)
+
+    assert run(script, **PATIENT) == [0, 0]
+
+
+def a_step_that_fsdp_accumulates_has_one_weight():
+    def script(_):
+        model, _ = wrap("sharded")
+        for switch in ("set_requires_gradient_sync", "set_requires_all_reduce"):
+            model.weigh(7)
+            model.weigh(100)
+            getattr(model.module, switch)(False)
+            model(torch.randn(4, WIDTH)).sum().backward()
+            if switch == "set_requires_gradient_sync":
+                with pytest.raises(Unsupported, match="a step has one weight"):
+                    model.weigh(1)
+            model.weigh(100)
+            getattr(model.module, switch)(True)
+            model(torch.randn(4, WIDTH)).sum().backward()
+
+    assert run(script, **PATIENT) == [0, 0]
+
+
+def a_replay_drops_weights_that_were_being_gathered():
+    def script(rank):
+        model, optimizer = wrap("sharded")
+        for step in model.steps(10_000):
+            if (rank, step) == (4, 2):
+                signal.raise_signal(signal.SIGSTOP)
+            if step == 6 and rank < 4:
+                once("thaw")
+            model.module.unshard(async_op=True)
+            if not model.replay():
+                (loss := model(torch.ones(WIDTH)).square().mean()).backward()
+                if model.ring.name in model.last_step.members:
+                    with open(f"loss-{step}", "a") as file:
+                        print(loss.item(), file=file)
+            optimizer.step()
+            optimizer.zero_grad()
+            if is_back(model) and step > 6:
+                break
+        model.save({}, "result.pt", is_result=True)
+
+    assert run(script, 3) == [0, 0, 0]
+    assert all(len({*path.read_text().split()}) == 1 for path in Path().glob("loss-*"))
+
+
+def a_leader_may_consolidate_zero_under_a_schedule():
+    def script(_):
+        module, optimizer = build("zero")
+        schedule = torch.optim.lr_scheduler.CosineAnnealingLR(optimizer, 20)
+        model = ringsum.replicas.DataParallel(module, optimizer, quorum_timeout=10)
+        for _ in model.steps(3):
+            train(model, optimizer)
+            schedule.step()
+            if model.leads:
+                optimizer.consolidate_state_dict()
+
+    assert run(script, **PATIENT) == [0, 0]
+
+
+def an_overflow_reaches_a_zero_shard_that_is_all_frozen():
+    def script(rank):
+        module = nn.Sequential(nn.Embedding(1000, 8).requires_grad_(False), nn.Linear(8, 8))
+        optimizer = ZeroRedundancyOptimizer(module.parameters(), torch.optim.AdamW)
+        scaler = torch.amp.GradScaler("cpu", 4.0)
+        model = ringsum.replicas.DataParallel(module, optimizer)
+        for step in range(3):
+            factor = torch.inf if (step, rank) == (1, 0) else 1
+            scaler.scale(model(torch.tensor([rank])).sum() * factor).backward()
+            scaler.step(optimizer)
+            scaler.update()
+            optimizer.zero_grad()
+        assert scaler.get_scale() == 2
+
+    assert run(script, **PATIENT) == [0, 0]
+
+
+def _train_through_a_restart(model, optimizer, rank):
+    for step in model.steps(1, 10_000):
+        if (rank, step) == (4, 3) and once("died"):
+            signal.raise_signal(signal.SIGKILL)
+        train(model, optimizer)
+        if is_back(model) and step > 3:
+            break
+
+
+def a_restart_loads_the_checkpoint_of_plain_fsdp_that_the_job_began_with():
+    def state(module, optimizer):
+        return dict(zip(["model", "optimizer"], get_state_dict(module, optimizer), strict=True))
+
+    def plain(_):
+        train(*(parts := build("sharded")))
+        checkpoints.save(state(*parts), checkpoint_id="start")
+
+    def script(rank):
+        model, optimizer = wrap("sharded")
+        checkpoints.load(loaded := state(model.module, optimizer), checkpoint_id="start")
+        parts = {"model_state_dict": loaded["model"], "optim_state_dict": loaded["optimizer"]}
+        set_state_dict(model.module, optimizer, **parts)
+        _train_through_a_restart(model, optimizer, rank)
+
+    assert run(plain, 1) == [0]
+    assert run(script, 3, restarts=1, **PATIENT) == [0, 0, 0]
+
+
+def a_restart_that_changes_one_shard_fetches_again_on_all():
+    def script(rank):
+        module, optimizer = build("sharded", outputs=1)
+        model = ringsum.replicas.DataParallel(module, optimizer)
+        nn.init.constant_(module[2].bias, -2.0)
+        _train_through_a_restart(model, optimizer, rank)
+
+    assert run(script, 3, restarts=1, **PATIENT) == [0, 0, 0]
+
+
+def a_process_that_exits_while_it_gives_a_copy_ends_its_replica():
+    class Tracked:
+        def fingerprint(self):
+            return 0
+
+        def load_state_dict(self, state):
+            pass
+
+        def state_dict(self):
+            if ringsum.replicas.rank() in (1, 3) and Path("died").exists() and once("exited"):
+                sys.exit(0)
+
+    def script(rank):
+        model, optimizer = wrap("sharded", also=[Tracked()])
+        _train_through_a_restart(model, optimizer, rank)
+        model.save({}, "result.pt", is_result=True)
+
+    assert run(script, 3, restarts=1, **PATIENT) == [0, 0, 0]
+    assert Path("exited").exists()
+
+
+def a_process_that_raises_ends_its_replica_before_it_has_ended_itself():
+    def script(rank):
+        if rank == 5:  # It stands for whatever makes an interpreter slow to end.
+            atexit.register(until, "went on")
+        model, optimizer = wrap("whole")
+        for step in model.steps(3):
+            if (rank, step) == (5, 1):
+                model.module[0].weight.register_hook(lambda _: 1 / 0)
+            train(model, optimizer)
+        once("went on")
+
+    assert run(script, 3, **PATIENT) == [0, 0, 1]
+
+
+def a_first_process_that_exits_keeps_no_other_waiting_in_gloo():
+    def script(rank):
+        model, optimizer = wrap("sharded")
+        for step in model.steps(3):
+            if (rank, step) == (4, 1):
+                sys.exit(0)
+            train(model, optimizer)
+
+    assert run(script, 3, **PATIENT) == [0, 0, 1]
+
+
+def a_replica_that_was_evicted_does_not_lead():
+    def script(rank):
+        model, optimizer = wrap("whole")
+        for step in model.steps(10_000):
+            train(model, optimizer)
+            if (rank, step) == (0, 1):
+                signal.raise_signal(signal.SIGSTOP)
+                while model.ring._real._core.rounds_known() <= 2:
+                    time.sleep(0.01)
+                once("knows")
+            if step == 1 and rank < 2:
+                until("knows")
+                assert not model.leads
+            if step == 5 and rank >= 2:
+                once("thaw")
+            if is_back(model) and step > 5:
+                break
+        model.save({}, "result.pt", is_result=True)
+
+    assert run(script, 3) == [0, 0, 0]
+
+
+def shards_of_two_steps_are_not_resumed_from():
+    def script(rank):
+        model, optimizer = wrap("sharded")
+        for _ in model.steps(2):
+            old = {key: value.clone() for key, value in model.module.state_dict().items()}
+            train(model, optimizer)
+        state, new = model.ringsum_state.state_dict(), model.module.state_dict()
+        whole, _ = build("whole")
+        whole.load_state_dict({key: value.full_tensor() for key, value in new.items()})
+        assert state["weights"] == ringsum.torch.checkpoint.digest(whole.parameters())
+        model.ringsum_state.load_state_dict(state)
+        model.module.load_state_dict(old if rank else new)
+        model.ringsum_state.load_state_dict(state)
+        with pytest.raises(Unsupported, match="saved with other weights"):
+            next(model.steps(3))
+
+    assert run(script, 1, **PATIENT) == [0]
+
+
+def a_save_of_one_shard_fails_the_job(when):
+    def script(_):
+        model, optimizer = wrap("sharded", quorum_timeout=5)
+        for step in model.steps(2):
+            train(model, optimizer)
+            if step == int(when) and model.is_leader:
+                torch.save(model.state_dict(), "half.pt")
+
+    assert run(script, 1, **PATIENT) != [0]
+    assert "only some of its shards" in log()
+
+
+def a_job_fails_if_a_process_of_its_leader_never_ends():
+    def script(rank):
+        model, optimizer = wrap("sharded")
+        train(model, optimizer)
+        if model.leads and rank == 1:
+            signal.raise_signal(signal.SIGSTOP)
+
+    assert 0 not in run(script, min_workers=1)
+
+
+if __name__ == "__main__":
+    main(globals())

@@ -1,0 +1,32 @@
+"""A script's habits give in replicas what they give under DDP, or an error. See replica_habits.py."""
+
+import subprocess
+
+import pytest
+from launching import command
+
+
+@pytest.mark.parametrize(
+    "case",
+    [
+        "calls_that_name_no_group_are_refused",
+        "replicas_with_the_same_samples_are_refused",
+        "each_process_has_a_name_of_its_own",
+        "a_step_that_fsdp_accumulates_has_one_weight",
+        "a_replay_drops_weights_that_were_being_gathered",
+        "a_leader_may_consolidate_zero_under_a_schedule",
+        "an_overflow_reaches_a_zero_shard_that_is_all_frozen",
+        "a_restart_loads_the_checkpoint_of_plain_fsdp_that_the_job_began_with",
+        "a_restart_that_changes_one_shard_fetches_again_on_all",
+        "a_process_that_exits_while_it_gives_a_copy_ends_its_replica",
+        "a_process_that_raises_ends_its_replica_before_it_has_ended_itself",
+        "a_first_process_that_exits_keeps_no_other_waiting_in_gloo",
+        "a_replica_that_was_evicted_does_not_lead",
+        "shards_of_two_steps_are_not_resumed_from",
+        "a_save_of_one_shard_fails_the_job 0",
+        "a_save_of_one_shard_fails_the_job 1",
+        "a_job_fails_if_a_process_of_its_leader_never_ends",
+    ],
+)
+def test_in_a_replica(tmp_path, case):
+    subprocess.run(command("replica_habits.py", tmp_path, *case.split()), check=True)

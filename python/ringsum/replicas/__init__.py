@@ -11,6 +11,8 @@ ring. The others are told all that it says, at the same points of the script, so
     layout      who holds what, and what is refused
     scope       the calls of `torch.distributed` that would be taken for the whole job's
     batches     whether the replicas train on the same samples
+    collectives sums and gathers over every process, the leader, and the job's end
+    writing     a save that all the processes of one replica make
     parallel    the wrapper
 """
 

@@ -9,7 +9,7 @@ import torch
 from torch import Tensor, nn
 
 from ringsum.errors import BadInput
-from ringsum.replicas import batches, layout
+from ringsum.replicas import batches, layout, writing
 from ringsum.replicas.gradients import Gradients, shared_bytes
 from ringsum.replicas.processes import Processes
 from ringsum.replicas.ring import SharedRing
@@ -124,7 +124,9 @@ class ReplicaExchange:
         own = {} if self._abstains else metadata()
 
         def finish(parts: list[Any]) -> Array:
-            fingerprints, digests = zip(*parts, strict=True)
+            fingerprints, digests, files = zip(*parts, strict=True)
+            if why := writing.objection(files):
+                raise Unsupported(f"{self.ring.name} {why}")
             batch = self._batches.combine([*digests])
             joined = {_FINGERPRINT: np.concatenate(fingerprints[: self._slots])} if own else {}
             count = np.array([self._layout.processes], np.float32)
@@ -132,7 +134,7 @@ class ReplicaExchange:
             return batch
 
         try:
-            part = own.get(_FINGERPRINT), self._batches.take()
+            part = own.get(_FINGERPRINT), self._batches.take(), writing.take_files()
             batch = self.ring.call("the end of a backward pass", finish, part)
         finally:
             self._is_open, self._abstains = False, True

@@ -1,9 +1,6 @@
 """`DataParallel` for a process that is one of a replica's."""
 
-import atexit
 import os
-import sys
-import weakref
 import zlib
 from collections.abc import Iterable, Sequence
 from functools import partial
@@ -15,39 +12,17 @@ import torch.distributed as dist
 from torch import Tensor, nn
 from torch.optim import Optimizer
 
-from ringsum import ending
-from ringsum.collectives import Collectives
-from ringsum.replicas import layout
+from ringsum.replicas import layout, writing
 from ringsum.replicas.batches import Batches
+from ringsum.replicas.collectives import ReplicaCollectives
 from ringsum.replicas.exchange import ReplicaExchange
+from ringsum.saving import PathLike, Saved
 from ringsum.step import Array
-from ringsum.torch import backend, checkpoint, parallel, private
+from ringsum.torch import checkpoint, parallel, private
 from ringsum.torch.guard import NOT_SYNCHRONIZED
 from ringsum.torch.progress import STEP_KEY
 from ringsum.torch.support import Unsupported
-
-
-class _Collectives(Collectives):
-    """Over every process. Those of replica w3 are called w3, w3.1, w3.2 and so on."""
-
-    def __init__(self, ring: Any, quorum_timeout: float) -> None:
-        super().__init__(ring)
-        self._processes, self.quorum_timeout = ring.processes, quorum_timeout
-        self.pin()
-        ending.finish_at_exit(ring, self.finish)
-        atexit.register(_part_at_exit, weakref.ref(ring))
-
-    def gather_bytes(
-        self, data: bytes, kind: str, timeout: float | None = None
-    ) -> dict[str, bytes]:
-        ours = backend._pack(self._processes.gather(f"a {kind}", data))
-        gathered = {
-            f"{name}.{rank}" if rank else name: part
-            for name, parts in super().gather_bytes(ours, kind, timeout).items()
-            for rank, part in enumerate(backend._unpack(parts) if parts else [b""])
-        }
-        self.members = tuple(gathered)
-        return gathered
+from ringsum.torch.writing import writer_of
 
 
 class _RingsumState(checkpoint.RingsumState):
@@ -110,7 +85,7 @@ class DataParallel(parallel.DataParallel):
 
     _Exchange, _RingsumState = ReplicaExchange, _RingsumState  # type: ignore[assignment]
     _check_parameters = staticmethod(layout.check_shards)  # type: ignore[assignment]
-    _collectives_for = staticmethod(_Collectives)
+    _collectives_for = staticmethod(ReplicaCollectives)
 
     def __init__(
         self,
@@ -129,6 +104,8 @@ class DataParallel(parallel.DataParallel):
         self._has_graph = False
         """A forward pass of this step has kept its graph."""
         self._reshard()
+        if self._sharded:
+            writing.watch_shards()
         for each in held.zero:
             each.optimizer = each.optim  # So it passes for a wrapper of this process's shard.
         settings["also"] = [*settings.get("also", ()), *map(_ZeroGroups, held.zero)]
@@ -142,7 +119,7 @@ class DataParallel(parallel.DataParallel):
                 dist.broadcast(shared := tensor.detach().contiguous(), 0)  # As DDP does.
                 tensor.detach().copy_(shared)
         super().__init__(module, optimizer, layout=held, batches=self._batches, **settings)
-        processes = self._exchange.ring.processes  # type: ignore[attr-defined]
+        self._processes = processes = self._exchange.ring.processes  # type: ignore[attr-defined]
         self._replica.on_all = lambda holds: all(processes.gather("a look at the copy", holds))
         for each in self._replica.optimizers:
             self._hooks += [each.register_state_dict_post_hook(self._after_saving)]
@@ -153,7 +130,7 @@ class DataParallel(parallel.DataParallel):
     @property
     def is_leader(self) -> bool:
         """Use it for `rank == 0`. It is true on the first process of the replica that leads."""
-        return self.leads and self._exchange.ring.processes.rank == 0  # type: ignore[attr-defined]
+        return self.leads and self._processes.rank == 0
 
     @property
     def leads(self) -> bool:
@@ -166,6 +143,14 @@ class DataParallel(parallel.DataParallel):
             "the default group is this replica alone, so the leader has no rank in it; use "
             "model.collectives.broadcast(values, model.collectives.leader)"
         )
+
+    def save(self, state: Any, path: PathLike, **options: Any) -> Saved:
+        """Every process of every replica calls it. One replica writes its first process's `state`,
+        with sharded tensors made whole. A function is called on all of that replica's processes,
+        with a folder for them to fill."""
+        is_function = writer_of(state) is state
+        write = state if is_function else writing.WholeState(state, self._processes)
+        return super().save(write, path, **options)
 
     def weigh(self, weight: float) -> None:
         """FSDP calls no gradient hook in a pass that it does not reduce, so we ask it."""
@@ -242,11 +227,3 @@ class DataParallel(parallel.DataParallel):
         """A restarted script's set-up must ask its checkpoint for no more than the first did."""
         if self._replica.joined_late and not self._has_looped:
             state["param_groups"][0].pop(STEP_KEY, None)
-
-
-def _part_at_exit(reference: "weakref.ref[Any]") -> None:
-    """One that calls `sys.exit(1)` must not wait for others that wait for it in a collective."""
-    if (ring := reference()) is not None and not hasattr(sys, "last_value"):
-        ring.go_alone()
-        if ring.processes.rank:
-            ending.forget(ring)

@@ -4,6 +4,7 @@ They talk over Unix sockets, which unlike a process group tell at once of a deat
 """
 
 import logging
+import math
 import mmap
 import os
 import queue
@@ -44,7 +45,7 @@ class Processes:
         self.answer: Callable[[Any], Any] = lambda _: None
         """The first process's to a `question`. It is called on any thread."""
         self._count_collectives = private.collectives_counter()
-        self._has_parted = False
+        self._has_parted, self._calls = False, 0
         self._last_words: dict[int, Any] = {}
         """Of those that have said goodbye. None, unless the script has run to its end there."""
         self._links: dict[int, Any] = {}
@@ -74,6 +75,7 @@ class Processes:
         except BaseException:
             self.close()  # Nobody can tell how far the others have come.
             raise
+        self._calls += 1
         return _unwrap(result)  # type: ignore[no-any-return]
 
     def gather(self, what: str, own: T) -> list[T]:
@@ -108,10 +110,10 @@ class Processes:
 
     def question(self, subject: object) -> Any:
         """The first process's `answer`, whatever its script is doing. None once it has gone."""
-        if self.rank == 0:
-            return self.answer(subject)
         if self.is_closed:
             return None
+        if self.rank == 0:
+            return self.answer(subject)
         self._send(0, "question", subject)
         while (message := self._answers.get())[0] != "goodbye":
             if message[1][0] == subject:  # An earlier one may have been interrupted.
@@ -135,6 +137,12 @@ class Processes:
         """The others go on until they need this process."""
         self._say_goodbye(None)
         self.is_closed = True
+
+    def fall_out(self) -> None:
+        """This process makes no more collectives before the next `call`, since its work failed.
+        If another waits for it in one, the replica exits."""
+        for rank in self._links:
+            self._send(rank, "fall out", (self._count_collectives(), self._calls))
 
     def crash(self) -> None:
         """The others take this process for dead, though its interpreter may take seconds to end."""
@@ -196,6 +204,8 @@ class Processes:
             while (message := self._links[rank].recv())[0] != "crash":
                 if message[0] == "question":
                     self._send(rank, "answer", (message[1], _attempt(self.answer, message[1])))
+                elif message[0] == "fall out":
+                    self._watch_counts(rank, *message[1])
                 elif message[0] == "goodbye":
                     self._hear_goodbye(rank, *message[1])
                 else:
@@ -212,15 +222,22 @@ class Processes:
         self._last_words[rank] = last_words
         for inbox in (self._inboxes[rank], self._reports[rank]):
             inbox.put(("goodbye", None))
-        if counts is not None and rank == 0:
-            threading.Thread(target=self._watch_counts, args=(counts,), daemon=True).start()
+        if counts is not None and rank == 0:  # It lives on until we have ended.
+            self._watch_counts(rank, counts, math.inf)
 
-    def _watch_counts(self, theirs: list[int]) -> None:
-        """The first one's script has ended, and it waits for ours. We must not wait for it."""
-        while not (self.is_closed or self._has_parted):
-            if any(map(int.__gt__, self._count_collectives(), theirs)):
-                return self._exit("process 0 has ended, and is awaited in torch.distributed")
-            time.sleep(_SECONDS_BETWEEN_COUNTS)
+    def _watch_counts(self, rank: int, theirs: list[int], until_call: float) -> None:
+        """Exits if this process begins a collective to which that one will never come."""
+
+        def watch() -> None:
+            while True:
+                is_ahead = any(map(int.__gt__, self._count_collectives(), theirs))
+                if self.is_closed or self._has_parted or self._calls > until_call:
+                    return
+                if is_ahead:
+                    return self._exit(f"process {rank} will not come to a collective")
+                time.sleep(_SECONDS_BETWEEN_COUNTS)
+
+        threading.Thread(target=watch, daemon=True).start()
 
     def _watch(self, pids: list[int], patience: float) -> None:
         """The ring hears only the first process, and would take a stopped one for a slow one.

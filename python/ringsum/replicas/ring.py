@@ -2,8 +2,10 @@
 
 A question is answered as of the last call that they made together. So all get the same answer, and
 any may ask alone. The ring's own answers can be out of date too, and its callers allow for that.
+The exception is `is_current`, on which a save may depend.
 """
 
+import threading
 from collections.abc import Callable, Mapping
 from types import SimpleNamespace
 from typing import Any, TypeVar, cast
@@ -13,6 +15,7 @@ from ringsum.replicas.processes import Processes
 from ringsum.replicas.state import Shares
 from ringsum.ring import Ring
 from ringsum.step import Array, Step
+from ringsum.torch.weak import WeakHook
 
 _FIXED = ("name", "bits", "tensor_bits", "shapes", "_rank", "_min_workers")
 _CHANGING = (
@@ -37,6 +40,9 @@ class SharedRing:
         """On the first process."""
         self._place: tuple[int, int | None, str | None] = (0, None, None)
         self._rounds_known = 0
+        self._were_current: dict[int, bool] = {}
+        self._judging = threading.Lock()
+        processes.answer = WeakHook(self._judge)
 
         def start(_: object) -> dict[str, Any]:
             self._real = join()
@@ -56,6 +62,17 @@ class SharedRing:
             self._shares.release()
         vars(self).update(seen)
         return result
+
+    def is_current(self, round: int) -> bool:
+        """Whether the ring knew of no later round, when any process first asked about this one."""
+        answer = self.processes.question(round)
+        return self._rounds_known <= round if answer is None else bool(answer)
+
+    def _judge(self, round: int) -> bool:
+        with self._judging:
+            if round not in self._were_current:
+                self._were_current = {round: self._real._core.rounds_known() <= round}
+            return self._were_current[round]
 
     def request_flush(self, step: int | None = None) -> None:
         if self._real is not None:
@@ -77,8 +94,7 @@ class SharedRing:
         self._end(Ring.close)
 
     def go_alone(self) -> None:
-        """At exit, the first process waits for the job's end, and no process for another."""
-        self.processes.close()
+        """At exit, the first process waits for the job's end without the others."""
         self.call = lambda _, work, own=None: work([own])  # type: ignore[method-assign,assignment]
 
     def _detach(self) -> None:

@@ -440,6 +440,15 @@ def enclosing_object_broadcast() -> ObjectBroadcast | None:
     return ObjectBroadcast(frame.f_locals["object_list"], frame.f_locals.get("weights_only", False))
 
 
+def file_being_saved() -> str | None:
+    """By the `torch.save` that has called us, unless that writes to memory."""
+    for frame, _ in traceback.walk_stack(sys._getframe()):
+        if frame.f_code is torch.save.__code__:
+            name = getattr(file := frame.f_locals["f"], "name", file)
+            return os.path.abspath(name) if isinstance(name, str) else None
+    return None
+
+
 def is_inside_ddp() -> bool:
     """Whether a DistributedDataParallel that is being made has called us."""
     frames = (frame for frame, _ in traceback.walk_stack(None))

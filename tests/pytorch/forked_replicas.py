@@ -1,8 +1,7 @@
 """Runs a function as the processes of a job of replicas. They are forked, and so start at once.
 
 Import it first, in a script of its own. The processes tell one another things through files in the
-current folder, where `log` has their errors and warnings. A file `thaw` continues those that have
-stopped themselves.
+current folder, where `log` has their errors and warnings.
 """
 
 import logging
@@ -57,8 +56,10 @@ def run(script, replicas=2, processes=2, restarts=0, **settings):
         deadline = time.monotonic() + _LIMIT_SECONDS
         while running:
             assert time.monotonic() < deadline, f"replicas {set(running.values())} never ended"
-            for pid in running if Path("thaw").exists() else ():
-                os.kill(pid, signal.SIGCONT)
+            with suppress(FileNotFoundError):
+                Path("thaw").unlink()
+                for pid in running:
+                    os.kill(pid, signal.SIGCONT)
             pid, status = os.waitpid(-1, os.WNOHANG)
             if (replica := running.pop(pid, None)) is None:
                 time.sleep(0.01)
@@ -104,6 +105,11 @@ def once(tag):
         Path(tag).touch(exist_ok=False)
         return True
     return False
+
+
+def thaw():
+    """Continues the processes that are stopped."""
+    Path("thaw").touch()
 
 
 def until(tag):

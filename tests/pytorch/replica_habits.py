@@ -6,7 +6,20 @@ import sys
 import time
 from pathlib import Path
 
-from forked_replicas import PATIENT, WIDTH, build, is_back, log, main, once, run, train, until, wrap
+from forked_replicas import (
+    PATIENT,
+    WIDTH,
+    build,
+    is_back,
+    log,
+    main,
+    once,
+    run,
+    thaw,
+    train,
+    until,
+    wrap,
+)
 
 # isort: split
 import pytest
@@ -95,8 +108,8 @@ def a_replay_drops_weights_that_were_being_gathered():
         for step in model.steps(10_000):
             if (rank, step) == (4, 2):
                 signal.raise_signal(signal.SIGSTOP)
-            if step == 6 and rank < 4:
-                once("thaw")
+            if step >= 6:
+                thaw()
             model.module.unshard(async_op=True)
             if not model.replay():
                 (loss := model(torch.ones(WIDTH)).square().mean()).backward()
@@ -241,8 +254,8 @@ def a_replica_that_was_evicted_does_not_lead():
             if step == 1 and rank < 2:
                 until("knows")
                 assert not model.leads
-            if step == 5 and rank >= 2:
-                once("thaw")
+            if step >= 5:
+                thaw()
             if is_back(model) and step > 5:
                 break
         model.save({}, "result.pt", is_result=True)

@@ -1,4 +1,4 @@
-"""A script's habits give in replicas what they give under DDP, or an error. See replica_habits.py."""
+"""A script's habits give in replicas what they give under DDP, or an error."""
 
 import subprocess
 

@@ -208,6 +208,8 @@ class Processes:
                     self._watch_counts(rank, *message[1])
                 elif message[0] == "goodbye":
                     self._hear_goodbye(rank, *message[1])
+                    if rank or self._last_words[0] is None:  # Or else it still answers.
+                        return self._answers.put(message)
                 else:
                     inboxes.get(message[0], self._inboxes[rank]).put(message)
             self._exit(f"process {rank} raised an exception")

@@ -15,7 +15,6 @@ from ringsum.replicas.processes import Processes
 from ringsum.replicas.state import Shares
 from ringsum.ring import Ring
 from ringsum.step import Array, Step
-from ringsum.torch.weak import WeakHook
 
 _FIXED = ("name", "bits", "tensor_bits", "shapes", "_rank", "_min_workers")
 _CHANGING = (
@@ -42,7 +41,7 @@ class SharedRing:
         self._rounds_known = 0
         self._were_current: dict[int, bool] = {}
         self._judging = threading.Lock()
-        processes.answer = WeakHook(self._judge)
+        processes.answer = self._judge
 
         def start(_: object) -> dict[str, Any]:
             self._real = join()
@@ -71,7 +70,8 @@ class SharedRing:
     def _judge(self, round: int) -> bool:
         with self._judging:
             if round not in self._were_current:
-                self._were_current = {round: self._real._core.rounds_known() <= round}
+                self._were_current = dict([*self._were_current.items()][-1:])
+                self._were_current[round] = self._real._core.rounds_known() <= round
             return self._were_current[round]
 
     def request_flush(self, step: int | None = None) -> None:

@@ -1,0 +1,24 @@
+"""A save that a replica's processes make together is whole and stays, whatever becomes of them."""
+
+import subprocess
+
+import pytest
+from launching import command
+
+STAGES = "open shard seal fence publish delete remove"
+
+
+@pytest.mark.parametrize(
+    "case",
+    [
+        f"a_writer_is_lost sharded killed {STAGES}",
+        f"a_writer_is_lost sharded frozen {STAGES}",
+        "a_writer_is_lost whole frozen shard",
+        "a_writer_is_lost zero killed shard",
+        "a_save_that_fails_on_one_process_fails_on_all_and_keeps_the_last",
+        "a_process_that_fails_in_a_save_keeps_no_other_waiting_in_gloo",
+        "a_restart_finds_no_unfinished_save_and_all_its_processes_end_well",
+    ],
+)
+def test_in_a_replica(tmp_path, case):
+    subprocess.run(command("replica_saves.py", tmp_path, *case.split()), check=True)

@@ -3,8 +3,8 @@
 import atexit
 import sys
 import weakref
-from collections.abc import Callable, Sequence
-from typing import Any, NamedTuple, TypeVar
+from collections.abc import Callable
+from typing import Any, TypeVar
 
 from ringsum import ending
 from ringsum.collectives import Collectives
@@ -15,13 +15,8 @@ from ringsum.torch import backend
 T = TypeVar("T")
 
 
-class _Part(NamedTuple):
-    """What one process knows of the job's result."""
-
-    has_result: bool
-    absence: str | None
-    damage: str | None
-    shard_files: set[str]
+_Part = tuple[ending.Word, set[str]]
+"""What one process says of the job's result, and the files to which it has saved its shards."""
 
 
 class ReplicaCollectives(Collectives):
@@ -31,7 +26,8 @@ class ReplicaCollectives(Collectives):
         super().__init__(ring)
         self._ring, self._processes, self.quorum_timeout = ring, ring.processes, quorum_timeout
         self.name = _name(ring.name, ring.processes.rank)
-        self._has_parted = False
+        self._last_parts: list[_Part | None] | None = None
+        """Each process's, once the script has exited. None for one that did not come to its end."""
         self.pin()
         ending.finish_at_exit(ring, self.finish)
         atexit.register(_part_at_exit, weakref.ref(self))
@@ -61,13 +57,8 @@ class ReplicaCollectives(Collectives):
         """Every process of the writing replica calls `write`, with the same empty folder."""
         return super().save(writing.together(write, self._processes), path, **options)
 
-    def finish(self) -> None:
-        if not self._has_parted:
-            self._merge(self._processes.gather("the end", self._part()))
-        super().finish()
-
-    def _is_current(self, round: int) -> bool:
-        return self._ring.is_current(round)  # type: ignore[no-any-return]
+    def _is_current(self, ring: Any, round: int) -> bool:
+        return bool(ring.is_current(round))
 
     def _on_first(self, work: Callable[[], T]) -> T:
         return self._processes.call("a save", lambda _: work())  # type: ignore[no-any-return]
@@ -75,29 +66,29 @@ class ReplicaCollectives(Collectives):
     def _on_each(self, work: Callable[[], T]) -> list[T]:
         return self._processes.gather("a save's draft", work())  # type: ignore[no-any-return]
 
-    def _part(self) -> _Part:
-        return _Part(self._has_result, self._absence, self._damage, writing.take_files())
-
-    def _merge(self, parts: Sequence[_Part | None]) -> None:
-        ended = [part for part in parts if part is not None]
-        self._has_result = any(part.has_result for part in ended)
-        self._absence = next(filter(None, (part.absence for part in ended)), None)
-        self._damage = next(filter(None, (part.damage for part in ended)), None)
-        self._damage = self._damage or writing.objection([part.shard_files for part in ended])
-        if len(ended) < len(parts):
-            self.note_absence("has a process that did not finish")
+    def _word(self) -> ending.Word:
+        own = super()._word()
+        parts = self._last_parts or self._processes.gather("the end", (own, writing.take_files()))
+        words, files = zip(*filter(None, parts), strict=True)
+        absences = [word.absence for word in (own, *words)]
+        if own.is_rank_0 and None in parts:
+            absences.append("has a process that did not finish")
+        damages = [*(word.damage for word in words), writing.objection(files)]
+        return own._replace(
+            has_result=any(word.has_result for word in words),
+            absence=next(filter(None, absences), None),
+            damage=next(filter(None, damages), None),
+        )
 
     def _part_at_exit(self) -> None:
         """The first process speaks for the replica, once the others' scripts have ended too."""
         if hasattr(sys, "last_value"):
             return self._processes.crash()  # type: ignore[no-any-return]
-        parts = self._processes.part(self._part(), self.timeout)
-        self._has_parted = True
+        own = super()._word(), writing.take_files()
+        self._last_parts = self._processes.part(own, self.timeout)
         self._ring.go_alone()
         if self._processes.rank:
             ending.forget(self._ring)
-        elif not self._ring._is_closed:
-            self._merge(parts)
 
 
 def _name(replica: str, rank: int) -> str:

@@ -218,6 +218,9 @@ class DataParallel(parallel.DataParallel):
         for each in self._sharded:
             private.reshard(each)
 
+    def _leads(self) -> bool:
+        return self.collectives.leads  # type: ignore[attr-defined,no-any-return]
+
     def _updated(self) -> Iterable[Tensor]:
         """A GradScaler looks at all of a ZeRO optimizer's, and not only at this process's shard."""
         groups = [group for each in self._zero for group in each.param_groups]

@@ -128,7 +128,7 @@ class Buffers:
         digest, self._at_forward = self._digest(), None
         if isinstance(outcome, Step) and outcome.sums["(buffers)"][0] == 1:
             sums = outcome.sums["(buffers)"]
-            if collectives.name in members and digest and sums[1] not in (0, digest):
+            if collectives._worker in members and digest and sums[1] not in (0, digest):
                 raise Unsupported(
                     "between two steps the script gave a buffer other values here than on the "
                     "first worker. Unlike DDP, ringsum shares buffers after a step and not before "
@@ -137,7 +137,7 @@ class Buffers:
                 )
         else:
             # A copy has the buffers of after a forward pass, which its worker may have made again.
-            is_fit = collectives.name in members if members else not is_stale
+            is_fit = collectives._worker in members if members else not is_stale
             with collectives.over_present():
                 fit = collectives.gather_bytes(bytes(is_fit), BUFFERS)
                 is_sender = collectives.name == max(fit, key=fit.__getitem__)

@@ -212,7 +212,7 @@ class DataParallel(nn.Module):
                     "files. If the script saves under that answer, the job will fail at its end"
                 )
         self._progress.uses_leader = True
-        return self.collectives.is_leader
+        return self._leads()
 
     @property
     def leader(self) -> int:
@@ -643,6 +643,9 @@ class DataParallel(nn.Module):
             self._guard.objection = None
             raise BadInput(*outcome.args)  # The ring keeps its own, which must get no traceback.
         self._guard.objection = outcome if isinstance(outcome, BadInput) else None
+
+    def _leads(self) -> bool:
+        return self.collectives.is_leader
 
     def _updated(self) -> Iterable[Tensor]:
         return self._progress.parameters()

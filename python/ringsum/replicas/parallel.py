@@ -26,6 +26,17 @@ from ringsum.torch.writing import writer_of
 
 
 class _RingsumState(checkpoint.RingsumState):
+    def check_step(self) -> None:
+        """Each process writes a file of its own, so the optimizer's step vouches for no shard."""
+        progress = self._progress
+        is_ours = progress and progress.source == "ringsum_state"
+        if progress and is_ours and self._awaits_weights and self.has_other_weights():
+            raise Unsupported(
+                f"the ringsum_state of step {progress.step} was saved with other weights than "
+                "these, which may be shards of several steps. Load another checkpoint, and save "
+                "with model.save(). If they were changed on purpose, set model.step"
+            )
+
     def _digest(self) -> int:
         """That of the whole model, however it is sharded. Every shard has a part in it."""
         if not private.is_fully_sharded(self._parameters[0]):

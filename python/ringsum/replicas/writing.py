@@ -11,6 +11,7 @@ import torch
 from torch import Tensor
 
 from ringsum.replicas.processes import Processes
+from ringsum.replicas.scope import locally
 from ringsum.torch import private
 from ringsum.torch.support import Unsupported
 
@@ -49,7 +50,8 @@ def together(write: Callable[[str], object], processes: Processes) -> Callable[[
         try:
             if not isinstance(write, WholeState):
                 os.makedirs(draft, exist_ok=True)  # Or all might write to one file.
-            value = write(draft)
+            with locally():
+                value = write(draft)
             value = wait() if callable(wait := getattr(value, "result", None)) else value
         except BaseException as error:
             # That of `torch.distributed.checkpoint`, as for a full disk, is no Exception.

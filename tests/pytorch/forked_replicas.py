@@ -1,9 +1,10 @@
 """Runs a function as the processes of a job of replicas. They are forked, and so start at once.
 
 Import it first, in a script of its own. The processes tell one another things through files in the
-current folder, where `log` has their errors and warnings.
+current folder, where `output` has their errors and warnings.
 """
 
+import json
 import logging
 import os
 import secrets
@@ -87,16 +88,18 @@ def _start_coordinator():
 
 def _be(script, env):
     os.environ.update({key: str(value) for key, value in env.items()})
-    logging.basicConfig(handlers=[logging.FileHandler("log"), logging.StreamHandler()])
+    logging.basicConfig(format="%(asctime)s %(message)s")
     sys.excepthook = lambda *error: logging.error("raised", exc_info=error)
     dist.init_process_group("gloo")
     script(ringsum.replicas.rank())
     dist.destroy_process_group()
+    # ZeRO and FSDP keep their group, whose threads abort a process that ends straight after a call.
+    time.sleep(0.2)
     sys.exit(0)
 
 
 def log():
-    return Path("log").read_text()
+    return Path("output").read_text()
 
 
 def once(tag):
@@ -148,5 +151,11 @@ def is_back(model, replicas=3):
 
 
 def main(cases):
-    os.chdir(sys.argv[1])
-    cases[sys.argv[2]](*sys.argv[3:])
+    """Each line of input is a folder, a case and its arguments. Each of output is an exit code."""
+    for folder, case, *arguments in map(json.loads, sys.stdin):
+        if not (pid := os.fork()):
+            os.chdir(folder)
+            output = os.open("output", os.O_CREAT | os.O_WRONLY | os.O_APPEND)
+            os.dup2(output, 1), os.dup2(output, 2)
+            return cases[case](*arguments)
+        print(os.waitstatus_to_exitcode(os.waitpid(pid, 0)[1]), flush=True)

@@ -1,6 +1,7 @@
 """What scripts that were written for DDP, ZeRO or HSDP do, as cases for `forked_replicas`."""
 
 import atexit
+import os
 import signal
 import sys
 import time
@@ -302,6 +303,44 @@ def a_job_fails_if_a_process_of_its_leader_never_ends():
             signal.raise_signal(signal.SIGSTOP)
 
     assert 0 not in run(script, min_workers=1)
+
+
+def only_one_process_saves_under_the_variable_rank():
+    def script(rank):
+        train(*wrap("whole"))
+        if os.environ["RANK"] == "0":
+            torch.save({}, f"by-{rank}")
+
+    assert run(script, **PATIENT) != [0, 0] or len([*Path().glob("by-*")]) == 1
+
+
+def a_librarys_sum_covers_the_job():
+    def script(_):
+        train(*wrap("whole"))
+        all_reduce(count := torch.ones(1), group=dist.group.WORLD)  # As torchmetrics does.
+        once(f"counted {int(count)}")
+
+    assert run(script, **PATIENT) != [0, 0] or Path("counted 4").exists()
+
+
+def a_restart_survives_an_unfinished_folder():
+    def script(rank):
+        model, optimizer = wrap("sharded")
+        if Path("latest").exists():
+            try:
+                checkpoints.load(model.state_dict(), checkpoint_id="latest")
+            finally:
+                once("has tried")
+        for step in model.steps(10_000):
+            train(model, optimizer)
+            if (rank, step) == (4, 1) and once("died"):
+                Path("latest").mkdir()
+                signal.raise_signal(signal.SIGKILL)
+            is_back(model)
+            if step > 1 and model.collectives.max(int(Path("has tried").exists())):
+                break
+
+    assert run(script, 3, restarts=1, **PATIENT) == [0, 0, 0]
 
 
 if __name__ == "__main__":

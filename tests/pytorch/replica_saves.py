@@ -47,7 +47,7 @@ def a_writer_is_lost(layout, how, *stages):
                 return super().write_data(*args)
 
         def fill(draft):
-            checkpoints.save(model.state_dict(), storage_writer=Writer(draft))
+            checkpoints.save(model.module.state_dict(), storage_writer=Writer(draft))
             if layout == "zero":
                 optimizer.consolidate_state_dict()
             if layout == "zero" and rank % 2 == 0:
@@ -58,7 +58,7 @@ def a_writer_is_lost(layout, how, *stages):
             at, is_second = divmod(count["saves"], 2)
             if is_second:
                 model.save(fill, stages[at])
-                model.save(model.state_dict(), f"{stages[at]}.pt")
+                model.save(model.module.state_dict(), f"{stages[at]}.pt")
                 once(f"saved-{stages[at]}")
             elif not is_back(model):
                 thaw()

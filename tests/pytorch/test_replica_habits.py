@@ -1,9 +1,13 @@
 """A script's habits give in replicas what they give under DDP, or an error."""
 
-import subprocess
-
 import pytest
-from launching import command
+from replica_cases import cases_of
+
+
+@pytest.fixture(scope="module")
+def run():
+    with cases_of("replica_habits.py") as run:
+        yield run
 
 
 @pytest.mark.parametrize(
@@ -28,5 +32,18 @@ from launching import command
         "a_job_fails_if_a_process_of_its_leader_never_ends",
     ],
 )
-def test_in_a_replica(tmp_path, case):
-    subprocess.run(command("replica_habits.py", tmp_path, *case.split()), check=True)
+def test_in_a_replica(run, tmp_path, case):
+    run(tmp_path, case)
+
+
+@pytest.mark.xfail(strict=True, reason="ringsum cannot see what RANK or a named group is used for")
+@pytest.mark.parametrize(
+    "case", ["only_one_process_saves_under_the_variable_rank", "a_librarys_sum_covers_the_job"]
+)
+def test_what_is_read_from_the_launcher_means_the_job(run, tmp_path, case):
+    run(tmp_path, case)
+
+
+@pytest.mark.xfail(strict=True, reason="the script's load is made before it is ignored")
+def test_a_restart_survives_an_unfinished_folder_of_the_scripts_own(run, tmp_path):
+    run(tmp_path, "a_restart_survives_an_unfinished_folder")

@@ -1,11 +1,15 @@
 """A save that a replica's processes make together is whole and stays, whatever becomes of them."""
 
-import subprocess
-
 import pytest
-from launching import command
+from replica_cases import cases_of
 
 STAGES = "open shard seal fence publish delete remove"
+
+
+@pytest.fixture(scope="module")
+def run():
+    with cases_of("replica_saves.py") as run:
+        yield run
 
 
 @pytest.mark.parametrize(
@@ -20,5 +24,5 @@ STAGES = "open shard seal fence publish delete remove"
         "a_restart_finds_no_unfinished_save_and_all_its_processes_end_well",
     ],
 )
-def test_in_a_replica(tmp_path, case):
-    subprocess.run(command("replica_saves.py", tmp_path, *case.split()), check=True)
+def test_in_a_replica(run, tmp_path, case):
+    run(tmp_path, case)

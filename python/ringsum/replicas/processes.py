@@ -6,6 +6,7 @@ They talk over Unix sockets, which unlike a process group tell at once of a deat
 import logging
 import math
 import mmap
+import operator
 import os
 import queue
 import secrets
@@ -44,7 +45,7 @@ class Processes:
         self.is_closed = False
         self.answer: Callable[[Any], Any] = lambda _: None
         """The first process's to a `question`. It is called on any thread."""
-        self._count_collectives = private.collectives_counter()
+        self._count_collectives, self._counting = private.collectives_counter(), threading.Lock()
         self._has_parted, self._calls = False, 0
         self._last_words: dict[int, Any] = {}
         """Of those that have said goodbye. None, unless the script has run to its end there."""
@@ -152,7 +153,8 @@ class Processes:
 
     def _say_goodbye(self, last_words: object) -> None:
         if not (self.is_closed or self._has_parted):
-            self._has_parted = True
+            with self._counting:
+                self._has_parted = True
             # After close() the script goes on, and may make more collectives.
             counts = None if last_words is None else self._count_collectives()
             for rank in self._links:
@@ -220,20 +222,24 @@ class Processes:
             self._exit(f"process {rank} sent {error!r}")
         self._answers.put(("goodbye", None))
 
-    def _hear_goodbye(self, rank: int, last_words: object, counts: list[int] | None) -> None:
+    def _hear_goodbye(self, rank: int, last_words: object, counts: list[float] | None) -> None:
         self._last_words[rank] = last_words
         for inbox in (self._inboxes[rank], self._reports[rank]):
             inbox.put(("goodbye", None))
         if counts is not None and rank == 0:  # It lives on until we have ended.
             self._watch_counts(rank, counts, math.inf)
 
-    def _watch_counts(self, rank: int, theirs: list[int], until_call: float) -> None:
+    def _watch_counts(self, rank: int, theirs: list[float], until_call: float) -> None:
         """Exits if this process begins a collective to which that one will never come."""
 
         def watch() -> None:
             while True:
-                is_ahead = any(map(int.__gt__, self._count_collectives(), theirs))
-                if self.is_closed or self._has_parted or self._calls > until_call:
+                # A thread that is inside PyTorch when the interpreter ends aborts the process.
+                with self._counting:
+                    if self.is_closed or self._has_parted:
+                        return
+                    is_ahead = any(map(operator.gt, self._count_collectives(), theirs))
+                if self._calls > until_call:
                     return
                 if is_ahead:
                     return self._exit(f"process {rank} will not come to a collective")

@@ -5,6 +5,7 @@ First comes what it needs of autograd, then of tensors and modules, then of `tor
 
 import importlib
 import io
+import math
 import os
 import pickle
 import sys
@@ -384,19 +385,19 @@ def _only_passes_on(frame: FrameType) -> bool:
     return function in ("handle_torch_function", "__torch_function__")
 
 
-def collectives_counter() -> Callable[[], list[int]]:
+def collectives_counter() -> Callable[[], list[float]]:
     """How many collectives this process has begun, in each of the groups that it now has with all
-    the others. It goes on answering once the script has destroyed them."""
+    the others. NaN for one that is gone, and so has closed its sockets, or that does not count."""
     size = distributed_c10d.get_world_size()
-    groups = [group for group in distributed_c10d._world.pg_map if group.size() == size]
+    groups = [weakref.ref(each) for each in distributed_c10d._world.pg_map if each.size() == size]
 
-    def count(group: Any) -> int:
+    def count(group: Any) -> float:
         try:
-            return int(group._get_sequence_number_for_group())
-        except RuntimeError:  # Not every backend counts.
-            return 0
+            return math.nan if group is None else group._get_sequence_number_for_group()
+        except RuntimeError:
+            return math.nan
 
-    return lambda: [*map(count, groups)]
+    return lambda: [count(group()) for group in groups]
 
 
 def rank_and_size(url: str = "") -> tuple[int, int]:

@@ -1,0 +1,20 @@
+"""Runs the cases of a script that uses `forked_replicas`, which imports PyTorch only once."""
+
+import json
+import subprocess
+from contextlib import contextmanager
+
+from launching import command
+
+
+@contextmanager
+def cases_of(script):
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}
+    with subprocess.Popen(command(script), **pipes) as server:
+
+        def run(folder, case):
+            print(json.dumps([str(folder), *case.split()]), file=server.stdin, flush=True)
+            code = int(server.stdout.readline())
+            assert code == 0, (folder / "output").read_text()
+
+        yield run

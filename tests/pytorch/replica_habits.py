@@ -60,16 +60,15 @@ def calls_that_name_no_group_are_refused():
 
 
 def replicas_with_the_same_samples_are_refused():
-    def script(rank):
-        own = torch.full((4, WIDTH), rank % 2.0)
-        model, optimizer = wrap("whole", job="checked")
+    def script(rank, **settings):
+        model, optimizer = wrap("whole", **settings)
         train(model, optimizer, torch.ones(4, WIDTH))  # As a warm-up may be, under DDP too.
-        with pytest.raises(Unsupported, match="the same samples in this step"):
-            train(model, optimizer, own)
-        model.close()
-        train(*wrap("whole", job="unchecked", check_batches=False), own)
+        once("warm")
+        train(model, optimizer, torch.full((4, WIDTH), rank % 2.0))
 
-    assert run(script, **PATIENT) == [0, 0]
+    assert run(script, **PATIENT) == [1, 1]
+    assert Path("warm").exists() and "the same samples in this step" in log()
+    assert run(lambda rank: script(rank, check_batches=False), **PATIENT) == [0, 0]
 
 
 def each_process_has_a_name_of_its_own():

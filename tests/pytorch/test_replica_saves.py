@@ -16,7 +16,8 @@ def run():
     "case",
     [
         f"a_writer_is_lost sharded killed {STAGES}",
-        f"a_writer_is_lost sharded frozen {STAGES}",
+        # A job for each, since a worker that is evicted again and again must wait ever longer.
+        *(f"a_writer_is_lost sharded frozen {stage}" for stage in STAGES.split()),
         "a_writer_is_lost whole frozen shard",
         "a_writer_is_lost zero killed shard",
         "a_save_that_fails_on_one_process_fails_on_all_and_keeps_the_last",

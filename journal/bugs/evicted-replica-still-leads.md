@@ -8,6 +8,9 @@ checkpoint (`evicted_replica_still_leads`).
 **Fix.** Whichever process asks first has the first process look at the ring, on a thread that is always listening. That
 answer is kept for the round, so all still agree, and any may still ask alone.
 
+That alone left the reproducer failing, since its second process asks before the freeze. So `is_leader`, on which the first
+process acts alone, is as of that process's own question.
+
 **Test.** `a_replica_that_was_evicted_does_not_lead` in `tests/pytorch/test_replica_habits.py`.
 
 **Cost.** One round trip on a Unix socket in each step in which a process asks.

@@ -241,19 +241,23 @@ def a_first_process_that_exits_keeps_no_other_waiting_in_gloo():
     assert run(script, 3, **PATIENT) == [0, 0, 1]
 
 
-def a_replica_that_was_evicted_does_not_lead():
+def a_replica_that_was_evicted_does_not_lead(question):
     def script(rank):
         model, optimizer = wrap("whole")
         for step in model.steps(10_000):
             train(model, optimizer)
+            if (rank, step) == (1, 1):
+                assert question == "leads" or not model.is_leader
+                once("has asked")
             if (rank, step) == (0, 1):
+                until("has asked")
                 signal.raise_signal(signal.SIGSTOP)
                 while model.ring._real._core.rounds_known() <= 2:
                     time.sleep(0.01)
                 once("knows")
             if step == 1 and rank < 2:
                 until("knows")
-                assert not model.leads
+                assert not getattr(model, question)
             if step >= 5:
                 thaw()
             if is_back(model) and step > 5:

@@ -39,7 +39,10 @@ class ReplicaCollectives(Collectives):
 
     @property
     def is_leader(self) -> bool:
-        return self.leads and self._processes.rank == 0
+        """The first process acts on this alone, so it need not keep to what another was told."""
+        if not self.leads or self._processes.rank:
+            return False
+        return self._tell(self._ring.is_current(self._place.round, is_alone=True))
 
     def gather_bytes(
         self, data: bytes, kind: str, timeout: float | None = None

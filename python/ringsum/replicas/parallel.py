@@ -141,7 +141,9 @@ class DataParallel(parallel.DataParallel):
     @property
     def is_leader(self) -> bool:
         """Use it for `rank == 0`. It is true on the first process of the replica that leads."""
-        return self.leads and self._processes.rank == 0
+        if not self.leads or self._processes.rank:
+            return False
+        return not self._progress.uses_leader or self.collectives.is_leader  # Or it is in set-up.
 
     @property
     def leads(self) -> bool:

@@ -21,6 +21,7 @@ _CHANGING = (
     *("members", "behind", "is_sitting_out", "next_step", "joined_late"),
     *("bytes_sent", "write_offs", "schedule"),
 )
+_ANSWERS_KEPT = 4
 T = TypeVar("T")
 
 
@@ -39,7 +40,7 @@ class SharedRing:
         """On the first process."""
         self._place: tuple[int, int | None, str | None] = (0, None, None)
         self._rounds_known = 0
-        self._were_current: dict[int, bool] = {}
+        self._were_current: dict[tuple[int, bool], bool] = {}
         self._judging = threading.Lock()
         processes.answer = self._judge
 
@@ -62,17 +63,18 @@ class SharedRing:
         vars(self).update(seen)
         return result
 
-    def is_current(self, round: int) -> bool:
-        """Whether the ring knew of no later round, when any process first asked about this one."""
-        answer = self.processes.question(round)
+    def is_current(self, round: int, is_alone: bool = False) -> bool:
+        """Whether the ring knew of no later round, when any process first asked about this one.
+        Questions that are `is_alone` are counted apart."""
+        answer = self.processes.question((round, is_alone))
         return self._rounds_known <= round if answer is None else bool(answer)
 
-    def _judge(self, round: int) -> bool:
+    def _judge(self, question: tuple[int, bool]) -> bool:
         with self._judging:
-            if round not in self._were_current:
-                self._were_current = dict([*self._were_current.items()][-1:])
-                self._were_current[round] = self._real._core.rounds_known() <= round
-            return self._were_current[round]
+            if question not in self._were_current:
+                self._were_current = dict([*self._were_current.items()][-_ANSWERS_KEPT:])
+                self._were_current[question] = self._real._core.rounds_known() <= question[0]
+            return self._were_current[question]
 
     def request_flush(self, step: int | None = None) -> None:
         if self._real is not None:

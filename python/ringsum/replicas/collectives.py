@@ -8,6 +8,7 @@ from typing import Any, TypeVar
 
 from ringsum import ending
 from ringsum.collectives import Collectives
+from ringsum.errors import Error
 from ringsum.replicas import writing
 from ringsum.saving import PathLike, Saved
 from ringsum.torch import backend
@@ -71,7 +72,11 @@ class ReplicaCollectives(Collectives):
 
     def _word(self) -> ending.Word:
         own = super()._word()
-        parts = self._last_parts or self._processes.gather("the end", (own, writing.take_files()))
+        ours = own, writing.take_files()
+        try:
+            parts = self._last_parts or self._processes.gather("the end", ours)
+        except Error:  # They have parted ways already, so the replica will not be heard.
+            parts = [ours, None]
         words, files = zip(*filter(None, parts), strict=True)
         absences = [word.absence for word in (own, *words)]
         if own.is_rank_0 and None in parts:

@@ -1,16 +1,18 @@
 """What a save and a removal do on the disk, with workers that are threads of this process."""
 
 import errno
+import itertools
 import os
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from dataclasses import replace
 from pathlib import Path
 
 import pytest
 import ringsum
-from ringsum import CallMismatch, CollectiveTimeout, SaveFailed, drafts, saving
+from ringsum import CallMismatch, CollectiveTimeout, SaveFailed, drafts, joining, saving
 from support import until
-from threaded_job import SHAPES, crash, gradient
+from threaded_job import SHAPES, Job, crash, gradient
 
 
 @pytest.fixture
@@ -83,6 +85,17 @@ def test_a_folder_that_holds_other_things_is_never_replaced(job, out):
     assert contents(out) == {"model": "new", "log": "kept"}
 
 
+def test_a_merge_shows_no_folder_until_that_is_whole(job, out):
+    _, groups = start(job)
+
+    def write(draft):
+        folder_of(model="new")(draft)
+        return {"shown": visible(out)}
+
+    saves = job.each(groups, lambda group: group.save(write, out / "last", merge=True))
+    assert saves[1].value == {"shown": {}} and contents(out) == {"last": {"model": "new"}}
+
+
 def test_only_what_most_name_is_removed_and_never_what_was_saved(job, out):
     _, groups = start(job)
     folder_of(a="a", b="b")(out)
@@ -94,6 +107,88 @@ def test_only_what_most_name_is_removed_and_never_what_was_saved(job, out):
     (out / "alias").unlink()
     assert contents(out) == {"b": "b", "run": {"c": "c"}}
     assert {saved.removed for saved in saves} == {(str(out / "a"),)}
+
+
+class Stall:
+    """Stops one thread before its `n`th action on the disk or call to the others."""
+
+    def __init__(self, patch, n):
+        self.thread, self.left = None, n
+        self.has_stalled, self.may_go_on = threading.Event(), threading.Event()
+        actions = ["mkdir", "write_text", "rename", "replace", "symlink_to"]
+        places = [(Path, name) for name in actions] + [(ringsum.Collectives, "_call")]
+        for owner, name in [*places, (drafts, "_exchange"), (drafts, "delete")]:
+            patch.setattr(owner, name, self._before(getattr(owner, name)))
+
+    def _before(self, action):
+        def act(*args, **kwargs):
+            if threading.current_thread() is self.thread:
+                self.left -= 1
+                if self.left == -1:
+                    self.has_stalled.set()
+                    self.may_go_on.wait()
+            return action(*args, **kwargs)
+
+        return act
+
+    def run(self, work, *args):
+        self.thread = threading.current_thread()
+        try:
+            return work(*args)
+        finally:
+            self.thread = None
+
+
+def visible(folder):
+    return {p.name: visible(p) if p.is_dir() else p.read_text() for p in folder.glob("[!.]*")}
+
+
+@pytest.mark.parametrize("form", ["file", "folder", "link", "merge"])
+def test_a_writer_that_is_lost_at_any_point_and_wakes_later_changes_nothing(tmp_path, form):
+    """Until it wakes, it is as good as killed. By then both of its names stand for newer saves."""
+
+    def held(text):
+        return text if form == "file" else {"a": text, "b": text}
+
+    def save(group, out, name, text, remove=()):
+        write = file_of(text) if form == "file" else folder_of(**held(text))
+        return group.save(write, out / name, remove=remove, merge=form == "merge")
+
+    def lose_the_writer(job, out, stall):
+        rings, groups = start(job, min_workers=2)
+        for name, text in [("old", "0"), ("last", "0"), ("last", "1")]:
+            job.each(groups, lambda group, args=(out, name, text): save(group, *args))
+        rotation = out, "last", "2", [out / "old"]
+        writer = job.start(stall.run, save, groups[0], *rotation)
+        others = [job.start(save, group, *rotation) for group in groups[1:]]
+        until(lambda: stall.has_stalled.is_set() or writer.done())
+        if writer.done():
+            assert writer.result().is_writer
+            return False
+        if form != "merge":
+            before = {"old": held("0"), "last": held("1")}
+            assert visible(out) in (before, before | {"last": held("2")}, {"last": held("2")})
+        crash(rings[0])
+        assert len({other.result().writer for other in others}) == 1
+        assert visible(out) == {"last": held("2")}
+        for name in ("last", "old"):
+            job.each(groups[1:], lambda group, name=name: save(group, out, name, "3"))
+        stall.may_go_on.set()
+        assert isinstance(writer.exception(), ringsum.Error)
+        assert visible(out) == {"last": held("3"), "old": held("3")}
+        return True
+
+    for n in itertools.count():
+        with Job(tmp_path / f"state-{n}") as job, pytest.MonkeyPatch.context() as patch:
+            if form == "link":
+                patch.setattr(drafts, "_exchange", lambda *_: False)
+            stall = Stall(patch, n)
+            try:
+                if not lose_the_writer(job, tmp_path / f"out-{n}", stall):
+                    break
+            finally:
+                stall.may_go_on.set()
+    assert n > 12
 
 
 def refuse(number):
@@ -162,12 +257,13 @@ def test_a_writer_that_hangs_times_out_on_all_and_its_draft_is_kept(job, out):
         is_released.wait()
         Path(draft).write_text("1")
 
-    writer, *others = [job.start(group.save, write, out / "last") for group in groups]
+    saves = [job.start(group.save, write, out / "last") for group in groups]
     try:
-        assert [type(other.exception()) for other in others] == [CollectiveTimeout] * 2
+        until(lambda: sum(each.done() for each in saves) == 2)
+        (writer,) = (each for each in saves if not each.done())
     finally:
         is_released.set()
-    assert isinstance(writer.exception(), CollectiveTimeout)
+    assert [type(each.exception()) for each in saves] == [CollectiveTimeout] * 3
     (draft,) = out.glob(".*/whole/last")
     assert str(draft) in str(writer.exception()) and not (out / "last").exists()
 
@@ -200,10 +296,20 @@ def test_a_job_survives_rank_0_only_if_it_declares_its_result(job, out, is_resul
     assert [error and error.workers for error in errors] == [None if is_result else ("w0",)] * 2
 
 
-def test_rank_0_leads_after_a_step_in_which_it_had_no_gradient(job):
-    rings, groups = start(job)
+@pytest.mark.parametrize("has_ranks", [True, False])
+def test_rank_0_leads_after_a_step_in_which_it_had_no_gradient(job, monkeypatch, has_ranks):
+    """With no ranks it might have been late, so the next one leads. The job still succeeds."""
+    resolve = joining.resolve
+
+    def with_rank(**given):
+        settings = resolve(**given)
+        return replace(settings, rank=int(settings.name[1:]) if has_ranks else None)
+
+    monkeypatch.setattr(joining, "resolve", with_rank)
+    rings = job.found(3)
+    groups = [ringsum.Collectives(ring) for ring in rings]
     idle = job.start(lambda: rings[0].begin().finish())
     job.each(rings[1:], lambda ring: ring.allreduce(gradient(SHAPES, 0)))
     assert idle.result().members == ("w1", "w2")
-    assert [group.is_leader for group in groups] == [True, False, False]
+    assert [group.is_leader for group in groups] == [has_ranks, not has_ranks, False]
     job.each(groups, lambda group: group.finish())

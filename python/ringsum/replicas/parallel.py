@@ -37,6 +37,13 @@ class _RingsumState(checkpoint.RingsumState):
                 "with model.save(). If they were changed on purpose, set model.step"
             )
 
+    def _has_changed_since_read(self) -> bool:
+        """In any shard, since all must write their residuals off or none."""
+        own = super()._has_changed_since_read()
+        if not private.is_fully_sharded(self._parameters[0]):
+            return own
+        return any(self._ring.processes.gather("load_state_dict", own))  # type: ignore[attr-defined]
+
     def _digest(self) -> int:
         """That of the whole model, however it is sharded. Every shard has a part in it."""
         if not private.is_fully_sharded(self._parameters[0]):

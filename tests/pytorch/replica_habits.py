@@ -308,6 +308,16 @@ def a_job_fails_if_a_process_of_its_leader_never_ends():
     assert 0 not in run(script, min_workers=1)
 
 
+def a_doubt_of_any_process_fails_its_replica():
+    def script(rank):
+        model, optimizer = wrap("sharded")
+        train(model, optimizer)
+        if rank == 1:
+            model.collectives.doubt("its shard may be damaged")
+
+    assert run(script, 1, **PATIENT) == [70]
+
+
 def only_one_process_saves_under_the_variable_rank():
     def script(rank):
         train(*wrap("whole"))

@@ -31,6 +31,7 @@ def run():
         "a_save_of_one_shard_fails_the_job 0",
         "a_save_of_one_shard_fails_the_job 1",
         "a_job_fails_if_a_process_of_its_leader_never_ends",
+        "a_doubt_of_any_process_fails_its_replica",
     ],
 )
 def test_in_a_replica(run, tmp_path, case):

@@ -16,8 +16,8 @@ from ringsum.torch import backend
 T = TypeVar("T")
 
 
-_Part = tuple[ending.Word, set[str]]
-"""What one process says of the job's result, and the files to which it has saved its shards."""
+_Part = tuple[ending.Word, set[str], tuple[int, str]]
+"""What one process says of the job's result, the files that have its shards, and its doubt."""
 
 
 class ReplicaCollectives(Collectives):
@@ -71,13 +71,13 @@ class ReplicaCollectives(Collectives):
         return self._processes.gather("a save's draft", work())  # type: ignore[no-any-return]
 
     def _word(self) -> ending.Word:
-        own = super()._word()
-        ours = own, writing.take_files()
+        own, *_ = ours = self._part()
         try:
             parts = self._last_parts or self._processes.gather("the end", ours)
         except Error:  # They have parted ways already, so the replica will not be heard.
             parts = [ours, None]
-        words, files = zip(*filter(None, parts), strict=True)
+        words, files, doubts = zip(*filter(None, parts), strict=True)
+        self._doubt = max(doubts)
         absences = [word.absence for word in (own, *words)]
         if own.is_rank_0 and None in parts:
             absences.append("has a process that did not finish")
@@ -88,12 +88,14 @@ class ReplicaCollectives(Collectives):
             damage=next(filter(None, damages), None),
         )
 
+    def _part(self) -> _Part:
+        return super()._word(), writing.take_files(), self._doubt
+
     def _part_at_exit(self) -> None:
         """The first process speaks for the replica, once the others' scripts have ended too."""
         if hasattr(sys, "last_value"):
             return self._processes.crash()  # type: ignore[no-any-return]
-        own = super()._word(), writing.take_files()
-        self._last_parts = self._processes.part(own, self.timeout)
+        self._last_parts = self._processes.part(self._part(), self.timeout)
         self._ring.go_alone()
         if self._processes.rank:
             ending.forget(self._ring)

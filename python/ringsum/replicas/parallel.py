@@ -20,7 +20,7 @@ from ringsum.saving import PathLike, Saved
 from ringsum.step import Array
 from ringsum.torch import checkpoint, parallel, private
 from ringsum.torch.guard import NOT_SYNCHRONIZED
-from ringsum.torch.progress import STEP_KEY
+from ringsum.torch.progress import forget_step
 from ringsum.torch.support import Unsupported
 from ringsum.torch.writing import writer_of
 
@@ -249,4 +249,4 @@ class DataParallel(parallel.DataParallel):
     def _after_saving(self, _: Optimizer, state: dict[str, Any]) -> None:
         """A restarted script's set-up must ask its checkpoint for no more than the first did."""
         if self._replica.joined_late and not self._has_looped:
-            state["param_groups"][0].pop(STEP_KEY, None)
+            forget_step(state["param_groups"][0])

@@ -162,6 +162,9 @@ class ReplicaExchange:
     def overflowed(self, parameter: Tensor) -> Tensor:
         return torch.full_like(parameter, torch.inf)
 
+    def zeros(self, parameter: Tensor) -> Tensor:
+        return torch.zeros_like(parameter)
+
     def culprit(self, refusal: BadInput) -> Tensor | None:
         return self._by_name.get(refusal.tensor.partition(":")[2])
 

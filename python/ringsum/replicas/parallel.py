@@ -1,69 +1,78 @@
 """`DataParallel` for a process that is one of a replica's."""
 
-import atexit
 import os
-import sys
-import weakref
-from collections.abc import Sequence
+import zlib
+from collections.abc import Iterable, Sequence
 from functools import partial
 from typing import Any, NoReturn
 
+import numpy as np
 import torch
 import torch.distributed as dist
 from torch import Tensor, nn
 from torch.optim import Optimizer
 
-from ringsum import ending
-from ringsum.collectives import Collectives
-from ringsum.replicas import layout
+from ringsum.replicas import layout, writing
+from ringsum.replicas.batches import Batches
+from ringsum.replicas.collectives import ReplicaCollectives
 from ringsum.replicas.exchange import ReplicaExchange
-from ringsum.torch import backend, checkpoint, parallel, private
+from ringsum.saving import PathLike, Saved
+from ringsum.step import Array
+from ringsum.torch import checkpoint, parallel, private
 from ringsum.torch.guard import NOT_SYNCHRONIZED
+from ringsum.torch.progress import forget_step
 from ringsum.torch.support import Unsupported
-
-
-class _Collectives(Collectives):
-    """Over every process. Those of replica w3 are called w3, w3.1, w3.2 and so on."""
-
-    def __init__(self, ring: Any, quorum_timeout: float) -> None:
-        super().__init__(ring)
-        self._processes, self.quorum_timeout = ring.processes, quorum_timeout
-        self.pin()
-        ending.finish_at_exit(ring, self.finish)
-        atexit.register(_part_at_exit, weakref.ref(ring))
-
-    def gather_bytes(
-        self, data: bytes, kind: str, timeout: float | None = None
-    ) -> dict[str, bytes]:
-        ours = backend._pack(self._processes.gather(f"a {kind}", data))
-        gathered = {
-            f"{name}.{rank}" if rank else name: part
-            for name, parts in super().gather_bytes(ours, kind, timeout).items()
-            for rank, part in enumerate(backend._unpack(parts) if parts else [b""])
-        }
-        self.members = tuple(gathered)
-        return gathered
+from ringsum.torch.writing import writer_of
 
 
 class _RingsumState(checkpoint.RingsumState):
+    def check_step(self) -> None:
+        """Each process writes a file of its own, so the optimizer's step vouches for no shard."""
+        progress = self._progress
+        is_ours = progress and progress.source == "ringsum_state"
+        if progress and is_ours and self._awaits_weights and self.has_other_weights():
+            raise Unsupported(
+                f"the ringsum_state of step {progress.step} was saved with other weights than "
+                "these, which may be shards of several steps. Load another checkpoint, and save "
+                "with model.save(). If they were changed on purpose, set model.step"
+            )
+
     def _has_changed_since_read(self) -> bool:
-        """The first process's answer, since all must write their residuals off or none."""
-        own = super()._has_changed_since_read
+        """In any shard, since all must write their residuals off or none."""
+        own = super()._has_changed_since_read()
         if not private.is_fully_sharded(self._parameters[0]):
-            return own()
-        return self._ring.processes.call("load_state_dict", lambda _: own())  # type: ignore[attr-defined,no-any-return]
+            return own
+        return any(self._ring.processes.gather("load_state_dict", own))  # type: ignore[attr-defined]
 
     def _digest(self) -> int:
-        """Of each sharded parameter's first row, which the first process has in any sharding."""
+        """That of the whole model, however it is sharded. Every shard has a part in it."""
         if not private.is_fully_sharded(self._parameters[0]):
             return super()._digest()
-        shards: list[Any] = self._parameters
+        processes = self._ring.processes  # type: ignore[attr-defined]
+        own = [_sample(each, processes.rank, processes.size) for each in self._parameters]
 
-        def digest(_: object) -> int:
-            rows = [private.local(p).narrow(p.placements[0].dim, 0, 1) for p in shards if p.numel()]
-            return checkpoint.digest(rows)
+        def digest(parts: list[list[tuple[Array, Array]]]) -> int:
+            samples = []
+            for shards in zip(*parts, strict=True):
+                places, values = map(np.concatenate, zip(*shards, strict=True))
+                samples.append(values[np.argsort(places)])
+            return zlib.crc32(np.concatenate(samples).data)
 
-        return self._ring.processes.call("ringsum_state", digest)  # type: ignore[attr-defined,no-any-return]
+        return processes.call("ringsum_state", digest, own)  # type: ignore[no-any-return]
+
+
+def _sample(parameter: Any, rank: int, size: int) -> tuple[Array, Array]:
+    """Of the values that `checkpoint.digest` takes, this shard's: their places, and themselves."""
+    count, dimension = parameter.numel(), parameter.placements[0].dim
+    places = np.arange(0, count, 1 + count // checkpoint.VALUES_SAMPLED)
+    if not count:
+        return places, np.empty(0, np.float32)
+    indices = np.stack(np.unravel_index(places, parameter.shape))
+    rows = -(-parameter.shape[dimension] // size)
+    is_ours = indices[dimension] // rows == rank
+    indices[dimension] -= rank * rows
+    values = private.local(parameter).detach()[tuple(torch.from_numpy(indices[:, is_ours]))]
+    return places[is_ours], values.float().cpu().numpy()
 
 
 class _ZeroGroups:
@@ -89,11 +98,12 @@ class DataParallel(parallel.DataParallel):
 
     Args:
         own_ranks: The script gives each replica other data without `ringsum.replicas.rank()`.
+        check_batches: Raise if all replicas give the model the same inputs in their first steps.
     """
 
     _Exchange, _RingsumState = ReplicaExchange, _RingsumState  # type: ignore[assignment]
     _check_parameters = staticmethod(layout.check_shards)  # type: ignore[assignment]
-    _collectives_for = staticmethod(_Collectives)
+    _collectives_for = staticmethod(ReplicaCollectives)
 
     def __init__(
         self,
@@ -101,14 +111,19 @@ class DataParallel(parallel.DataParallel):
         optimizer: Optimizer | Sequence[Optimizer],
         *,
         own_ranks: bool = False,
+        check_batches: bool = True,
         **settings: Any,
     ) -> None:
         held = layout.Layout(module, optimizer if isinstance(optimizer, Sequence) else [optimizer])
         self._sharded = tuple(held.sharded_modules)
+        self._zero, self._batches = tuple(held.zero), Batches()
+        self._batches.steps_left *= check_batches
         self._own_ranks, self._is_checked = own_ranks, False
         self._has_graph = False
         """A forward pass of this step has kept its graph."""
         self._reshard()
+        if self._sharded:
+            writing.watch_shards()
         for each in held.zero:
             each.optimizer = each.optim  # So it passes for a wrapper of this process's shard.
         settings["also"] = [*settings.get("also", ()), *map(_ZeroGroups, held.zero)]
@@ -121,7 +136,11 @@ class DataParallel(parallel.DataParallel):
             if private.is_plain(tensor):
                 dist.broadcast(shared := tensor.detach().contiguous(), 0)  # As DDP does.
                 tensor.detach().copy_(shared)
-        super().__init__(module, optimizer, layout=held, **settings)
+        super().__init__(module, optimizer, layout=held, batches=self._batches, **settings)
+        self._processes = processes = self._exchange.ring.processes  # type: ignore[attr-defined]
+        self._replica.on_all = lambda holds: all(processes.gather("a look at the copy", holds))
+        for each in self._replica.optimizers:
+            self._hooks += [each.register_state_dict_post_hook(self._after_saving)]
         note_load = self._progress._after_loading
         for each in held.zero:  # It fills its shard's state with no call that a hook would see.
             self._hooks += [each.register_load_state_dict_post_hook(lambda z: note_load(z.optim))]
@@ -129,7 +148,9 @@ class DataParallel(parallel.DataParallel):
     @property
     def is_leader(self) -> bool:
         """Use it for `rank == 0`. It is true on the first process of the replica that leads."""
-        return self.leads and self._exchange.ring.processes.rank == 0  # type: ignore[attr-defined]
+        if not self.leads or self._processes.rank:
+            return False
+        return not self._progress.uses_leader or self.collectives.is_leader  # Or it is in set-up.
 
     @property
     def leads(self) -> bool:
@@ -143,12 +164,29 @@ class DataParallel(parallel.DataParallel):
             "model.collectives.broadcast(values, model.collectives.leader)"
         )
 
+    def save(self, state: Any, path: PathLike, **options: Any) -> Saved:
+        """Every process of every replica calls it. One replica writes its first process's `state`,
+        with sharded tensors made whole. A function is called on all of that replica's processes,
+        with a folder for them to fill."""
+        is_function = writer_of(state) is state
+        write = state if is_function else writing.WholeState(state, self._processes)
+        return super().save(write, path, **options)
+
+    def weigh(self, weight: float) -> None:
+        """FSDP calls no gradient hook in a pass that it does not reduce, so we ask it."""
+        is_changed = self._is_weighed and float(weight) != self._weight
+        if is_changed and any(map(private.holds_unreduced, self._sharded)):
+            raise Unsupported(parallel.ONE_WEIGHT)
+        super().weigh(weight)
+
     def replay(self) -> bool:
         return not (self._sharded and self._has_graph) and super().replay()
 
     @torch.compiler.disable
     def _after_forward(self, outputs: Any, inputs: Any, marks: Any) -> Any:
         """FSDP keeps what it has accumulated and not reduced, until a whole backward pass."""
+        if torch.is_grad_enabled():
+            self._batches.note(inputs)
         if self._sharded and self._has_graph and not self._takes_part:
             return outputs
         self._has_graph |= self._takes_part and torch.is_grad_enabled()
@@ -173,6 +211,9 @@ class DataParallel(parallel.DataParallel):
                 "DistributedSampler, in a loop over model.steps()"
             )
         super()._before_pass()
+        # ZeRO does this in step() and in a save, so a leader's would differ from the others'.
+        for each in self._zero:
+            _ZeroGroups(each.optim).load_state_dict(_ZeroGroups(each).state_dict())
         if self._sharded and self._replica.scaler is not None:
             raise Unsupported("a sharded replica cannot use a GradScaler; train in bfloat16")
 
@@ -195,12 +236,17 @@ class DataParallel(parallel.DataParallel):
 
     def _reshard(self) -> None:
         for each in self._sharded:
-            each.reshard()
+            private.reshard(each)
 
+    def _leads(self) -> bool:
+        return self.collectives.leads  # type: ignore[attr-defined,no-any-return]
 
-def _part_at_exit(reference: "weakref.ref[Any]") -> None:
-    """One that calls `sys.exit(1)` must not wait for others that wait for it in a collective."""
-    if (ring := reference()) is not None and not hasattr(sys, "last_value"):
-        ring.go_alone()
-        if ring.processes.rank:
-            ending.forget(ring)
+    def _updated(self) -> Iterable[Tensor]:
+        """A GradScaler looks at all of a ZeRO optimizer's, and not only at this process's shard."""
+        groups = [group for each in self._zero for group in each.param_groups]
+        return [*super()._updated(), *(p for group in groups for p in group["params"])]
+
+    def _after_saving(self, _: Optimizer, state: dict[str, Any]) -> None:
+        """A restarted script's set-up must ask its checkpoint for no more than the first did."""
+        if self._replica.joined_late and not self._has_looped:
+            forget_step(state["param_groups"][0])

@@ -114,7 +114,7 @@ class _Loader(Loader):
         raise AttributeError(f"ringsum's training loader has no {name}")
 
     def __iter__(self) -> Iterator[Any]:
-        self.usual.set_epoch(self.epoch)  # It may tell the dataset.
+        self.usual.set_epoch(self._dealer.epoch)  # It may tell the dataset.
         (state := GradientState())._add_dataloader(self)
         try:
             yield from super().__iter__()

@@ -108,6 +108,9 @@ class Pass:
         workers = len(deal.workers)
         self._rules, self._workers, self._deal = rules, workers, deal
         self._is_usual = workers == rules.workers and deal == _Deal(0, deal.workers)
+        is_dealt_again = bool(deal.number or rules.sharding) and not self._is_usual
+        self._is_full = rules.drop_last and rules.lengths is None and is_dealt_again
+        """The script relies on full batches, which would not come about by themselves."""
         self._counts = np.full(len(samples) // (workers * rules.batch_size) + 1, rules.accumulation)
         if rules.sharding and (self._is_usual or rules.tail == "fixed"):
             short = (rules.shard_batches - 1) % rules.accumulation + 1
@@ -121,7 +124,7 @@ class Pass:
         elif self._is_usual or self._counts[: len(ends) + 1][-2:].min() < rules.accumulation:
             self.rows = np.split(samples, ends)
         else:
-            self.rows = _cut(rules, samples, ends, workers)
+            self.rows = _cut(rules, samples, ends, workers, rules.share if self._is_full else 1)
 
     def batch_count(self, step: int) -> int:
         """The same on every worker."""
@@ -134,10 +137,15 @@ class Pass:
             return _balance(row, rules.lengths, self._workers)
         # Few samples make a few full batches, unless a bad one is to be told from its neighbours.
         # Some layers refuse a batch of one sample, so that is the last resort.
-        suspects = self._deal.suspects if step == 0 else []
-        apart = max(min(len(suspects), len(row) // 2), self._deal.on_trial if suspects else 0)
-        needed = -(-len(row) // (self.batch_count(step) * rules.batch_size))
-        busy = self._workers if self._is_usual else min(self._workers, max(apart, needed))
+        suspects, count = self._deal.suspects if step == 0 else [], self.batch_count(step)
+        on_trial, share = self._deal.on_trial if suspects else 0, count * rules.batch_size
+        if self._is_full and not on_trial:
+            full = len(row) // share
+            parts = [*row[: full * share].reshape(share, full).T, row[full * share :]]
+            return [*parts, *[row[:0]] * self._workers][: self._workers]
+        apart = max(min(len(suspects), len(row) // (2 * count)), on_trial)
+        busy = min(self._workers, max(apart, -(-len(row) // share)))
+        busy = self._workers if self._is_usual else busy
         return [row[place::busy] if place < busy else row[:0] for place in range(self._workers)]
 
     def batches(self, share: Indices, step: int = 0) -> list[list[int]]:
@@ -145,6 +153,13 @@ class Pass:
         count, lengths, size = self.batch_count(step), self._rules.lengths, self._rules.batch_size
         if self._is_usual and -(-len(share) // size) == count:
             return [share[at : at + size].tolist() for at in range(0, len(share), size)]
+        if self._is_full and len(share) < count * size:
+            return np.resize(share, (count, size)).tolist()
+        if self._deal.on_trial and size > 1 and 0 < len(share) < 2 * count:
+            # The mean over a sample and its copy is that sample's.
+            whole = share.tolist() * (2 if len(share) == 1 else 1)
+            if len(whole) <= size:
+                return [whole] * count
         if len(share) < count:
             # No micro-batch may be empty, and the mean of equal gradients is that gradient.
             whole = share.tolist()
@@ -190,6 +205,8 @@ class Dealer:
         """For some samples, how many workers have gone with them since they last counted."""
         self._misses: dict[int, int] = {}
         """For some samples, how often they have been dealt out again and lost."""
+        self._unproven: set[str] = set()
+        """Workers that have gone with some samples, and have finished none since."""
         self._limit = 0
         self._shift = 0
         """From the epoch to what the script gives its sampler's `set_epoch`."""
@@ -200,6 +217,8 @@ class Dealer:
         """How many more steps were planned for the epochs so far, when those had another length."""
         self.last_epoch: int | None = None
         """It has no other to leave samples to."""
+        self.is_open_ended = False
+        """The script has not said which epoch is its last, so any may be."""
 
     @property
     def workers(self) -> list[str]:
@@ -212,9 +231,8 @@ class Dealer:
     @property
     def planned_steps(self) -> int | None:
         """Up to the end of the last epoch, had there been no fault."""
-        if self.last_epoch is None:
-            return None
-        return (self.last_epoch + 1) * self.steps_per_epoch + self.surplus
+        last = self.epoch if self.is_open_ended else self.last_epoch
+        return None if last is None else (last + 1) * self.steps_per_epoch + self.surplus
 
     @property
     def batch_count(self) -> int:
@@ -266,7 +284,8 @@ class Dealer:
         if self._limit and self.steps % self._limit == 0:
             self.cut_epoch_short()
         elif is_over or self.dropped != dropped or not present <= set(self.workers):
-            self._deal_the_rest(self._next_workers())
+            is_last = self.is_open_ended or self.epoch == self.last_epoch
+            self._deal_the_rest(self._next_workers(), may_wait=not is_last)
 
     def cut_epoch_short(self) -> None:
         self.epoch, self.postponed = self.epoch + 1, []
@@ -288,13 +307,14 @@ class Dealer:
         finally:
             saved, self.rules = self.rules, ours
         self._last_seen, self._first_miss = dict.fromkeys(self._founders, self.steps), {}
+        self._unproven = set()
         theirs = state["steps_per_epoch"]
         epochs = self.epoch + self.position / theirs
         self.surplus += math.ceil(epochs * (theirs - self.steps_per_epoch))
         if ours.sharding and not self.position and self._deal == _Deal(0, self.workers):
             self._start_pass(_Deal(0, self._founders))
         elif saved.summary != ours.summary or set(self.workers) != set(self._founders):
-            self._deal_the_rest(self._founders)
+            self._deal_the_rest(self._founders, may_wait=False)  # This may be the last epoch.
         if self.dropped:
             logger.warning("the checkpoint has dropped samples %s as unreadable", self.dropped)
 
@@ -320,6 +340,7 @@ class Dealer:
             "lost": [[step, list(places)] for step, places in self._lost.items()],
             "last_seen": dict(self._last_seen),
             "first_miss": dict(self._first_miss),
+            "unproven": sorted(self._unproven),
             "tries": [list(each) for each in self._tries.items()],
             "misses": [list(each) for each in self._misses.items()],
         }
@@ -345,6 +366,7 @@ class Dealer:
         self.postponed, self.readable = list(state["postponed"]), list(state["readable"])
         self._first_miss, self._tries = dict(state["first_miss"]), dict(state["tries"])
         self._misses, self.surplus = dict(state["misses"]), state["surplus"]
+        self._unproven = set(state.get("unproven", ()))
 
     def _next_workers(self) -> list[str]:
         latest = max(self._last_seen.values())
@@ -352,10 +374,10 @@ class Dealer:
             name: step for name, step in self._last_seen.items() if step > latest - ABSENT_STEPS
         }
         # Those that surely count come first, since a short pass may reach no others.
-        return sorted(
-            self._last_seen,
-            key=lambda n: (-self._last_seen[n], n in self._first_miss, by_number(n)),
-        )
+        return sorted(self._last_seen, key=lambda name: (self._doubt(name), by_number(name)))
+
+    def _doubt(self, worker: str) -> tuple[int, bool, bool]:
+        return -self._last_seen[worker], worker in self._unproven, worker in self._first_miss
 
     def _settle(self, members: set[str], present: set[str]) -> None:
         shares = self.plan.shares(self.position)
@@ -363,7 +385,9 @@ class Dealer:
         for place, (name, share) in enumerate(zip(self.workers, shares, strict=True)):
             if name in members:
                 self._first_miss.pop(name, None)
-                counted += [share] if len(share) else []
+                if len(share):
+                    counted.append(share)
+                    self._unproven.discard(name)
             elif len(share):
                 self._lost.setdefault(self.position, []).append(place)
                 self.samples_left += len(share)
@@ -382,7 +406,11 @@ class Dealer:
                 self._first_miss[name] = [sample for sample in missed if sample not in read]
         # A worker that is dying may be skipped for some steps first. One that is only late returns.
         for name in sorted(self._first_miss.keys() - present):
-            self._blame(name, self._first_miss.pop(name))
+            missed = self._first_miss.pop(name)
+            # One that finishes nothing may be a bad machine, as long as there are better ones.
+            if name not in self._unproven or present <= self._unproven:
+                self._blame(name, missed)
+            self._unproven.add(name)
         self._last_seen |= dict.fromkeys(present, self.steps)
 
     def _blame(self, worker: str, samples: Sequence[int]) -> None:
@@ -405,7 +433,7 @@ class Dealer:
                 *(samples, what),
             )
 
-    def _deal_the_rest(self, workers: Sequence[str]) -> None:
+    def _deal_the_rest(self, workers: Sequence[str], *, may_wait: bool) -> None:
         parts = [np.empty(0, np.int64), *self.plan.rows[self.position :]]
         for step, places in self._lost.items():
             shares = self.plan.shares(step)
@@ -419,7 +447,11 @@ class Dealer:
         order = suspects, len(trial.intersection(suspects))
         # Postponed, such a sample would be in the next epoch twice, and cost two workers at once.
         is_on_trial = not missed.isdisjoint(suspects)
-        may_wait = not is_on_trial and self.epoch != self.last_epoch
+        may_wait &= not is_on_trial
+        if suspects:
+            # At random, since machines are drained and fail in the order of their ranks.
+            shuffled = np.random.default_rng(self.steps).permutation(len(workers))
+            workers = sorted((workers[at] for at in shuffled), key=self._doubt)
         if not len(left) or (may_wait and self.rules.are_too_few(len(left), len(workers))):
             self.epoch, self.postponed = self.epoch + 1, left.tolist()
             if self.postponed:
@@ -481,11 +513,13 @@ def _count(counts: dict[int, int], samples: Sequence[int], limit: int) -> list[i
     return sorted({sample for sample in samples if counts[sample] == limit})
 
 
-def _cut(rules: Rules, samples: Indices, ends: Sequence[int], workers: int) -> list[Indices]:
-    """Into steps. If the last would be tiny, the last two share alike."""
+def _cut(
+    rules: Rules, samples: Indices, ends: Sequence[int], workers: int, unit: int = 1
+) -> list[Indices]:
+    """Into steps. If the last would be tiny, the last two share alike, in whole units."""
     if ends and rules.are_too_few(len(samples) - ends[-1], workers):
         start = ends[-2] if len(ends) > 1 else 0
-        ends = [*ends[:-1], (start + len(samples) + 1) // 2]
+        ends = [*ends[:-1], start + -(-(len(samples) - start) // (2 * unit)) * unit]
     return np.split(samples, ends)
 
 

@@ -1,57 +1,108 @@
 """`EvalLoader`: keeps a validation set whole while workers are away."""
 
-from collections.abc import Iterable, Iterator
-from typing import Any, cast
+from collections.abc import Iterator
+from contextlib import contextmanager
+from itertools import islice
+from typing import Any
 
 from torch.utils.data import DataLoader
 
+from ringsum.errors import Error
 from ringsum.settings import rank_in
+from ringsum.torch import shards
 from ringsum.torch.parallel import DataParallel
+from ringsum.torch.reading import ranked_layers, samples_in
 from ringsum.torch.support import Unsupported
+
+_SIZES = ("num_replicas", "world_size", "num_processes")
+_COMPARED = 100_000
 
 
 class EvalLoader:
-    """Those in the last step's ring read their own batches, and then those of absent ranks.
+    """The workers that are there read their own batches, and then those of ranks that are not.
 
-    Any other worker reads none. So sum the metric and its count once, after the loop. The sampler
-    must look at its `rank` in each pass, as DistributedSampler and lhotse's do.
+    Every worker iterates it, at the same place, since they tell each other what they have read.
+    Sum the metric and its count once, after the loop. The sampler must look at its `rank` in each
+    pass, as DistributedSampler and lhotse's do.
     """
 
     def __init__(self, model: DataParallel, loader: "DataLoader[Any]") -> None:
         self._model, self._loader, self.dataset = model, loader, loader.dataset
-        self.sampler = cast(Any, loader.sampler)
-        self._rank = rank_in(model.ring.name)
-        self._size = getattr(self.sampler, "num_replicas", getattr(self.sampler, "world_size", 0))
-        if not self._size or getattr(self.sampler, "rank", -1) != self._rank:
+        self.sampler: Any = loader.sampler
+        self._order: Any = loader.sampler if loader.batch_sampler is None else loader.batch_sampler
+        self._layers, rank = ranked_layers(self._order), rank_in(model.ring.name)
+        sizes = (getattr(layer, name, 0) for layer, _ in self._layers for name in _SIZES)
+        self._size: int = next(filter(None, sizes), 0)
+        if rank is None or not self._size or any(getattr(*x) != rank for x in self._layers):
             raise Unsupported(
                 "an EvalLoader needs a sampler with this worker's `rank`, and `num_replicas` or "
                 "`world_size`, and workers with their default names"
             )
-        rank = self.sampler.rank
-        if self._size > 1 and self._first(rank) == self._first((rank + 1) % self._size):
+        self._rank = rank
+        if self._size > 1 and not self._share(rank) == self._share(rank) != self._share(
+            (rank + 1) % self._size
+        ):
             raise Unsupported(
-                "the sampler gives the same samples when its `rank` is changed, so it cannot read "
-                "an absent worker's. Have it choose them in __iter__, as DistributedSampler does"
+                "the sampler gives the same samples when its `rank` is changed, or other ones each "
+                "time, so it cannot read an absent worker's. Have it choose them by rank in "
+                "__iter__, as DistributedSampler does"
             )
 
     def __iter__(self) -> Iterator[Any]:
-        step, ranks = self._model.last_step, range(self._size)
-        members = {*map(rank_in, (*step.members, *step.skipped))} if step else set()
-        present = [rank for rank in ranks if rank in members] or [*ranks]
-        if self._rank not in present:
-            return
-        absent = [rank for rank in ranks if rank not in present]
-        try:
-            for rank in [self._rank, *absent[present.index(self._rank) :: len(present)]]:
-                self.sampler.rank = rank
-                yield from self._loader
-        finally:
-            self.sampler.rank = self._rank
+        """A share has been read only as long as its reader is there, since that has its metric."""
+        name, read = self._model.ring.name, list[int]()
+        done: dict[str, list[int]] = {}
+        while True:
+            done, size = self._roll_call(done, read)
+            if name not in done and read:
+                self._check_too_late()
+            unread = {*range(size)}.difference(*done.values())
+            if not (unread and done):
+                return
+            if name not in done:
+                continue
+            own = unread.intersection(map(rank_in, done))
+            others = sorted(unread - own)[[*done].index(name) :: len(done)]
+            for rank in [*own.intersection([self._rank]), *others]:
+                with self._as(rank):
+                    yield from self._loader
+                read.append(rank)
 
-    def _first(self, rank: int) -> list[Any]:
-        self.sampler.rank = rank
+    def _roll_call(
+        self, before: dict[str, list[int]], read: list[int]
+    ) -> tuple[dict[str, list[int]], int]:
+        """Who has read which shares, and how many there are. A newcomer may have cut more."""
+        said = self._model.collectives.gather_objects(
+            (self._size, read), what="a validation's shares"
+        )
+        size = next(iter(said.values()))[0]
+        # Others have been given the shares of one that missed the last call.
+        kept = (n for n, (of, ranks) in said.items() if of == size and (n in before or not ranks))
+        return {name: said[name][1] for name in kept}, size
+
+    def _check_too_late(self) -> None:
+        """To add to the script's sum, which is so if the job has made a step since."""
+        model, place = self._model, self._model.collectives._locate()
+        if not place.is_copy and model.ring._core.rounds_known() <= place.round:
+            raise Error(
+                f"{model.ring.name} was away during a validation, and others have read its batches "
+                "again, so its own sum must not count. Restart it"
+            )
+
+    def _share(self, rank: int) -> Any:
+        def look() -> int:
+            with self._as(rank):
+                return hash(frozenset(samples_in(islice(self._order, _COMPARED))))
+
+        return shards.in_a_child(look)
+
+    @contextmanager
+    def _as(self, rank: int) -> Iterator[None]:
+        """A wrapper may have copied the rank of the sampler in it, so all are changed."""
         try:
-            first = next(iter(self.sampler), ())
+            for layer, name in self._layers:
+                setattr(layer, name, rank)
+            yield
         finally:
-            self.sampler.rank = self._rank
-        return [getattr(x, "id", x) for x in first] if isinstance(first, Iterable) else [first]
+            for layer, name in self._layers:
+                setattr(layer, name, self._rank)

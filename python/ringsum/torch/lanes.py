@@ -11,6 +11,7 @@ since its worker says in the step that it has come to the end.
 import dataclasses
 import logging
 import math
+import zlib
 from collections.abc import Callable, Collection, Mapping, Sequence
 from dataclasses import dataclass
 from typing import Any, Literal
@@ -24,8 +25,9 @@ from ringsum.torch.support import Unsupported
 
 logger = logging.getLogger("ringsum")
 
-LAST, RESTARTED = 1, 2
-"""A worker's note in a step: it has no batch after these, or it is a new process and gives none."""
+LAST, RESTARTED, ANEW = 1, 2, 3
+"""A worker's note in a step: it has no batch after these, it is a new process and gives none, or
+these are of a stream that has begun again."""
 NOTE_FLOATS = 96
 _NOTES_IN_A_FLOAT = 12
 """Sums of float32 are exact to 24 bits."""
@@ -71,6 +73,8 @@ class Task:
     """Workers that have gone since then."""
     is_reseeded: bool = False
     """Its stream has begun again, and must not make the epoch longer."""
+    failed: Sequence[str] = ()
+    """The workers of those `tries`."""
 
 
 class Lanes:
@@ -90,7 +94,10 @@ class Lanes:
         self.forecast = layout.batches
         """This worker's `len()`, which some samplers change with the epoch."""
         self.last_epoch: int | None = None
+        self.is_open_ended = False
         self._has_waited = False
+        self.last_order: int | None = None
+        """The `order` of the epoch before."""
         self._ends: dict[str, int] = {}
         """For some lanes, a batch that they do not have."""
         self._start_epoch()
@@ -118,9 +125,10 @@ class Lanes:
     @property
     def planned_steps(self) -> int | None:
         """Up to the end of the last epoch, had there been no fault. None until there is one."""
-        if self.last_epoch is None or not (self._has_waited and self.batches_per_epoch):
+        last = self.epoch if self.is_open_ended else self.last_epoch
+        if last is None or not (self._has_waited and self.batches_per_epoch):
             return None
-        return self._planned + (self.last_epoch + 1 - self.epoch) * self.steps_per_epoch
+        return self._planned + (last + 1 - self.epoch) * self.steps_per_epoch
 
     @property
     def progress(self) -> float:
@@ -172,17 +180,24 @@ class Lanes:
         self.steps += 1
         self.position += 1
         self._front += count
-        before = set(self.workers)
+        self._has_waited |= members is None  # If its notes said "last", a step is added.
+        before, restarted = set(self.workers), []
         self.workers = sorted({*counted, *skipped}, key=by_number) or self.workers
         for task in [*self.plan]:
-            if notes.get(task.worker) == RESTARTED:
-                self._restart(task)
+            if (note := notes.get(task.worker)) == RESTARTED:
+                restarted.append(task)
             elif task.worker in counted:
-                task.next, task.waited, task.tries = task.next + count * task.stride, 0, 0
-                if notes.get(task.worker) == LAST:
+                task.next, task.waited = task.next + count * task.stride, 0
+                task.tries, task.failed = 0, ()
+                self._lost += count * (note == ANEW)
+                if members is not None:
+                    task.is_reseeded = note == ANEW
+                if note == LAST:
                     self._end(task)
             else:
                 task.waited, self._has_waited = task.waited + 1, True
+        for task in restarted:
+            self._restart(task)
         made = self.position if self.batches_per_epoch is None else self.steps
         if self._limit and made % self._limit == 0:
             self.cut_epoch_short()
@@ -194,7 +209,7 @@ class Lanes:
     def cut_epoch_short(self) -> None:
         is_cut = self._has_waited and self.batches_per_epoch
         self._planned += min(self.position, self.steps_per_epoch) if is_cut else self.position
-        self.epoch += 1
+        self.epoch, self.last_order = self.epoch + 1, self.order
         self._start_epoch()
 
     def skip(self, steps: int) -> None:
@@ -244,8 +259,9 @@ class Lanes:
         return {
             **{name: getattr(self, name) for name in _SAVED},
             "layout": dataclasses.asdict(self.layout),
-            "plan": [[*vars(task).values()] for task in self.plan],
+            "plan": [[*(vars(task) | {"failed": [*task.failed]}).values()] for task in self.plan],
             "ends": dict(self._ends),
+            "last_order": self.last_order,
             "workers": [*self.workers],
         }
 
@@ -253,6 +269,7 @@ class Lanes:
         vars(self).update({name: state[name] for name in _SAVED})
         self.layout, self.plan = Layout(**state["layout"]), [Task(*each) for each in state["plan"]]
         self._ends, self.workers = dict(state["ends"]), [*state["workers"]]
+        self.last_order = state.get("last_order")
 
     def _start_epoch(self, done: int = 0) -> None:
         """`done` batches are left out, as if they had been handed round by rank."""
@@ -290,18 +307,40 @@ class Lanes:
 
     def _restart(self, task: Task) -> None:
         self._has_waited, task.waited = True, 0
-        if self.layout.is_repeatable:
+        if self.layout.is_named:
+            is_again = bool(task.failed)
+            self._blame(task)
+            if is_again and task.failed:
+                self._trade(task)
+        elif self.layout.is_repeatable:
             self._blame(task)
         else:
             self._let_go(lag := self._lag(task), f"{task.worker} restarted, and cannot seek")
             task.next, task.is_reseeded = task.next + lag, True
 
+    def _trade(self, task: Task) -> None:
+        """With another worker, which shows whether it is the batch or the machine that is bad."""
+        unfit = {*task.failed, *(x.worker for x in self.plan if x.failed or self._is_stuck(x))}
+        if fit := [name for name in self.workers if name not in unfit]:
+            chosen = self._choose(fit)
+            if (theirs := self.task_of(chosen)) is not None:
+                theirs.worker = task.worker
+            task.worker = chosen
+
+    def _choose(self, names: Sequence[str]) -> str:
+        """At random, since machines are drained and fail in the order of their ranks."""
+        return names[zlib.crc32(str(self.steps).encode()) % len(names)]
+
     def _blame(self, task: Task) -> None:
-        task.tries += 1
+        """A worker counts once, for as long as others could try the batch."""
+        if task.worker in task.failed and self.layout.is_named and {*self.workers} - {*task.failed}:
+            return
+        task.tries, task.failed = task.tries + 1, [*task.failed, task.worker]
         if task.tries == TRIES:
             where = f"batch {task.next} of {task.lane or 'the sampler'} in epoch {self.epoch}"
             self._let_go(self.accumulation, f"{TRIES} workers in a row went at {where}")
-            task.next, task.tries = task.next + self.accumulation * task.stride, 0
+            task.next += self.accumulation * task.stride
+            task.tries, task.failed = 0, ()
 
     def _let_go(self, batches: int, why: str) -> None:
         self._lost += batches
@@ -316,8 +355,11 @@ class Lanes:
                 self._end(task)
         known = {*self._ends, *(task.lane for task in self.plan)}
         self.plan += [Task(name, name, self._front) for name in self.workers if name not in known]
-        going = sum(not self._is_stuck(task) for task in self.plan)
-        if self._ends and going < SMALLEST_STEP * len(self.workers):
+        going = [task for task in self.plan if not self._is_stuck(task)]
+        # A lane that has come as far as those that ended is longer, by how much nobody knows.
+        near = max(self._ends.values(), default=0) - ABSENT_STEPS * self.accumulation
+        is_longer = any(task.next >= near and not task.is_reseeded for task in going)
+        if self._ends and len(going) < SMALLEST_STEP * len(self.workers) and not is_longer:
             if self.plan:
                 names = ", ".join(task.worker for task in self.plan)
                 left = sum(self._left(task, self.length) for task in self.plan)
@@ -338,7 +380,9 @@ class Lanes:
             if free and self._is_stuck(task):
                 if task.worker not in self.workers:
                     self._blame(task)
-                task.worker, task.waited = free.pop(0), 0
+                fit = [name for name in free if name not in task.failed] or free
+                task.worker, task.waited = self._choose(fit) if task.failed else free[0], 0
+                free.remove(task.worker)
         # Each worker that is still free helps where most is left.
         left = np.array([self._left(task, self.length) for task in self.plan], np.float64)
         helpers: Sequence[list[str]] = [[] for _ in self.plan]

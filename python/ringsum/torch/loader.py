@@ -1,6 +1,5 @@
 """`Loader`: an ordinary DataLoader's batches, dealt out so that they follow the job."""
 
-import json
 import logging
 import zlib
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
@@ -16,10 +15,10 @@ from ringsum.errors import BadInput
 from ringsum.step import Step
 from ringsum.torch import shards
 from ringsum.torch.dealing import Dealer, Pass, Rules
-from ringsum.torch.lanes import LAST, RESTARTED, Lanes
+from ringsum.torch.lanes import ANEW, LAST, RESTARTED, Lanes
 from ringsum.torch.parallel import DataParallel
 from ringsum.torch.prefetch import Prefetcher
-from ringsum.torch.reading import Reader, has_rank, is_stream
+from ringsum.torch.reading import Reader, are_ranks, compare, has_rank, is_stream
 from ringsum.torch.schedules import RateHold
 from ringsum.torch.support import Unsupported
 
@@ -70,6 +69,14 @@ class Loader:
     _ended_order: int | None = None
     """Between epochs: what the sampler's `set_epoch` was given for the last."""
     _resumes_at_an_end = False
+    _is_ending = False
+    """The epoch's last step has been made, and the script is still in its loop over batches."""
+    _owes_an_end = False
+    """It has loaded a state of such a moment, and so has yet to run that epoch's last lines."""
+    _is_asked = _is_iterating = False
+    """The script has been told its epoch since that load, and it is in the loop over batches."""
+    _rate_hold: RateHold | None = None
+    _loaded_hold: str | None = None
 
     def __init__(
         self,
@@ -122,6 +129,7 @@ class Loader:
         if (first := self.epoch) >= total:
             self._check_empty_loop(total)
         self._dealer.last_epoch, set_up = total - 1, self._model.collectives._set_up
+        self._dealer.is_open_ended = False
         while self.epoch < total:
             before = self.epoch, self._loads
             set_up.epoch = self.epoch
@@ -129,15 +137,22 @@ class Loader:
                 yield self.epoch
             finally:
                 set_up.epoch = None
-            if (self.epoch, self._loads) == before:
+            self._is_ending = False
+            if (self.epoch, self._loads) != before:
+                continue
+            if self._owes_an_end:
+                self._owes_an_end = False
+            else:
                 self._dealer.cut_epoch_short()
+                self._count_on()
         self._first_total = self._first_total if first else total
 
     @property
     def epoch(self) -> int:
         if self._asked_at is None and hasattr(self, "_model"):
             self._asked_at = self._model.collectives._set_up.cursor
-        return self._dealer.epoch
+        self._is_asked = True
+        return self._dealer.epoch - self._owes_an_end
 
     @property
     def progress(self) -> float:
@@ -176,29 +191,43 @@ class Loader:
     def __iter__(self) -> Iterator[Any]:
         """What is left of the job's current epoch."""
         self._end_look()
+        last_epoch = self._dealer.last_epoch
+        self._dealer.is_open_ended = (
+            last_epoch is None or self._dealer.epoch - self._owes_an_end > last_epoch
+        )
         is_resumed, self._resumes_at_an_end = self._resumes_at_an_end, False
-        if is_resumed and self._reader is not None and self._reader.order == self._ended_order:
-            return  # The script is back in an epoch that it had finished.
-        self._ended_order = None
+        is_told = (
+            is_resumed and self._reader is not None and self._reader.order == self._ended_order
+        )
+        if is_told or (self._owes_an_end and (self._is_asked or self._is_told_the_ended_epoch())):
+            return self._end_again()
+        self._ended_order, self._owes_an_end = None, False
         self._epoch_has_ended, self._is_look = False, not self._model._replica.started
         self._epoch_of_step = epoch = self._dealer.epoch
         self._check_top(epoch)
         # Zero may be a script that never calls set_epoch(), which gets a new order all the same.
         if isinstance(self._dealer, Dealer) and (told := getattr(self._distributed, "epoch", 0)):
             self._dealer.set_epoch(told)
+        self._is_iterating = True
         try:
             while not self._epoch_has_ended:
                 yield from self._next_step()
+                if self._owes_an_end:  # The script has gone back to a checkpoint.
+                    self._owes_an_end = False
+                    return
                 if self._epoch_of_step > epoch:
                     return self._leave_old_epoch(epoch)
         finally:
+            self._is_iterating = self._is_ending = False
             if self._reader is not None and self._epoch_has_ended:
                 self._reader.close()
             self._end_look()
 
     def state_dict(self) -> dict[str, Any]:
         """The same on every worker. It can be loaded by any number of workers."""
-        return self._dealer.state_dict()
+        hold = self._loaded_hold or (self._rate_hold and self._rate_hold.checkpoint()) or ""
+        ending = self._is_ending or self._owes_an_end
+        return self._dealer.state_dict() | {"is_ending": ending, "rate_hold": hold}
 
     def load_state_dict(self, state: Mapping[str, Any]) -> None:
         """The batch size may differ. A worker that is joining a running job loads nothing."""
@@ -214,6 +243,9 @@ class Loader:
             self._dealer.resume(state, self._reader.can_name)
         else:
             self._dealer.resume(state)
+        self._owes_an_end, self._loaded_hold = state.get("is_ending", False), state.get("rate_hold")
+        self._is_asked = self._is_ending = False
+        self._count_on()
 
     def resume_at(self, steps: int) -> None:
         """For a checkpoint that may lack this loader's state, such as one of DDP's."""
@@ -221,6 +253,9 @@ class Loader:
         self._loads += 1
         if not (self._has_dealt or self._joined_late) and self._dealer.steps != steps:
             self._dealer.skip(steps)
+            self._owes_an_end, self._loaded_hold = False, None
+            if self._reader is not None and self._reader.counts:
+                self._reader.set_epoch(self._first_order + self._dealer.epoch * self._reader.counts)
 
     def _sampler_state(self) -> dict[str, Any]:
         return self.state_dict() | {"ended_order": self._ended_order}
@@ -256,6 +291,7 @@ class Loader:
         sampler: Any = getattr(loader, "sampler", None)
         self.sampler = sampler
         self.batch_sampler: Any = getattr(loader, "batch_sampler", None)
+        stated = is_whole
         if self._sharding and is_whole is None:
             is_whole = has_rank(
                 loader
@@ -267,9 +303,7 @@ class Loader:
         is_trimmed = getattr(self._distributed, "drop_last", False)
         if is_plain(loader) and is_whole is not False and not is_trimmed:
             rules = _rules(loader, accumulation, lengths, seed)
-            is_whole = is_whole or is_distributed
-            digest = 0 if is_whole else shards.digest(loader.dataset)
-            workers = _agree(collectives, rules, loader.dataset, digest)
+            workers = _agree(collectives, rules, loader, bool(stated))
             if self._sharding and lengths is None:
                 drops = self._sharding == "padded" and getattr(sampler, "drop_last", False)
                 sharding = "trimmed" if drops else self._sharding
@@ -286,6 +320,7 @@ class Loader:
         else:
             self._reader = Reader(loader, accumulation if self._tail == "dropped" else 1)
             layout = self._reader.agree(collectives, accumulation, is_whole)
+            self._first_order = self._reader.order or 0
             self._dealer = Lanes(layout, accumulation, is_fixed=self._tail == "fixed")
         self.samples: list[Any] = []
         self.counted: list[Any] = []
@@ -322,6 +357,30 @@ class Loader:
                 "end before loader.epoch, or save under `if model.is_leader:`"
             )
 
+    def _is_told_the_ended_epoch(self) -> bool:
+        """By the sampler's `set_epoch`, in a script that counts its epochs itself. A sampler that
+        is never told has 0."""
+        dealer = self._dealer
+        if isinstance(dealer, Dealer):
+            told, ended = getattr(self._distributed, "epoch", 0), dealer.epoch - 1 + dealer._shift
+            return bool(told) and told == ended
+        return self._reader is not None and self._reader.order == dealer.last_order not in (0, None)
+
+    def _end_again(self) -> None:
+        """The script is back in an epoch that has had all its batches. What follows is training."""
+        self._model._enter_loop()
+        self._model.collectives.begin_step()
+        self._owes_an_end, self._epoch_has_ended = False, True
+
+    def _count_on(self) -> None:
+        """A sampler that counts its own passes has not made the job's, after a fault or a load."""
+        reader, lanes = self._reader, self._dealer
+        if reader is None or not isinstance(lanes, Lanes):
+            return
+        if reader.counts and lanes.last_order is not None and not lanes.position:
+            reader.close()
+            reader.set_epoch(lanes.last_order + reader.counts)
+
     def _check_top(self, epoch: int) -> None:
         """`range(loader.epoch, n)` is the top of the loop over epochs, as `epochs()` is."""
         set_up = self._model.collectives._set_up
@@ -355,6 +414,10 @@ class Loader:
         if self._has_strayed:
             raise self._out_of_step("made a step on none")
         model.collectives.begin_step()
+        assert self._rate_hold is not None
+        if self._loaded_hold and not model._replica.joined_late:
+            self._rate_hold.resume(self._loaded_hold)
+        self._loaded_hold = None
         if self._overrun() is not None:
             self._rate_hold.hold()
         self._has_dealt = self._has_dealt_this_step = True
@@ -404,13 +467,13 @@ class Loader:
         if self._tail == "fixed":
             lanes.order = lanes.epoch
         elif not lanes.position or lanes.order is None:
-            lanes.order = reader.order if lanes.layout.is_named else None
+            lanes.order = reader.order if lanes.layout.is_named or reader.counts else None
         task = lanes.task_of(self._name)
         if task is not None and self._name in lanes.workers and not model._is_behind():
             note = RESTARTED
             if not self._is_unannounced:
                 real, is_last = reader.look(lanes, task, count)
-                note = LAST * is_last
+                note = LAST if is_last else ANEW * reader.is_anew
             model._notes, model._is_empty = lanes.write(self._name, note), not real
         if self._sharding and self._tail == "short":
             count = max(real, min(count, lanes.batches_left or count))
@@ -420,10 +483,17 @@ class Loader:
                 "so be larger than under DDP. Have the batches of an epoch fill whole steps"
             )
 
+        # The repeats come first, so that their gradient can be taken back before the others' comes.
+        repeats = count - real if real and self._tail == "short" else 0
+        unused = [p for p in model._summed if p.grad is None] if repeats else []
+
         def load(index: int) -> tuple[list[Any], Any]:
-            samples, batch = reader.take(index % real)
-            self._offered += samples * (index < real)
-            return samples, batch
+            if repeats and index == repeats:
+                model._forget_passes(unused)
+            samples, batch = reader.take((index - repeats) % real)
+            is_first = 0 <= index - repeats < real
+            self._offered += samples * is_first
+            return samples if is_first or not repeats else [], batch
 
         return count, real / count, load
 
@@ -468,13 +538,19 @@ class Loader:
         self._has_strayed |= has_counted and is_stray
         self._is_unannounced &= not has_counted
         if isinstance(dealer, Lanes):
-            dealer.advance(members, skipped, dealer.read(step.sums["(notes)"]) if step else {})
+            notes = dealer.read(step.sums["(notes)"]) if step else {}
+            self._model._announced = {name for name, note in notes.items() if note == RESTARTED}
+            dealer.advance(members, skipped, notes)
         else:
             dealer.advance(members, skipped)
-        self._rate_hold.note_step(self._overrun())
+        assert self._rate_hold is not None
+        period = dealer.steps_per_epoch if dealer.is_open_ended and self.has_length else None
+        self._rate_hold.note_step(self._overrun(), period)
         self._epoch_has_ended |= dealer.epoch != self._epoch_of_step
+        self._is_ending = self._epoch_has_ended and self._is_iterating
         if self._epoch_has_ended and self._reader is not None:
             self._ended_order = self._reader.order
+            self._count_on()
 
 
 class EndlessLoader(Loader):
@@ -583,21 +659,39 @@ def _rules(
     return Rules(samples, loader.batch_size, accumulation, shuffle, drop_last, seed or 0, frames)
 
 
-def _agree(collectives: Collectives, rules: Rules, dataset: object, digest: int) -> list[str]:
+def _agree(collectives: Collectives, rules: Rules, loader: Any, is_whole: bool) -> list[str]:
     """The job's first workers, once they are seen to have the same rules as we have."""
+    dataset, sampler, is_late = loader.dataset, loader.sampler, collectives._set_up.is_complete
     indices = dataset.indices if isinstance(dataset, data.Subset) else ()
     ours = rules.summary | {"subset": zlib.crc32(np.asarray(indices, np.int64).tobytes())}
-    gathered = collectives.gather_bytes(json.dumps(ours | {"rows": digest}).encode(), "Loader")
-    for name, theirs in zip(gathered, map(json.loads, gathered.values()), strict=True):
+    seen: dict[str, Any] = {"rows": 0, "place": None, "ignores": None}
+    if isinstance(sampler, data.DistributedSampler):
+        seen["place"] = None if is_whole else (sampler.rank, sampler.num_replicas)
+    elif not is_whole:
+        seen["rows"], middle = shards.digest(dataset), range(rules.samples // 2, rules.samples)
+        seen["ignores"] = (
+            None if is_late else shards.ignores_first(loader, middle[: rules.batch_size])
+        )
+    gathered, workers = compare(collectives, ours | {"seen": seen})
+    for name, theirs in gathered.items():
         if differing := {key: (ours[key], theirs[key]) for key in ours if ours[key] != theirs[key]}:
             raise Unsupported(
                 f"the loaders of {collectives.name} and {name} differ in {differing}. Every worker "
                 "must give the whole dataset with the same settings, or its own with is_whole=False"
             )
         # A restart may have unpacked the same files in another place.
-        if digest != theirs["rows"] and not collectives._set_up.is_complete:
+        if seen["rows"] != theirs["seen"]["rows"] and not is_late:
             raise Unsupported(
                 f"{collectives.name} and {name} have other samples, as if each had a shard, of "
                 f"which most would then never be read. {shards.ADVICE}"
             )
-    return list(gathered)
+    places = [place for each in gathered.values() if (place := each["seen"]["place"])]
+    size = max(each["first_workers"] for each in gathered.values())  # A newcomer may be there too.
+    if not (are_ranks(places[:size], size) or are_ranks(places, len(workers))):
+        raise Unsupported(
+            f"the job has {size} workers, and their DistributedSamplers' (rank, num_replicas) are "
+            f"{places[:8]}. If each has a shard, give is_whole=False. If each has the whole "
+            "dataset, give is_whole=True or the job's own rank and size"
+        )
+    shards.check_whole_batches([each["seen"]["ignores"] for each in gathered.values()])
+    return workers

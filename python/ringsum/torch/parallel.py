@@ -10,6 +10,7 @@ import math
 import operator
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import contextmanager
+from dataclasses import replace
 from typing import Any, NoReturn
 
 import numpy as np
@@ -142,6 +143,8 @@ class DataParallel(nn.Module):
         """The gradient must not count: its graph was cut, or its batch is not the Loader's."""
         self._notes, self._is_empty = _NO_NOTES, False
         """What a Loader tells the others in this step, and whether it has no batch besides."""
+        self._announced: set[str] = set()
+        """Those that were in the last step only to tell their Loaders' peers of a restart."""
 
         metadata = {
             "(buffers)": self._buffer_sync.float_count,
@@ -397,6 +400,17 @@ class DataParallel(nn.Module):
         self.collectives.resume_set_up()
         self._weight, self._is_idle, self._has_looped = 1.0, False, False
 
+    def _forget_passes(self, unused: Iterable[Tensor]) -> None:
+        """Those of this step so far were on a Loader's repeats. The rest count as under DDP."""
+        if self._guard.objection is not NOT_SYNCHRONIZED:
+            return  # The script takes all of a step's batches before its first backward pass.
+        for parameter in unused:
+            parameter.grad = None
+        for parameter in self._summed:
+            if parameter.grad is not None:
+                parameter.grad.detach().zero_()
+        self._weight = self._weight if self._is_weighed else 1.0
+
     def _note_top(self) -> None:
         self._progress.note_top()
         self.collectives.begin_step()
@@ -594,7 +608,7 @@ class DataParallel(nn.Module):
         self._signals.is_on = True
         if self._listener is not None and self._progress.in_loop:
             self._listener(outcome)
-        self.last_step = outcome if isinstance(outcome, Step) else None
+        self.last_step = _without(outcome, self._announced) if isinstance(outcome, Step) else None
         if isinstance(outcome, Step):
             was_in_ring = self.ring.name in (*outcome.members, *outcome.skipped)
             self.collectives.note_step(was_evicted=not was_in_ring)
@@ -617,6 +631,13 @@ class DataParallel(nn.Module):
         self.ring._reload()
         self._refetched_at = self._progress.step
         self._finish()
+
+
+def _without(step: Step, names: set[str]) -> Step:
+    if not names:
+        return step
+    members = tuple(name for name in step.members if name not in names)
+    return replace(step, members=members, skipped=tuple(sorted({*step.skipped, *names})))
 
 
 def _call(function: Callable[..., Any], args: Any, kwargs: Any) -> Any:

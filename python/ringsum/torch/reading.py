@@ -1,12 +1,14 @@
 """Reads a lane of the script's own sampler or stream, and finds out which kind that is."""
 
 import copy
+import heapq
 import json
 import logging
 import pickle
 import random
 import zlib
-from collections.abc import Iterable, Iterator, Mapping
+from collections import Counter
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from functools import cached_property
 from itertools import chain, islice, tee
 from typing import Any
@@ -15,6 +17,7 @@ from torch.utils import data
 
 from ringsum.collectives import Collectives
 from ringsum.exchanges import by_number
+from ringsum.settings import rank_in
 from ringsum.torch import shards
 from ringsum.torch.lanes import Lanes, Layout, Task
 from ringsum.torch.prefetch import Feed, loading_settings
@@ -28,6 +31,9 @@ _MOST_PASSED = 16
 """Steps whose batches are read and dropped, if those steps were refused while we were away."""
 _COMPARED, _COMPARED_IF_LAZY = 100_000, 4
 """Batches. Some samplers shuffle themselves only once they have been through them all."""
+_SKETCHED = 32
+"""Samples that stand for all those of a pass."""
+_NOT_SEEN = {"first": 0, "again": 1, "other": 2, "remembers": False, "counts": 0, "sketches": []}
 
 
 class Reader:
@@ -41,13 +47,23 @@ class Reader:
             self.sampler = loader.sampler if loader.batch_sampler is None else loader.batch_sampler
         self._layers = _layers(loader if self.sampler is None else self.sampler)
         self._ranked = next(((x, a) for x in self._layers for a in _RANKS if hasattr(x, a)), None)
-        self._seeded = next((x for x in self._layers if hasattr(x, "set_epoch")), None)
+        self._seeded: Any = next((x for x in self._layers if hasattr(x, "set_epoch")), None)
+        if self._seeded is None and self.sampler is not None:
+            held = ((x, getattr(x, "__dict__", {}).get("epoch")) for x in self._layers)
+            self._seeded = next((x for x, epoch in held if isinstance(epoch, int)), None)
         self._own = self._attributes(*_RANKS, *_SIZES)
+        self._replaced: dict[str, int] = {}
+        """The sampler's own attributes, while it is set to be another rank's."""
+        self.counts = 0
+        """How much the sampler adds to its own epoch in each pass."""
         self._counters = [(x, x.epoch) for x in self._layers if _counts_epochs(x)]
         self._counted_to: int | None = 0
         """The epoch for which those stages are as the other workers'."""
-        self.reads_through = False
-        """The stream is next opened by reading up to its place, and not with another seed."""
+        self.reads_through: bool | None = None
+        """Whether the stream is next opened by reading up to its place, and not with another seed.
+        By default it is, if another seed would only repeat it."""
+        self.is_anew = False
+        """The stream has begun again in mid-epoch, so its batches stand in for those it owed."""
         self._spare: list[Any] = []
         self._place: tuple[int, str, int] | None = None
         self._next = 0
@@ -68,30 +84,36 @@ class Reader:
         return next((value for value in values if isinstance(value, int)), None)
 
     def set_epoch(self, epoch: int) -> None:
-        if self._seeded is not None:
+        if hasattr(self._seeded, "set_epoch"):
             self._seeded.set_epoch(epoch)
+        elif self._seeded is not None:
+            self._seeded.epoch = epoch
 
     def agree(self, collectives: Collectives, accumulation: int, is_whole: bool | None) -> Layout:
         """A restarted worker is given the first workers' answers, and need not look itself."""
         ours: dict[str, Any] = {"accumulation": accumulation, "batches": self.length}
-        ours |= {"own": self._own, "digests": [0, 1, 2, False], "rows": 0}
+        ours |= {"own": self._own, "rows": 0, "ignores": None, **_NOT_SEEN}
         if self.sampler is not None and not collectives._set_up.is_complete:
-            ours["digests"] = shards.in_a_child(self._digests)
+            ours |= shards.in_a_child(self._try_out)
             is_sized = is_whole is None and hasattr(self._loader.dataset, "__len__")
             ours["rows"] = shards.digest(self._loader.dataset) if is_sized else 0
-        gathered = collectives.gather_bytes(json.dumps(ours).encode(), "Loader")
-        theirs = {name: json.loads(gathered[name]) for name in sorted(gathered, key=by_number)}
+            if (indices := ours.pop("indices")) and is_whole is None and self._ranked is None:
+                ours["ignores"] = shards.ignores_first(self._loader, indices)
+        theirs, workers = compare(collectives, ours)
         if any(each["accumulation"] != accumulation for each in theirs.values()):
             raise Unsupported("the workers' loaders differ in accumulation")
-        layout = _layout(theirs, self.sampler is None, is_whole)
+        layout = _layout(theirs, workers, self.sampler is None, is_whole)
         if layout.batches == 0:
             raise ValueError("the loader has too few batches for a step")
+        self.counts = next(iter(theirs.values()))["counts"] if layout.is_repeatable else 0
         return layout
 
     def can_name(self, layout: Layout) -> bool:
         """Whether the sampler gives the batches that it gave to a checkpoint's workers."""
         if self.sampler is None or not layout.is_named:
             return False
+        if self._seeded is not None and self.order is None and self._resized(layout.sizes):
+            return False  # What its `set_epoch` works out from them could not be worked out again.
         return bool(shards.in_a_child(lambda: self._digest(1, layout.sizes, 0)) == layout.digest)
 
     def look(self, lanes: Lanes, task: Task, count: int) -> tuple[int, bool]:
@@ -135,7 +157,8 @@ class Reader:
         self._unloaded: Iterator[Any] = iter(())
         self._names: list[Any] = []
         self._batches: list[Any] = []
-        self._set(self._own)
+        self.is_anew = False
+        self._put_back()
 
     def _fill(self, names: int, batches: int) -> None:
         """Until so many are held. A stream's batch is named by its number, once it is loaded."""
@@ -184,27 +207,48 @@ class Reader:
 
     def _stream(self, lanes: Lanes, task: Task) -> Iterator[Any]:
         """Ranks that shuffle their shards alike must be in the same epoch, or they overlap."""
-        epoch, reads_through, self.reads_through = lanes.epoch, self.reads_through, False
-        if not task.next or reads_through:
-            if self._counted_to != epoch:
-                self._set_counters(epoch)
-            # Some count an epoch only at its end, which a worker that lags may never reach.
-            self._counted_to = None if self._counters and not lanes._limit else epoch + 1
-            yield from islice(self._loader, task.next, None)
-            self._counted_to = epoch + 1
-            return
-        logger.warning(
-            "a stream cannot seek, so this worker's begins again, with another seed if it has "
-            "set_epoch() or is a WebDataset. It may repeat samples of this epoch%s",
-            "" if lanes.length else ", and is read to its end, since its length is not yet known",
-        )
-        seed, order = zlib.crc32(f"{task.worker} {lanes.steps}".encode()) >> 2, self.order
+        epoch, reads_through, self.reads_through = lanes.epoch, self.reads_through, None
+        if task.next and not reads_through:
+            seed = zlib.crc32(f"{task.worker} {lanes.steps}".encode()) >> 2
+            first, rest = self._reseeded(seed)
+            if reads_through is False or not self._begins_with(first, seed + 1):
+                logger.warning(
+                    "a stream cannot seek, so this worker's begins again in another order. It may "
+                    "repeat samples of this epoch, and loader.lost counts the batches it owed%s",
+                    "" if lanes.length else ". It is read to its end, which is not yet known",
+                )
+                if reads_through is None:
+                    first, rest = self._reseeded(seed)  # The two may have shared their processes.
+                self.is_anew = True
+                yield from chain(first, rest)
+                return
+            del first, rest
+            logger.warning(
+                "a stream cannot seek, and this one would only repeat itself, so its first %d "
+                "batches are read and passed over. One that set_epoch() shuffles is spared that",
+                task.next,
+            )
+        if self._counted_to != epoch:
+            self._set_counters(epoch)
+        # Some count an epoch only at its end, which a worker that lags may never reach.
+        self._counted_to = None if self._counters and not lanes._limit else epoch + 1
+        yield from islice(self._loader, task.next, None)
+        self._counted_to = epoch + 1
+
+    def _reseeded(self, seed: int) -> tuple[list[Any], Iterator[Any]]:
+        """The stream's first batch, if any, and the rest."""
+        order = self.order
         self._set_counters(seed, is_seed=True)
         self.set_epoch(seed)
         first = [*islice(rest := iter(self._loader), 1)]
         self.set_epoch(order or 0)  # The script may never set another.
         self._counted_to = None
-        yield from chain(first, rest)
+        return first, rest
+
+    def _begins_with(self, first: list[Any], seed: int) -> bool:
+        if self._seeded is not None and self.order is None:
+            return False  # The script's own seed is lost, so its order cannot be had again.
+        return shards.checksum(first) == shards.checksum(self._reseeded(seed)[0])
 
     def _set_counters(self, epoch: int, *, is_seed: bool = False) -> None:
         """Processes that are forked for each epoch count only in their own copies."""
@@ -221,10 +265,23 @@ class Reader:
         held = vars(self._ranked[0]) if self._ranked and self.sampler is not None else {}
         return {name: held[name] for name in names if isinstance(held.get(name), int)}
 
-    def _set(self, attributes: Mapping[str, int], rank: int | None = None) -> None:
+    def _resized(self, sizes: Mapping[str, int]) -> bool:
+        """Whether they are for another number of workers, and have more than that number."""
+        return _place_in(sizes)[1] != _place_in(self._own)[1] and len(sizes) > 1
+
+    def _set(self, sizes: Mapping[str, int], rank: int | None) -> None:
+        """Sizes may change with the epoch, so they are left alone unless the workers are others."""
         if self._ranked is not None:
             layer, name = self._ranked
-            vars(layer).update(attributes, **({} if rank is None else {name: rank}))
+            changes = dict(sizes) if _place_in(sizes)[1] != _place_in(self._own)[1] else {}
+            changes |= {} if rank is None else {name: rank}
+            self._replaced = self._attributes(*changes) | self._replaced
+            vars(layer).update(changes)
+
+    def _put_back(self) -> None:
+        replaced, self._replaced = self._replaced, {}
+        if self._ranked is not None:
+            vars(self._ranked[0]).update(replaced)
 
     def _digest(
         self, epoch: int | None, sizes: Mapping[str, int] = {}, rank: int | None = None
@@ -232,19 +289,49 @@ class Reader:
         self._set(sizes, rank)
         if epoch is not None:
             self.set_epoch(epoch)
-        names = islice(self.sampler, _COMPARED if self.length else _COMPARED_IF_LAZY)
-        return zlib.crc32(b"".join(map(_spelled, names)))
+        return digest_of(self._pass())
 
-    def _digests(self) -> list[int]:
-        """Of this rank's batches, and of those and the next rank's as `_open` would get them.
-        Then whether they depend on earlier calls of `set_epoch`. Some do not shuffle epoch 0."""
+    def _pass(self) -> list[Any]:
+        return [*islice(self.sampler, _COMPARED if self.length else _COMPARED_IF_LAZY)]
+
+    def _try_out(self) -> dict[str, Any]:
+        """Digests of this rank's batches, of those again and of another rank's, as `_open` would
+        get them. Some samplers do not shuffle epoch 0."""
         self.set_epoch(1)
         epoch = 1 if self.order == 1 else None
-        first, repeated = self._digest(None), self._digest(None)
+        passes = [self._pass()]
+        counts = (self.order or 0) - 1 if epoch else 0
+        passes.append(self._pass())
+        first, repeated = map(digest_of, passes)
         self.set_epoch(2)
         reset, (rank, size) = self._digest(1), _place_in(self._own)
-        of_next = self._digest(epoch, {}, (rank + 1) % size) if size > 1 else first
-        return [first, reset if epoch else repeated, of_next, first == repeated != reset]
+        other = self._digest(epoch, {}, int(rank == 0)) if size > 1 else first
+        again, batch = reset if epoch else repeated, passes[0] and passes[0][0]
+        is_indices = isinstance(batch, list | tuple) and all(type(x) in (int, str) for x in batch)
+        return {
+            **{"first": first, "again": again, "other": other, "counts": counts},
+            "remembers": first == repeated != reset,
+            "sketches": [] if first == again else [*map(_sketch, passes)],
+            "indices": batch if is_indices else [],
+        }
+
+
+def compare(collectives: Collectives, ours: Mapping[str, Any]) -> tuple[dict[str, Any], list[str]]:
+    """What those that are there say of their loaders, and all the job's first workers.
+
+    One of those may be away just now, and its part of the data is the job's all the same.
+    """
+    ring = collectives._set_up.ring
+    said = {**ours, "first_workers": 0 if ring is None else ring._first_workers}
+    gathered = collectives.gather_bytes(json.dumps(said).encode(), "Loader")
+    theirs = {name: json.loads(gathered[name]) for name in sorted(gathered, key=by_number)}
+    size, names = max(each["first_workers"] for each in theirs.values()), [*theirs]
+    if len(names) < size and None in map(rank_in, names):
+        known = json.dumps([*collectives._known]).encode()
+        lists = collectives.gather_bytes(known, "Loader's workers").values()
+        names = [*{name for each in lists for name in json.loads(each)}.union(names)]
+    absent = [name for rank in range(size) if (name := f"w{rank}") not in names]
+    return theirs, sorted(names + absent[: max(0, size - len(names))], key=by_number)
 
 
 def is_stream(loader: object) -> bool:
@@ -255,8 +342,29 @@ def is_stream(loader: object) -> bool:
     return True
 
 
+def ranked_layers(outer: object) -> list[tuple[Any, str]]:
+    """Those of a sampler that keep a rank, each with that attribute's name."""
+    return [(x, name) for x in _layers(outer) for name in _RANKS if hasattr(x, name)]
+
+
 def has_rank(loader: object) -> bool:
-    return any(hasattr(layer, name) for layer in _layers(loader) for name in _RANKS)
+    return bool(ranked_layers(loader))
+
+
+def digest_of(names: Iterable[Any]) -> int:
+    return zlib.crc32(b"".join(map(_spelled, names)))
+
+
+def samples_in(names: Iterable[Any]) -> set[int]:
+    """A hash of each sample in those batches."""
+    listed = (name.tolist() if hasattr(name, "tolist") else name for name in names)
+    batches = (x if isinstance(x, Iterable) and not isinstance(x, str) else [x] for x in listed)
+    return {zlib.crc32(_spelled(sample)) for batch in batches for sample in batch}
+
+
+def _sketch(names: Iterable[Any]) -> list[int]:
+    """Two passes that have a sample in common are likely to choose it both, or neither."""
+    return heapq.nsmallest(_SKETCHED, samples_in(names))
 
 
 def _spelled(name: Any) -> bytes:
@@ -292,40 +400,80 @@ def _place_in(attributes: Mapping[str, int]) -> tuple[int, int]:
     return rank, next((attributes[name] for name in _SIZES[:3] if name in attributes), 0)
 
 
-def _layout(theirs: Mapping[str, Any], is_stream: bool, is_whole: bool | None) -> Layout:
-    """A sampler may keep a rank that it no longer looks at, so each has tried the next one's."""
-    lengths = [each["batches"] for each in theirs.values()]
+def _layout(
+    theirs: Mapping[str, Any], workers: Sequence[str], is_stream: bool, is_whole: bool | None
+) -> Layout:
+    """`theirs` may lack some of the `workers`."""
+    said, size = [*theirs.values()], len(workers)
+    lengths = [each["batches"] for each in said]
     batches = None if None in lengths else max(lengths)
-    first, again, of_next, remembers = zip(
-        *(each["digests"] for each in theirs.values()), strict=True
-    )
-    size, places = len(theirs), [_place_in(each["own"]) for each in theirs.values()]
-    ranks = {name: rank for rank, name in enumerate(theirs)}
+    first, again = ([each[key] for each in said] for key in ("first", "again"))
+    ranks = {name: rank for rank, name in enumerate(workers)}
     if is_stream:
         return Layout("stream", ranks, batches, {}, 0)
     if any(first) and not any(again):
         raise Unsupported("the sampler can be read only once; give one that each epoch can read")
-    if any(remembers) and size > 1:
+    if any(each["remembers"] for each in said) and size > 1:
         raise Unsupported(
             "the sampler's order depends on earlier calls of set_epoch(), so a restarted worker's "
             "would overlap the others'. Shuffle a copy of the batches, and not the list itself"
         )
-    by_rank = dict(zip(places, first, strict=True))
-    following = [by_rank.get(((rank + 1) % size, size)) for rank, _ in places]
-    is_ranked = sorted(places) == [(rank, size) for rank in range(size)]
-    is_shared = is_whole is not False and len(set(first)) == 1 and not (is_ranked and size > 1)
-    if is_whole is not False and first == again and is_ranked and following == [*of_next]:
-        own = next(iter(theirs.values()))["own"]
+    places = [_place_in(each["own"]) for each in said]
+    is_ranked = are_ranks(places, size)
+    if is_whole is not False and first == again and is_ranked and (digest := _of_rank_0(said)):
         ranks = {name: rank for name, (rank, _) in zip(theirs, places, strict=True)}
-        sizes = {name: own[name] for name in _SIZES if name in own}
-        return Layout("ranked", ranks, batches, sizes, by_rank[0, size])
-    if is_shared and len({each["rows"] for each in theirs.values()}) > 1:
+        free = sorted({*range(size)}.difference(ranks.values()))
+        ranks.update(zip((name for name in workers if name not in theirs), free, strict=True))
+        sizes = {name: said[0]["own"][name] for name in _SIZES if name in said[0]["own"]}
+        return Layout("ranked", {name: ranks[name] for name in workers}, batches, sizes, digest)
+    is_shared = is_whole is not False and len(set(first)) == 1 and not (is_ranked and size > 1)
+    if is_shared and is_whole is None and len(said) == 1 < size:
+        raise Unsupported(
+            "the other workers were away when the Loader was made, so it cannot tell whether they "
+            "have this same sampler. Start the job again, or give is_whole=True or False"
+        )
+    if is_shared and len({each["rows"] for each in said}) > 1:
         raise Unsupported(f"the workers have one sampler and other samples. {shards.ADVICE}")
     if is_shared and first == again:
+        shards.check_whole_batches([each["ignores"] for each in said])
         return Layout("whole", ranks, batches, {}, first[0])
     if is_shared and size > 1:
         raise Unsupported(
             "the sampler gives every worker the same batches, and other ones each time, so they "
             "cannot be dealt out. Have its order depend on set_epoch() alone, or seed it by rank"
         )
+    if is_whole is None and _are_in_step([each["sketches"] for each in said if each["sketches"]]):
+        raise Unsupported(
+            "the workers' samplers split the data anew in each pass, by a count or a generator "
+            "that a restart would put out of step, so that their shares would overlap from then "
+            "on. Have the order depend on set_epoch() alone, and keep that number as `epoch`"
+        )
     return Layout("own" if first == again else "random", ranks, batches, {}, first[0])
+
+
+def _of_rank_0(said: Sequence[Mapping[str, Any]]) -> int | None:
+    """The digest of its batches, if the workers are seen to name each other's.
+
+    A sampler may keep a rank that it no longer looks at. So rank 0 has tried to name rank 1's
+    batches, and the others rank 0's.
+    """
+    digests: dict[int, list[int]] = {}
+    for each in said:
+        rank, size = _place_in(each["own"])
+        digests.setdefault(rank, []).append(each["first"])
+        digests.setdefault(int(rank == 0 and size > 1), []).append(each["other"])
+    is_seen = len(digests[0]) > 1 and all(len(set(each)) == 1 for each in digests.values())
+    return digests[0][0] if is_seen else None
+
+
+def are_ranks(places: Sequence[Sequence[int]], size: int) -> bool:
+    """Whether each rank and number of replicas is a place of its own among so many workers."""
+    return len({rank for rank, of in places if 0 <= rank < of == size}) == len(places)
+
+
+def _are_in_step(sketches: Sequence[Sequence[Sequence[int]]]) -> bool:
+    """Whether workers' samples meet only if they are of different passes."""
+    earlier = Counter(sample for first, _ in sketches for sample in first)
+    within = sum(earlier[sample] > 1 for first, _ in sketches for sample in first)
+    across = sum(earlier[x] > (x in first) for first, second in sketches for x in second)
+    return across > 4 + 4 * within

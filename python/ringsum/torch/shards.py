@@ -2,29 +2,34 @@
 
 Loading one may be random, may open a file that the loader's processes must not inherit, and may
 kill its reader. So we look for what the dataset holds a row of for each sample, such as its paths.
+Only a `collate_fn` that might keep a part of each batch is tried out, and in a child process.
 """
 
 import json
 import os
 import random
+import signal
 import traceback
 import zlib
-from collections.abc import Callable, Iterator, Mapping, Sized
+from collections.abc import Callable, Iterator, Mapping, Sequence, Sized
 from itertools import islice
 from typing import Any
 
 import numpy as np
 import torch
 from torch import Tensor
-from torch.utils.data import Dataset
+from torch.utils.data import DataLoader, Dataset, default_collate, default_convert
 
 from ringsum.errors import Error
+from ringsum.torch.support import Unsupported
 
 ADVICE = (
     "If each has a shard, give is_whole=False. If each has the whole dataset, as under another "
     "path, give is_whole=True or a DistributedSampler"
 )
 _DEPTH, _SAMPLED = 5, 16
+_TRIAL_SECONDS = 10
+"""For loading one batch in a child, which may have inherited a lock that nobody will release."""
 
 
 def in_a_child(look: Callable[[], Any]) -> Any:
@@ -47,6 +52,57 @@ def in_a_child(look: Callable[[], Any]) -> Any:
     if not answer:
         raise Error("a child process that looked at the loader's first batches failed; see above")
     return json.loads(answer)
+
+
+def ignores_first(loader: "DataLoader[Any]", indices: Sequence[Any]) -> bool | None:
+    """Whether a batch is the same with another first sample. None if that cannot be told."""
+    is_usual = loader.collate_fn in (default_collate, default_convert)
+    if len(indices) < 2 or (is_usual and loader.batch_sampler is not None):
+        return None
+
+    def load(batch: list[Any]) -> int | None:
+        signal.signal(signal.SIGALRM, signal.SIG_DFL)
+        signal.alarm(_TRIAL_SECONDS)
+        order: dict[str, Any] = {"batch_sampler": [batch]}
+        if loader.batch_sampler is None:
+            order = {"sampler": [batch], "batch_size": None}
+        try:
+            (loaded,) = DataLoader(loader.dataset, collate_fn=loader.collate_fn, **order)
+            return checksum(loaded)
+        except Exception:
+            return None  # If it matters, the script will meet it in training.
+
+    first, *rest = indices
+    try:
+        usual = in_a_child(lambda: load([first, *rest]))
+        changed = None if usual is None else in_a_child(lambda: load([rest[-1], *rest]))
+    except Error:
+        return None
+    return None if changed is None else bool(usual == changed)
+
+
+def check_whole_batches(ignoring: Sequence[bool | None]) -> None:
+    """Given each worker's `ignores_first`. A batch's first sample is in one rank's part only."""
+    if 0 < ignoring.count(False) <= ignoring.count(True):
+        raise Unsupported(
+            "the loader's collate_fn or dataset keeps another part of a batch on each worker, so "
+            "most samples would never be trained on if the batches were dealt out too. Give "
+            "is_whole=False, or if each worker does use all of its batch, is_whole=True"
+        )
+
+
+def checksum(batch: Any, depth: int = 8) -> int:
+    """Of all the values in a batch."""
+    if isinstance(batch, Tensor) and batch.layout == torch.strided:
+        return zlib.crc32(batch.detach().cpu().flatten().clone().view(torch.uint8).numpy().data)
+    if isinstance(batch, np.ndarray) and batch.dtype != object:
+        return zlib.crc32(batch.tobytes())
+    if isinstance(batch, str | bytes | int | float | np.generic | os.PathLike):
+        return zlib.crc32(repr(batch).encode())
+    parts = batch if isinstance(batch, list | tuple | np.ndarray | Mapping) else None
+    parts = getattr(batch, "__dict__", {}) if parts is None else parts
+    values = parts.values() if isinstance(parts, Mapping) else parts
+    return zlib.crc32(repr([checksum(each, depth - 1) for each in values if depth]).encode())
 
 
 def digest(dataset: Any) -> int:

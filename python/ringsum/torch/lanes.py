@@ -280,6 +280,8 @@ class Lanes:
             self.plan = [Task(name, "", done + at, len(self.workers)) for at, name in places]
         else:
             self.plan = [Task(name, name, -((rank - done) // size)) for name, rank in ranks.items()]
+        if not layout.is_named and not done:
+            self.plan += [Task(name, name) for name in self.workers if name not in ranks]
         self.position, self._front = 0, -(-done // size)
         """The next step in this epoch, and the next batch of a lane that has not lagged."""
         self.order: int | None = None

@@ -201,7 +201,7 @@ class Loader:
         )
         if is_told or (self._owes_an_end and (self._is_asked or self._is_told_the_ended_epoch())):
             return self._end_again()
-        self._ended_order, self._owes_an_end = None, False
+        self._ended_order = None
         self._epoch_has_ended, self._is_look = False, not self._model._replica.started
         self._epoch_of_step = epoch = self._dealer.epoch
         self._check_top(epoch)
@@ -417,7 +417,6 @@ class Loader:
         assert self._rate_hold is not None
         if self._loaded_hold and not model._replica.joined_late:
             self._rate_hold.resume(self._loaded_hold)
-        self._loaded_hold = None
         if self._overrun() is not None:
             self._rate_hold.hold()
         self._has_dealt = self._has_dealt_this_step = True
@@ -530,6 +529,7 @@ class Loader:
         if outcome is self._last_outcome or not (self._has_dealt or self._joined_late):
             return
         self._last_outcome, dealer = outcome, self._dealer
+        self._owes_an_end, self._loaded_hold = False, None  # Not before: it may have been a look.
         step = outcome if isinstance(outcome, Step) else None
         members, skipped = (step.members, step.skipped) if step else (None, ())
         has_counted = self._name in (members or ())
@@ -549,7 +549,8 @@ class Loader:
         self._epoch_has_ended |= dealer.epoch != self._epoch_of_step
         self._is_ending = self._epoch_has_ended and self._is_iterating
         if self._epoch_has_ended and self._reader is not None:
-            self._ended_order = self._reader.order
+            assert isinstance(dealer, Lanes)
+            self._ended_order = dealer.last_order if self._reader.counts else self._reader.order
             self._count_on()
 
 

@@ -1,0 +1,16 @@
+# One kill made batches of one sample, which ended every worker
+
+**How it showed.** After a kill in an epoch's last step, BatchNorm raised on all 7 others. With `drop_last=True` a kill
+elsewhere gave batches of 7 for 8.
+
+**Cause.** A dead worker's samples were spread two to a worker, whatever the accumulation, and lost ones were shared out
+evenly, whatever `drop_last` said.
+
+**Fix.** With `drop_last` they go out as full batches. Without it they are spread no thinner than two to a batch. A
+sample that is on trial after two deaths gets a copy of itself for company.
+
+**Test.** `test_one_kill_makes_no_batch_of_one_and_with_drop_last_only_full_ones`, in
+`tests/pytorch/test_right_data.py`.
+
+**Cost.** With `drop_last`, a bad sample takes a death or two more to find. A remainder that fills no whole share, as
+after a drop or a resume with another batch size, is filled with repeats and weighs less.

@@ -1,0 +1,15 @@
+# A sampler that counts its own passes fell out of step
+
+**How it showed.** After one restart, that worker's share overlapped the others' in every later epoch. After a stall
+over an epoch's end, it raised `Diverged`.
+
+**Cause.** A worker that is restarted or late does not make the same passes over its sampler as the others.
+
+**Fix.** A count that is kept in `epoch` is set to the job's after each epoch and each load. A sampler whose ranks'
+samples meet only across passes, by a count or generator that cannot be set, is refused when the Loader is made.
+
+**Test.** `test_a_sampler_that_counts_its_own_epochs_has_the_jobs_count_or_is_refused`, in
+`tests/pytorch/test_right_data.py`.
+
+**Cost.** Such a hidden sampler must take its order from `set_epoch`, or say `is_whole=False`. The integrations always
+give `is_whole`, so it is not refused there. The state has a new key, `last_order`.

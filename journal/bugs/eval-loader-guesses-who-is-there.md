@@ -11,7 +11,7 @@ there.
 **Test.** `test_a_validation_reads_the_share_of_a_worker_that_is_lost_in_it`, in `tests/pytorch/test_right_data.py`.
 
 **Cost.** Iterating it is a collective: two small gathers, and one more for each loss. A worker that returns while
-others read its share again raises, since its sum would count twice.
+others read its share again only listens to collectives until the next step, since its sum would count twice.
 
 **Open.** A worker that is lost between the last gather and the script's own sum still takes its share with it. The
 Loader does not hold the metric. `test_a_validation_is_whole_if_a_worker_is_lost_between_its_loop_and_its_sum` is

@@ -61,6 +61,8 @@ class _Place:
     is_leader: bool | None = None
     back: int = 0
     """After a copy, its script may yet be this many rounds before that one."""
+    listens: bool = False
+    """Others have done its part of this round's work, so it adds nothing to its calls."""
 
 
 def _repeatable(
@@ -196,6 +198,10 @@ class Collectives:
         """For wrappers: a restarted worker's script is `rounds` before the step of its copy."""
         index, since_top = (None, 0) if is_top else (0, 1)
         self._place = replace(self._locate(), back=rounds, index=index, since_top=since_top)
+
+    def only_listen(self) -> None:
+        """For wrappers: until the next step, this worker hears the answers, and is in none."""
+        self._place = replace(self._locate(), listens=True)
 
     def note_forward(self) -> None:
         """For wrappers: stands for `begin_step`, in a script that never calls that."""
@@ -411,6 +417,8 @@ class Collectives:
         place = self._place
         self._first_round = place.round if self._first_round is None else self._first_round
         call = Call(kind, place.since_top == 0, self._first_round, site)
+        if place.listens:
+            call, data = call._replace(kind=exchanges.LISTENING), b""
         round = place.round - place.back
         if place.index is not None:
             answer, index = exchanges.gather(ring, round, place.index, call, data, wait)

@@ -16,6 +16,8 @@ MAX_BYTES = 1 << 28
 """Of all members' contributions to one collective, since every caller holds them all."""
 _PIECE_BYTES = 1 << 23
 """Of all members' contributions to one message."""
+LISTENING = "(listening)"
+"""The kind of a call that adds nothing. To the others its caller is gone."""
 
 Absence = Literal["late", "behind", "passed", "gone"]
 """As in the protocol. The dead are not listed at all."""
@@ -70,9 +72,10 @@ def gather(
     for name, piece in first.parts.items():
         theirs, _, start = piece.partition(b"\n")
         lengths[name], *fields = json.loads(theirs)
-        calls[name], parts[name] = Call(*fields), bytearray(start)
+        if (theirs_call := Call(*fields)).kind != LISTENING:
+            calls[name], parts[name] = theirs_call, bytearray(start)
     if not calls:
-        return first, index + 1
+        return Answer("", {}, first.missing), index + 1
 
     # The fewer are taken to be wrong, or else the newer, so that the job itself goes on.
     oldest_first = sorted(calls, key=lambda name: (calls[name].since, name))

@@ -8,6 +8,7 @@ import json
 import random
 from collections import Counter
 from contextlib import contextmanager, suppress
+from dataclasses import replace
 
 import pytest
 import torch
@@ -457,6 +458,31 @@ def test_a_validation_reads_the_share_of_a_worker_that_is_lost_in_it(job, start,
 
     with start(3, min_workers=2) as models:
         assert joined(job.each(range(3), run)) == [[*range(24)]]
+
+
+def test_a_worker_that_misses_a_call_of_a_validation_adds_nothing_to_its_sum(job, start):
+    def run(rank):
+        model, sampler = models[rank], DistributedSampler(range(24), 3, rank)
+        validation, count = EvalLoader(model, DataLoader(range(24), sampler=sampler)), 0
+        train(model, torch.tensor([0]))
+        for batch in validation:
+            count += len(batch)
+            if rank == 2 and count == 1:
+                miss_one_call(model.collectives)
+        return int(model.collectives.sum(count))
+
+    def miss_one_call(collectives):
+        def missed(*args, **kwargs):
+            del collectives.gather_objects
+            collectives.only_listen()
+            answer = collectives.gather_objects(*args, **kwargs)
+            collectives._place = replace(collectives._place, listens=False)
+            return answer
+
+        collectives.gather_objects = missed
+
+    with start(3) as models:
+        assert job.each(range(3), run) == [24] * 3
 
 
 @pytest.mark.xfail(strict=True, reason="the script's sum goes on without a worker that is gone")

@@ -7,7 +7,6 @@ from typing import Any
 
 from torch.utils.data import DataLoader
 
-from ringsum.errors import Error
 from ringsum.settings import rank_in
 from ringsum.torch import shards
 from ringsum.torch.parallel import DataParallel
@@ -51,11 +50,10 @@ class EvalLoader:
     def __iter__(self) -> Iterator[Any]:
         """A share has been read only as long as its reader is there, since that has its metric."""
         name, read = self._model.ring.name, list[int]()
-        done: dict[str, list[int]] = {}
         while True:
-            done, size = self._roll_call(done, read)
+            done, size = self._roll_call(read)
             if name not in done and read:
-                self._check_too_late()
+                self._model.collectives.only_listen()  # Others read its shares again.
             unread = {*range(size)}.difference(*done.values())
             if not (unread and done):
                 return
@@ -68,26 +66,11 @@ class EvalLoader:
                     yield from self._loader
                 read.append(rank)
 
-    def _roll_call(
-        self, before: dict[str, list[int]], read: list[int]
-    ) -> tuple[dict[str, list[int]], int]:
+    def _roll_call(self, read: list[int]) -> tuple[dict[str, list[int]], int]:
         """Who has read which shares, and how many there are. A newcomer may have cut more."""
-        said = self._model.collectives.gather_objects(
-            (self._size, read), what="a validation's shares"
-        )
+        said = self._model.collectives.gather_objects((self._size, read), what="shares read")
         size = next(iter(said.values()))[0]
-        # Others have been given the shares of one that missed the last call.
-        kept = (n for n, (of, ranks) in said.items() if of == size and (n in before or not ranks))
-        return {name: said[name][1] for name in kept}, size
-
-    def _check_too_late(self) -> None:
-        """To add to the script's sum, which is so if the job has made a step since."""
-        model, place = self._model, self._model.collectives._locate()
-        if not place.is_copy and model.ring._core.rounds_known() <= place.round:
-            raise Error(
-                f"{model.ring.name} was away during a validation, and others have read its batches "
-                "again, so its own sum must not count. Restart it"
-            )
+        return {name: ranks for name, (of, ranks) in said.items() if of == size}, size
 
     def _share(self, rank: int) -> Any:
         def look() -> int:

@@ -29,8 +29,9 @@ def checks(observer: Observer | None, values: int | None) -> Iterator[Check]:
         fix = "Check the host names in RINGSUM_COORDINATOR, RINGSUM_LISTEN and RINGSUM_ADVERTISE."
         yield Check("address", Grade.FAILED, str(error), fix)
     else:
-        is_local = ip_address(listen).is_loopback
-        yield _address(routed, listen, advertised)
+        is_local = all(ip_address(ip).is_loopback for ip in (routed, listen, advertised))
+        address = _address(routed, listen, advertised)
+        yield address if address.grade is Grade.FAILED else _taken_port() or address
         yield _link(_card_of(advertised) or _card_of(routed), values)
     status = observer.look()
     yield _store(status)
@@ -69,6 +70,21 @@ def _address(routed: str, listen: str, advertised: str) -> Check:
     return Check("address", Grade.OK, f"{advertised}, on {card}{reach}")
 
 
+def _taken_port() -> Check | None:
+    """Listens for a moment, as a worker would."""
+    if not (text := os.environ.get("RINGSUM_LISTEN")):
+        return None
+    ip, _, port = socket_address(text).rpartition(":")
+    family = socket.AF_INET6 if ip.startswith("[") else socket.AF_INET
+    try:
+        socket.create_server((ip.strip("[]"), int(port)), family=family).close()
+    except OSError as error:
+        found = f"nothing can listen on {ip}:{port}: {os.strerror(error.errno or 0)}"
+        fix = "Unless this machine's worker is running already, give RINGSUM_LISTEN another port."
+        return Check("address", Grade.FAILED, found, fix)
+    return None
+
+
 def _link(card: str | None, values: int | None) -> Check:
     cards, addresses = psutil.net_if_stats(), psutil.net_if_addrs()
     if card not in cards or not (mbit_s := cards[card].speed):
@@ -101,9 +117,13 @@ def _secret(status: Status, is_local: bool) -> Check:
     if len(secret) >= _core.SHORTEST_SECRET:
         return Check("secret", Grade.OK, "set")
     found = "short enough to be guessed" if secret else "none"
-    if is_local:
-        return Check("secret", Grade.OK, f"{found}, which will do on loopback")
-    return Check("secret", Grade.FAILED, f"{found}, which will do only on loopback", fix)
+    if not is_local:
+        return Check("secret", Grade.FAILED, f"{found}, which is refused beyond loopback", fix)
+    if secret:
+        found += ", and another user of this machine who guesses it can run code in a worker"
+        return Check("secret", Grade.WARNING, found, fix)
+    found += ", so a random one that only this user can read stands in, on loopback only"
+    return Check("secret", Grade.OK, found)
 
 
 def _peers(status: Status) -> Check:

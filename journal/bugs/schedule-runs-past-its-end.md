@@ -7,14 +7,12 @@ after a resume in the added steps, and after an overflow in an epoch's last step
 step that follows a refused last one as added.
 
 **Fix.** Without `epochs()`, any epoch may be the last, so a falling rate is held if it would turn round at a whole
-number of epochs while the data is behind. The hold is saved with the Loader. A refused step counts as a fault.
+number of epochs while the data is behind. The hold is saved with the Loader. After a refused step the workers gather
+the notes that it lost, so no step is added.
 
 **Test.** `test_a_rate_is_held_in_added_steps_in_any_loop_and_after_a_resume`,
-`test_an_overflow_in_an_epochs_last_step_does_not_run_a_schedule_past_its_end`, in `tests/pytorch/test_right_data.py`.
+`test_an_overflow_in_an_epochs_last_step_adds_no_step_to_a_schedule`, in `tests/pytorch/test_right_data.py`.
 
 **Cost.** The state has a new key, `rate_hold`. Outside `epochs()`, a cyclic schedule of the script's own that turns at
-an epoch's end waits for the data to get there.
-
-**Open.** With a sampler of the script's own, a refused last step is still followed by one with a gradient of zero, in
-which momentum moves the weights. The notes that end the epoch are lost with the sum.
-`test_an_overflow_in_an_epochs_last_step_adds_no_step` is expected to fail.
+an epoch's end waits for the data to get there. With a sampler of the script's own, each refused step costs one small
+gather.

@@ -265,6 +265,17 @@ def test_one_kill_makes_no_batch_of_one_and_with_drop_last_only_full_ones(killed
     assert sizes == {8} if drop_last else min(sizes) > 1
 
 
+def test_a_sample_that_several_workers_went_with_is_never_a_batch_of_one():
+    dealer = Dealer(Rules(64, 8), names(8))
+    dealer.last_epoch = 0
+    while not dealer.epoch:
+        shares = {name: dealer.share_of(name, dealer.position) for name in names(8)}
+        assert all(len(dealer.plan.batches(x)[0]) > 1 for x in shares.values() if len(x))
+        dealer.advance([name for name, share in shares.items() if 5 not in share])
+        dealer.resume(dealer.state_dict())  # All are back at once.
+    assert dealer.dropped == [5]
+
+
 def test_workers_that_are_drained_in_order_take_no_sample_with_them():
     dealer = Dealer(Rules(400, 4), names(10))
     dealer.last_epoch = 0
@@ -408,8 +419,7 @@ def test_a_rate_is_held_in_added_steps_in_any_loop_and_after_a_resume(start, mak
         assert run(checkpoints[done - 1])[0] == rates[done:]
 
 
-def steps_with_an_overflow(start):
-    """In the last of an epoch's 4 steps, under OneCycleLR."""
+def test_an_overflow_in_an_epochs_last_step_adds_no_step_to_a_schedule(start):
     with start(1) as (model,):
         loader = Loader(model, DataLoader(range(4), sampler=[0, 1, 2, 3]))
         scheduler = SCHEDULES[1](optimizer := optimizer_of(model))
@@ -420,16 +430,7 @@ def steps_with_an_overflow(start):
                 optimizer.step()
                 optimizer.zero_grad()
                 scheduler.step()
-        return model.step
-
-
-def test_an_overflow_in_an_epochs_last_step_does_not_run_a_schedule_past_its_end(start):
-    assert steps_with_an_overflow(start) >= 8
-
-
-@pytest.mark.xfail(strict=True, reason="a refused step loses the notes that end the epoch")
-def test_an_overflow_in_an_epochs_last_step_adds_no_step(start):
-    assert steps_with_an_overflow(start) == 8
+        assert model.step == 8
 
 
 class Wrapper:

@@ -143,6 +143,7 @@ class Pass:
             full = len(row) // share
             parts = [*row[: full * share].reshape(share, full).T, row[full * share :]]
             return [*parts, *[row[:0]] * self._workers][: self._workers]
+        on_trial = on_trial if self._deal.may_be_alone else min(on_trial, len(row) // 2)
         apart = max(min(len(suspects), len(row) // (2 * count)), on_trial)
         busy = min(self._workers, max(apart, -(-len(row) // share)))
         busy = self._workers if self._is_usual else busy
@@ -157,7 +158,7 @@ class Pass:
             return np.resize(share, (count, size)).tolist()
         if self._deal.on_trial and size > 1 and 0 < len(share) < 2 * count:
             # The mean over a sample and its copy is that sample's.
-            whole = share.tolist() * (2 if len(share) == 1 else 1)
+            whole = share.tolist() * (2 if len(share) == 1 and self._deal.may_be_alone else 1)
             if len(whole) <= size:
                 return [whole] * count
         if len(share) < count:
@@ -183,6 +184,8 @@ class _Deal:
     """Samples that a worker has gone with. They come first of all, so each goes to another."""
     on_trial: int = 0
     """How many of those, from the first, are near to being dropped."""
+    may_be_alone: bool = False
+    """Pairs have not told them apart, so a share may have only one."""
 
 
 class Dealer:
@@ -444,7 +447,8 @@ class Dealer:
         trial = missed | {sample for sample, tries in self._tries.items() if tries >= _SHARED_TRIES}
         known = left[np.isin(left, [*missed, *self._tries])].tolist()
         suspects = sorted(set(known), key=lambda sample: (sample not in trial, sample))
-        order = suspects, len(trial.intersection(suspects))
+        trial = trial.intersection(suspects)
+        order = suspects, len(trial), any(self._misses.get(x, 0) >= _SHARED_TRIES for x in trial)
         # Postponed, such a sample would be in the next epoch twice, and cost two workers at once.
         is_on_trial = not missed.isdisjoint(suspects)
         may_wait &= not is_on_trial

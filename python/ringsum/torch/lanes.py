@@ -180,7 +180,7 @@ class Lanes:
         self.steps += 1
         self.position += 1
         self._front += count
-        self._has_waited |= members is None  # If its notes said "last", a step is added.
+        self._has_waited |= members is None  # If a note of "last" was lost, a step is added.
         before, restarted = set(self.workers), []
         self.workers = sorted({*counted, *skipped}, key=by_number) or self.workers
         for task in [*self.plan]:

@@ -77,6 +77,10 @@ class Loader:
     """The script has been told its epoch since that load, and it is in the loop over batches."""
     _rate_hold: RateHold | None = None
     _loaded_hold: str | None = None
+    _ends_in: tuple[object, int] | None = None
+    """The plan and the step in which this worker has its last batch."""
+    _last_ones: Sequence[str] = ()
+    """The workers that had theirs in a refused step."""
 
     def __init__(
         self,
@@ -109,6 +113,7 @@ class Loader:
         model.track(self._dealer)
         model.track(self._rate_hold)
         self._model, model._listener = model, self._note
+        model._on_refusal = self._note_refusal if self._reader is not None else None
         self._joined_late = self._is_unannounced = model.ring.joined_late
 
     def epochs(self, total: int) -> Iterator[int]:
@@ -476,6 +481,7 @@ class Loader:
                 real, is_last = reader.look(lanes, task, count)
                 note = LAST if is_last else ANEW * reader.is_anew
             model._notes, model._is_empty = lanes.write(self._name, note), not real
+            self._ends_in = (lanes.plan, lanes.steps) if note == LAST else None
         if self._sharding and self._tail == "short":
             count = max(real, min(count, lanes.batches_left or count))
         if self._sharding and 0 < real < count and not self.has_length:
@@ -524,6 +530,19 @@ class Loader:
             "evaluate with an ordinary DataLoader"
         )
 
+    def _note_refusal(self, refusal: BadInput) -> None:
+        """It took the workers' notes with it, and the epoch would need another step to end."""
+        collectives, lanes, ends_in = self._model.collectives, self._dealer, self._ends_in
+        is_last = ends_in is not None and ends_in[0] is lanes.plan and ends_in[1] == lanes.steps
+        try:
+            if self._has_dealt and refusal is not self._last_outcome:
+                with collectives.over_present():
+                    said = collectives.gather_bytes(bytes(is_last), "a refused step's notes")
+                self._last_ones = [name for name, note in said.items() if note]
+        finally:
+            self._note(refusal)
+            self._last_ones = ()
+
     def _note(self, outcome: Step | BadInput) -> None:
         """Steps before the first batch, such as a warm-up's, are none of the loader's."""
         was_dealt = self._has_dealt_this_step
@@ -540,7 +559,9 @@ class Loader:
         self._has_strayed |= has_counted and is_stray
         self._is_unannounced &= not has_counted
         if isinstance(dealer, Lanes):
-            notes = dealer.read(step.sums["(notes)"]) if step else {}
+            notes = (
+                dealer.read(step.sums["(notes)"]) if step else dict.fromkeys(self._last_ones, LAST)
+            )
             self._model._announced = {name for name, note in notes.items() if note == RESTARTED}
             dealer.advance(members, skipped, notes)
         else:

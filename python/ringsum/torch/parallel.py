@@ -142,6 +142,8 @@ class DataParallel(nn.Module):
         """The model was replaced since the last outcome, so `.grad` may hold anything."""
         self._listener: Callable[[Outcome], None] | None = None
         """A Loader's, which is told of each outcome."""
+        self._on_refusal: Callable[[BadInput], None] | None = None
+        """It is told of a refusal here instead, where it may make a collective."""
         self._is_idle = False
         """The gradient must not count: its graph was cut, or its batch is not the Loader's."""
         self._notes, self._is_empty = _NO_NOTES, False
@@ -635,7 +637,8 @@ class DataParallel(nn.Module):
             self._bystanders.watch(gradients.keys() - {self._exchange.culprit(outcome)})
 
         self._signals.is_on = True
-        if self._listener is not None and self._progress.in_loop:
+        is_told_later = isinstance(outcome, BadInput) and self._on_refusal is not None
+        if self._listener is not None and self._progress.in_loop and not is_told_later:
             self._listener(outcome)
         self.last_step = _without(outcome, self._announced) if isinstance(outcome, Step) else None
         if isinstance(outcome, Step):
@@ -647,7 +650,11 @@ class DataParallel(nn.Module):
         self._notes, self._is_empty = _NO_NOTES, False
         was_stale = self._is_stale
         self._is_stale = self._is_idle = self._sits_out = False
-        self._buffer_sync.adopt(outcome, self.collectives, was_stale)
+        try:
+            self._buffer_sync.adopt(outcome, self.collectives, was_stale)
+        finally:
+            if isinstance(outcome, BadInput) and self._on_refusal and self._progress.in_loop:
+                self._on_refusal(outcome)
         if isinstance(outcome, BadInput) and scaler is None:
             self._guard.objection = None
             raise BadInput(*outcome.args)  # The ring keeps its own, which must get no traceback.

@@ -22,6 +22,7 @@ FEATURES = {
     ("clip",): (0.5,),
     ("accumulate", "replay", "loader"): (0.25, 0.1, 0.2),
     ("bad-file",): (0.15,),
+    ("range-loop",): (0.4,),
     ("scaler",): (0.2,),
     ("weigh",): (0.15,),
     ("keep-zeros",): (0.15,),
@@ -119,13 +120,15 @@ def _reconcile(has: set[str]) -> None:
     if "loader" in has:
         has -= {"weigh", "scaler", "nanogpt"}
     else:
-        has -= {"bad-file"}
+        has -= {"bad-file", "range-loop"}
     if "grad-views" in has:
         has -= {"unused", "unfreeze-at", "unfreeze-from", "add-group", "scaler"}
         has.add("keep-zeros")
     if has & {"late-scheduler", "scheduler-first"}:
         has -= {"warm-up", "plateau", "manual-rate", "add-group", *saving}
         has.add("cosine")
+    if "cosine" in has:  # Outside epochs(), only a schedule of whole epochs is held.
+        has -= {"range-loop"}
     if "add-group" in has:  # PyTorch's own schedulers and checkpoints need a fixed set of groups.
         has -= {"cosine", "warm-up", "plateau", *saving}
     if "nanogpt" not in has:

@@ -253,6 +253,7 @@ class Loader:
         self._readable = Counter(n for n, clip in enumerate(self.clips) if clip.isfinite().all())
         self.epoch, self.owed, self.samples = 0, self._readable, []
         self._rates, self._is_falling, self._schedule = [0.0], False, None
+        self._script: dict[str, Any] = {}
 
     def epochs(self, total: int) -> Iterator[int]:
         self._end_epoch_if_due()
@@ -265,6 +266,7 @@ class Loader:
 
     def __iter__(self) -> Iterator[torch.Tensor]:
         epoch, rank = self.epoch, self.model.worker.RANK
+        self._end_epoch_if_due()  # A checkpoint may be of its last step.
         while self.epoch == epoch:
             self._hold_rate()
             ours = [event for event in self._dealings() if event.rank == rank]

@@ -133,6 +133,13 @@ def test_a_collate_fn_that_keeps_a_ranks_part_is_refused(job, start, has_sampler
         assert all(job.each(range(2), noisy))
 
 
+def test_trying_out_a_collate_fn_leaves_an_open_file_where_it_was(start, tmp_path):
+    (tmp_path / "samples").write_bytes(bytes(range(8)))
+    with start(1) as (model,), open(tmp_path / "samples", "rb", buffering=0) as file:
+        Loader(model, DataLoader(range(8), 2, collate_fn=lambda _: file.read(2)))
+        assert file.tell() == 0
+
+
 class Packed:
     def __init__(self, rank):
         self.rank, self.num_replicas = rank, 2

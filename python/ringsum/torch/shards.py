@@ -5,13 +5,16 @@ kill its reader. So we look for what the dataset holds a row of for each sample,
 Only a `collate_fn` that might keep a part of each batch is tried out, and in a child process.
 """
 
+import fcntl
 import json
 import os
 import random
 import signal
+import stat
 import traceback
 import zlib
 from collections.abc import Callable, Iterator, Mapping, Sequence, Sized
+from contextlib import suppress
 from itertools import islice
 from typing import Any
 
@@ -67,6 +70,7 @@ def ignores_first(loader: "DataLoader[Any]", indices: Sequence[Any]) -> bool | N
         if loader.batch_sampler is None:
             order = {"sampler": [batch], "batch_size": None}
         try:
+            _part_from_files()
             (loaded,) = DataLoader(loader.dataset, collate_fn=loader.collate_fn, **order)
             return checksum(loaded)
         except Exception:
@@ -79,6 +83,21 @@ def ignores_first(loader: "DataLoader[Any]", indices: Sequence[Any]) -> bool | N
     except Error:
         return None
     return None if changed is None else bool(usual == changed)
+
+
+def _part_from_files() -> None:
+    """In a child, whose reads would move its parent's offsets, or break its connections."""
+    for fd in (fd for fd in map(int, os.listdir("/proc/self/fd")) if fd > 2):
+        with suppress(OSError):
+            kind, access = os.fstat(fd).st_mode, fcntl.fcntl(fd, fcntl.F_GETFL) & os.O_ACCMODE
+            if stat.S_ISSOCK(kind):
+                os.dup2(own := os.open(os.devnull, os.O_RDWR), fd)
+                os.close(own)
+            elif stat.S_ISREG(kind) and access != os.O_WRONLY:
+                own = os.open(f"/proc/self/fd/{fd}", access)
+                os.lseek(own, os.lseek(fd, 0, os.SEEK_CUR), os.SEEK_SET)
+                os.dup2(own, fd)
+                os.close(own)
 
 
 def check_whole_batches(ignoring: Sequence[bool | None]) -> None:

@@ -7,11 +7,12 @@ elsewhere gave batches of 7 for 8.
 evenly, whatever `drop_last` said.
 
 **Fix.** With `drop_last` they go out as full batches. Without it they are spread no thinner than two to a batch. After
-two deaths they go in pairs, and a sample that must be alone after a third gets a copy of itself for company.
+two deaths they go in pairs, and only after a third may a sample be alone. Giving it a copy of itself was tried and
+undone: a loss that is a sum counts it twice, and a script that cannot bear a batch of one has to say `drop_last`
+anyway.
 
 **Test.** `test_one_kill_makes_no_batch_of_one_and_with_drop_last_only_full_ones`,
-`test_a_sample_that_several_workers_went_with_is_never_a_batch_of_one`, in `tests/pytorch/test_right_data.py`.
+`test_with_drop_last_a_bad_sample_is_found_with_full_batches`, in `tests/pytorch/test_right_data.py`.
 
-**Cost.** A bad sample takes a death or two more to find. A sample with its copy is a mean of one, but counts twice in a
-loss that is a sum. The differential test's reference counts such a batch once. A remainder that fills no whole share,
-as after a drop or a resume with another batch size, is filled with repeats and weighs less.
+**Cost.** A bad sample takes a death or two more to find. With `drop_last`, a remainder that fills no whole share, as
+after a drop or a resume with another batch size, is filled with repeats and weighs less.

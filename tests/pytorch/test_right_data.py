@@ -272,12 +272,12 @@ def test_one_kill_makes_no_batch_of_one_and_with_drop_last_only_full_ones(killed
     assert sizes == {8} if drop_last else min(sizes) > 1
 
 
-def test_a_sample_that_several_workers_went_with_is_never_a_batch_of_one():
-    dealer = Dealer(Rules(64, 8), names(8))
+def test_with_drop_last_a_bad_sample_is_found_with_full_batches():
+    dealer = Dealer(Rules(64, 8, drop_last=True), names(8))
     dealer.last_epoch = 0
     while not dealer.epoch:
         shares = {name: dealer.share_of(name, dealer.position) for name in names(8)}
-        assert all(len(dealer.plan.batches(x)[0]) > 1 for x in shares.values() if len(x))
+        assert all(len(dealer.plan.batches(x)[0]) == 8 for x in shares.values() if len(x))
         dealer.advance([name for name, share in shares.items() if 5 not in share])
         dealer.resume(dealer.state_dict())  # All are back at once.
     assert dealer.dropped == [5]

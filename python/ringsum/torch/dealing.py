@@ -156,11 +156,8 @@ class Pass:
             return [share[at : at + size].tolist() for at in range(0, len(share), size)]
         if self._is_full and len(share) < count * size:
             return np.resize(share, (count, size)).tolist()
-        if self._deal.on_trial and size > 1 and 0 < len(share) < 2 * count:
-            # The mean over a sample and its copy is that sample's.
-            whole = share.tolist() * (2 if len(share) == 1 and self._deal.may_be_alone else 1)
-            if len(whole) <= size:
-                return [whole] * count
+        if self._deal.on_trial and len(share) < 2 * count and 0 < len(share) <= size:
+            return [share.tolist()] * count  # Or a pair would be two batches of one.
         if len(share) < count:
             # No micro-batch may be empty, and the mean of equal gradients is that gradient.
             whole = share.tolist()

@@ -139,7 +139,7 @@ class Job:
 
     def _count_samples(self, event: Event) -> None:
         loaders = [worker.model.loader for worker in self.workers]
-        counted = Counter(sample for rank in event.members for sample in loaders[rank].own)
+        counted = Counter(sample for rank in event.members for sample in loaders[rank].samples)
         if again := counted - loaders[0].owed:
             raise Wrong(f"loader: step {event.step} counts samples {[*again]} once too often")
         for loader in loaders:
@@ -271,16 +271,11 @@ class Loader:
             self._hold_rate()
             ours = [event for event in self._dealings() if event.rank == rank]
             self.samples = ours[-1].samples if ours else []
-            self.model.weigh(len(self.own))
+            self.model.weigh(len(self.samples))
             # A batch that is ignored can be any, but it moves the buffers all the same.
             ignored = torch.tensor(ours[-1].batch) if ours else self.clips[:1]
             yield self.clips[self.samples] if self.samples else ignored
             self._end_epoch_if_due()
-
-    @property
-    def own(self) -> list[int]:
-        """A sample that is kept apart comes with a copy of itself, which leaves its mean as is."""
-        return self.samples[:1] if self.samples == self.samples[:1] * 2 else self.samples
 
     def _hold_rate(self) -> None:
         """In the steps that faults add, a scheduler's falling rate does not turn round."""

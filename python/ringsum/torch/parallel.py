@@ -13,6 +13,7 @@ import sys
 import weakref
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import contextmanager
+from dataclasses import replace
 from typing import Any, NoReturn
 
 import numpy as np
@@ -148,10 +149,14 @@ class DataParallel(nn.Module):
         """The model was replaced since the last outcome, so `.grad` may hold anything."""
         self._listener: Callable[[Outcome], None] | None = None
         """A Loader's, which is told of each outcome."""
+        self._on_refusal: Callable[[BadInput], None] | None = None
+        """It is told of a refusal here instead, where it may make a collective."""
         self._is_idle = False
         """The gradient must not count: its graph was cut, or its batch is not the Loader's."""
         self._notes, self._is_empty = _NO_NOTES, False
         """What a Loader tells the others in this step, and whether it has no batch besides."""
+        self._announced: set[str] = set()
+        """Those that were in the last step only to tell their Loaders' peers of a restart."""
 
         metadata = {
             "(buffers)": self._buffer_sync.float_count,
@@ -440,6 +445,17 @@ class DataParallel(nn.Module):
         self.collectives.resume_set_up()
         self._weight, self._is_idle, self._has_looped = 1.0, False, False
 
+    def _forget_passes(self, unused: Iterable[Tensor]) -> None:
+        """Those of this step so far were on a Loader's repeats. The rest count as under DDP."""
+        if self._guard.objection is not NOT_SYNCHRONIZED:
+            return  # The script takes all of a step's batches before its first backward pass.
+        for parameter in unused:
+            parameter.grad = None
+        for parameter in self._summed:
+            if parameter.grad is not None:
+                parameter.grad.detach().zero_()
+        self._weight = self._weight if self._is_weighed else 1.0
+
     def _note_top(self) -> None:
         self._progress.note_top()
         self.collectives.begin_step()
@@ -667,9 +683,10 @@ class DataParallel(nn.Module):
             self._bystanders.watch(gradients.keys() - {self._exchange.culprit(outcome)})
 
         self._signals.is_on = True
-        if self._listener is not None and self._progress.in_loop:
+        is_told_later = isinstance(outcome, BadInput) and self._on_refusal is not None
+        if self._listener is not None and self._progress.in_loop and not is_told_later:
             self._listener(outcome)
-        self.last_step = outcome if isinstance(outcome, Step) else None
+        self.last_step = _without(outcome, self._announced) if isinstance(outcome, Step) else None
         if isinstance(outcome, Step):
             self._note_own_files(outcome)
             if self.ring.name not in (*outcome.members, *outcome.skipped):
@@ -681,7 +698,11 @@ class DataParallel(nn.Module):
         self._notes, self._is_empty = _NO_NOTES, False
         was_stale = self._is_stale
         self._is_stale = self._is_idle = self._sits_out = False
-        self._buffer_sync.adopt(outcome, self.collectives, was_stale)
+        try:
+            self._buffer_sync.adopt(outcome, self.collectives, was_stale)
+        finally:
+            if isinstance(outcome, BadInput) and self._on_refusal and self._progress.in_loop:
+                self._on_refusal(outcome)
         if isinstance(outcome, BadInput) and scaler is None:
             self._guard.objection = None
             raise BadInput(*outcome.args)  # The ring keeps its own, which must get no traceback.
@@ -706,6 +727,13 @@ def _own_up(model: "weakref.ref[DataParallel]") -> None:
     """A leader that wakes when the job is over is given no step to learn of its eviction from."""
     if isinstance(getattr(sys, "last_value", None), Error) and (failed := model()) is not None:
         failed._note_eviction()
+
+
+def _without(step: Step, names: set[str]) -> Step:
+    if not names:
+        return step
+    members = tuple(name for name in step.members if name not in names)
+    return replace(step, members=members, skipped=tuple(sorted({*step.skipped, *names})))
 
 
 def _call(function: Callable[..., Any], args: Any, kwargs: Any) -> Any:

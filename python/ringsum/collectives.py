@@ -68,6 +68,8 @@ class _Place:
     is_leader: bool | None = None
     back: int = 0
     """After a copy, its script may yet be this many rounds before that one."""
+    listens: bool = False
+    """Others have done its part of this round's work, so it adds nothing to its calls."""
 
 
 def _repeatable(
@@ -209,6 +211,10 @@ class Collectives:
         """For wrappers: a restarted worker's script is `rounds` before the step of its copy."""
         index, since_top = (None, 0) if is_top else (0, 1)
         self._place = replace(self._locate(), back=rounds, index=index, since_top=since_top)
+
+    def only_listen(self) -> None:
+        """For wrappers: until the next step, this worker hears the answers, and is in none."""
+        self._place = replace(self._locate(), listens=True)
 
     def note_forward(self) -> None:
         """For wrappers: stands for `begin_step`, in a script that never calls that."""
@@ -353,9 +359,9 @@ class Collectives:
         return {name: _decode(data) for name, data in gathered.items()}
 
     @_repeatable
-    def gather_objects(self, own: T) -> dict[str, T]:
-        """Each contributor's object, by name."""
-        gathered = self.gather_bytes(pickle.dumps(own), "gather of objects")
+    def gather_objects(self, own: T, *, what: str = "objects") -> dict[str, T]:
+        """Each contributor's object, by name. Calls that differ in `what` are never mixed."""
+        gathered = self.gather_bytes(pickle.dumps(own), f"gather of {what}")
         return {name: pickle.loads(data) for name, data in gathered.items()}
 
     @_repeatable
@@ -387,11 +393,9 @@ class Collectives:
         return _decode(self.broadcast_bytes(lambda: _encode(values), source == self.name, source))
 
     @_repeatable
-    def broadcast_object(self, own: T, source: str | None = None) -> T:
-        """As `broadcast`."""
-        sent = self.broadcast_bytes(
-            lambda: pickle.dumps(own), source == self.name, source, "objects"
-        )
+    def broadcast_object(self, own: T, source: str | None = None, *, what: str = "objects") -> T:
+        """As `broadcast`. Calls that differ in `what` are never mixed."""
+        sent = self.broadcast_bytes(lambda: pickle.dumps(own), source == self.name, source, what)
         return pickle.loads(sent)  # type: ignore[no-any-return]
 
     @_repeatable
@@ -550,6 +554,8 @@ class Collectives:
         place = self._place
         self._first_round = place.round if self._first_round is None else self._first_round
         call = Call(kind, place.since_top == 0, self._first_round, site)
+        if place.listens:
+            call, data = call._replace(kind=exchanges.LISTENING), b""
         round = place.round - place.back
         if place.index is not None:
             answer, index = exchanges.gather(ring, round, place.index, call, data, wait)

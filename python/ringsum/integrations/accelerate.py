@@ -1,8 +1,10 @@
 """Accelerate: import `Accelerator` from here, and loop over `train_loader.epochs(n)`."""
 
 import logging
-from collections.abc import Iterator, Mapping, Sequence
+import os
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from functools import partial
+from pathlib import Path
 from typing import Any
 
 from ringsum.integrations.job import check_version
@@ -18,7 +20,9 @@ from accelerate.utils import DistributedType, concatenate, recursively_apply, se
 from torch.optim import Optimizer
 from torch.utils.data import BatchSampler, DataLoader
 
+from ringsum.integrations import folders
 from ringsum.integrations.job import Job, Registered, overriding, portable
+from ringsum.integrations.lone_saves import LoneSaves
 from ringsum.torch import DataParallel, Loader, Unsupported
 from ringsum.torch.loader import is_plain
 from ringsum.torch.prefetch import loading_settings
@@ -50,7 +54,7 @@ class Gathering(accelerate.Accelerator):
         leaves: list[Any] = []
         recursively_apply(leaves.append, input_data, test_type=_is_leaf)
         are_objects = use_gather_object or not all(map(torch.is_tensor, leaves))
-        parts = self._parts(input_data) if are_objects else self._gather(input_data)
+        parts = self._parts(input_data, "samples") if are_objects else self._gather(input_data)
         state = self.gradient_state
         if state.end_of_dataloader and (left := state.remainder) > 0:
 
@@ -73,21 +77,22 @@ class Gathering(accelerate.Accelerator):
                 return values
             # A worker that was gone at the time is not in the answer, and may have the longest.
             shape = list(values.shape)
-            shape[dim] = max(shape[dim], *self._parts(shape[dim]).values()) - shape[dim]
+            shape[dim] = max(shape[dim], *self._parts(shape[dim], "lengths").values()) - shape[dim]
             parts = [values, values.new_full(shape, pad_index)]
             return torch.cat(parts[::-1] if pad_first else parts, dim) if shape[dim] else values
 
         return recursively_apply(pad, tensor, error_on_other_type=True)
 
-    def _parts(self, own: Any) -> dict[int, Any]:
+    def _parts(self, own: Any, what: str) -> dict[int, Any]:
         """By each worker's place in the sharding of the data."""
-        return self._job.gather(own)
+        return self._job.gather(own, what)
 
     def _gather(self, tensors: Any) -> dict[int, Any]:
         def prepared(tensor: torch.Tensor) -> torch.Tensor:
             return portable(torch.atleast_1d(tensor))
 
-        return self._parts(recursively_apply(prepared, tensors, error_on_other_type=True))
+        own = recursively_apply(prepared, tensors, error_on_other_type=True)
+        return self._parts(own, "tensors")
 
     def _joined(self, parts: list[Any]) -> Any:
         return send_to_device(concatenate(parts), self.device)
@@ -113,7 +118,7 @@ class _Loader(Loader):
         raise AttributeError(f"ringsum's training loader has no {name}")
 
     def __iter__(self) -> Iterator[Any]:
-        self.usual.set_epoch(self.epoch)  # It may tell the dataset.
+        self.usual.set_epoch(self._dealer.epoch)  # It may tell the dataset.
         (state := GradientState())._add_dataloader(self)
         try:
             yield from super().__iter__()
@@ -155,6 +160,7 @@ class Accelerator(Gathering):
         **kwargs: Any,
     ) -> None:
         self._job = Job(ringsum)
+        self._lone_saves = LoneSaves(self._job)
         super().__init__(*args, **kwargs)
         check_accelerator(self)
         self._lengths = lengths
@@ -181,7 +187,9 @@ class Accelerator(Gathering):
         results = super().prepare(*rest, device_placement=[placement[id(each)] for each in rest])
         prepared = dict(zip(map(id, rest), results if len(rest) > 1 else [results], strict=True))
 
+        self._lone_saves.begin(optimizers)
         model = self._job.wrap(module, optimizers, scaler=self.scaler)
+        let_save_pretrained(module, lambda: bool(model.collectives._place.is_leader))
         moves = self.device_placement if placement[id(loader)] is None else placement[id(loader)]
         model.track(Registered(partial(self._registered, module)))
         self._job.loader = ours = self._following(model, loader, moves)
@@ -229,18 +237,36 @@ class Accelerator(Gathering):
         return super().skip_first_batches(dataloader, num_batches)
 
     def save_state(self, output_dir: Any = None, *args: Any, **kwargs: Any) -> Any:
-        """Every worker calls it, and one writes."""
-        if self._job.writes(output_dir):
-            self._job.save(output_dir)
+        """Every worker calls it, and one writes. When it returns, the checkpoint is whole."""
+        usual, config = super().save_state, self.project_configuration
+        if (path := self._job.agree_on_path(os.fspath(output_dir))) is None:
+            return Path(output_dir)
+
+        def write(folder: str, plan: folders.Plan | None = None) -> None:
+            """Without a plan it writes only this worker's random state, and runs the hooks."""
+            with (
+                overriding(PartialState, is_main_process=plan is not None),
+                overriding(config, iteration=config.iteration),
+            ):
+                usual(folder, *args, **kwargs)
+
+        plan = folders.Plan(path, merges=folders.cannot_be_replaced(path))
+        folders.save(self._job, plan, write, write, is_doubtful=path != os.fspath(output_dir))
+        config.iteration += 1
+        return Path(path)
+
+    def save_model(self, model: Any, save_directory: Any, *args: Any, **kwargs: Any) -> None:
+        """On every worker, or on rank 0 alone."""
+        usual = super().save_model
+
+        def write(draft: str) -> None:
             with overriding(PartialState, is_main_process=True):
-                return super().save_state(output_dir, *args, **kwargs)
-        if self._job.is_saving:
-            with overriding(PartialState, is_main_process=False):
-                return super().save_state(output_dir, *args, **kwargs)  # For its random state.
-        return output_dir
+                usual(model, draft, *args, **kwargs)
+
+        self._lone_saves.save(write, save_directory)
 
     def load_state(self, *args: Any, **kwargs: Any) -> None:
-        if self._job.joined_late:
+        if self._job.awaits_copy:
             return
         super().load_state(*args, **kwargs)
         self.step = 0  # The loader resumes at the first batch of a step.
@@ -264,7 +290,7 @@ class Accelerator(Gathering):
         if is_plain(loader):
             is_even = loader.drop_last or not usual.total_dataset_length % usual.total_batch_size
             kind = _Loader if is_even or self.even_batches else _UnpaddedLoader
-            seed = self._job.collectives.broadcast_object(_seed_of(usual))
+            seed = self._job.collectives.broadcast_object(_seed_of(usual), what="the loader's seed")
             settings = {"seed": seed, "is_whole": True}
         elif is_batched:
             loader = unprepared(usual)
@@ -321,6 +347,18 @@ def check_accelerator(accelerator: accelerate.Accelerator) -> None:
             "automatic_checkpoint_naming counts checkpoints in each process, so a restarted worker "
             "would count from 0 again; name them by model.step, in the call of save_state()"
         )
+
+
+def let_save_pretrained(module: torch.nn.Module, was_told_to: Callable[[], bool]) -> None:
+    """It writes nothing on any rank but 0, even for a script that calls it on the leader."""
+    name = "should_save_on_this_rank"
+    for kind in {kind for each in module.modules() for kind in type(each).__mro__}:
+        if usual := vars(kind).get(name):
+
+            def should_save(self: Any, is_main_process: bool, usual: Any = usual) -> bool:
+                return usual(self, is_main_process) or (is_main_process and was_told_to())
+
+            setattr(kind, name, should_save)
 
 
 def check_buffers(module: torch.nn.Module, broadcasts: bool | None) -> None:

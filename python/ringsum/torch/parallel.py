@@ -13,6 +13,7 @@ import sys
 import weakref
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import contextmanager
+from dataclasses import replace
 from typing import Any, NoReturn
 
 import numpy as np
@@ -54,6 +55,10 @@ logger = logging.getLogger("ringsum")
 
 _MOST_REPEATS = 1000
 _NO_NOTES: Array = np.zeros(NOTE_FLOATS, np.float32)
+ONE_WEIGHT = (
+    "a step has one weight. Divide each micro-batch's summed loss by the frames of them all, and "
+    "give that number"
+)
 _COPIED = (
     "since the script copies the model after wrapping it, and would then get the weights of that "
     "time. Make the copy before wrapping, or give it to model.track()"
@@ -129,8 +134,6 @@ class DataParallel(nn.Module):
         self._guard, self._flushes, self._bystanders = Guard(self._summed), Flushes(), Bystanders()
 
         self._has_looped = self._is_step_read = self._has_jumped = False
-        self._is_start_read = False
-        """The script has asked where it resumes, and so knows that `steps()` goes on from there."""
         self._first_stop = -1
         """Of a loop over `steps()` that has run from step 0 to its end."""
         self._refetched_at = -1
@@ -146,10 +149,14 @@ class DataParallel(nn.Module):
         """The model was replaced since the last outcome, so `.grad` may hold anything."""
         self._listener: Callable[[Outcome], None] | None = None
         """A Loader's, which is told of each outcome."""
+        self._on_refusal: Callable[[BadInput], None] | None = None
+        """It is told of a refusal here instead, where it may make a collective."""
         self._is_idle = False
         """The gradient must not count: its graph was cut, or its batch is not the Loader's."""
         self._notes, self._is_empty = _NO_NOTES, False
         """What a Loader tells the others in this step, and whether it has no batch besides."""
+        self._announced: set[str] = set()
+        """Those that were in the last step only to tell their Loaders' peers of a restart."""
 
         metadata = {
             "(buffers)": self._buffer_sync.float_count,
@@ -199,7 +206,6 @@ class DataParallel(nn.Module):
         job, that does nothing.
         """
         self._is_step_read |= self._progress.first_step is None
-        self._is_start_read |= not self._has_looped
         return self._progress.step
 
     @step.setter
@@ -219,7 +225,7 @@ class DataParallel(nn.Module):
                     "files. If the script saves under that answer, the job will fail at its end"
                 )
         self._progress.uses_leader = True
-        return self.collectives.is_leader
+        return self._leads()
 
     @property
     def leader(self) -> int:
@@ -323,10 +329,7 @@ class DataParallel(nn.Module):
             raise ValueError(f"a weight must be finite and not negative, and this is {weight}")
         is_again = self._is_weighed and self._guard.objection is NOT_SYNCHRONIZED
         if is_again and float(weight) != self._weight:
-            raise Unsupported(
-                "a step has one weight. Divide each micro-batch's summed loss by the frames of "
-                "them all, and give that number"
-            )
+            raise Unsupported(ONE_WEIGHT)
         self._weight, self._is_weighed = float(weight), True
 
     def track(self, part: Tracked) -> None:
@@ -404,7 +407,7 @@ class DataParallel(nn.Module):
     def _check_warm_start(self, stop: int) -> None:
         """A later loop may train, and a job that died after its last save must be able to end."""
         progress = self._progress
-        is_stated = self._is_start_read or progress.source != "counting" or progress.is_new
+        is_stated = progress.source != "counting" or progress.is_new
         if not is_stated and self.step == progress.saved_step:
             progress.is_resumed |= stop == progress.saved_stop
             if 0 < self.step < stop and not progress.is_resumed:
@@ -441,6 +444,17 @@ class DataParallel(nn.Module):
         self._notes, self._is_empty = _NO_NOTES, False
         self.collectives.resume_set_up()
         self._weight, self._is_idle, self._has_looped = 1.0, False, False
+
+    def _forget_passes(self, unused: Iterable[Tensor]) -> None:
+        """Those of this step so far were on a Loader's repeats. The rest count as under DDP."""
+        if self._guard.objection is not NOT_SYNCHRONIZED:
+            return  # The script takes all of a step's batches before its first backward pass.
+        for parameter in unused:
+            parameter.grad = None
+        for parameter in self._summed:
+            if parameter.grad is not None:
+                parameter.grad.detach().zero_()
+        self._weight = self._weight if self._is_weighed else 1.0
 
     def _note_top(self) -> None:
         self._progress.note_top()
@@ -660,7 +674,7 @@ class DataParallel(nn.Module):
         elif scaler is not None:
             note_overflow(self.ring.name, outcome, scaler)
             # Only where an optimizer will zero it, or the next step would overflow too.
-            updated = {p for p in self._progress.parameters() if p.requires_grad}
+            updated = {p for p in self._updated() if p.requires_grad}
             gradients = {p: self._exchange.overflowed(p) for p in self._summed if p in updated}
         self._guard.is_empty = isinstance(outcome, Step) and not (outcome.members or scaler)
         own_users = self._exchange.bridge.own_users
@@ -669,9 +683,10 @@ class DataParallel(nn.Module):
             self._bystanders.watch(gradients.keys() - {self._exchange.culprit(outcome)})
 
         self._signals.is_on = True
-        if self._listener is not None and self._progress.in_loop:
+        is_told_later = isinstance(outcome, BadInput) and self._on_refusal is not None
+        if self._listener is not None and self._progress.in_loop and not is_told_later:
             self._listener(outcome)
-        self.last_step = outcome if isinstance(outcome, Step) else None
+        self.last_step = _without(outcome, self._announced) if isinstance(outcome, Step) else None
         if isinstance(outcome, Step):
             self._note_own_files(outcome)
             if self.ring.name not in (*outcome.members, *outcome.skipped):
@@ -683,11 +698,21 @@ class DataParallel(nn.Module):
         self._notes, self._is_empty = _NO_NOTES, False
         was_stale = self._is_stale
         self._is_stale = self._is_idle = self._sits_out = False
-        self._buffer_sync.adopt(outcome, self.collectives, was_stale)
+        try:
+            self._buffer_sync.adopt(outcome, self.collectives, was_stale)
+        finally:
+            if isinstance(outcome, BadInput) and self._on_refusal and self._progress.in_loop:
+                self._on_refusal(outcome)
         if isinstance(outcome, BadInput) and scaler is None:
             self._guard.objection = None
             raise BadInput(*outcome.args)  # The ring keeps its own, which must get no traceback.
         self._guard.objection = outcome if isinstance(outcome, BadInput) else None
+
+    def _leads(self) -> bool:
+        return self.collectives.is_leader
+
+    def _updated(self) -> Iterable[Tensor]:
+        return self._progress.parameters()
 
     def _start_over(self, why: str) -> None:
         logger.warning("%s: %s, so the model is fetched again", self.ring.name, why)
@@ -702,6 +727,13 @@ def _own_up(model: "weakref.ref[DataParallel]") -> None:
     """A leader that wakes when the job is over is given no step to learn of its eviction from."""
     if isinstance(getattr(sys, "last_value", None), Error) and (failed := model()) is not None:
         failed._note_eviction()
+
+
+def _without(step: Step, names: set[str]) -> Step:
+    if not names:
+        return step
+    members = tuple(name for name in step.members if name not in names)
+    return replace(step, members=members, skipped=tuple(sorted({*step.skipped, *names})))
 
 
 def _call(function: Callable[..., Any], args: Any, kwargs: Any) -> Any:

@@ -22,5 +22,5 @@ In `tests/pytorch/test_hugging_face_saves.py`: `test_the_model_is_saved_if_rank_
 
 ## Cost
 
-The folder keeps an empty hidden file for each run. A successor's save appears only at the next step or at the job's end, so a script that reads the folder straight
+The folder keeps a small hidden file for each run. A successor's save appears only at the next step or at the job's end, so a script that reads the folder straight
 after a barrier may not find it yet.

@@ -305,13 +305,16 @@ def last_save_loses_its_writer(fault):
     def accelerate_work():
         accelerator, model, steps = accelerated()
         next(steps)
+        accelerator.save_model(model, "earlier")  # It cannot be made again, and need not be.
+        model.module.weight.data += 6
         model.module.on_state_dict = lambda: fail_once("accelerate", fault)
         accelerator.save_model(model, "final")
 
     run(trainer_work, 3)
     assert steps_in("out") == 2 and checkpoints() == [2]
     run(accelerate_work, 3)
-    assert steps_in("final") == 1 and not [*Path("final").glob("*.draft")]
+    assert (steps_in("earlier"), steps_in("final")) == (1, 7)
+    assert not [*Path("final").glob("*.draft")]
 
 
 def saves_of_the_model_in_training_lose_their_writer():

@@ -23,13 +23,14 @@ import torch
 from torch.optim import Optimizer
 
 from ringsum.drafts import _sync
-from ringsum.errors import CallMismatch, CollectiveTimeout, Error, Unfinished
+from ringsum.errors import CallMismatch, CollectiveTimeout, Error, SaveFailed, Unfinished
 from ringsum.integrations.folders import alone, link_or_copy
 from ringsum.integrations.job import Job
 from ringsum.torch.checkpoint import digest
 
 logger = logging.getLogger("ringsum")
 
+_DONE = "done"
 _SPARE = ".ringsum-shard-of-"
 _LOST = (
     "the worker that was to save the model in {} has gone, and the weights have changed since. "
@@ -97,10 +98,13 @@ class LoneSaves:
         model, calls = self._job.model, self._job.collectives
         if not self._requests or model is None or (step := model.last_step) is None:
             return
+        copied_at = model.ring._core.collective_place()[1] or 0
         for folder, request in [*self._requests.items()]:
             if request.turn.round == self._job.round:
                 continue
-            if request.is_written or request.writer in step.members or not step.members:
+            is_through = request.is_written or request.writer in (*step.members, calls._leader())
+            # One that has taken a copy leaves it to those that were there.
+            if is_through or copied_at > request.turn.round or _is_done(Path(folder), request.turn):
                 del self._requests[folder]
             elif request.weights != self._weights():
                 logger.warning("%s: %s", calls.name, _LOST.format(folder))
@@ -139,14 +143,23 @@ class LoneSaves:
         missing = [each for each in unwritten if all(each in part for part in parts)]
 
         def write(folder: str, draft: str) -> None:
-            if (request := requests[folder]).weights != self._weights():
-                raise Error(_LOST.format(folder))
-            turn = request.successors_turn
-            if write_into(Path(folder), turn, partial(self._write_as_it_was, request)):
-                Path(draft, _mark(turn)).touch()  # The save itself only confirms that.
+            request = requests[folder]
+            if not _is_done(Path(folder), request.turn):
+                if request.weights != self._weights():
+                    raise Error(_LOST.format(folder))
+                again = partial(self._write_as_it_was, request)
+                if not write_into(Path(folder), request.successors_turn, again):
+                    raise Error("another worker has begun to write it")
+            Path(draft, _mark(request.successors_turn)).write_text(_DONE)  # All confirm only this.
 
+        failures = []
         for folder in missing:
-            calls.save(partial(write, folder), folder, merge=True)
+            try:
+                calls.save(partial(write, folder), folder, merge=True)
+            except SaveFailed as error:
+                failures.append(error)
+        if failures:
+            raise failures[0]
         if missing == unwritten:
             self._job.declare_at_end()
 
@@ -201,6 +214,7 @@ def write_into(folder: Path, turn: Turn, write: Callable[[str], object]) -> bool
         for index in indexes:
             for spare in folder.glob(f"{_SPARE}{glob.escape(index.name)}-*"):
                 spare.rename(draft / spare.name)
+        (folder / _mark(turn)).write_text(_DONE)
         return True
     except Exception:
         if _is_overtaken(folder, turn):
@@ -242,6 +256,14 @@ def _fence(folder: Path, turn: Turn) -> None:
                     shutil.rmtree(entry.rename(gone), ignore_errors=True)
                 else:
                     entry.unlink()
+
+
+def _is_done(folder: Path, turn: Turn) -> bool:
+    """Its writer may have gone only afterwards."""
+    with suppress(FileNotFoundError):
+        marks = [path for other, path in _marks_and_drafts(folder, turn.run) if other >= turn]
+        return any(path.is_file() and path.read_text() == _DONE for path in marks)
+    return False
 
 
 def _is_overtaken(folder: Path, turn: Turn) -> bool:

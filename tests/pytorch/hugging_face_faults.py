@@ -357,6 +357,20 @@ def rank_0_dies_in_the_last_evaluation(saver):
     assert steps_in("final") == 2
 
 
+def rank_0_alone_was_to_save():
+    def work():
+        options = {"max_steps": 2, "eval_strategy": "steps", "eval_steps": 2}
+        trainer = trainer_with(on_labels=lambda _: RANK or fail_once("evaluation"), **options)
+        trainer.train()
+        if trainer.args.process_index == 0:
+            trainer.save_model("final")
+        with suppress(ringsum.Unfinished):
+            trainer.model_wrapped.close()
+            Path("succeeded").touch()
+
+    run(work, 2)
+
+
 class Restart(TrainerCallback):
     """Rank 0 is killed at a step. Once it is back, the job goes on to a multiple of 4."""
 

@@ -87,6 +87,17 @@ def test_the_model_is_saved_if_rank_0_dies_after_the_last_step(run, saver):
     run("rank_0_dies_in_the_last_evaluation", saver)
 
 
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.fail.Exception,
+    reason="the checkpoint of the last step counts as the result",
+)
+def test_a_trainer_script_whose_last_save_is_rank_0s_alone_fails_without_it(run, tmp_path):
+    run("rank_0_alone_was_to_save")
+    if (tmp_path / "succeeded").exists():
+        pytest.fail("the job succeeded, and rank 0's file is missing")
+
+
 @pytest.mark.parametrize("workers", [2, 3])
 @pytest.mark.parametrize("framework", ["accelerate", "trainer"])
 def test_a_worker_restarts_in_a_job_that_was_resumed(run, framework, workers):

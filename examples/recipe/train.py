@@ -106,7 +106,7 @@ def save_checkpoint(args, name, model, model_avg, optimizer, scheduler, sampler,
     save = model.save
     checkpoint = {
         "model": (model.module if isinstance(model, DDP) else model).state_dict(),
-        "model_avg": model_avg.state_dict(),
+        "model_avg": model_avg and model_avg.state_dict(),
         "optimizer": optimizer.state_dict(),
         "scheduler": scheduler.state_dict(),
         "sampler": sampler.state_dict(),

@@ -107,7 +107,7 @@ def save_checkpoint(args, name, model, model_avg, optimizer, scheduler, sampler,
     save = save_on_rank_0
     checkpoint = {
         "model": (model.module if isinstance(model, DDP) else model).state_dict(),
-        "model_avg": model_avg.state_dict(),
+        "model_avg": model_avg and model_avg.state_dict(),
         "optimizer": optimizer.state_dict(),
         "scheduler": scheduler.state_dict(),
         "sampler": sampler.state_dict(),

@@ -225,10 +225,6 @@ class Job:
             if name in state:
                 part.load_state_dict(state[name])
 
-    def save(self, folder: str | os.PathLike[str]) -> None:
-        Path(folder).mkdir(parents=True, exist_ok=True)
-        torch.save(self.state_dict(), Path(folder, STATE_FILE))
-
     def load(self, folder: str | os.PathLike[str], *, with_loader: bool = True) -> bool:
         """A checkpoint of DDP's has nothing of ours, and resumes all the same."""
         if has_state := (path := Path(folder, STATE_FILE)).exists():

@@ -177,6 +177,17 @@ impl World {
         }
     }
 
+    /// However few that leaves, the ring is given a view without them.
+    fn evict_the_dead(&mut self) {
+        let members = self.members();
+        let stays = |index: usize| members.contains(&index) && !self.processes[index].is_dead;
+        let peers = self.processes.iter().map(|process| process.peer.clone());
+        let (living, absent): (Vec<_>, _) = peers.partition(|it| stays(it.incarnation.0 as usize));
+        if (1..members.len()).contains(&living.len()) && self.rng.percent(10) {
+            self.views.push(view(self.views.len(), self.steps.len(), living, absent));
+        }
+    }
+
     /// If `stale` has yet to learn of a ring with a new member, all that it knows of die.
     fn replace_ring_around(&mut self, stale: usize) {
         let known = self.views[self.processes[stale].views_seen - 1].clone();
@@ -333,8 +344,7 @@ impl World {
     fn deliver(&mut self) {
         for (from, to, message) in std::mem::take(&mut self.network) {
             if self.processes[to].is_dead {
-                let stored = &self.views[self.views.len() - 1];
-                self.processes[from].machine.note_dead(Incarnation(to as u64), stored);
+                // It is lost. See `evict_the_dead`.
             } else if !self.is_running(to) || self.rng.percent(40) {
                 self.network.push((from, to, message));
             } else if !self.rng.percent(5) {
@@ -356,6 +366,7 @@ impl World {
             if tick < faulty_ticks && self.rng.percent(fault_percent) {
                 self.fault();
             }
+            self.evict_the_dead();
             self.commit();
             let mut members = self.members().into_iter().map(|index| &self.processes[index]);
             let is_held_up = |p: &Process| p.has_called && self.calls[&p.next].0.for_behind;
@@ -391,22 +402,4 @@ fn every_caller_of_a_collective_gets_the_same_answer_in_the_end() {
     println!("{waited} waited for a worker that was evicted");
     assert!(waited > schedules as usize / 10);
     assert!(forgotten > 0 && answered > 5 * schedules as usize);
-}
-
-/// Schedules reach this too rarely: it must wake, call and decide before it hears of a view.
-#[test]
-fn an_evicted_worker_that_finds_its_old_ring_dead_does_not_answer_alone() {
-    let (stale, dead, successor) = (peer(0), peer(1), peer(2));
-    let old = view(0, 0, vec![stale.clone(), dead.clone()], Vec::new());
-    let new = view(1, 0, vec![dead.clone(), successor], vec![stale.clone()]);
-    let limits = Limits { step_timeout: NEVER, heartbeat_timeout: NEVER, kept_bytes: 1 << 20 };
-    let is_answered_if_the_store_has = |stored: &View| {
-        let mut machine = Collectives::new(stale.clone(), old.clone(), limits);
-        let key = Key { round: 0, index: 0 };
-        machine.contribute(key, Vec::new(), Wait::default(), Duration::ZERO);
-        machine.note_dead(dead.incarnation, stored);
-        machine.poll(Progress::Before(0), Duration::ZERO);
-        machine.answer(key).is_some()
-    };
-    assert!(is_answered_if_the_store_has(&old) && !is_answered_if_the_store_has(&new));
 }

@@ -81,6 +81,7 @@ accuracy: everything
 # A failure names its seed: `cargo run --release -p ringsum-sim replay SEED` tells its story.
 simulate: toolchain
 	cargo run --release -p ringsum-sim sweep $(or $(SCHEDULES),1000000)
+	cargo run --release -p ringsum-sim sweep $(or $(SCHEDULES),1000000) --first-seed 4294967296
 	cargo run --release -p ringsum-sim transfer $(or $(TRANSFERS),20000)
 	cargo run --release -p ringsum-sim rendezvous $(or $(SCHEDULES),1000000)
 

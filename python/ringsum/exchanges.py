@@ -102,13 +102,13 @@ def gather(
 
 def exchange(ring: Ring, round: int, index: int | None, data: bytes, wait: Wait) -> Answer:
     """One instance of the protocol. No `index` stands for the last."""
-    deadline = None
+    deadline = time.monotonic() + wait.timeout
     while True:
         try:
             parts, missing = ring._core.gather(round, index, data, wait.for_behind, wait.timeout)
             return Answer("", dict(parts), dict(missing))
         except StepAborted as error:
-            deadline = deadline or time.monotonic() + wait.quorum_timeout
+            deadline = min(deadline, time.monotonic() + wait.quorum_timeout)
             if time.monotonic() >= deadline:
                 raise
             logger.warning("%s: still trying: %s", ring.name, error)

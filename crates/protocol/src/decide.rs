@@ -118,7 +118,13 @@ impl Decision<'_> {
             }
         }
         // A store that has forgotten is given even a short ring, so that absent workers find us.
-        if is_short(&evicted) && self.memory != StoreState::Lost {
+        // So is a collective, which may be what keeps the members from admitting anyone. But the other
+        // side of a cut may have enough for a whole ring, and has had its chance by now.
+        let frees_collective = self.reports.gathers
+            && self.absent_had_time
+            && !evicted.is_empty()
+            && check_acks(view, &self.standing(), &self.likely_acks()).is_ok();
+        if is_short(&evicted) && self.memory != StoreState::Lost && !frees_collective {
             return Err(Blocked::too_few(view, size(&evicted), evicted.into_keys()));
         }
         check_acks(view, &self.standing(), &self.likely_acks())?;

@@ -92,6 +92,6 @@ pub use view::{
     ResultDigest, RingId, View, WriteOff,
 };
 pub use worker::{
-    Call, Checkpoint, ChunkJob, Done, Goal, Level, Milestone, Outcome, Output, Performed, Rates,
+    Call, Checkpoint, ChunkJob, Done, Goal, Level, MessageId, Milestone, Outcome, Output, Performed, Rates,
     Record, Replay, Settings, Settle, Settled, Task, Turn, WaitLimit, Worker,
 };

@@ -52,8 +52,11 @@ pub struct Reports {
     pub lapsed: MemberSet,
     /// Members at a partition that have seen its other end's report. One that is deaf never does.
     pub hearing: MemberSet,
-    /// Members whose processes are gone. Who found that out does not matter, and would be news.
+    /// Members whose hosts refuse connections. Who found that out does not matter, and would be news.
     pub gone: MemberSet,
+    /// How often each member has denied that it is gone, as behind a firewall that refuses. Only the
+    /// member raises its count, which voids whatever was found under a lower one.
+    pub denials: BTreeMap<usize, u32>,
     /// Members that ask to be evicted.
     pub excused: BTreeMap<usize, Reason>,
     /// Members that hold proposals, and so should be the first to write.
@@ -65,6 +68,8 @@ pub struct Reports {
     pub acks: BTreeMap<RingId, MemberSet>,
     /// Someone is waiting for the next ring.
     pub wanted: bool,
+    /// A collective is, and will do with one that is too short to step.
+    pub gathers: bool,
 }
 
 impl Reports {
@@ -78,8 +83,9 @@ impl Reports {
             self.norms.entry(key).or_insert(norm);
         }
         self.wanted |= other.wanted;
+        self.gathers |= other.gathers;
 
-        let mut grew = self.proposers.merge(&other.proposers) | self.gone.merge(&other.gone);
+        let mut grew = self.proposers.merge(&other.proposers) | self.merge_gone(other);
         grew |= self.overdue.merge(&other.overdue) | self.lapsed.merge(&other.lapsed);
         grew |= self.hearing.merge(&other.hearing) | self.suspicions.merge(&other.suspicions);
         for (&report, members) in &other.reports {
@@ -91,6 +97,32 @@ impl Reports {
         grew || self.entries() > entries
     }
 
+    fn merge_gone(&mut self, other: &Self) -> bool {
+        let (mut theirs, mut has_news) = (other.gone.clone(), false);
+        for (&member, &denials) in &other.denials {
+            let ours = self.denials.entry(member).or_default();
+            if denials > *ours {
+                (*ours, has_news) = (denials, true);
+                self.gone.remove(member);
+            }
+        }
+        for (&member, denials) in &self.denials {
+            if other.denials.get(&member) != Some(denials) {
+                theirs.remove(member);
+            }
+        }
+        self.gone.merge(&theirs) || has_news
+    }
+
+    /// For a member to say of itself. Returns whether it was taken for gone.
+    pub fn deny_being_gone(&mut self, me: usize) -> bool {
+        let was_gone = self.gone.remove(me);
+        if was_gone {
+            *self.denials.entry(me).or_default() += 1;
+        }
+        was_gone
+    }
+
     /// The same, less the entries of its lists that `known` has.
     pub fn beyond(&self, known: &Self) -> Self {
         let mut news = self.clone();
@@ -100,19 +132,20 @@ impl Reports {
     }
 
     fn entries(&self) -> usize {
-        self.excused.len() + self.norms.len() + usize::from(self.wanted)
+        self.excused.len() + self.norms.len() + usize::from(self.wanted) + usize::from(self.gathers)
     }
 
     /// About how many bytes its lists take. The rest is a few bits for each member.
     pub fn listed_bytes(&self) -> usize {
-        4 * self.suspicions.len() + 12 * self.norms.len()
+        4 * (self.suspicions.len() + self.denials.len()) + 12 * self.norms.len()
     }
 
     /// Whether it names only ranks in a ring of this size.
     pub fn fits(&self, members: usize) -> bool {
         let marks = [&self.proposers, &self.gone, &self.overdue, &self.lapsed, &self.hearing];
         let mut sets = self.reports.values().chain(self.acks.values()).chain(marks);
-        let mut ranks = self.excused.keys().chain(self.norms.keys().map(|(rank, _)| rank));
+        let ranks = self.excused.keys().chain(self.denials.keys());
+        let mut ranks = ranks.chain(self.norms.keys().map(|(rank, _)| rank));
         sets.all(|set| set.fits(members))
             && ranks.all(|&rank| rank < members)
             && self.suspicions.fits(members)

@@ -18,6 +18,15 @@ impl MemberSet {
         new
     }
 
+    /// Returns whether it was there.
+    pub fn remove(&mut self, member: usize) -> bool {
+        let was_there = self.contains(member);
+        if was_there {
+            self.0[member / 8] &= !(1 << (member % 8));
+        }
+        was_there
+    }
+
     /// Returns whether the set grew.
     pub fn merge(&mut self, other: &Self) -> bool {
         self.0.resize(self.0.len().max(other.0.len()), 0);

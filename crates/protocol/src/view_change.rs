@@ -1,5 +1,6 @@
 //! The timing of a view change: whom to probe, and who tries the store first.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use crate::blocked::Blocked;
@@ -27,6 +28,8 @@ pub struct ViewChange {
     pub gossip: Gossip,
     pub successor: Option<Successor>,
     pub blocked: Option<Blocked>,
+    /// Those whose refutations we do not take.
+    pub accused: MemberSet,
     /// When we were last out of touch, if the reports say that we were.
     pub lapsed_until: Duration,
     me: usize,
@@ -37,6 +40,8 @@ pub struct ViewChange {
     suspected_since: Option<Duration>,
     /// The suspects that have reported after all.
     returned: MemberSet,
+    /// Of each member that has denied being gone: how often it had when it next refused us, and when.
+    refused_again: BTreeMap<usize, (u32, Duration)>,
     /// A partition is healing, and those that it cut off have until then to be heard again.
     heals_until: Duration,
     /// A successor that we have heard of is left to spread by itself until then.
@@ -53,6 +58,7 @@ impl ViewChange {
             gossip: Gossip::new(me, members),
             successor: None,
             blocked: None,
+            accused: MemberSet::default(),
             lapsed_until: now,
             me,
             members,
@@ -60,12 +66,26 @@ impl ViewChange {
             complete_since: None,
             suspected_since: None,
             returned: MemberSet::default(),
+            refused_again: BTreeMap::new(),
             heals_until: now,
             spreads_until: None,
             probed: now,
             probes: 0,
             tried_store: None,
         }
+    }
+
+    /// A member's host has refused us. Returns whether to take it for gone.
+    ///
+    /// One that has denied that is behind a partition, though it may yet die. So it is asked to deny it
+    /// again, but not at once: that would be all that the ring talked of.
+    pub fn believes_refusal(&mut self, member: usize, now: Duration) -> bool {
+        let Some(&denials) = self.reports.denials.get(&member) else { return true };
+        let first = self.refused_again.entry(member).or_insert((denials, now));
+        if first.0 != denials {
+            *first = (denials, now);
+        }
+        now >= first.1 + 2 * HEAD_START
     }
 
     /// Notes the time at which the reports became as full as they are likely to get.
@@ -154,7 +174,9 @@ impl ViewChange {
             Some(ours) => self.reports.acks[&ours.view.ring].contains(member),
             None => self.reports.acks.is_empty() && self.reports.reporters().contains(member),
         };
-        (!heard && !self.reports.gone.contains(member)).then_some(member)
+        // Those that seem gone may be behind a firewall, and needed.
+        let is_worth_it = !self.reports.gone.contains(member) || self.blocked.is_some();
+        (!heard && is_worth_it).then_some(member)
     }
 
     /// Whether to go to the store now. Usually one member does, and the rest hear of its view

@@ -11,7 +11,7 @@ use ringsum_protocol::{
 
 use crate::checker::promise;
 use crate::packet::Packet;
-use crate::process::StateCall;
+use crate::process::{CollectiveCall, StateCall};
 use crate::store::Call;
 
 const MOST_PENDING: usize = 1 << 20;
@@ -42,6 +42,7 @@ pub enum Input {
     Reply(CallId, Result<Reply<Shard>, CallError>),
     StateRequest(Box<StateCall>),
     StateResponse(Box<(StateCall, Result<Response, Unreachable>)>),
+    Collective(Box<CollectiveCall>),
     /// The trainer's time outside a call, which has this id, is over.
     Computed(u64),
     Order(Order),

@@ -43,6 +43,7 @@ use std::sync::Mutex;
 use std::{panic, thread};
 
 pub use harm::Harm;
+pub use scenario::FIRST_WIDE_SEED;
 pub use script::Script;
 pub use stats::Stats;
 pub use trace::Trace;

@@ -9,6 +9,9 @@ use crate::harm::Harm;
 use crate::rng::Rng;
 use crate::script::Script;
 
+/// From this seed on, callers make collectives, and in most schedules firewalls refuse connections.
+pub const FIRST_WIDE_SEED: u64 = 1 << 32;
+
 #[derive(Debug)]
 pub struct Scenario {
     pub quorum: Quorum,
@@ -31,6 +34,10 @@ pub struct Scenario {
     /// Each run draws from a few kinds of harm, so that rare pairs of them meet often.
     pub harms: Vec<Harm>,
     pub fault_count: usize,
+    /// Until the faults are over, a dial across a cut is refused, as if its callee were dead.
+    pub refuses: bool,
+    /// Until then, callers make a collective before some rounds.
+    pub gathers: bool,
 }
 
 impl Scenario {
@@ -76,7 +83,19 @@ impl Scenario {
                 .then(|| rng.within(0..=workers - 1)),
             harms,
             fault_count: rng.within(1..=10),
+            refuses: false,
+            gathers: false,
         }
+    }
+
+    /// Refusals and a store that forgets are together beyond the promises: see docs/guarantees.md.
+    pub fn draw_wide(rng: &mut Rng) -> Self {
+        let mut scenario = Self { refuses: rng.percent(60), gathers: true, ..Self::draw(rng) };
+        if scenario.refuses {
+            scenario.harms.retain(|harm| !matches!(harm, Harm::StoreForgets | Harm::OldStore));
+            scenario.harms.push(rng.one_of([Harm::Split, Harm::PairPartition, Harm::Flap]));
+        }
+        scenario
     }
 
     /// Room for as many of the toy's rounds as `retention` has for rounds of `result_bytes`.
@@ -106,6 +125,7 @@ impl Scenario {
             straggler: script.skips.then_some(workers - 1),
             harms: Vec::new(),
             fault_count: 0,
+            refuses: script.refuses,
             ..Self::draw(rng)
         }
     }

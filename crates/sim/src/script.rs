@@ -2,10 +2,11 @@
 //!
 //! A script takes the place of a schedule's random faults. The seed still draws the latencies and
 //! the plan, and the job must heal afterwards as from any other faults. `heartbeat_timeout` is
-//! 500 ms, and `step_timeout` 3 s. With `skipping`, the last worker is always late.
+//! 500 ms, and `step_timeout` 3 s. With `skipping`, the last worker is always late. With `refusing`,
+//! a dial across a cut is refused.
 //!
 //! ```text
-//! ring 5 min 3                 the first line; it may end in `skipping` or `no-model`
+//! ring 5 min 3                 the first line; it may end in `skipping`, `no-model` or `refusing`
 //!
 //! kill W                       it stays dead until `start W`, or the script's end
 //! crash W                      it dies between two of its next few effects
@@ -47,6 +48,7 @@ pub struct Script {
     pub(crate) quorum: Quorum,
     pub(crate) skips: bool,
     pub(crate) shares_model: bool,
+    pub(crate) refuses: bool,
     /// Each with its text.
     pub(crate) lines: Vec<(String, Line)>,
 }
@@ -203,10 +205,11 @@ impl Script {
 
 fn header(words: &[&str]) -> Option<Script> {
     let ["ring", workers, "min", min_workers, option @ ..] = words else { return None };
-    matches!(option, [] | ["skipping" | "no-model"]).then_some(Script {
+    matches!(option, [] | ["skipping" | "no-model" | "refusing"]).then_some(Script {
         quorum: Quorum { workers: workers.parse().ok()?, min_workers: min_workers.parse().ok()? },
         skips: option == ["skipping"],
         shares_model: option != ["no-model"],
+        refuses: option == ["refusing"],
         lines: Vec::new(),
     })
 }

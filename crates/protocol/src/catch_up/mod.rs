@@ -164,6 +164,11 @@ impl<S: Kept> CatchUp<S> {
         alone.or_else(|| self.ring.as_ref()?.blocked.clone()).or(partition)
     }
 
+    /// Whether we are not caught up, and no member answers.
+    pub fn is_alone(&self) -> bool {
+        self.is_alone
+    }
+
     /// Whether our next vote should ask the ring to keep history.
     pub fn has_joiner(&self, now: Duration) -> bool {
         self.followers.has_joiner(now)

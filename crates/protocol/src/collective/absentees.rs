@@ -1,13 +1,14 @@
 //! The evicted workers that may return, as the root of the tree knows them.
 //!
 //! The root calls each again and again, whether or not a collective is under way. So one that is
-//! silent costs the job one wait, and one that has woken is known before the next barrier.
+//! silent costs the job one wait, and one that has woken is known before the next barrier. So is
+//! one that was taken for dead, since a firewall refuses connections as a dead worker's host does.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
-use crate::view::{Incarnation, Peer, View};
+use crate::view::{Incarnation, Peer, Reason, View};
 
 #[derive(Clone, Copy, PartialEq)]
 enum Contact {
@@ -24,15 +25,23 @@ impl Absentees {
     /// One that is new to us counts as heard, so that it is waited for until it proves silent.
     pub fn enter(&mut self, view: &View, is_root: bool) {
         let mut known = std::mem::take(&mut self.0);
-        for absentee in view.absent.iter().filter(|a| is_root && a.reason.may_return()) {
-            let peer = &absentee.worker;
-            let contact = known.remove(&peer.incarnation).map_or(Contact::Heard, |(_, c)| c);
+        for absentee in view.absent.iter().filter(|_| is_root) {
+            let (peer, first) = match absentee.reason {
+                Reason::Died => (&absentee.worker, Contact::Dead),
+                reason if reason.may_return() => (&absentee.worker, Contact::Heard),
+                _ => continue,
+            };
+            let contact = known.remove(&peer.incarnation).map_or(first, |(_, c)| c);
             self.0.insert(peer.incarnation, (peer.clone(), contact));
         }
     }
 
     pub fn to_call(&self) -> impl Iterator<Item = &Peer> {
-        self.0.values().filter(|(_, contact)| *contact != Contact::Dead).map(|(peer, _)| peer)
+        self.0.values().map(|(peer, _)| peer)
+    }
+
+    pub fn has_refused(&self, peer: Incarnation) -> bool {
+        self.0.get(&peer).is_some_and(|(_, contact)| *contact == Contact::Dead)
     }
 
     /// Each, and whether it is gone.

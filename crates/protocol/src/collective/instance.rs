@@ -10,11 +10,14 @@ use super::{Answer, Contribution, RESEND_AFTER, Wait};
 use crate::commit_tree::{children, parent};
 use crate::view::{Incarnation, View};
 
-/// Orders proposals: by the view's number, and then by how many of its members were dead.
-pub type Ballot = (u32, usize);
+/// A decision takes less than this to follow its proposal, unless a member has failed.
+const DECISION_COMES_WITHIN: Duration = Duration::from_secs(1);
 
-/// Our neighbours in the commit tree of the members that are alive. While all are, these are links
-/// of the ring, so a cut between two of them leads to a view change.
+/// Orders proposals. It is the view's number.
+pub type Ballot = u32;
+
+/// Our neighbours in the commit tree. These are links of the ring, so a cut between two of them
+/// leads to a view change.
 #[derive(Clone)]
 pub struct Tree {
     parent: Option<Incarnation>,
@@ -22,12 +25,10 @@ pub struct Tree {
 }
 
 impl Tree {
-    pub fn new(view: &View, dead: &BTreeSet<Incarnation>, me: Incarnation) -> Option<Self> {
-        let members = view.members.iter().map(|member| member.worker.incarnation);
-        let alive = Vec::from_iter(members.filter(|member| !dead.contains(member)));
-        let rank = alive.iter().position(|&member| member == me)?;
-        let children = alive[children(rank, alive.len())].to_vec();
-        Some(Self { parent: parent(rank).map(|rank| alive[rank]), children })
+    pub fn new(view: &View, me: Incarnation) -> Option<Self> {
+        let (rank, at) = (view.rank_of(me)?, |rank: usize| view.members[rank].worker.incarnation);
+        let children = children(rank, view.members.len()).map(at).collect();
+        Some(Self { parent: parent(rank).map(at), children })
     }
 
     pub fn is_root(&self) -> bool {
@@ -99,15 +100,18 @@ pub struct Instance {
     /// As the first caller that we heard of asked.
     pub wait: Wait,
     pub opened: Duration,
+    /// When our own caller's timeout runs out.
+    pub due: Option<Duration>,
     accepted: Option<(Ballot, Answer)>,
     attempt: Attempt,
 }
 
-/// What holds only within one term.
+/// What holds only within one view.
 #[derive(Default)]
 struct Attempt {
     offers: BTreeMap<Incarnation, Offer>,
     has_proposal: bool,
+    proposed_at: Option<Duration>,
     acceptances: BTreeSet<Incarnation>,
     /// The parent has been sent our latest word, and has not asked again.
     told_parent: bool,
@@ -117,18 +121,23 @@ struct Attempt {
 impl Instance {
     pub fn new(wait: Wait, opened: Duration) -> Self {
         let (of_absentees, attempt) = Default::default();
-        Self { own: None, of_absentees, wait, opened, accepted: None, attempt }
+        Self { own: None, of_absentees, wait, opened, due: None, accepted: None, attempt }
     }
 
     pub fn start_over(&mut self) {
         self.attempt = Attempt::default();
     }
 
+    pub fn is_about_to_end(&self, now: Duration) -> bool {
+        let Attempt { has_proposal, proposed_at, .. } = self.attempt;
+        has_proposal && proposed_at.is_none_or(|at| now < at + DECISION_COMES_WITHIN)
+    }
+
     pub fn offer(&self, contributions: Vec<Contribution>, vouched: bool) -> Offer {
         Offer { contributions, accepted: self.accepted.clone(), vouched }
     }
 
-    /// A message of the current term.
+    /// A message of the current view.
     pub fn receive(&mut self, from: Incarnation, body: Body, tree: &Tree, ballot: Ballot) {
         let (is_parent, is_child) = (tree.parent == Some(from), tree.children.contains(&from));
         match body {
@@ -171,6 +180,7 @@ impl Instance {
         }
 
         let attempt = &mut self.attempt;
+        attempt.proposed_at = attempt.proposed_at.or(attempt.has_proposal.then_some(now));
         let proposal = self.accepted.as_ref().filter(|_| attempt.has_proposal).map(|(_, a)| a);
         if proposal.is_some() && attempt.acceptances.len() == tree.children.len() {
             if tree.parent.is_none() {

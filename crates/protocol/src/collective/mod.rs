@@ -3,10 +3,12 @@
 //! Sums, broadcasts and barriers are all computed from that list. A collective is named by a
 //! [`Key`], so a worker that replays old steps asks for the very answers that the others got.
 //!
-//! Each is one instance of Paxos over the commit tree, whose quorum is every member not known to be
-//! dead. Offers go up, the root's proposal comes down, acceptances go up, and the decision comes
-//! down. When the view changes or a member is found dead, the [`Term`] changes and the instance
-//! starts over. Leaving out the dead needs no view change, so a ring that is below `min_workers`
+//! Each is one instance of Paxos over the commit tree, whose quorum is every member of the view.
+//! Offers go up, the root's proposal comes down, acceptances go up, and the decision comes down.
+//! When the view changes, the instance starts over.
+//!
+//! Only a view can leave a member out, since a firewall can make the living look dead, and only one
+//! side of a cut gets its view. A ring that is below `min_workers` is given a short one, and so
 //! still gets through its collectives to the next step, where it can give a joiner its model.
 //!
 //! A member's thread speaks for its caller (`caller`), and the root for the evicted (`absentees`).
@@ -17,7 +19,7 @@ mod absentees;
 mod caller;
 mod instance;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -99,17 +101,10 @@ impl Answer {
     }
 }
 
-/// Who must agree: the members of a view, less those known to be dead. Within a view `dead` only
-/// grows, and a proposal needs offers from all under the same set, so proposals are ordered.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-struct Term {
-    view: u32,
-    dead: BTreeSet<Incarnation>,
-}
-
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Message {
-    term: Term,
+    /// The number of the sender's view.
+    view: u32,
     key: Key,
     wait: Wait,
     body: Body,
@@ -117,8 +112,8 @@ pub struct Message {
 
 impl Message {
     /// Equal for a message and its retransmissions.
-    pub fn id(&self) -> (Key, u32, usize, u8) {
-        (self.key, self.term.view, self.term.dead.len(), self.body.kind())
+    pub fn id(&self) -> (Key, u32, u8) {
+        (self.key, self.view, self.body.kind())
     }
 
     pub fn is_decision(&self) -> bool {
@@ -140,7 +135,6 @@ pub struct Collectives {
     me: Peer,
     limits: Limits,
     view: Arc<View>,
-    term: Term,
     /// `None` while we are not a member.
     tree: Option<Tree>,
     /// Of any answer to this key or a later one, we hold the proposal.
@@ -158,8 +152,7 @@ pub struct Collectives {
 impl Collectives {
     /// Only the workers that start a job are members of the first view that they see.
     pub fn new(me: Peer, view: Arc<View>, limits: Limits) -> Self {
-        let term = Term { view: view.ring.number, dead: BTreeSet::new() };
-        let tree = Tree::new(&view, &term.dead, me.incarnation);
+        let tree = Tree::new(&view, me.incarnation);
         let round = view.start.round;
         Self {
             vouches_from: Key { round, index: 0 },
@@ -168,7 +161,6 @@ impl Collectives {
             me,
             limits,
             view,
-            term,
             tree,
             undecided: BTreeMap::new(),
             answers: BTreeMap::new(),
@@ -180,34 +172,17 @@ impl Collectives {
 
     /// Every view that takes effect must be given, whether or not we are in it.
     pub fn enter(&mut self, view: Arc<View>) {
-        if view.ring.number <= self.term.view {
+        if view.ring.number <= self.view.ring.number {
             return;
         }
-        if self.tree.is_none() || view.ring.number != self.term.view + 1 {
+        if self.tree.is_none() || view.ring.number != self.view.ring.number + 1 {
             // Answers may have been decided without us, up to the round that this view starts at.
             self.vouches_from = Key { round: view.start.round + 1, index: 0 };
         }
-        self.term.view = view.ring.number;
-        self.term.dead.retain(|&dead| view.rank_of(dead).is_some());
+        self.tree = Tree::new(&view, self.me.incarnation);
+        self.absentees.enter(&view, self.tree.as_ref().is_some_and(Tree::is_root));
+        self.undecided.values_mut().for_each(Instance::start_over);
         self.view = view;
-        self.start_over();
-    }
-
-    /// Its host refuses connections. `stored` is the store's view, as read after that was found.
-    ///
-    /// Before it died it may have evicted us, and decided with others, of whom we know nothing.
-    pub fn note_dead(&mut self, peer: Incarnation, stored: &View) {
-        let is_current = stored.run == self.view.run && stored.ring.number >= self.term.view;
-        if is_current && stored.rank_of(self.me.incarnation).is_some() {
-            self.leave_out(peer);
-        }
-    }
-
-    fn leave_out(&mut self, peer: Incarnation) {
-        let is_other_member = peer != self.me.incarnation && self.view.rank_of(peer).is_some();
-        if is_other_member && self.term.dead.insert(peer) {
-            self.start_over();
-        }
     }
 
     /// The caller has been given `round`, whose `roll` is those that counted and those that abstained.
@@ -233,7 +208,13 @@ impl Collectives {
         let own = Contribution { worker: self.me.name.clone(), bytes };
         if let Some(instance) = self.open(key, wait, now) {
             instance.own.get_or_insert(own);
+            instance.due.get_or_insert(now.saturating_add(wait.timeout));
         }
+    }
+
+    /// Whether the timeout that our caller gave has run out, and there is no answer.
+    pub fn is_overdue(&self, key: Key, now: Duration) -> bool {
+        self.undecided.get(&key).and_then(|instance| instance.due).is_some_and(|due| now >= due)
     }
 
     pub fn answer(&self, key: Key) -> Option<&Answer> {
@@ -266,6 +247,11 @@ impl Collectives {
     /// The evicted workers that we must keep calling for their [`report`](Self::report).
     pub fn absentees(&self) -> impl Iterator<Item = &Peer> {
         self.absentees.to_call()
+    }
+
+    /// Whether this evicted worker's host refused our last call.
+    pub fn has_refused(&self, peer: Incarnation) -> bool {
+        self.absentees.has_refused(peer)
     }
 
     /// The collectives that still wait for this evicted worker.
@@ -305,24 +291,27 @@ impl Collectives {
     }
 
     pub fn receive(&mut self, from: Incarnation, message: Message, now: Duration) {
-        let Message { term, key, wait, body } = message;
+        let Message { view, key, wait, body } = message;
         if let Body::Decided(answer) = body {
             return self.decide(key, answer, Some(from));
         }
         if let Some(answer) = self.answer(key) {
             return self.send(from, key, Body::Decided(answer.clone()));
         }
-        if term.view != self.term.view || self.tree.is_none() {
+        if view != self.view.ring.number || self.tree.is_none() {
             return;
         }
-        term.dead.iter().for_each(|&dead| self.leave_out(dead));
         self.open(key, wait, now);
-        if term != self.term {
-            return self.send(from, key, Body::Open);
-        }
         if let (Some(instance), Some(tree)) = (self.undecided.get_mut(&key), &self.tree) {
-            instance.receive(from, body, tree, (term.view, term.dead.len()));
+            instance.receive(from, body, tree, view);
         }
+    }
+
+    /// Whether a collective waits for every member, so that a ring which has stopped needs a successor.
+    ///
+    /// Members close as soon as they have the job's last answer, which is then on its way to the rest.
+    pub fn needs_every_member(&self, now: Duration) -> bool {
+        self.tree.is_some() && self.undecided.values().any(|it| !it.is_about_to_end(now))
     }
 
     /// Whether [`poll`](Self::poll) must be called even though nothing happens.
@@ -338,7 +327,7 @@ impl Collectives {
         for key in Vec::from_iter(self.undecided.keys().copied()) {
             let Some(tree) = self.tree.clone() else { break };
             let offer = self.own_offer(key, progress, now);
-            let ballot = (self.term.view, self.term.dead.len());
+            let ballot = self.view.ring.number;
             let Some(instance) = self.undecided.get_mut(&key) else { continue };
             let (sends, decided) = instance.advance(offer, &tree, ballot, now);
             sends.into_iter().for_each(|(to, body)| self.send(to, key, body));
@@ -385,12 +374,6 @@ impl Collectives {
         is_undecided.then(|| self.undecided.entry(key).or_insert_with(|| Instance::new(wait, now)))
     }
 
-    fn start_over(&mut self) {
-        self.tree = Tree::new(&self.view, &self.term.dead, self.me.incarnation);
-        self.absentees.enter(&self.view, self.tree.as_ref().is_some_and(Tree::is_root));
-        self.undecided.values_mut().for_each(Instance::start_over);
-    }
-
     fn decide(&mut self, key: Key, answer: Answer, from: Option<Incarnation>) {
         // Unless we are waiting for it, it is an echo of one that we have, or have dropped.
         let Some(instance) = self.undecided.remove(&key) else { return };
@@ -416,7 +399,8 @@ impl Collectives {
         let mut listed = members.chain(self.view.absent.iter().map(|absentee| &absentee.worker));
         if let Some(peer) = listed.find(|peer| peer.incarnation == to) {
             let wait = self.undecided.get(&key).map(|instance| instance.wait).unwrap_or_default();
-            self.outbox.push((peer.clone(), Message { term: self.term.clone(), key, wait, body }));
+            let view = self.view.ring.number;
+            self.outbox.push((peer.clone(), Message { view, key, wait, body }));
         }
     }
 }

@@ -35,13 +35,45 @@ impl Consensus {
                 let reports = Body::Stopped(reports.clone().into());
                 self.send(suspect, reports);
             }
-            Fault::Gone => change.gossip.has_news |= reports.gone.insert(suspect),
+            Fault::Gone => {
+                if reports.denials.contains_key(&suspect) && !reports.gone.contains(suspect) {
+                    change.gossip.has_news |= reports.suspicions.raise(Suspicion { suspect, observer });
+                }
+                if change.believes_refusal(suspect, now) {
+                    change.gossip.has_news |= change.reports.gone.insert(suspect);
+                }
+            }
             // In a partition, each link across it and each probe would otherwise be news.
             Fault::Silent if reports.suspects().contains(suspect) && !may_be_a_partition => {}
             Fault::Silent => {
                 change.gossip.has_news |= reports.suspicions.raise(Suspicion { suspect, observer });
             }
         }
+    }
+
+    /// Our connections to `peer` carry small messages, but fail at their work. Its answer proves
+    /// nothing, then, and one of us must go.
+    pub fn accuse(&mut self, peer: Incarnation, now: Duration) {
+        let (Some(suspect), observer) = (self.view.rank_of(peer), self.rank) else { return };
+        let Some(change) = self.stop(now) else { return };
+        change.accused.insert(suspect);
+        change.gossip.has_news |= change.reports.suspicions.raise(Suspicion { suspect, observer });
+    }
+
+    /// A collective waits for every member of a ring that has stopped.
+    pub fn hold_up_a_collective(&mut self) {
+        if let Phase::Stopped(change) = &mut self.phase {
+            change.gossip.has_news |= !change.reports.gathers;
+            (change.reports.gathers, change.reports.wanted) = (true, true);
+        }
+    }
+
+    /// Whether our ring has stopped, and some member is, or may be, out of reach.
+    pub fn lacks_a_member(&self) -> bool {
+        let Phase::Stopped(change) = &self.phase else { return false };
+        let reports = &change.reports;
+        reports.reporters().len() < self.view.members.len()
+            || reports.suspects().len() + reports.dead().len() > 0
     }
 
     /// A member can take a snapshot only from the start of its ring. If this ring has gone beyond
@@ -140,6 +172,7 @@ impl Consensus {
         let theirs = Suspicion { suspect: self.rank, observer: sender };
         let Some(change) = self.stop(now) else { return };
         change.gossip.has_news |= change.reports.merge(reports);
+        change.gossip.has_news |= change.reports.deny_being_gone(theirs.suspect);
         let is_suspected = change.reports.suspicions.stands(theirs);
 
         // A probe may be the only way across a gap, so its sender becomes a neighbour.
@@ -160,7 +193,9 @@ impl Consensus {
     }
 
     pub(super) fn hear_refutation(&mut self, suspect: usize) {
-        if let Phase::Stopped(change) = &mut self.phase {
+        if let Phase::Stopped(change) = &mut self.phase
+            && !change.accused.contains(suspect)
+        {
             let ours = Suspicion { suspect, observer: self.rank };
             change.gossip.has_news |= change.reports.suspicions.withdraw(ours);
         }

@@ -10,7 +10,7 @@ use crate::norms::Norm;
 use crate::reports::Progress;
 use crate::roll::Roll;
 use crate::skipping::Role;
-use crate::view::{Reason, ResultDigest};
+use crate::view::{Absentee, Reason, ResultDigest};
 
 /// How many members look at the store while all is well, and how often, in case it has forgotten.
 const STORE_WATCHERS: usize = 2;
@@ -140,8 +140,10 @@ impl Consensus {
     }
 
     pub(super) fn commit(&mut self, result: ResultDigest, summary: Option<Summary>, now: Duration) {
+        // One that seems dead may be behind a firewall that refuses.
+        let may_replay = |it: &Absentee| it.reason.may_return() || it.reason == Reason::Died;
         let keep_history = summary.is_none_or(|summary| summary.keep_history)
-            || self.view.absent.iter().any(|absentee| absentee.reason.may_return());
+            || self.view.absent.iter().any(may_replay);
         let members = self.view.members.len();
         let can_be_spared = members > self.view.quorum.min_workers;
         let non_finite = summary.map_or(members, |summary| summary.non_finite);

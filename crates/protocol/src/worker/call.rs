@@ -518,8 +518,7 @@ impl<B: Backend> Worker<B> {
                 self.seen().step
             )))),
             None if self.failure.is_some() => None,
-            None => limit.reached(self, now).map(|_| {
-                let why = trouble(self).unwrap_or_default();
+            None => limit.reached_in_collective(self, key, now).map(|why| {
                 Err(Error::StepAborted(format!("a collective has no answer yet: {why}")))
             }),
         }
@@ -530,11 +529,43 @@ impl<B: Backend> Worker<B> {
 pub struct WaitLimit {
     began: Duration,
     troubled_since: Option<Duration>,
+    /// When we first saw that a collective's timeout had run out, which a pause may delay.
+    overdue_since: Option<Duration>,
 }
 
 impl WaitLimit {
     pub fn new(now: Duration) -> Self {
-        Self { began: now, troubled_since: None }
+        Self { began: now, troubled_since: None, overdue_since: None }
+    }
+
+    /// A ring that cannot step can still answer, as long as all its members are within reach.
+    fn reached_in_collective<B: Backend>(
+        &mut self,
+        worker: &Worker<B>,
+        key: Key,
+        now: Duration,
+    ) -> Option<String> {
+        let patience = (2 * worker.settings.timing.heartbeat_timeout).max(LEAST_REFUSE_AFTER);
+        let is_held_up = match worker.consensus.rank() {
+            Some(_) => worker.consensus.lacks_a_member(),
+            None => worker.catch_up.is_alone(),
+        };
+        let trouble = trouble(worker).filter(|_| is_held_up);
+        self.troubled_since = trouble.as_ref().map(|_| self.troubled_since.unwrap_or(now));
+        let is_overdue = worker.courier.machine.is_overdue(key, now);
+        self.overdue_since = is_overdue.then(|| self.overdue_since.unwrap_or(now));
+        // Members agree that a call has timed out, which may take a view change or two.
+        if self.overdue_since.is_some_and(|at| now - at >= 3 * patience) {
+            let why = "its timeout has run out, and the members cannot agree even on that; check \
+                       that every worker can open connections to the others";
+            return trouble.or(Some(why.to_owned()));
+        }
+        // A store that is down is likely to be back soon.
+        let limit = match worker.consensus.blocked() {
+            Some(Blocked::StoreUnreachable(_)) => worker.settings.timing.step_timeout.max(patience),
+            _ => patience,
+        };
+        trouble.filter(|_| self.troubled_since.is_some_and(|at| now - at >= limit))
     }
 
     fn reached<B: Backend>(&mut self, worker: &Worker<B>, now: Duration) -> Option<Error> {

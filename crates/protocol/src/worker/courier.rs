@@ -6,15 +6,19 @@ use std::time::Duration;
 use super::output::{Outbox, Output};
 use crate::collective::{Collectives, Contribution, Key, Progress};
 use crate::transfer::Unreachable;
-use crate::view::{Incarnation, View};
+use crate::view::Incarnation;
 
 /// How often we look at what the caller is doing, while a collective is under way.
 const POLL_EVERY: Duration = Duration::from_millis(20);
 /// How often the root calls an evicted worker, while no collective waits for it.
 const CALL_ABSENTEE_EVERY: Duration = Duration::from_millis(200);
+/// And one whose host refuses the call.
+const CALL_THE_DEAD_EVERY: Duration = Duration::from_secs(1);
+/// A member is out of reach once so many calls in a row have timed out, one after the other.
+const MOST_UNDELIVERED: u32 = 3;
 
 /// As [`Message::id`](crate::collective::Message::id) gives it.
-pub type MessageId = (Key, u32, usize, u8);
+pub type MessageId = (Key, u32, u8);
 
 #[derive(Clone, Copy)]
 enum Calling {
@@ -28,6 +32,8 @@ pub(super) struct Courier {
     /// So that retransmissions do not pile up behind a slow link or a frozen worker. With each,
     /// whether it is a decision.
     in_flight: BTreeMap<(Incarnation, MessageId), bool>,
+    /// The last message that did not get to each member, and how often in a row.
+    undelivered: BTreeMap<Incarnation, (MessageId, u32)>,
     absentees: BTreeMap<Incarnation, Calling>,
     /// What we last asked the members about, and when we may ask that again: not while we are asking.
     asked: (Vec<Key>, Option<Duration>),
@@ -36,10 +42,11 @@ pub(super) struct Courier {
 
 impl Courier {
     pub fn new(machine: Collectives) -> Self {
-        let (in_flight, absentees) = Default::default();
+        let (in_flight, undelivered, absentees) = Default::default();
         Self {
             machine,
             in_flight,
+            undelivered,
             absentees,
             asked: (Vec::new(), Some(Duration::ZERO)),
             deadline: None,
@@ -77,7 +84,11 @@ impl Courier {
             match calling {
                 Calling::At(at) if at <= now => {
                     let keys = self.machine.awaited_of(peer.incarnation);
-                    let pause = if keys.is_empty() { CALL_ABSENTEE_EVERY } else { POLL_EVERY };
+                    let pause = match keys.is_empty() {
+                        _ if self.machine.has_refused(peer.incarnation) => CALL_THE_DEAD_EVERY,
+                        true => CALL_ABSENTEE_EVERY,
+                        false => POLL_EVERY,
+                    };
                     calling = Calling::Since(now, pause);
                     outbox.push(Output::CallAbsentee { to: peer.clone(), keys });
                 }
@@ -90,12 +101,25 @@ impl Courier {
         self.absentees.append(&mut last);
     }
 
-    /// `stored` is the store's view, as read after `to` was found to be gone.
-    pub fn sent(&mut self, to: Incarnation, id: MessageId, stored: Option<&View>) {
+    /// Returns whether `to` has turned out to be out of reach. Its link in the ring may be open all the
+    /// same, as when one of us can open no more connections.
+    pub fn sent(&mut self, to: Incarnation, id: MessageId, has_timed_out: bool) -> bool {
         if self.in_flight.remove(&(to, id)) == Some(true) {
             self.stir();
+            return false;
         }
-        stored.into_iter().for_each(|stored| self.stir().note_dead(to, stored));
+        let (key, view, _) = id;
+        let mut failed = self.undelivered.remove(&to).filter(|((k, v, _), _)| (*k, *v) == (key, view));
+        if has_timed_out {
+            // Messages of several kinds may be out at once, and fail together.
+            let (first, count) = failed.get_or_insert((id, 0));
+            *count += u32::from(*first == id || !self.in_flight.contains_key(&(to, *first)));
+            if *count == MOST_UNDELIVERED {
+                return true;
+            }
+            self.undelivered.insert(to, (*first, *count));
+        }
+        false
     }
 
     pub fn reported(

@@ -116,9 +116,12 @@ impl<B: Backend> Worker<B> {
         self.courier.machine.report(keys, self.progress())
     }
 
-    /// If `to` has turned out to be gone, `stored` is the store's view as read after that.
-    pub fn collective_sent(&mut self, to: Incarnation, id: MessageId, stored: Option<&View>) {
-        self.courier.sent(to, id, stored);
+    /// A refusal has not `timed_out`: the ring's own link finds out what it means.
+    pub fn collective_sent(&mut self, to: Incarnation, id: MessageId, timed_out: bool, now: Duration) {
+        let (_, view, _) = id;
+        if self.courier.sent(to, id, timed_out) && view == self.consensus.view().ring.number {
+            self.consensus.accuse(to, now);
+        }
     }
 
     pub fn absentee_reported(

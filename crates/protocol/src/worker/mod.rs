@@ -39,6 +39,7 @@ use ringsum_plan::Schedule;
 
 pub use self::call::{Call, Checkpoint, Goal, Performed, Replay, Task, Turn, WaitLimit};
 use self::courier::Courier;
+pub use self::courier::MessageId;
 use self::delivery::Delivery;
 pub use self::delivery::Outcome;
 use self::exchange::{Membership, Ready, Reduction};
@@ -220,6 +221,9 @@ impl<B: Backend> Worker<B> {
         let is_awaited = || self.catch_up.trouble().is_some();
         self.inquiry.advance(&mut self.consensus, is_awaited, &mut self.outbox, now);
         self.report_on_caller(now);
+        if self.consensus.is_stopped() && self.courier.machine.needs_every_member(now) {
+            self.consensus.hold_up_a_collective();
+        }
         self.advance_consensus(now)?;
         let had_applicants = self.catch_up.has_applicants();
         self.advance_catch_up(now)?;

@@ -58,13 +58,10 @@ impl State {
 
 impl Node {
     pub(super) async fn send_collective(&self, to: Peer, message: Message) {
-        let (id, is_decision) = (message.id(), message.is_decision());
+        let id = message.id();
         let request = Request::Collective(CollectiveRequest::Message(message));
-        let stored = match self.rpc.call(&to, &request).await {
-            Err(DialError::Gone) if !is_decision => self.registry.peek_view().await.ok().flatten(),
-            _ => None,
-        };
-        self.update(|state, _| state.worker.collective_sent(to.incarnation, id, stored.as_deref()));
+        let timed_out = matches!(self.rpc.call(&to, &request).await, Err(DialError::Silent));
+        self.update(|state, now| state.worker.collective_sent(to.incarnation, id, timed_out, now));
     }
 
     pub(super) async fn call_absentee(&self, peer: Peer, keys: Vec<Key>) {

@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::sync::Arc;
 
+use ringsum_protocol::collective::{self, Key};
 use ringsum_protocol::{Attempt, Founder, Incarnation, Position, RingId, View};
 
 use crate::tokens::{Contribution, Gradient, Name, Outcome, Token};
@@ -45,6 +46,8 @@ pub struct Checker {
     doubled: BTreeSet<Name>,
     /// Workers that have been told to leave, and so may hand in nothing.
     leavers: BTreeSet<Name>,
+    /// The first answer that any caller had to each collective of each run.
+    answers: BTreeMap<(u64, Key), Arc<Vec<collective::Contribution>>>,
     pub lineage: Lineage,
 }
 
@@ -61,6 +64,11 @@ impl Checker {
     /// The last sum that any caller saw, and the view of its ring.
     pub fn last_sum(&self) -> Option<(Attempt, &View)> {
         self.last_sum.map(|attempt| (attempt, &*self.views[&attempt.ring]))
+    }
+
+    pub fn gathered(&mut self, run: u64, key: Key, all: Arc<Vec<collective::Contribution>>) {
+        let first = self.answers.entry((run, key)).or_insert_with(|| all.clone());
+        promise!("one answer", *first == all, "{key:?} gave {first:?}, and now {all:?}");
     }
 
     pub fn round_count(&self) -> u64 {

@@ -2,7 +2,7 @@
 
 mod store_calls;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -17,7 +17,7 @@ use crate::network::{Fate, Network};
 use crate::packet::Packet;
 use crate::residual::ResidualFile;
 use crate::rng::Rng;
-use crate::scenario::Scenario;
+use crate::scenario::{FIRST_WIDE_SEED, Scenario};
 use crate::script::Script;
 use crate::stats::{Spent, Stats};
 use crate::store::Store;
@@ -76,6 +76,9 @@ pub struct Env {
     pub last_round_seen: Duration,
     /// The rounds before which the script loads a checkpoint.
     pub loads: BTreeSet<u64>,
+    /// Whether the script makes a collective before each round, as the first to come there drew.
+    pub gatherings: BTreeMap<u64, bool>,
+    pub has_collectives: bool,
     gradients: u64,
     pub messages: Messages,
     pub pool: Arc<Pool>,
@@ -86,11 +89,13 @@ impl Env {
         let mut rng = Rng::new(seed);
         let scenario = match script {
             Some(script) => Scenario::draw_for(script, &mut rng),
+            None if seed >= FIRST_WIDE_SEED => Scenario::draw_wide(&mut rng),
             None => Scenario::draw(&mut rng),
         };
         Self {
             network: Network::new(scenario.latency, scenario.timing.heartbeat_timeout),
             store: Store::default(),
+            has_collectives: scenario.gathers,
             scenario,
             rng,
             agenda: Agenda::default(),
@@ -104,6 +109,7 @@ impl Env {
             store_calls_hang_until: Duration::ZERO,
             last_round_seen: Duration::ZERO,
             loads: BTreeSet::new(),
+            gatherings: BTreeMap::new(),
             gradients: 0,
             messages: Messages::default(),
             pool: Arc::new(Pool::new(1 << 20)),
@@ -168,7 +174,7 @@ impl Env {
     }
 
     /// Whether a call from a host to `peer` would be answered now.
-    fn answers(&self, peer: Incarnation, host: usize) -> bool {
+    pub fn answers(&self, peer: Incarnation, host: usize) -> bool {
         self.is_alive(peer)
             && !self.hosts[host_of(peer)].paused.contains(&self.now())
             && self.network.connects(host, host_of(peer), self.now())
@@ -181,7 +187,10 @@ impl Env {
 
     /// Whether a dial from `us` to `peer` would be refused.
     pub fn is_gone(&self, peer: Incarnation, us: Incarnation) -> bool {
-        !self.is_alive(peer) && self.network.connects(host_of(us), host_of(peer), self.now())
+        match self.network.connects(host_of(us), host_of(peer), self.now()) {
+            true => !self.is_alive(peer),
+            false => self.scenario.refuses,
+        }
     }
 
     /// Pings are not sent one by one. They arrive whenever their sender runs and has a path to us.
@@ -201,6 +210,10 @@ impl Env {
         {
             spent.messages += 1;
             spent.bytes += encode(message).len();
+        }
+        if self.scenario.refuses && self.is_gone(to, from) {
+            let delay = self.rng.up_to(self.scenario.latency);
+            return self.agenda.after(delay, Event::Process(from, Input::Suspect(to, Fault::Gone)));
         }
         let delivery = |packet| Event::Process(to, Input::Packet(from, packet));
         match self.network.carry(host_of(from), host_of(to), self.now(), &mut self.rng) {

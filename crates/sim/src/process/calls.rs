@@ -45,7 +45,7 @@ fn overhead(input: &Input) -> usize {
 }
 
 impl Process {
-    fn send_on_call(&mut self, to: &Peer, input: Input, env: &mut Env) {
+    pub(super) fn send_on_call(&mut self, to: &Peer, input: Input, env: &mut Env) {
         if let Some(spent) = &mut env.hosts[self.host()].spent {
             (spent.messages, spent.bytes) = (spent.messages + 1, spent.bytes + overhead(&input));
         }

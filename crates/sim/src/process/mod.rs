@@ -1,6 +1,7 @@
 //! One life of a worker: the production [`Worker`] over a [`Toy`], and a driver that decides nothing.
 
 mod calls;
+mod collectives;
 mod trainer;
 
 use std::fmt;
@@ -16,6 +17,8 @@ use ringsum_protocol::{
 
 use self::calls::OpenCalls;
 pub use self::calls::StateCall;
+pub use self::collectives::CollectiveCall;
+use self::collectives::Gatherer;
 use self::trainer::Trainer;
 use crate::agenda::{Event, Input};
 use crate::checker::promise;
@@ -40,6 +43,7 @@ pub struct Process {
     pub fuse: u64,
     trainer: Trainer,
     calls: OpenCalls,
+    gatherer: Gatherer,
     /// The last that it has acted on.
     ring: RingId,
     /// An attempt that we contributed to, and whose fate we do not know.
@@ -80,6 +84,7 @@ impl Process {
             fuse: u64::MAX,
             trainer: Trainer::default(),
             calls: OpenCalls::default(),
+            gatherer: Gatherer::default(),
             ring,
             unsettled: None,
             asked_in: None,
@@ -136,13 +141,13 @@ impl Process {
             }
             Input::Suspect(peer, fault) => {
                 env.breaking.remove(&(us, peer));
-                // Across a partition, an attempt to dial again only times out.
-                let within_reach = env.network.connects(self.host(), host_of(peer), now);
-                self.worker.link_failed(
-                    peer,
-                    if within_reach { fault } else { Fault::Silent },
-                    now,
-                );
+                // Across a partition, an attempt to dial again times out, or is refused.
+                let fault = match env.network.connects(self.host(), host_of(peer), now) {
+                    true => fault,
+                    false if env.scenario.refuses => Fault::Gone,
+                    false => Fault::Silent,
+                };
+                self.worker.link_failed(peer, fault, now);
             }
             Input::Read(result) => self.worker.store_read(result, now),
             Input::Swapped(result) => self.worker.store_swapped(result, now),
@@ -151,6 +156,7 @@ impl Process {
             Input::Reply(id, reply) => self.hear_reply(id, reply, env),
             Input::StateRequest(call) => self.take_state_request(*call, env),
             Input::StateResponse(response) => self.take_state_response(*response, env),
+            Input::Collective(call) => self.take_collective_call(*call, env),
             Input::Computed(id) => self.computed(id, env),
             Input::Order(order) => self.obey(order, env),
             Input::Tick(due) if due == self.next_tick => {
@@ -165,6 +171,7 @@ impl Process {
         self.worker.advance(now);
         self.follow_up(env);
         self.attend(env);
+        self.attend_collective(env);
 
         let due = self.worker.deadline().min(self.trainer.deadline()).max(now);
         if due < self.next_tick {
@@ -261,7 +268,12 @@ impl Process {
                 env.reached(Moment::Ready);
             }
             Output::Failed => self.exit(),
-            // Links have no queues here, and callers make no collectives.
+            Output::SendCollective { to, message } => self.send_collective(&to, message, env),
+            Output::CallAbsentee { to, keys } if env.has_collectives => {
+                self.call_absentee(&to, keys, env);
+            }
+            Output::QueryCollectives(keys) => self.query_collectives(keys, env),
+            // Links have no queues here.
             _ => {}
         }
     }

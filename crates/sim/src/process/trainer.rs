@@ -241,7 +241,15 @@ impl Process {
         }
     }
 
+    pub(super) fn go_on_after_collective(&mut self, env: &mut Env) {
+        self.make(Move::GoOn { catches_up: true }, env);
+        self.attend(env);
+    }
+
     fn make(&mut self, next: Move, env: &mut Env) {
+        if matches!(next, Move::GoOn { .. }) && env.now() >= self.trainer.hung_until && self.gather(env) {
+            return;
+        }
         let (now, trainer) = (env.now(), &mut self.trainer);
         match next {
             Move::GoOn { .. } if now < trainer.hung_until => {

@@ -78,6 +78,7 @@ impl World {
     fn begin_healing(&mut self) {
         note!(self.env, "THE FAULTS ARE OVER");
         self.staff();
+        (self.env.scenario.refuses, self.env.scenario.gathers) = (false, false);
         self.act = Act::Healing(self.watch());
     }
 
@@ -131,6 +132,7 @@ impl World {
         self.env.store.vouches_for(view.ring)
             && self.env.now() > self.env.store_calls_hang_until
             && self.env.loads.last().is_none_or(|&round| round <= sum.round)
+            && self.env.gatherings.range(sum.round + 1..).all(|(_, &is_made)| !is_made)
             && view.absent.is_empty()
             && view.members.len() == staff.len()
             && view.members.iter().all(settled)

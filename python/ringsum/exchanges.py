@@ -30,6 +30,8 @@ class Wait(NamedTuple):
     timeout: float
     quorum_timeout: float
     """For a ring that cannot go on."""
+    give_up_after: float | None = None
+    """With no agreed answer. By default `timeout`, which is too soon for a call that only polls."""
 
 
 class Call(NamedTuple):
@@ -102,7 +104,7 @@ def gather(
 
 def exchange(ring: Ring, round: int, index: int | None, data: bytes, wait: Wait) -> Answer:
     """One instance of the protocol. No `index` stands for the last."""
-    deadline = time.monotonic() + wait.timeout
+    deadline = time.monotonic() + (wait.give_up_after or wait.timeout)
     while True:
         try:
             parts, missing = ring._core.gather(round, index, data, wait.for_behind, wait.timeout)

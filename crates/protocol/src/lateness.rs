@@ -60,8 +60,6 @@ struct Edge {
 pub struct Lateness {
     pub round: u64,
     pub since: Duration,
-    /// When this member last came further with loading the model, which it needs for a gradient.
-    pub loading_moved: Duration,
     /// What this member knows at first hand.
     pub own: Laggards,
     edges: BTreeMap<usize, Edge>,
@@ -77,7 +75,6 @@ impl Lateness {
         Self {
             round,
             since: now,
-            loading_moved: Duration::ZERO,
             own: Laggards::default(),
             edges: neighbours.map(|neighbour| (neighbour, Edge::default())).collect(),
             sequence: 0,

@@ -29,6 +29,7 @@
 mod backend;
 mod backoff;
 mod blocked;
+mod breaks;
 mod catch_up;
 pub mod collective;
 mod commit_tree;
@@ -92,6 +93,6 @@ pub use view::{
     ResultDigest, RingId, View, WriteOff,
 };
 pub use worker::{
-    Call, Checkpoint, ChunkJob, Done, Goal, Level, MessageId, Milestone, Outcome, Output, Performed, Rates,
-    Record, Replay, Settings, Settle, Settled, Task, Turn, WaitLimit, Worker,
+    Call, Checkpoint, ChunkJob, Done, Goal, Level, MessageId, Milestone, Outcome, Output,
+    Performed, Rates, Record, Replay, Settings, Settle, Settled, Task, Turn, WaitLimit, Worker,
 };

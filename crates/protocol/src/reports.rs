@@ -45,6 +45,8 @@ pub enum Fault {
 pub struct Reports {
     /// Members are never more than a round apart, so there are few distinct reports.
     pub reports: BTreeMap<Report, MemberSet>,
+    /// The members that wait with a gradient, by its round and epoch.
+    pub epochs: BTreeMap<(u64, u64), MemberSet>,
     pub suspicions: Suspicions,
     /// Members whose watch groups miss their heartbeats. That is void for one that reports.
     pub overdue: MemberSet,
@@ -90,6 +92,9 @@ impl Reports {
         grew |= self.hearing.merge(&other.hearing) | self.suspicions.merge(&other.suspicions);
         for (&report, members) in &other.reports {
             grew |= self.reports.entry(report).or_default().merge(members);
+        }
+        for (&epoch, members) in &other.epochs {
+            grew |= self.epochs.entry(epoch).or_default().merge(members);
         }
         for (&successor, members) in &other.acks {
             grew |= self.acks.entry(successor).or_default().merge(members);
@@ -143,7 +148,8 @@ impl Reports {
     /// Whether it names only ranks in a ring of this size.
     pub fn fits(&self, members: usize) -> bool {
         let marks = [&self.proposers, &self.gone, &self.overdue, &self.lapsed, &self.hearing];
-        let mut sets = self.reports.values().chain(self.acks.values()).chain(marks);
+        let sets = self.reports.values().chain(self.epochs.values()).chain(self.acks.values());
+        let mut sets = sets.chain(marks);
         let ranks = self.excused.keys().chain(self.denials.keys());
         let mut ranks = ranks.chain(self.norms.keys().map(|(rank, _)| rank));
         sets.all(|set| set.fits(members))
@@ -164,11 +170,32 @@ impl Reports {
     }
 
     /// The results of `round` that members are ready with.
+    ///
+    /// Frames of two epochs may not even fit together, and then nobody ever is. So once every reporter
+    /// waits with a gradient, their epochs stand for the results that they would have had.
     pub fn ready_with(&self, round: u64) -> impl Iterator<Item = (ResultDigest, &MemberSet)> {
+        let mut results = Vec::from_iter(self.results(round));
+        let epochs = self.epochs.range((round, 0)..=(round, u64::MAX));
+        let waiting = epochs.clone().map(|(_, members)| members.len()).sum::<usize>();
+        if results.is_empty() && waiting == self.reporters().len() {
+            let result = |epoch| ResultDigest { epoch, ..ResultDigest::default() };
+            results.extend(epochs.map(|(&(_, epoch), members)| (result(epoch), members)));
+        }
+        results.into_iter()
+    }
+
+    fn results(&self, round: u64) -> impl Iterator<Item = (ResultDigest, &MemberSet)> {
         self.reports.iter().filter_map(move |(report, members)| match report.progress {
             Progress::Ready(result) if report.position.round == round => Some((result, members)),
             _ => None,
         })
+    }
+
+    /// Of any gradient for `round`.
+    pub fn latest_epoch(&self, round: u64) -> Option<u64> {
+        let waiting =
+            self.epochs.range((round, 0)..=(round, u64::MAX)).map(|(&(_, epoch), _)| epoch);
+        self.results(round).map(|(result, _)| result.epoch).chain(waiting).max()
     }
 
     /// The members that have been found dead or silent.

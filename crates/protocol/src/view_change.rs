@@ -18,6 +18,10 @@ const SETTLE: Duration = Duration::from_millis(20);
 const TIME_TO_ASK: Duration = Duration::from_secs(1);
 /// Even a member that is all alone looks at the store every few seconds.
 const MOST_FRAGMENTS: usize = 16;
+/// So many members keep trying the store at full pace. The rest pause twice as long after each try,
+/// so often, or a large ring that heals would find the store too busy to take its view.
+const EAGER_WRITERS: u32 = 8;
+const MOST_DOUBLINGS: u32 = 3;
 /// If more than this share of the ring is overdue, the fault is likelier the network's than theirs.
 const MOST_BYPASSED_PERCENT: usize = 3;
 
@@ -49,6 +53,7 @@ pub struct ViewChange {
     probed: Duration,
     probes: usize,
     tried_store: Option<Duration>,
+    tries: u32,
 }
 
 impl ViewChange {
@@ -72,6 +77,7 @@ impl ViewChange {
             probed: now,
             probes: 0,
             tried_store: None,
+            tries: 0,
         }
     }
 
@@ -185,8 +191,11 @@ impl ViewChange {
         let due = match (self.tried_store, self.complete_since) {
             (_, None) => false,
             (Some(at), _) => {
-                let pause = HEAD_START + Duration::from_millis(20) * self.writers_ahead();
-                now >= at + pause * self.fragments()
+                let ahead = self.writers_ahead();
+                let pause = HEAD_START + Duration::from_millis(20) * ahead;
+                let doublings =
+                    if ahead < EAGER_WRITERS { 0 } else { self.tries.min(MOST_DOUBLINGS) };
+                now >= at + pause * self.fragments() * (1 << doublings)
             }
             (None, Some(since)) => {
                 let suspected = self.reports.suspects().len() + self.reports.overdue.len();
@@ -197,7 +206,7 @@ impl ViewChange {
             }
         };
         if due {
-            self.tried_store = Some(now);
+            (self.tried_store, self.tries) = (Some(now), self.tries.saturating_add(1));
         }
         due
     }
@@ -261,6 +270,20 @@ mod tests {
     use super::*;
     use crate::reports::{Progress, Report};
     use crate::suspicions::Suspicion;
+
+    #[test]
+    fn a_large_ring_that_stays_blocked_asks_little_of_the_store() {
+        let (members, second) = (256, Duration::from_secs(1));
+        let reads_in_a_minute = |me| {
+            let mut change = ViewChange::new(me, members, Duration::ZERO, 3 * second);
+            let report = Report { position: Default::default(), progress: Progress::Partial };
+            change.reports.reports.insert(report, (0..members).collect());
+            change.complete_since = Some(Duration::ZERO);
+            (0..1200).filter(|&tick| change.try_store(tick * second / 20)).count()
+        };
+        assert!(reads_in_a_minute(0) > 200);
+        assert!((0..members).map(reads_in_a_minute).sum::<usize>() < 60 * 50);
+    }
 
     #[test]
     fn a_pause_before_a_fault_holds_back_a_writer_only_from_when_it_woke() {

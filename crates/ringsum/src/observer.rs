@@ -10,7 +10,7 @@ use ringsum_secure::{Secret, random};
 use ringsum_store::StoreError;
 use tokio::time::timeout;
 
-use crate::net::{DialError, Identity};
+use crate::net::{DialError, Identity, Patience};
 use crate::node::{SetUpLog, fetch_set_up_log};
 use crate::registry::Registry;
 use crate::rpc::{Request, Response, RpcClient, first_response, shuffled};
@@ -39,7 +39,8 @@ impl Observer {
             address: SocketAddr::from((Ipv4Addr::UNSPECIFIED, 0)),
             incarnation: Incarnation(random()),
         };
-        let identity = Identity { job: job.to_owned(), secret, me, dial_timeout: CALL_TIMEOUT };
+        let identity =
+            Identity { job: job.to_owned(), secret, me, patience: Patience::new(CALL_TIMEOUT) };
         Ok(Self { registry, rpc: RpcClient::new(identity), contact: Mutex::default() })
     }
 

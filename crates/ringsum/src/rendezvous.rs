@@ -17,7 +17,7 @@ use crate::Error;
 use crate::Level;
 use crate::config::Config;
 use crate::job_config::JobConfig;
-use crate::net::{Acceptor, DialError, Identity, Inbound, Purpose};
+use crate::net::{Acceptor, DialError, Identity, Inbound, Patience, Purpose};
 use crate::node::Parts;
 use crate::registry::Registry;
 use crate::rpc::{Request, Response, RpcClient, answer, first_response, next_request};
@@ -35,11 +35,14 @@ pub async fn find_job(
     let (worker, leftover) = (rpc.identity.me.clone(), workspace.residual.leftover(|_| true));
     let (me, job_config) = (Founder { worker, leftover }, JobConfig::of(config).encoded());
     // Participants that gave up on a busy host and dialled again would only make it busier.
-    let dial_timeout = rpc.identity.dial_timeout.max(enrol_every(config.quorum.workers));
+    let dial_timeout = config.dial_timeout().max(enrol_every(config.quorum.workers));
     let driver = Driver {
         config,
         registry,
-        rpc: RpcClient::new(Identity { dial_timeout, ..rpc.identity.clone() }),
+        rpc: RpcClient::new(Identity {
+            patience: Patience::new(dial_timeout),
+            ..rpc.identity.clone()
+        }),
         rendezvous: Mutex::new(Rendezvous::new(me, config.quorum, job_config, random())),
         due: Notify::new(),
         epoch: Instant::now(),

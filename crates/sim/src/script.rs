@@ -12,10 +12,12 @@
 //! crash W                      it dies between two of its next few effects
 //! pause W for 2s               the whole process
 //! hang W for 2s                its trainer
+//! stall W                      its next job on a chunk never ends
 //! leave W                      it waits for its flush for as long as that takes
 //! interrupt W                  its trainer takes its gradient back
 //! poison W                     its gradients are not finite, until it is evicted
 //! corrupt W                    all the history that it sends from now on fails its digest
+//! damage W                     each chunk that it is sent breaks its link, until the script's end
 //! suspect W                    all others find that their link to it has broken
 //! write-off W                  it proposes to write off an absent worker
 //! rollback                     every script loads a checkpoint, two rounds from now
@@ -80,6 +82,8 @@ pub(crate) enum Deed {
     Interrupt,
     Poison,
     Corrupt,
+    Damage,
+    Stall,
     Suspect,
     WriteOff,
 }
@@ -225,6 +229,8 @@ fn deed(verb: &str, lasts: Option<Duration>) -> Option<Deed> {
         ("interrupt", None) => Deed::Interrupt,
         ("poison", None) => Deed::Poison,
         ("corrupt", None) => Deed::Corrupt,
+        ("damage", None) => Deed::Damage,
+        ("stall", None) => Deed::Stall,
         ("suspect", None) => Deed::Suspect,
         ("write-off", None) => Deed::WriteOff,
         _ => return None,

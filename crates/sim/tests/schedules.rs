@@ -1,6 +1,6 @@
 //! A share of the schedules. `make simulate` runs a million.
 
-use ringsum_sim::{Harm, Trace, simulate, sweep};
+use ringsum_sim::{FIRST_WIDE_SEED, Harm, Trace, simulate, sweep};
 
 #[test]
 fn twenty_thousand_schedules_reach_every_fault_and_break_no_promise() {
@@ -18,6 +18,13 @@ fn twenty_thousand_schedules_reach_every_fault_and_break_no_promise() {
     );
     assert!(stats.resumable_calls > 50, "{stats:?}");
     assert!(stats.largest_ring >= 300);
+}
+
+#[test]
+fn collectives_have_one_answer_and_jobs_heal_though_firewalls_refuse() {
+    let (stats, failures) = sweep(FIRST_WIDE_SEED..FIRST_WIDE_SEED + 4_000, None, 4, 1);
+    assert_eq!(failures, []);
+    assert!(stats.collectives > 50_000 && stats.collectives_of_short_rings > 100, "{stats:?}");
 }
 
 #[test]

@@ -24,6 +24,13 @@ impl Consensus {
     pub fn suspect(&mut self, peer: Incarnation, fault: Fault, now: Duration) {
         let (Some(suspect), observer) = (self.view.rank_of(peer), self.rank) else { return };
         let is_neighbour = self.neighbours.contains(&suspect);
+        let has_spoilt_attempt = fault == Fault::Broken && is_neighbour && self.handed_in.is_some();
+        if has_spoilt_attempt && self.breaks.note(peer, self.view.ring, now) {
+            match self.breaks.are_ours() {
+                true => self.excuse(Reason::Partitioned, now),
+                false => self.accuse(peer, now),
+            }
+        }
         let Some(change) = self.stop(now) else { return };
         change.gossip.forget(suspect);
         let reports = &mut change.reports;
@@ -37,7 +44,8 @@ impl Consensus {
             }
             Fault::Gone => {
                 if reports.denials.contains_key(&suspect) && !reports.gone.contains(suspect) {
-                    change.gossip.has_news |= reports.suspicions.raise(Suspicion { suspect, observer });
+                    change.gossip.has_news |=
+                        reports.suspicions.raise(Suspicion { suspect, observer });
                 }
                 if change.believes_refusal(suspect, now) {
                     change.gossip.has_news |= change.reports.gone.insert(suspect);
@@ -58,6 +66,11 @@ impl Consensus {
         let Some(change) = self.stop(now) else { return };
         change.accused.insert(suspect);
         change.gossip.has_news |= change.reports.suspicions.raise(Suspicion { suspect, observer });
+    }
+
+    /// A member has sent a frame that does not fit our attempt. Its link is not to blame.
+    pub fn reject_frame(&mut self, now: Duration) {
+        self.stop(now);
     }
 
     /// A collective waits for every member of a ring that has stopped.
@@ -92,6 +105,8 @@ impl Consensus {
     pub fn excuse(&mut self, reason: Reason, now: Duration) {
         let me = self.rank;
         self.stop(now);
+        // A ring that cannot do without us is given a whole `step_timeout` before we ask again.
+        self.kept_waiting = Duration::ZERO;
         self.report_norms([me]);
         let Some(change) = self.stop(now) else { return };
         if change.reports.excused.insert(me, reason) == Some(reason) {
@@ -137,6 +152,11 @@ impl Consensus {
             if !self.proposals.is_empty() {
                 change.reports.proposers.insert(self.rank);
             }
+            if let Some(epoch) = self.epoch.filter(|_| self.handed_in.is_some()) {
+                let round = self.position.round;
+                change.reports.epochs.entry((round, epoch)).or_default().insert(self.rank);
+            }
+            self.kept_waiting = self.waited_for_us(now);
             self.phase = Phase::Stopped(Box::new(change));
             self.lateness = None;
             self.detector.note_stop();
@@ -158,9 +178,11 @@ impl Consensus {
             self.excuse(Reason::Idle, now);
         }
         let round = self.position.round;
-        if let Progress::Ready(ours) = self.progress
-            && reports.ready_with(round).any(|(theirs, _)| theirs.epoch > ours.epoch)
-        {
+        let ours = match self.progress {
+            Progress::Ready(ours) => Some(ours.epoch),
+            _ => self.epoch.filter(|_| self.handed_in.is_some()),
+        };
+        if ours.is_some() && reports.latest_epoch(round) > ours {
             if round == 0 {
                 return self.outputs.push_back(Output::MissedCheckpoint);
             }
@@ -350,7 +372,7 @@ impl Consensus {
 
         let proposals = std::mem::take(&mut self.proposals);
         let Some(rank) = rank else {
-            self.phase = Phase::Outside;
+            (self.phase, self.kept_waiting) = (Phase::Outside, Duration::ZERO);
             self.detector.enter_view(None, now);
             // We may be the only one to know, if we wrote this view ourselves.
             // A worker that has left will not be there to be asked for it.

@@ -24,6 +24,7 @@ use self::abstaining::Skipping;
 use self::leaving::Leaving;
 use crate::backoff::Backoff;
 use crate::blocked::Blocked;
+use crate::breaks::Breaks;
 use crate::commit_tree::{self, Summary, Votes};
 use crate::decide::Proposal;
 use crate::detector::Detector;
@@ -142,7 +143,14 @@ pub struct Consensus {
     handed_in: Option<Duration>,
     /// When it had begun to, if it has since taken back a gradient that had all left.
     left_standing: Option<Duration>,
+    /// The epoch of our caller's gradient for this round, once an attempt has read it.
+    epoch: Option<u64>,
     lateness: Option<Lateness>,
+    /// For how long earlier rings have waited for our caller's gradient for this round.
+    kept_waiting: Duration,
+    /// When it last came further with loading the model, which it needs for a gradient.
+    loading_moved: Duration,
+    breaks: Breaks,
     detector: Detector,
     skipping: Skipping,
     pub(crate) backoff: Backoff,
@@ -180,7 +188,11 @@ impl Consensus {
             unsettled: false,
             handed_in: None,
             left_standing: None,
+            epoch: None,
             lateness: None,
+            kept_waiting: Duration::ZERO,
+            loading_moved: Duration::ZERO,
+            breaks: Breaks::default(),
             detector: Detector::new(timing.heartbeat_timeout, now),
             skipping: Skipping::default(),
             backoff: Backoff::default(),
@@ -303,6 +315,7 @@ impl Consensus {
             "a ring cannot have committed a round without one of its members"
         );
         (self.position, self.handed_in, self.unsettled) = (position, None, false);
+        (self.epoch, self.kept_waiting) = (None, Duration::ZERO);
         self.skipping.participation.catch_up();
         // The next ring needs a member that is caught up, and we may since have become the only
         // one.

@@ -22,7 +22,13 @@ impl Consensus {
     /// Our caller has handed in its whole gradient, and waits.
     pub fn hand_in(&mut self, now: Duration) {
         self.handed_in.get_or_insert(now);
+        self.kept_waiting = Duration::ZERO;
         self.skipping.participation.hand_in(now);
+    }
+
+    /// An attempt has begun to read our caller's gradient, which is of this epoch.
+    pub fn note_epoch(&mut self, epoch: u64) {
+        self.epoch = Some(epoch);
     }
 
     /// Our caller has taken its gradient back. If part of it was `sent`, the attempt starts over.
@@ -31,6 +37,7 @@ impl Consensus {
     /// driver then goes on to decode and vote, for which it needs nothing of the caller.
     pub fn withdraw(&mut self, sent: bool, now: Duration) {
         let handed_in = self.handed_in.take();
+        self.epoch = None;
         self.skipping.participation.withdraw();
         if !sent || self.role() != Role::Contributes {
             return;
@@ -158,7 +165,8 @@ impl Consensus {
         self.position = self.position.after(self.view.ring, result);
         self.norms.commit();
         self.progress = Progress::Partial;
-        self.handed_in = None;
+        (self.handed_in, self.epoch, self.kept_waiting) = (None, None, Duration::ZERO);
+        self.breaks.note_commit();
         self.lateness.take_if(|lateness| lateness.round < self.position.round);
         if let Phase::Stepping(votes) = &mut self.phase {
             *votes = Votes::default();
@@ -205,14 +213,28 @@ impl Consensus {
     /// Whether our caller has stayed away for most of a `step_timeout` that the round has waited.
     /// That we abstain is no excuse, since the next view may be unable to skip us.
     pub(super) fn is_idle_too(&self, now: Duration) -> bool {
-        let is_long = |late: &Lateness| now >= late.since + self.timing.step_timeout / 2;
+        let is_long =
+            |late: &Lateness| now + self.kept_waiting >= late.since + self.timing.step_timeout / 2;
         let is_away = self.is_awaited() || self.waiting_since().is_none();
         is_away && self.lateness.as_ref().is_some_and(is_long)
     }
 
     /// Our caller was still making progress with loading the model `at` this time, and so not idle.
     pub fn note_loading(&mut self, at: Duration) {
-        self.lateness.iter_mut().for_each(|lateness| lateness.loading_moved = at);
+        if at > std::mem::replace(&mut self.loading_moved, at) {
+            self.kept_waiting = Duration::ZERO;
+        }
+    }
+
+    /// For how long this round has been slow for want of our caller. A view change only pauses that.
+    pub(super) fn waited_for_us(&self, now: Duration) -> Duration {
+        let since = |late: &Lateness| late.since.max(self.loading_moved + self.slow_after());
+        let since = self.lateness.as_ref().filter(|_| self.is_awaited()).map(since);
+        self.kept_waiting + since.map_or(Duration::ZERO, |since| now.saturating_sub(since))
+    }
+
+    fn slow_after(&self) -> Duration {
+        (self.timing.step_timeout / 4).min(Duration::from_secs(2))
     }
 
     /// Whether a slow round is waiting for our caller.
@@ -250,7 +272,7 @@ impl Consensus {
     }
 
     fn watch_lateness(&mut self, now: Duration) {
-        let slow_after = (self.timing.step_timeout / 4).min(Duration::from_secs(2));
+        let slow_after = self.slow_after();
         // A caller that first waited in vain for the round to go on without it has waited that too.
         let sat_out = self.skipping.participation.sat_out();
         let waited = self.waiting_since().map(|at| now - at + sat_out);
@@ -259,11 +281,10 @@ impl Consensus {
         {
             self.lateness_of(self.position.round, now).backdate(age.min(sat_out), now);
         }
-        let is_awaited = self.is_awaited();
+        let (is_awaited, waited_for_us) = (self.is_awaited(), self.waited_for_us(now));
         let Some(lateness) = &mut self.lateness else { return };
         lateness.own.late = is_awaited.then_some(self.rank).into_iter().collect();
-        let since = lateness.since.max(lateness.loading_moved + slow_after);
-        if is_awaited && now + slow_after >= since + self.timing.step_timeout {
+        if is_awaited && slow_after + waited_for_us >= self.timing.step_timeout {
             return self.excuse(Reason::Idle, now);
         }
         for (neighbour, notice) in lateness.notices(now, slow_after) {

@@ -185,6 +185,10 @@ pub enum Response {
         is_stuck: bool,
     },
     Done,
+    /// Its caller has been at one task for `step_timeout`, so many times over.
+    Overdue {
+        times: u32,
+    },
 }
 
 /// Why a request got no response.

@@ -214,6 +214,9 @@ pub struct Transfer {
     waiting: Vec<Waiting>,
     /// The request whose chunk the caller is reading, and the digest to send with it.
     reading: Option<(u64, Option<u64>)>,
+    /// When the caller began the task that it is at, and how long one may take.
+    at_task_since: Option<Duration>,
+    task_limit: Option<Duration>,
     is_half_loaded: bool,
     progressed: Option<Duration>,
     outbox: Outbox,
@@ -224,6 +227,17 @@ impl Transfer {
     /// stays for the others until nothing has moved for `patience`.
     pub fn founder(first: Arc<View>, rank: usize, patience: Duration, now: Duration) -> Self {
         Self { joiner: Some(Joiner::founder(first, rank, patience, now)), ..Self::default() }
+    }
+
+    /// Joiners are told of a task that takes longer, as one that hangs in a driver does.
+    pub fn limit_tasks_to(&mut self, limit: Duration) {
+        self.task_limit = Some(limit);
+    }
+
+    /// How many times over the caller's task has taken its limit.
+    fn times_overdue(&self, now: Duration) -> u32 {
+        let taken = self.at_task_since.map(|since| now.saturating_sub(since));
+        taken.zip(self.task_limit).map_or(0, |(taken, limit)| taken.div_duration_f32(limit) as u32)
     }
 
     pub fn poll(&mut self) -> Option<Output> {
@@ -315,12 +329,18 @@ impl Transfer {
             joiner.tick(is_present, context, &mut self.outbox);
         }
         self.donor.tick(context);
+        let overdue = self.times_overdue(now);
         for waiting in std::mem::take(&mut self.waiting) {
             let response = match self.reply(&waiting, context) {
                 Reply::Now(response) => response,
                 _ if now < waiting.until => {
                     self.waiting.push(waiting);
                     continue;
+                }
+                Reply::Later(_)
+                    if overdue > 0 && matches!(waiting.request, Request::Offer { .. }) =>
+                {
+                    Response::Overdue { times: overdue }
                 }
                 Reply::Later(response) => response,
                 Reply::Describe | Reply::Read(..) => Response::NotYet,
@@ -402,6 +422,17 @@ impl Transfer {
         has_handed_in: bool,
         context: &Context,
     ) -> Option<Task> {
+        let task = self.find_task(seen, has_handed_in, context);
+        self.at_task_since = task.as_ref().map(|_| context.now);
+        task
+    }
+
+    fn find_task(
+        &mut self,
+        seen: Position,
+        has_handed_in: bool,
+        context: &Context,
+    ) -> Option<Task> {
         let now = context.now;
         let last = self.call.take().filter(|call| call.seen == seen && call.is_recent(now));
         let (since, awaits_member) =
@@ -442,6 +473,7 @@ impl Transfer {
     }
 
     pub fn done(&mut self, outcome: Outcome, now: Duration) {
+        self.at_task_since = None;
         let broadcast = self.joiner.as_mut().and_then(|joiner| joiner.broadcast.as_mut());
         match outcome {
             Outcome::Described(outline) => {

@@ -1,7 +1,8 @@
 //! Finds a member that will offer a snapshot: the joiner's *sponsor*.
 //!
 //! All joiners ask the members in the same order, so they meet at one sponsor and share a snapshot.
-//! A sponsor that is working on it is never given up, since each one asked may stop to save.
+//! Each one asked may stop to save, so a sponsor that is working on it is given up only after
+//! `step_timeout`. The next is given twice as long, since it may be the state that is slow.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -26,6 +27,7 @@ pub struct Search {
     asked: Option<Incarnation>,
     rests_until: Duration,
     failures: u32,
+    given_up: u32,
     /// The first in the queue is away, so we look round for a member that is idle.
     is_away: bool,
     probes: usize,
@@ -46,6 +48,7 @@ impl Search {
             asked: None,
             rests_until: context.now,
             failures: 0,
+            given_up: 0,
             is_away: false,
             probes: 0,
             next_probe: context.now,
@@ -146,6 +149,11 @@ impl Search {
                 self.move_on();
             }
             Ok(Response::Unready) => self.move_on(),
+            Ok(Response::Overdue { times }) if *times >= 1 << self.given_up.min(16) => {
+                self.given_up += 1;
+                self.trouble = Some(format!("{name} is stuck in copying its state"));
+                self.move_on();
+            }
             Ok(response) => {
                 self.is_away = matches!(response, Response::Away);
                 self.rests_until = now + PAUSE;

@@ -562,7 +562,9 @@ impl WaitLimit {
         }
         // A store that is down is likely to be back soon.
         let limit = match worker.consensus.blocked() {
-            Some(Blocked::StoreUnreachable(_)) => worker.settings.timing.step_timeout.max(patience),
+            Some(Blocked::StoreUnreachable(_)) if !is_overdue => {
+                worker.settings.timing.step_timeout.max(patience)
+            }
             _ => patience,
         };
         trouble.filter(|_| self.troubled_since.is_some_and(|at| now - at >= limit))

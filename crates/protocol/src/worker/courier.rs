@@ -109,7 +109,8 @@ impl Courier {
             return false;
         }
         let (key, view, _) = id;
-        let mut failed = self.undelivered.remove(&to).filter(|((k, v, _), _)| (*k, *v) == (key, view));
+        let mut failed =
+            self.undelivered.remove(&to).filter(|((k, v, _), _)| (*k, *v) == (key, view));
         if has_timed_out {
             // Messages of several kinds may be out at once, and fail together.
             let (first, count) = failed.get_or_insert((id, 0));

@@ -117,7 +117,13 @@ impl<B: Backend> Worker<B> {
     }
 
     /// A refusal has not `timed_out`: the ring's own link finds out what it means.
-    pub fn collective_sent(&mut self, to: Incarnation, id: MessageId, timed_out: bool, now: Duration) {
+    pub fn collective_sent(
+        &mut self,
+        to: Incarnation,
+        id: MessageId,
+        timed_out: bool,
+        now: Duration,
+    ) {
         let (_, view, _) = id;
         if self.courier.sent(to, id, timed_out) && view == self.consensus.view().ring.number {
             self.consensus.accuse(to, now);
@@ -145,14 +151,18 @@ impl<B: Backend> Worker<B> {
     }
 
     pub fn next_job(&mut self) -> Option<ChunkJob<B>> {
-        self.exchange.next_job(&self.consensus, self.delivery.submission.as_ref(), &self.backend)
+        let submission = self.delivery.submission.as_ref();
+        let job = self.exchange.next_job(&self.consensus, submission, &self.backend);
+        job.inspect(|_| self.watchdog.note_begun())
     }
 
     pub fn next_settlement(&mut self) -> Option<Settle> {
-        self.failure.is_none().then(|| self.settling.next(&self.consensus))?
+        let settle = self.failure.is_none().then(|| self.settling.next(&self.consensus))?;
+        settle.inspect(|_| self.watchdog.note_begun())
     }
 
     pub fn settled(&mut self, Settled { erased, norm }: Settled) {
+        self.watchdog.note_done();
         self.settling.done();
         norm.into_iter().for_each(|norm| self.consensus.set_residual_norm(norm));
         match erased {

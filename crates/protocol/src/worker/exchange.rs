@@ -17,7 +17,6 @@ use crate::encoding::encode;
 use crate::frame::{Frame, Label};
 use crate::history::shard::{Round, result_digest};
 use crate::refusal::Refusal;
-use crate::reports::Fault;
 use crate::roll::Roll;
 use crate::skipping::Role;
 use crate::view::{Attempt, Incarnation, Position, ResultDigest, View};
@@ -170,6 +169,7 @@ impl<B: Backend> Reduction<B> {
         let (digests, mut run) = (vec![0; routing.chunks.len()], Run::new(routing, now));
         let mut is_finished = true;
         if let Some(submission) = submission {
+            consensus.note_epoch(backend.read().epoch());
             submission.attempts += 1;
             is_finished = submission.finished.is_some();
             let gradients = submission.gradients.iter().enumerate();
@@ -237,7 +237,7 @@ impl<B: Backend> Reduction<B> {
             }
         };
         if !is_sound {
-            consensus.suspect(from, Fault::Broken, now);
+            consensus.reject_frame(now);
         }
     }
 

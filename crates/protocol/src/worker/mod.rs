@@ -15,8 +15,8 @@
 //! This file makes the vote, acts on each commit and each new view, and passes word between the
 //! parts. Each of those owns its state: [`Consensus`], [`CatchUp`], `exchange` (the attempt under
 //! way), `delivery` (the caller's rounds), `settling` (the residual's version), `snapshots` (state
-//! transfer), `courier` (collectives), `inquiry` (a slow link) and `watch` (the log). `events` is
-//! what a driver may tell them and ask.
+//! transfer), `courier` (collectives), `inquiry` (a slow link), `watchdog` (work that hangs) and
+//! `watch` (the log). `events` is what a driver may tell them and ask.
 
 mod call;
 mod courier;
@@ -29,6 +29,7 @@ mod output;
 mod settling;
 mod snapshots;
 mod watch;
+mod watchdog;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -52,6 +53,7 @@ use self::settling::Settling;
 pub use self::settling::{Settle, Settled};
 use self::snapshots::Snapshots;
 use self::watch::Watch;
+use self::watchdog::Watchdog;
 use crate::backend::{Backend, Sums};
 use crate::catch_up::{Action, CatchUp, Local};
 use crate::collective::{Collectives, Limits, Progress};
@@ -69,6 +71,8 @@ use crate::view::{Peer, Reason, ResidualVersion, RingId, View, WriteOff};
 
 /// Of the answers to collectives that are kept for workers that replay.
 const ANSWERS_KEPT_BYTES: usize = 64 << 20;
+/// However short `step_timeout` is, a busy machine may keep a thread from its work for a while.
+const LEAST_STUCK_AFTER: Duration = Duration::from_secs(6);
 
 pub struct Settings {
     pub job: String,
@@ -110,6 +114,7 @@ pub struct Worker<B: Backend> {
     courier: Courier,
     inquiry: Inquiry,
     watch: Watch,
+    watchdog: Watchdog,
     outbox: Outbox,
     ticked: Duration,
     /// The ring in which we have been found caught up.
@@ -148,11 +153,12 @@ impl<B: Backend> Worker<B> {
         consensus.set_spared(settings.is_spared(&me.name, None));
         let mut catch_up = CatchUp::new(&consensus, settings.shares_model, history);
         let founder = consensus.rank().filter(|_| settings.same_start && view.members.len() > 1);
-        let transfer = founder.map_or_else(Transfer::default, |rank| {
+        let mut transfer = founder.map_or_else(Transfer::default, |rank| {
             catch_up.want_snapshot(view.start.round);
             Transfer::founder(view.clone(), rank, settings.join_timeout, now)
         });
         let Timing { step_timeout, heartbeat_timeout, .. } = settings.timing;
+        transfer.limit_tasks_to(step_timeout);
         let limits = Limits { step_timeout, heartbeat_timeout, kept_bytes: ANSWERS_KEPT_BYTES };
         Self {
             exchange: Reduction::new(settings.gradient_bytes),
@@ -162,6 +168,7 @@ impl<B: Backend> Worker<B> {
             courier: Courier::new(Collectives::new(me, view, limits)),
             inquiry: Inquiry::default(),
             watch: Watch::default(),
+            watchdog: Watchdog::default(),
             outbox: Outbox::default(),
             ticked: now,
             caught_up_in: None,
@@ -194,6 +201,7 @@ impl<B: Backend> Worker<B> {
         sample: impl FnOnce(&Consensus, bool) -> Vec<LinkSample>,
         now: Duration,
     ) {
+        self.fail_if_stuck(now);
         let Self { consensus, catch_up, watch, outbox, .. } = self;
         self.ticked = now;
         if now >= consensus.next_look() {
@@ -205,6 +213,22 @@ impl<B: Backend> Worker<B> {
         // A collective may be waiting for an absentee, and would take it for gone.
         if consensus.rank() == Some(0) && !self.courier.machine.is_active() {
             watch.write_off_the_long_absent(consensus, self.settings.write_off_after, now);
+        }
+    }
+
+    /// To be evicted would not do: the thread holds the backend, which we could never use again.
+    fn fail_if_stuck(&mut self, now: Duration) {
+        let Settings { timing, join_timeout, .. } = self.settings;
+        // To settle may be to read the whole file, as `join` does.
+        let least = if self.settling.is_busy { join_timeout } else { Duration::ZERO };
+        let limit = timing.step_timeout.max(least).max(LEAST_STUCK_AFTER);
+        if self.watchdog.tick(now.saturating_sub(self.ticked)) >= limit && self.failure.is_none() {
+            self.fail(Error::Failed(format!(
+                "a thread of this worker has been stuck on its gradient or its residual for {} s, \
+                 so the others go on without it; check its accelerator and the disk under \
+                 state_dir, then restart it",
+                limit.as_secs()
+            )));
         }
     }
 
@@ -386,6 +410,7 @@ impl<B: Backend> Worker<B> {
         traffic: impl FnOnce(&Consensus) -> Traffic,
         now: Duration,
     ) {
+        self.watchdog.note_done();
         let Self { consensus, exchange, outbox, .. } = self;
         let Some(values) = exchange.complete(consensus, done, &self.backend, outbox, now) else {
             return;

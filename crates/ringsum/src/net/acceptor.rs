@@ -12,6 +12,7 @@ use socket2::SockRef;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
+use super::Patience;
 use crate::VERSION;
 
 const GREETING_LIMIT_BYTES: usize = 16 << 10;
@@ -53,7 +54,7 @@ pub struct Identity {
     pub job: String,
     pub secret: Secret,
     pub me: Peer,
-    pub dial_timeout: Duration,
+    pub patience: Patience,
 }
 
 impl Identity {
@@ -78,7 +79,7 @@ impl Identity {
                 sleep(REDIAL_AFTER).await;
             }
         };
-        timeout(self.dial_timeout, keep_trying).await.unwrap_or(Err(DialError::Silent))
+        self.patience.wait_for(keep_trying).await.unwrap_or(Err(DialError::Silent))
     }
 
     /// Both ends speak at once, so this costs no round trip of its own.
@@ -150,8 +151,11 @@ impl Acceptor {
 
     async fn welcome(identity: Identity, mut stream: Stream) -> Option<Inbound> {
         let us = identity.me.incarnation;
-        let theirs =
-            timeout(GREETING_TIMEOUT, identity.greet(&mut stream, Purpose::Call, us)).await;
+        let theirs = timeout(
+            GREETING_TIMEOUT.max(identity.patience.get()),
+            identity.greet(&mut stream, Purpose::Call, us),
+        )
+        .await;
         let (worker, purpose, wanted) = identity.recognise(theirs.ok()?.ok()?).ok()?;
         (wanted == us).then_some(Inbound { worker, purpose, stream })
     }

@@ -45,6 +45,7 @@ pub struct Links<L> {
     sinks: HashSet<Incarnation>,
     pub tail_probe: Arc<TailProbe>,
     counted_losses: Instant,
+    read_round_trips: Instant,
     identity: Identity,
     listener: Weak<L>,
     runtime: Handle,
@@ -58,6 +59,7 @@ impl<L: Listen> Links<L> {
             sinks,
             tail_probe,
             counted_losses: Instant::now(),
+            read_round_trips: Instant::now(),
             identity,
             listener,
             runtime,
@@ -187,6 +189,16 @@ impl<L: Listen> Links<L> {
         if meters().any(Meter::has_lost_packets) {
             self.tail_probe.enable();
             meters().for_each(Meter::resend_soon);
+        }
+    }
+
+    /// Dials and calls cross the same queues as the open links.
+    pub fn adapt_to_queues(&mut self) {
+        if self.read_round_trips.elapsed() >= READ_ROUND_TRIPS_AFTER {
+            self.read_round_trips = Instant::now();
+            let meters = self.peers.values().flatten().map(|watched| &watched.link.meter);
+            let longest = meters.map(Meter::longest_round_trip).max();
+            self.identity.patience.note_round_trip(longest.unwrap_or_default());
         }
     }
 

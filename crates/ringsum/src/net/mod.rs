@@ -8,8 +8,10 @@ mod frame;
 mod link;
 mod links;
 mod meter;
+mod patience;
 mod tail_probe;
 
+pub use self::patience::Patience;
 pub use acceptor::{Acceptor, DialError, Identity, Inbound, Purpose};
 pub use link::{Link, Listen};
 pub use links::Links;

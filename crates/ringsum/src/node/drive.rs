@@ -61,6 +61,7 @@ impl Node {
             Output::Ping { idle_for } => {
                 links.ping(idle_for, |peer| consensus.neighbours().any(|w| w.incarnation == peer));
                 links.adapt_to_losses();
+                links.adapt_to_queues();
             }
             Output::Disconnect(peer) => links.disconnect(peer),
             Output::Ring { sinks, .. } => {

@@ -13,7 +13,7 @@ use crate::Error;
 use crate::backend::Workspace;
 use crate::config::Config;
 use crate::descriptors;
-use crate::net::{Acceptor, Identity};
+use crate::net::{Acceptor, Identity, Patience};
 use crate::node::{Node, Parts};
 use crate::registry::Registry;
 use crate::rendezvous::find_job;
@@ -142,7 +142,7 @@ async fn open(config: &Config, workspace: Workspace, deadline: Instant) -> Resul
         job: config.job.clone(),
         secret: config.secret.clone(),
         me: Peer { name, rack, address, incarnation: Incarnation(random()) },
-        dial_timeout: config.dial_timeout(),
+        patience: Patience::new(config.dial_timeout()),
     };
     let (acceptor, rpc) = (Acceptor::new(listener, identity.clone()), RpcClient::new(identity));
     Ok(Parts { config: config.clone(), workspace, rpc, registry, acceptor })

@@ -40,10 +40,11 @@ impl RpcClient {
     }
 
     pub async fn call(&self, whom: &Peer, request: &Request) -> Result<Response, DialError> {
+        let patience = self.identity.patience.get();
         let stall = match request {
-            Request::CatchUp(Query::History(_) | Query::DialBack) => 2 * self.identity.dial_timeout,
-            Request::Probe => BULK_STALL.max(2 * self.identity.dial_timeout),
-            _ => self.identity.dial_timeout,
+            Request::CatchUp(Query::History(_) | Query::DialBack) => 2 * patience,
+            Request::Probe => BULK_STALL.max(2 * patience),
+            _ => patience,
         };
         let exchange = async |mut line: Stream| -> Option<io::Result<Response>> {
             let progress = Progress::default();

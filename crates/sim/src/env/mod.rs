@@ -71,6 +71,8 @@ pub struct Env {
     pub votes: u64,
     /// Who has yet to learn that its connection to whom has lost a message.
     pub breaking: BTreeSet<(Incarnation, Incarnation)>,
+    /// The hosts whose cards damage large packets.
+    pub damaged: BTreeSet<usize>,
     pub store_calls_hang_until: Duration,
     /// When a caller was first given the latest round.
     pub last_round_seen: Duration,
@@ -106,6 +108,7 @@ impl Env {
             ambush: None,
             votes: 0,
             breaking: BTreeSet::new(),
+            damaged: BTreeSet::new(),
             store_calls_hang_until: Duration::ZERO,
             last_round_seen: Duration::ZERO,
             loads: BTreeSet::new(),
@@ -211,9 +214,13 @@ impl Env {
             spent.messages += 1;
             spent.bytes += encode(message).len();
         }
-        if self.scenario.refuses && self.is_gone(to, from) {
+        if self.scenario.refuses && !self.network.connects(host_of(from), host_of(to), self.now()) {
             let delay = self.rng.up_to(self.scenario.latency);
             return self.agenda.after(delay, Event::Process(from, Input::Suspect(to, Fault::Gone)));
+        }
+        if matches!(packet, Packet::Chunk(_)) && self.damaged.contains(&host_of(to)) {
+            self.notice_break(to, from);
+            return self.notice_break(from, to);
         }
         let delivery = |packet| Event::Process(to, Input::Packet(from, packet));
         match self.network.carry(host_of(from), host_of(to), self.now(), &mut self.rng) {

@@ -77,7 +77,8 @@ impl Process {
     pub(super) fn send_collective(&mut self, to: &Peer, message: Message, env: &mut Env) {
         let (peer, id) = (to.incarnation, message.id());
         let timed_out = !env.answers(peer, self.host()) && !env.is_gone(peer, self.id());
-        let takes = if timed_out { env.scenario.timing.heartbeat_timeout } else { env.scenario.latency };
+        let takes =
+            if timed_out { env.scenario.timing.heartbeat_timeout } else { env.scenario.latency };
         env.agenda.after(takes, self.for_us(CollectiveCall::Sent { to: peer, id, timed_out }));
         self.call_about_collective(to, CollectiveCall::Message(self.id(), message), env);
     }
@@ -89,7 +90,8 @@ impl Process {
             true => (env.scenario.latency, Unreachable::Gone),
             false => (env.scenario.timing.heartbeat_timeout, Unreachable::Silent),
         };
-        env.agenda.after(takes, self.for_us(CollectiveCall::Report { from, call, report: Err(why) }));
+        env.agenda
+            .after(takes, self.for_us(CollectiveCall::Report { from, call, report: Err(why) }));
         let asking = CollectiveCall::AskForReport { from: self.me.clone(), call, keys };
         self.call_about_collective(to, asking, env);
     }

@@ -41,6 +41,7 @@ pub struct Process {
     toy: Arc<RwLock<Toy>>,
     /// The number of effects on the world that it has left, so that it can die between any two.
     pub fuse: u64,
+    pub loses_next_job: bool,
     trainer: Trainer,
     calls: OpenCalls,
     gatherer: Gatherer,
@@ -82,6 +83,7 @@ impl Process {
             toy,
             me,
             fuse: u64::MAX,
+            loses_next_job: false,
             trainer: Trainer::default(),
             calls: OpenCalls::default(),
             gatherer: Gatherer::default(),
@@ -198,6 +200,9 @@ impl Process {
             if let Some(settle) = self.worker.next_settlement() {
                 self.worker.settled(settle.perform(&self.toy));
             } else if let Some(job) = self.worker.next_job() {
+                if std::mem::take(&mut self.loses_next_job) {
+                    continue;
+                }
                 let done = job.perform(&self.toy.read(), &env.pool, &self.me.name);
                 self.worker.complete(done, |_| Default::default(), env.now());
             } else {

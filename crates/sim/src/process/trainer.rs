@@ -247,7 +247,10 @@ impl Process {
     }
 
     fn make(&mut self, next: Move, env: &mut Env) {
-        if matches!(next, Move::GoOn { .. }) && env.now() >= self.trainer.hung_until && self.gather(env) {
+        if matches!(next, Move::GoOn { .. })
+            && env.now() >= self.trainer.hung_until
+            && self.gather(env)
+        {
             return;
         }
         let (now, trainer) = (env.now(), &mut self.trainer);

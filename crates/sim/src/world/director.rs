@@ -67,6 +67,7 @@ impl World {
             (self.director.since, self.director.next_step) = (self.env.now(), self.next_step());
             if !self.director.is_at_work() {
                 self.env.network.heal();
+                self.env.damaged.clear();
                 // A connection that lost a message may take this long to break.
                 self.disturb_until(self.env.now() + self.env.scenario.timing.heartbeat_timeout);
             }
@@ -162,6 +163,14 @@ impl World {
                 self.tell(host, Input::Order(Order::Poison));
             }
             Deed::Corrupt => self.env.hosts[host].corrupts_history = true,
+            Deed::Damage => {
+                self.count(Harm::Storm);
+                self.env.damaged.insert(host);
+            }
+            Deed::Stall => {
+                self.count(Harm::Hang);
+                self.processes.get_mut(&host).into_iter().for_each(|it| it.loses_next_job = true);
+            }
             Deed::WriteOff => self.inflict(Harm::WriteOff, host, now..now),
             Deed::Suspect => {
                 self.count(Harm::FalseSuspicion);

@@ -171,6 +171,7 @@ impl World {
         let view = Arc::new(bootstrap(&founders, env.scenario.quorum, env.rng.bits()));
         let resumes = env.stats.faults.contains_key(&Harm::JobRestart) && env.rng.percent(50);
         env.loads = resumes.then_some(0).into_iter().collect();
+        env.gatherings.clear();
         env.store.backups.clear();
         env.write_view(view.clone());
         env.checker.bootstrapped(&view, &founders);

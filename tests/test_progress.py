@@ -1,0 +1,161 @@
+"""No wait is without an end: for a collective, a donor, or members that disagree on a rollback."""
+
+import socket
+import subprocess
+import sys
+import threading
+from contextlib import contextmanager, suppress
+
+import numpy as np
+import pytest
+import ringsum
+from threaded_job import SHAPES, crash, gradient
+
+PATIENCE = 60
+
+MISBEHAVES = """
+import os, resource, signal, sys, ringsum, numpy as np
+url, state_dir, workers, min_workers, how = sys.argv[1:]
+ring = ringsum.join({"w": (8,)}, name=f"w{int(workers) - 1}", coordinator=url, state_dir=state_dir,
+                    workers=int(workers), min_workers=int(min_workers))
+ring.allreduce({"w": np.ones(8, np.float32)})
+input()
+if how == "runs out of descriptors":
+    resource.setrlimit(resource.RLIMIT_NOFILE, (3, 3))
+print(flush=True)
+if how == "freezes":
+    os.kill(os.getpid(), signal.SIGSTOP)
+ringsum.Collectives(ring).sum(1)
+"""
+
+
+@contextmanager
+def last_worker_that(how, job, workers, min_workers):
+    """Yields the others' rings, after a step of all."""
+    arguments = [job.coordinator.url, job.state_dir, workers, min_workers, how]
+    command = [sys.executable, "-c", MISBEHAVES, *map(str, arguments)]
+    settings = {"workers": workers, "min_workers": min_workers}
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as process:
+        try:
+            names = [f"w{rank}" for rank in range(workers - 1)]
+            rings = job.each(names, lambda name: job.join(name, {"w": (8,)}, **settings))
+            job.each(rings, lambda ring: ring.allreduce({"w": np.ones(8, np.float32)}))
+            process.stdin.write(b"\n")
+            process.stdin.flush()
+            process.stdout.readline()
+            yield rings
+        finally:
+            process.kill()
+
+
+def at_once(job, rings, call):
+    return [it.result(PATIENCE) for it in [job.start(call, ring) for ring in rings]]
+
+
+def count(ring):
+    return ringsum.Collectives(ring).sum(1)
+
+
+def test_a_collective_goes_on_without_a_worker_that_closed_and_whose_machine_is_gone(job):
+    with socket.socket() as reserved:
+        reserved.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        reserved.bind(("127.0.0.1", 0))
+        address = "{}:{}".format(*reserved.getsockname())
+        listen = [{}, {}, {"listen": address}]
+        rings = job.each(range(3), lambda i: job.join(f"w{i}", workers=3, **listen[i]))
+        job.step(rings)
+        rings[2].close()
+        # It accepts nothing, and so is silent. If the port is not yet free, it soon refuses.
+        with suppress(OSError):
+            reserved.listen()
+        assert at_once(job, rings[:2], count) == [2, 2]
+
+
+def test_a_ring_at_min_workers_gets_through_a_collective_without_a_silent_member(job):
+    with last_worker_that("freezes", job, workers=2, min_workers=2) as [ring]:
+        assert at_once(job, [ring], count) == [1]
+
+
+def test_a_collective_goes_on_without_a_member_that_can_open_no_connection(job):
+    with last_worker_that("runs out of descriptors", job, workers=3, min_workers=2) as rings:
+        assert at_once(job, rings, count) == [2, 2]
+
+
+def test_a_collective_whose_members_cannot_agree_raises_after_its_timeout(job):
+    rings = job.found(3)
+    job.step(rings)
+    job.coordinator.close()
+    crash(rings[2])
+    with pytest.raises(ringsum.StepAborted, match="no answer yet"):
+        at_once(job, rings[:1], lambda ring: ringsum.Collectives(ring, timeout=1).barrier())
+
+
+def test_a_member_that_misses_a_rollback_straight_after_a_spike_is_told_so(job):
+    """The next step travels at other widths, unless a load has made the worker forget the spike."""
+    rings = job.found(3)
+    for _ in range(5):
+        job.step(rings)
+    saved = rings[0].state_dict()
+    spike = {name: 300 * values for name, values in gradient(SHAPES, 9).items()}
+    job.step(rings, [spike] * 3)
+    job.each(rings[:2], lambda ring: ring.load_state_dict(saved))
+
+    calls = [job.start(ring.allreduce, gradient(SHAPES, 1)) for ring in rings]
+    assert [call.result(PATIENCE).members for call in calls[:2]] == [("w0", "w1")] * 2
+    assert "load_state_dict that was not made alike" in str(calls[2].exception(PATIENCE))
+
+
+def test_a_joiner_turns_to_another_member_when_its_donor_hangs(job):
+    may_return, is_hung = threading.Event(), threading.Event()
+
+    def save_state():
+        if not is_hung.is_set():
+            is_hung.set()
+            may_return.wait()
+        return b"the model"
+
+    loaded = []
+    settings = {"save_state": save_state, "load_state": loaded.append, "same_start": False}
+    settings |= {"min_workers": 3, "step_timeout": 1}
+    rings = job.found(3, **settings)
+    job.step(rings)
+    crash(rings[2])
+
+    def wait_for_a_step(ring):
+        while not may_return.is_set():
+            with suppress(ringsum.StepAborted, ringsum.OutcomeUnknown):
+                return ring.allreduce(gradient(SHAPES, 1))
+
+    calls = [job.start(wait_for_a_step, ring) for ring in rings[:2]]
+    try:
+        restarted = job.start(job.join, "w2", workers=3, **settings).result(PATIENCE)
+        assert is_hung.is_set() and loaded == [b"the model"]
+        calls.append(job.start(wait_for_a_step, restarted))
+        calls[-1].result(PATIENCE)
+    finally:
+        may_return.set()
+    assert all(call.result(PATIENCE) for call in calls)
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="the residuals' sum overflows the flush, and a refusal leaves that flush due",
+)
+def test_harmless_steps_commit_after_gradients_near_the_limit_of_float32(job):
+    def is_wedged(seed):
+        shape = (16, 256)
+        rings = job.found(8, {"w": shape}, job=f"job{seed}")
+        randoms = {ring: np.random.default_rng([seed, rank]) for rank, ring in enumerate(rings)}
+
+        def is_refused(size):
+            drawn = {ring: size * randoms[ring].standard_normal(shape) for ring in rings}
+            clipped = {ring: it.clip(-3e38, 3e38).astype(np.float32) for ring, it in drawn.items()}
+            return any(job.errors(rings, lambda ring: ring.allreduce({"w": clipped[ring]})))
+
+        size = 4e36
+        for _ in range(130):
+            size *= 0.97 if is_refused(size) else 1.06
+        return [is_refused(1.0) for _ in range(20)][-1]
+
+    assert not any(map(is_wedged, range(12)))

@@ -161,9 +161,12 @@ impl<B: Backend> Worker<B> {
         settle.inspect(|_| self.watchdog.note_begun())
     }
 
-    pub fn settled(&mut self, Settled { erased, norm }: Settled) {
+    pub fn settled(&mut self, Settled { erased, norm, has_lost }: Settled) {
         self.watchdog.note_done();
         self.settling.done();
+        if has_lost {
+            self.consensus.report_damage();
+        }
         norm.into_iter().for_each(|norm| self.consensus.set_residual_norm(norm));
         match erased {
             Err(error) => self.fail(Error::Failed(format!("cannot keep the residual: {error}"))),

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use ringsum_protocol::{Call, Goal, Incarnation, Peer};
-use ringsum_secure::{Listener, random};
+use ringsum_secure::{BindError, Listener, random};
 
 use super::{Caller, Ring};
 use crate::Error;
@@ -73,19 +73,19 @@ impl Ring {
         let start = async {
             let mut parts = open(config, workspace, deadline).await?;
             let (view, inbound_links) = find_job(&mut parts, deadline).await?;
-            Ok(Node::start(parts, view, inbound_links))
+            Ok::<_, Error>(Node::start(parts, view, inbound_links))
         };
-        let interrupt = async {
+        let node = {
+            let mut start = std::pin::pin!(start);
+            // A signal's handler runs outside the runtime, since it may close another.
             loop {
-                tokio::time::sleep(Call::POLL_EVERY).await;
-                if let Err(error) = caller.check_interrupt() {
-                    return Err(Error::Caller(error));
+                let a_while = async { tokio::time::timeout(Call::POLL_EVERY, &mut start).await };
+                match runtime.block_on(a_while) {
+                    Ok(node) => break node,
+                    Err(_) => caller.check_interrupt().map_err(Error::Caller)?,
                 }
             }
-        };
-        let node = runtime.block_on(async {
-            tokio::select! { node = start => node, interrupted = interrupt => interrupted }
-        })?;
+        }?;
         Ok(Self { node, last_result: Mutex::new(None), runtime: Mutex::new(Some(runtime)) })
     }
 
@@ -135,6 +135,9 @@ async fn open(config: &Config, workspace: Workspace, deadline: Instant) -> Resul
     }
     if address.ip().is_unspecified() {
         address.set_ip(routed().await?);
+    }
+    if !config.secret.suffices_for(address.ip()) {
+        return Err(refused(&BindError::WeakSecret(address)));
     }
 
     let (name, rack) = (config.name.clone(), config.rack.clone());

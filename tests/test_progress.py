@@ -9,6 +9,7 @@ from contextlib import contextmanager, suppress
 import numpy as np
 import pytest
 import ringsum
+from support import until
 from threaded_job import SHAPES, crash, gradient
 
 PATIENCE = 60
@@ -137,13 +138,10 @@ def test_a_joiner_turns_to_another_member_when_its_donor_hangs(job):
     assert all(call.result(PATIENCE) for call in calls)
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="the residuals' sum overflows the flush, and a refusal leaves that flush due",
-)
 def test_harmless_steps_commit_after_gradients_near_the_limit_of_float32(job):
-    def is_wedged(seed):
+    """The residuals' sum may no longer fit. They are then written off aloud."""
+
+    def diverge(seed):
         shape = (16, 256)
         rings = job.found(8, {"w": shape}, job=f"job{seed}")
         randoms = {ring: np.random.default_rng([seed, rank]) for rank, ring in enumerate(rings)}
@@ -151,11 +149,15 @@ def test_harmless_steps_commit_after_gradients_near_the_limit_of_float32(job):
         def is_refused(size):
             drawn = {ring: size * randoms[ring].standard_normal(shape) for ring in rings}
             clipped = {ring: it.clip(-3e38, 3e38).astype(np.float32) for ring, it in drawn.items()}
-            return any(job.errors(rings, lambda ring: ring.allreduce({"w": clipped[ring]})))
+            errors = job.errors(rings, lambda ring: ring.allreduce({"w": clipped[ring]}))
+            assert {type(error) for error in errors} in [{ringsum.BadInput}, {type(None)}]
+            return any(errors)
 
         size = 4e36
         for _ in range(130):
             size *= 0.97 if is_refused(size) else 1.06
-        return [is_refused(1.0) for _ in range(20)][-1]
+        assert not any([is_refused(1.0) for _ in range(20)][10:])
+        return lambda: not is_refused(1.0) and bool(rings[0].write_offs)
 
-    assert not any(map(is_wedged, range(12)))
+    have_written_off = [diverge(seed) for seed in range(6)]
+    until(lambda: any(each() for each in have_written_off))

@@ -69,6 +69,8 @@ pub trait Backend {
     fn settle(&mut self, settlement: Settlement, is_member: bool) -> Result<(), String>;
     /// `None` if a step staged the residual.
     fn residual_norm(&self) -> Option<f64>;
+    /// A round has been refused since its sum overflowed. Until the next step, the residual may be to blame.
+    fn note_overflow(&mut self) {}
     /// Whether, since the last call, a step has counted that dropped a damaged part of the residual.
     fn take_loss(&mut self) -> bool {
         false

@@ -63,6 +63,7 @@ use crate::detector::LinkSample;
 use crate::error::Error;
 use crate::history::History;
 use crate::history::shard::Shard;
+use crate::refusal::Grounds;
 use crate::reports::Fault;
 use crate::skipping::Role;
 use crate::traffic::Traffic;
@@ -457,6 +458,8 @@ impl<B: Backend> Worker<B> {
             if self.backend.write().take_loss() {
                 self.consensus.report_damage();
             }
+        } else if round.refusal.as_ref().is_some_and(|it| it.grounds == Grounds::Overflow) {
+            self.backend.write().note_overflow();
         }
 
         let sharding = self.catch_up.history.sharding();

@@ -24,6 +24,12 @@ use crate::config::Config;
 use crate::residual::Residual;
 use crate::{failpoint, report};
 
+/// Residuals may each fit in float32 while their sum does not, and a refusal changes none of them.
+/// So after this many overflows in a row, an attempt leaves out each chunk that has a [`HUGE`] one.
+const MOST_OVERFLOWS: u32 = 3;
+/// A thousand smaller ones add up to less than the tenth of float32's range that a message carries.
+const HUGE: f32 = f32::MAX / 16_384.0;
+
 /// What a round takes to keep for each tensor's measures.
 const BYTES_PER_TENSOR: usize = 48;
 
@@ -106,6 +112,8 @@ pub struct Workspace {
     narrow_first_hops: bool,
     /// The attempt under way decodes to the outputs.
     delivers: bool,
+    /// The rounds since the last step that were refused for an overflow.
+    overflows: u32,
     /// How many may decode a step that is replayed.
     pub threads: usize,
 }
@@ -126,6 +134,7 @@ impl Workspace {
             owner_in: Weak::new(),
             narrow_first_hops: config.codec.narrow_first_hops,
             delivers: false,
+            overflows: 0,
             threads: 1,
         })
     }
@@ -200,16 +209,22 @@ impl Backend for Workspace {
         let messages = messages
             .map(|(hop, child)| Message { extra_bits: hop.extra_bits, bytes: child.body() });
         let gradients = gradients.iter().map(|gradient| gradient.as_deref().map(Readable::source));
+        let mut residual = self.residual.checked_values(&self.codec, chunk.blocks.clone());
+        // SAFETY: chunks are disjoint, and a run gives out only one job that encodes this one.
+        let mut holdback = unsafe { self.holdbacks.of(chunk) };
+        if self.overflows >= MOST_OVERFLOWS && residual.iter().any(|value| value.abs() > HUGE) {
+            residual = self.residual.drop_as_too_large(residual.len());
+            holdback.take().into_iter().for_each(|it| it.staged.fill(0.0));
+        }
         let encoded = self.codec.encode(Encode {
             step: self.codec_step(step),
             blocks: chunk.blocks.clone(),
             gradients: &Few::from_iter(gradients),
             children: &Few::from_iter(messages),
-            residual: &self.residual.checked_values(&self.codec, chunk.blocks.clone()),
-            // SAFETY: chunks are disjoint, and a run gives out only one job that encodes this one.
-            staged: unsafe { self.residual.staged().slice_mut(values) },
+            residual: &residual,
             // SAFETY: the same.
-            holdback: unsafe { self.holdbacks.of(chunk) },
+            staged: unsafe { self.residual.staged().slice_mut(values) },
+            holdback,
             extra_bits: chunk.extra_bits(),
             message,
         });
@@ -245,6 +260,7 @@ impl Backend for Workspace {
     fn commit(&mut self, at: Position, sums: &mut Sums, result: &[Frame], is_partial: bool) {
         failpoint::reach("decided", at.step);
         sums.result = self.keep(at, result, self.delivers);
+        self.overflows = 0;
         self.residual.commit();
         self.holdbacks.commit();
         self.codec.commit(is_partial);
@@ -309,6 +325,10 @@ impl Backend for Workspace {
 
     fn residual_norm(&self) -> Option<f64> {
         self.residual.norm()
+    }
+
+    fn note_overflow(&mut self) {
+        self.overflows = self.overflows.saturating_add(1);
     }
 
     fn take_loss(&mut self) -> bool {

@@ -176,6 +176,16 @@ impl Residual {
         zeros(range.len())
     }
 
+    /// What an attempt feeds back in place of so many values. If it commits, they are lost.
+    pub fn drop_as_too_large(&self, len: usize) -> Cow<'static, [f32]> {
+        if self.slots[self.spare()].note_loss() {
+            let line = "part of this worker's residual is so large that it may be what overflows \
+                        the sum, and is dropped if this step commits; the gradients have diverged";
+            self.log.say(Level::Warning, line.to_owned());
+        }
+        zeros(len)
+    }
+
     pub fn note_staged(&self, blocks: Range<usize>, checksum: u64) {
         self.slots[self.spare()].note_staged(blocks, checksum);
     }

@@ -8,4 +8,4 @@
 
 **Test.** `test_a_ring_at_min_workers_gets_through_a_collective_without_a_silent_member`, and the planted bug "a collective gets no short ring".
 
-**Cost.** At `min_workers`, a collective goes on without a worker that is frozen for about 8 s, as it does above `min_workers`. It used to wait.
+**Cost.** At `min_workers`, a collective goes on without a worker that is frozen for about 10 s, as it does above `min_workers`. It used to wait.

@@ -36,6 +36,7 @@ pub struct ViewChange {
     pub accused: MemberSet,
     /// When we were last out of touch, if the reports say that we were.
     pub lapsed_until: Duration,
+    pub stopped_at: Duration,
     me: usize,
     members: usize,
     /// When we stop waiting for the members that nobody has heard from, or suspected.
@@ -48,6 +49,8 @@ pub struct ViewChange {
     refused_again: BTreeMap<usize, (u32, Duration)>,
     /// A partition is healing, and those that it cut off have until then to be heard again.
     heals_until: Duration,
+    /// The same for a firewall that has refused, from when the first of the gone denied it.
+    denials_until: Option<Duration>,
     /// A successor that we have heard of is left to spread by itself until then.
     spreads_until: Option<Duration>,
     probed: Duration,
@@ -65,6 +68,7 @@ impl ViewChange {
             blocked: None,
             accused: MemberSet::default(),
             lapsed_until: now,
+            stopped_at: now,
             me,
             members,
             deadline: now + heartbeat_timeout,
@@ -73,6 +77,7 @@ impl ViewChange {
             returned: MemberSet::default(),
             refused_again: BTreeMap::new(),
             heals_until: now,
+            denials_until: None,
             spreads_until: None,
             probed: now,
             probes: 0,
@@ -100,6 +105,9 @@ impl ViewChange {
             // Whoever went silent with the suspects has already had its `heartbeat_timeout`.
             self.deadline = self.deadline.min(now + heartbeat_timeout / 4);
             self.notice_healing(now, heartbeat_timeout);
+        }
+        if !self.reports.denials.is_empty() {
+            self.denials_until.get_or_insert(now + heartbeat_timeout);
         }
         if now >= self.deadline || self.may_bypass(&self.reports.missing(self.members), view) {
             self.complete_since.get_or_insert(now);
@@ -135,9 +143,10 @@ impl ViewChange {
     fn is_healing(&self, now: Duration) -> bool {
         let (reporters, gone) = (self.reports.reporters(), &self.reports.gone);
         let is_unheard = |member| !reporters.contains(member) && !gone.contains(member);
-        now < self.heals_until
-            && ((0..self.members).any(is_unheard)
-                || self.reports.partitions(|member| !gone.contains(member)).next().is_some())
+        let is_cut = (0..self.members).any(is_unheard)
+            || self.reports.partitions(|member| !gone.contains(member)).next().is_some();
+        (now < self.heals_until && is_cut)
+            || (self.denials_until.is_some_and(|until| now < until) && (is_cut || gone.len() > 0))
     }
 
     /// Whether a successor is on its way round the ring, which probes and reads would only slow.
@@ -181,8 +190,8 @@ impl ViewChange {
             None => self.reports.acks.is_empty() && self.reports.reporters().contains(member),
         };
         // Those that seem gone may be behind a firewall, and needed.
-        let is_worth_it = !self.reports.gone.contains(member) || self.blocked.is_some();
-        (!heard && is_worth_it).then_some(member)
+        let is_gone = self.reports.gone.contains(member);
+        (if is_gone { self.blocked.is_some() } else { !heard }).then_some(member)
     }
 
     /// Whether to go to the store now. Usually one member does, and the rest hear of its view

@@ -74,10 +74,14 @@ impl Consensus {
     }
 
     /// A collective waits for every member of a ring that has stopped.
-    pub fn hold_up_a_collective(&mut self) {
-        if let Phase::Stopped(change) = &mut self.phase {
-            change.gossip.has_news |= !change.reports.gathers;
-            (change.reports.gathers, change.reports.wanted) = (true, true);
+    ///
+    /// It is not given a short ring at once, since a firewall that refuses may only be reloading.
+    pub fn hold_up_a_collective(&mut self, now: Duration) {
+        let Phase::Stopped(change) = &mut self.phase else { return };
+        let reports = &mut change.reports;
+        change.gossip.has_news |= !std::mem::replace(&mut reports.wanted, true);
+        if now >= change.stopped_at + self.timing.heartbeat_timeout {
+            change.gossip.has_news |= !std::mem::replace(&mut reports.gathers, true);
         }
     }
 

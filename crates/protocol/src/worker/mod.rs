@@ -247,7 +247,7 @@ impl<B: Backend> Worker<B> {
         self.inquiry.advance(&mut self.consensus, is_awaited, &mut self.outbox, now);
         self.report_on_caller(now);
         if self.consensus.is_stopped() && self.courier.machine.needs_every_member(now) {
-            self.consensus.hold_up_a_collective();
+            self.consensus.hold_up_a_collective(now);
         }
         self.advance_consensus(now)?;
         let had_applicants = self.catch_up.has_applicants();

@@ -48,6 +48,9 @@ class Copies:
                 continue
             if other.shape not in given or _place(other) in places:
                 continue
+            # FSDP keeps its unsharded parameters, and frees their memory.
+            if not other.untyped_storage().nbytes():
+                continue
             found = _sample(other)
             for name, now in given[other.shape]:
                 is_own = torch.equal(found, self._own[name].to(found.dtype))

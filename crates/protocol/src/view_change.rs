@@ -280,18 +280,28 @@ mod tests {
     use crate::reports::{Progress, Report};
     use crate::suspicions::Suspicion;
 
-    #[test]
-    fn a_large_ring_that_stays_blocked_asks_little_of_the_store() {
+    /// By one member of a blocked ring of 256.
+    fn reads_in_a_minute(me: usize) -> usize {
         let (members, second) = (256, Duration::from_secs(1));
-        let reads_in_a_minute = |me| {
-            let mut change = ViewChange::new(me, members, Duration::ZERO, 3 * second);
-            let report = Report { position: Default::default(), progress: Progress::Partial };
-            change.reports.reports.insert(report, (0..members).collect());
-            change.complete_since = Some(Duration::ZERO);
-            (0..1200).filter(|&tick| change.try_store(tick * second / 20)).count()
-        };
+        let mut change = ViewChange::new(me, members, Duration::ZERO, 3 * second);
+        let report = Report { position: Default::default(), progress: Progress::Partial };
+        change.reports.reports.insert(report, (0..members).collect());
+        change.complete_since = Some(Duration::ZERO);
+        (0..1200).filter(|&tick| change.try_store(tick * second / 20)).count()
+    }
+
+    #[test]
+    fn a_large_ring_that_stays_blocked_asks_less_of_the_store() {
         assert!(reads_in_a_minute(0) > 200);
-        assert!((0..members).map(reads_in_a_minute).sum::<usize>() < 60 * 50);
+        assert!((0..256).map(reads_in_a_minute).sum::<usize>() < 60 * 50);
+    }
+
+    /// Expected to fail: see journal/bugs/heal-floods-etcd.md.
+    #[test]
+    #[should_panic(expected = "reads in a minute")]
+    fn a_large_ring_that_stays_blocked_reads_the_store_under_ten_times_a_second() {
+        let reads = (0..256).map(reads_in_a_minute).sum::<usize>();
+        assert!(reads < 60 * 10, "{reads} reads in a minute");
     }
 
     #[test]

@@ -11,7 +11,6 @@ from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import AbstractContextManager, ExitStack
 from dataclasses import fields
 from functools import cached_property, partial
-from pathlib import Path
 from typing import Any
 
 from ringsum.integrations.job import check_version
@@ -36,9 +35,25 @@ from transformers.models.auto.modeling_auto import MODEL_FOR_CAUSAL_LM_MAPPING_N
 from transformers.trainer_callback import ExportableState
 from transformers.trainer_pt_utils import LengthGroupedSampler
 
+from ringsum.collectives import Collectives
 from ringsum.exchanges import TooLarge
-from ringsum.integrations.accelerate import Gathering, check_accelerator, check_buffers, unprepared
-from ringsum.integrations.job import Job, overriding, release, start_backend_early
+from ringsum.integrations import folders
+from ringsum.integrations.accelerate import (
+    Gathering,
+    check_accelerator,
+    check_buffers,
+    let_save_pretrained,
+    unprepared,
+)
+from ringsum.integrations.job import (
+    Job,
+    overriding,
+    received,
+    release,
+    sendable,
+    start_backend_early,
+)
+from ringsum.integrations.lone_saves import LoneSaves
 from ringsum.torch import Unsupported
 from ringsum.torch.loader import EndlessLoader
 from ringsum.torch.prefetch import loading_settings
@@ -50,7 +65,10 @@ logger = logging.getLogger("ringsum")
 
 _COUNTS_BATCHES = release(transformers.__version__) < [5, 27]
 """It makes an epoch's last, shorter step by its own count of batches. See `_Measured`."""
-_COPIED = ("best_metric", "best_global_step", "total_flos", "num_input_tokens_seen")
+_COPIED = (
+    *("best_metric", "best_global_step", "total_flos", "num_input_tokens_seen"),
+    *("logging_steps", "eval_steps", "save_steps"),  # A resumed job keeps its checkpoint's.
+)
 _LOSSES = ("_total_loss_scalar", "_globalstep_last_logged", "_initial_global_step")
 _KNOWN_OPTIONS = re.compile(
     r"""(adam|ddp|dataloader|do|eval|hub|include|log|logging|lr|per_device|trackio)_.*
@@ -86,8 +104,10 @@ class Trainer(transformers.Trainer):
     """
 
     current_flos: float
+    _train_batch_size: int
     _tr_loss: torch.Tensor
-    _has_trained = False
+    _has_trained = _is_in_draft = False
+    _saved_step: int | None = None
     _loss_before: Any = 0.0
     """The loss since the last log, as it was before this step."""
 
@@ -99,6 +119,7 @@ class Trainer(transformers.Trainer):
         **kwargs: Any,
     ) -> None:
         self._job = Job(ringsum)
+        self._lone_saves = LoneSaves(self._job)
         with overriding(hugging_face, Accelerator=_Accelerator):
             super().__init__(*args, **kwargs)
         self.accelerator._job = self._job
@@ -121,19 +142,27 @@ class Trainer(transformers.Trainer):
         with (
             overriding(hugging_face, skip_first_batches=self.get_resumed_dataloader),
             overriding(self, get_train_dataloader=following),
+            # See `_keep_only_the_best`. The second is release 4's.
+            overriding(hugging_face, sort_checkpoints=lambda *_, **__: []),
+            overriding(self, _sorted_checkpoints=lambda *_, **__: []),
         ):
             return super().train(resume_from_checkpoint, *args, **kwargs)
 
     def is_world_process_zero(self) -> bool:
         """Once training has ended, a script's last save under it does not need rank 0 alive."""
         if self._has_trained:
-            return self._job.writes_unasked(is_model=False)
+            return self._job.writes_unasked()
         return bool(super().is_world_process_zero())
 
     def _following(self, usual: Callable[[], Any]) -> Any:
-        loader, args, lengths = usual(), self.args, self._lengths
         if self._loader is not None:
-            return loader
+            return usual()
+        # Release 4 resumes with the checkpoint's size, which a restarted worker does not read.
+        is_changed = self._train_batch_size != self.args.train_batch_size
+        restored = self._train_batch_size if is_changed else None
+        size = self._job.collectives.broadcast_object(restored, what="the batch size")
+        self._train_batch_size = size or self._train_batch_size
+        loader, args, lengths = usual(), self.args, self._lengths
         self._set_epoch = getattr(loader, "set_epoch", lambda _: None)  # It may tell the dataset.
         settings: dict[str, Any] = {"sharding": "padded"}
         if isinstance(loader, DataLoaderShard):
@@ -213,10 +242,12 @@ class Trainer(transformers.Trainer):
             # Its shards are filled up with repeats, and nothing says which those are.
             whole = DataLoader(stream.dataset, stream.batch_size, **loading_settings(dataloader))
             dataloader = prepare_data_loader(whole, num_processes=1, process_index=0)
-        sampler = dataloader.batch_sampler
-        shard = sampler if isinstance(sampler, BatchSamplerShard) else None
-        dataloader.rng_types = None  # Its sampler has a seed, and needs none from rank 0.
+        samplers = (dataloader.batch_sampler, getattr(dataloader, "sampler", None))
+        shard = next((each for each in samplers if isinstance(each, BatchSamplerShard)), None)
+        dataloader.rng_types = None  # It would need rank 0 alive.
         collectives, compute = self._job.collectives, self.compute_metrics
+        if shard is not None and not _is_in_one_order(shard.batch_sampler):
+            shard.batch_sampler = _AgreedOrder(shard.batch_sampler, collectives)
         unfinished: list[Any] = []
 
         def by_batch(batch: Any, compute_result: bool) -> Any:
@@ -225,7 +256,7 @@ class Trainer(transformers.Trainer):
 
         noting = {"compute_metrics": by_batch} if compute and self.args.batch_eval_metrics else {}
         while True:
-            names = [*collectives.gather_objects("evaluation")]
+            names = [*collectives.gather_objects(None, what="evaluators")]
             self.accelerator.sharers = names = names if shard is not None else names[:1]
             if shard is not None:
                 shard.num_processes = len(names)
@@ -244,18 +275,28 @@ class Trainer(transformers.Trainer):
     def store_flos(self) -> None:
         with self._job.over_present():
             self.state.total_flos += float(self._job.collectives.sum(float(self.current_flos)))
+        self._job.note_writer(self._job.collectives.members[0])
         self.current_flos = 0
 
     def save_model(self, output_dir: str | None = None, _internal_call: bool = False) -> None:
-        with ExitStack() if _internal_call else self._writing(self._job.writes_unasked()):
-            super().save_model(output_dir, _internal_call)
+        """On every worker, or on rank 0 alone."""
+        usual = super().save_model
+
+        def write(draft: str) -> None:
+            self._as_writer(lambda: True, usual, draft, True)
+
+        if self._is_in_draft:
+            return write(output_dir or self.args.output_dir)
+        writes = self._lone_saves.save(write, output_dir or self.args.output_dir)
+        if self.args.push_to_hub and not _internal_call:
+            options = {"commit_message": "Model save", "revision": self.args.hub_revision}
+            self._as_writer(lambda: writes, self.push_to_hub, **options)
 
     def save_state(self) -> None:
-        self._as_writer(partial(self._job.writes_unasked, is_model=False), super().save_state)
+        self._as_writer(self._job.writes_unasked, super().save_state)
 
     def save_metrics(self, *args: Any, **kwargs: Any) -> None:
-        writes = partial(self._job.writes_unasked, is_model=False)
-        self._as_writer(writes, super().save_metrics, *args, **kwargs)
+        self._as_writer(self._job.writes_unasked, super().save_metrics, *args, **kwargs)
 
     def _as_writer(self, writes: Callable[[], bool], method: Any, *args: Any, **kwargs: Any) -> Any:
         """What is written under `is_world_process_zero` does not need rank 0 alive."""
@@ -294,7 +335,9 @@ class Trainer(transformers.Trainer):
         assert self._loader is not None
         check_buffers(model, self.args.ddp_broadcast_buffers)
         module = self.accelerator.prepare_model(model, evaluation_mode=True)
+        self._lone_saves.begin([self.optimizer])
         wrapper = self._job.wrap(module, [self.optimizer], scaler=self.accelerator.scaler)
+        let_save_pretrained(module, lambda: self._has_trained and self._job.writes_unasked())
         self._loader.follow(wrapper)
         wrapper.track(follower := _Follower(self, self._loader))
         self.callback_handler.callbacks.insert(0, follower)
@@ -327,7 +370,7 @@ class Trainer(transformers.Trainer):
         if logs:
             # Timings differ, and a joiner takes a part of the job's state from every worker.
             with collectives.over_present():
-                history[before:] = collectives.broadcast_object(history[before:])
+                history[before:] = collectives.broadcast_object(history[before:], what="logs")
 
     def _loss_since_logging(self, own: torch.Tensor, _mode: object = None) -> torch.Tensor:
         """Summed over the job's steps, of which a worker that has restarted has made fewer."""
@@ -344,16 +387,58 @@ class Trainer(transformers.Trainer):
         return super()._finalize_training(*args, **kwargs)
 
     def _save_checkpoint(self, model: Any, trial: Any) -> None:
-        self._has_written = writes = self._job.writes()
-        with self._writing(writes), self._job.over_present():
-            if writes:
-                run = self._get_output_dir(trial)
-                self._job.save(Path(run, f"checkpoint-{self.state.global_step}"))
-            super()._save_checkpoint(model, trial)
+        """The best checkpoint changes, and old ones go, only once this one is confirmed."""
+        state, usual, self._has_written = self.state, super()._save_checkpoint, False
+        if self.hp_search_backend is None and trial is None:
+            self.store_flos()
 
-    def _save_rng_state(self, output_dir: str) -> None:
-        if self._job.is_saving:
-            super()._save_rng_state(output_dir)
+        def write_own(folder: str) -> None:
+            if not self.args.save_only_model:
+                self._save_rng_state(folder)
+
+        def write(draft: str, plan: folders.Plan) -> None:
+            def save_to_json(path: str) -> None:
+                with overriding(state, best_model_checkpoint=plan.best):  # And not its draft.
+                    type(state).save_to_json(state, path)
+
+            skipped = dict.fromkeys(("store_flos", "_push_from_checkpoint"), lambda *_: None)
+            best = state.best_model_checkpoint
+            with (
+                overriding(self, _get_output_dir=lambda trial: os.path.dirname(draft), **skipped),
+                overriding(self, _is_in_draft=True),
+                overriding(state, save_to_json=save_to_json, best_model_checkpoint=best),
+            ):
+                self._as_writer(lambda: True, usual, model, trial)
+
+        saved, plan = folders.save(self._job, self._plan_checkpoint(trial), write_own, write)
+        state.best_model_checkpoint, self._has_written = plan.best, saved.is_writer
+        self._saved_step = state.global_step
+        self._job.note_writer(saved.writer if saved.is_writer else None)
+        if self.args.push_to_hub:
+            self._as_writer(lambda: saved.is_writer, self._push_from_checkpoint, plan.path)
+
+    def _plan_checkpoint(self, trial: Any) -> folders.Plan:
+        run, state = self._get_output_dir(trial), self.state
+        path, best = (
+            os.path.join(run, f"checkpoint-{step}")
+            for step in (state.global_step, state.best_global_step)
+        )
+        if best != path and not os.path.exists(best):
+            best = state.best_model_checkpoint
+        surplus = folders.surplus(
+            folders.checkpoints_in(run), path, best, self.args.save_total_limit
+        )
+        return folders.Plan(path, surplus, best=best)
+
+    def _keep_only_the_best(self) -> None:
+        """As Trainer does at the end, where rank 0 would delete whatever it found."""
+        if self.args.save_total_limit != 1:
+            return
+        best, others = self.state.best_model_checkpoint, []
+        if best is not None and os.path.isdir(best):
+            found = folders.checkpoints_in(self._get_output_dir(getattr(self, "_trial", None)))
+            others = [each for each in found if os.path.realpath(each) != os.path.realpath(best)]
+        self._job.collectives.remove(others)
 
     def _load_optimizer_and_scheduler(self, checkpoint: str | None) -> None:
         device = self.args.device  # Version 4 loads to it, and PyTorch cannot load to "cpu:0".
@@ -399,6 +484,26 @@ class _Measured:
         return length if self.is_counted else sys.maxsize
 
 
+class _AgreedOrder:
+    """Workers share an evaluation by taking batches in turn, so all must have the same batches.
+
+    A restarted worker's generators are not where the others' are. Each still draws its own order,
+    to leave them where DDP would.
+    """
+
+    def __init__(self, batches: Any, collectives: Collectives) -> None:
+        self._batches, self._collectives = batches, collectives
+
+    def __iter__(self) -> Iterator[Any]:
+        yield from self._collectives.broadcast_object([*self._batches], what="batches")
+
+    def __len__(self) -> int:
+        return len(self._batches)
+
+    def __getattr__(self, name: str) -> Any:
+        return getattr(self._batches, name)
+
+
 class _SharerGone(Exception):
     pass
 
@@ -421,11 +526,11 @@ class _Accelerator(Gathering):
         """A loss that is divided by the tokens of all is multiplied by this, and then averaged."""
         return super().num_processes if self.sharers is None else len(self.sharers)
 
-    def _parts(self, own: Any) -> dict[int, Any]:
+    def _parts(self, own: Any, what: str) -> dict[int, Any]:
         if self.sharers is None:
-            return super()._parts(own)
+            return super()._parts(own, what)
         try:
-            parts = self._job.collectives.gather_objects(own)
+            parts = self._job.collectives.gather_objects(own, what=f"an evaluation's {what}")
         except TooLarge as error:
             raise TooLarge(
                 f"{error}. Give Trainer preprocess_logits_for_metrics, to keep only what the "
@@ -486,8 +591,12 @@ class _Follower(transformers.TrainerCallback):
 
     def on_train_end(self, args: Any, state: TrainerState, *_: Any, **__: Any) -> None:
         self._loader.warn_of_samples_left()
+        self._trainer._keep_only_the_best()
         self._trainer._has_trained = True
         state.is_world_process_zero = self._trainer.is_world_process_zero()
+        # Only the worker that the script's own last files are left to can vouch for the job.
+        if state.is_world_process_zero and self._trainer._saved_step == state.global_step:
+            self._trainer._job.declare_at_end()
 
     def fingerprint(self) -> bytes:
         """Of what decides when training stops. A script may log on one worker alone."""
@@ -496,7 +605,10 @@ class _Follower(transformers.TrainerCallback):
     def state_dict(self) -> dict[str, Any]:
         history = json.dumps(self._trainer.state.log_history, default=str)
         losses = {key: getattr(self._trainer, key, 0) for key in _LOSSES}
-        return self._steering() | {"history": history, "losses": losses}
+        best = self._trainer.state.best_model_checkpoint
+        arguments = [each.state().get("args", {}) for each in self._stateful_callbacks()]
+        rest = {"history": history, "losses": losses, "best": best, "args": sendable(arguments)}
+        return self._steering() | rest
 
     def _steering(self) -> dict[str, Any]:
         state = {key: getattr(self._trainer.state, key) for key in _COPIED}
@@ -510,12 +622,13 @@ class _Follower(transformers.TrainerCallback):
             setattr(self._trainer, name, value)
         for name, value in saved["state"].items():
             setattr(state, name, value)
-        if state.best_global_step:
-            folder = f"checkpoint-{state.best_global_step}"
-            state.best_model_checkpoint = os.path.join(self._trainer.args.output_dir, folder)
-        for callback, attributes in zip(
-            self._stateful_callbacks(), saved["callbacks"], strict=True
+        state.best_model_checkpoint = saved["best"]
+        for callback, arguments, attributes in zip(
+            self._stateful_callbacks(), received(saved["args"]), saved["callbacks"], strict=True
         ):
+            is_restored = self._trainer.args.restore_callback_states_from_checkpoint
+            if is_restored and arguments != callback.state().get("args", {}):
+                vars(callback).update(vars(type(callback)(**arguments)))  # As the resume made it.
             for name, value in attributes.items():
                 setattr(callback, name, value)
 
@@ -541,9 +654,15 @@ class _Follower(transformers.TrainerCallback):
         state.epoch = epoch + min(1.0, (position + has_stepped) / length)
 
     def _stateful_callbacks(self) -> list[Any]:
-        return [
-            c for c in self._trainer.callback_handler.callbacks if isinstance(c, ExportableState)
-        ]
+        """By name, since a resume that restores them also changes their order."""
+        callbacks = self._trainer.callback_handler.callbacks
+        stateful = (each for each in callbacks if isinstance(each, ExportableState))
+        return sorted(stateful, key=lambda each: type(each).__name__)
+
+
+def _is_in_one_order(batches: Any) -> bool:
+    is_plain = type(batches) is BatchSampler and type(batches.sampler) is SequentialSampler
+    return is_plain or isinstance(batches, _AgreedOrder)
 
 
 def _only_orders(sampler: Any, dataset: Any) -> bool:

@@ -2,8 +2,10 @@
 
 A question is answered as of the last call that they made together. So all get the same answer, and
 any may ask alone. The ring's own answers can be out of date too, and its callers allow for that.
+The exception is `is_current`, on which a save may depend.
 """
 
+import threading
 from collections.abc import Callable, Mapping
 from types import SimpleNamespace
 from typing import Any, TypeVar, cast
@@ -19,6 +21,7 @@ _CHANGING = (
     *("members", "behind", "is_sitting_out", "next_step", "joined_late"),
     *("bytes_sent", "write_offs", "schedule"),
 )
+_ANSWERS_KEPT = 4
 T = TypeVar("T")
 
 
@@ -37,6 +40,9 @@ class SharedRing:
         """On the first process."""
         self._place: tuple[int, int | None, str | None] = (0, None, None)
         self._rounds_known = 0
+        self._were_current: dict[tuple[int, bool], bool] = {}
+        self._judging = threading.Lock()
+        processes.answer = self._judge
 
         def start(_: object) -> dict[str, Any]:
             self._real = join()
@@ -56,6 +62,19 @@ class SharedRing:
             self._shares.release()
         vars(self).update(seen)
         return result
+
+    def is_current(self, round: int, is_alone: bool = False) -> bool:
+        """Whether the ring knew of no later round, when any process first asked about this one.
+        Questions that are `is_alone` are counted apart."""
+        answer = self.processes.question((round, is_alone))
+        return self._rounds_known <= round if answer is None else bool(answer)
+
+    def _judge(self, question: tuple[int, bool]) -> bool:
+        with self._judging:
+            if question not in self._were_current:
+                self._were_current = dict([*self._were_current.items()][-_ANSWERS_KEPT:])
+                self._were_current[question] = self._real._core.rounds_known() <= question[0]
+            return self._were_current[question]
 
     def request_flush(self, step: int | None = None) -> None:
         if self._real is not None:
@@ -77,8 +96,7 @@ class SharedRing:
         self._end(Ring.close)
 
     def go_alone(self) -> None:
-        """At exit, the first process waits for the job's end, and no process for another."""
-        self.processes.close()
+        """At exit, the first process waits for the job's end without the others."""
         self.call = lambda _, work, own=None: work([own])  # type: ignore[method-assign,assignment]
 
     def _detach(self) -> None:

@@ -5,11 +5,15 @@ The rule that everything rests on: a synchronized `backward()` ends with the job
 which, so its own clipping, schedule and scaler do to this replica what they did to the others.
 """
 
+import atexit
 import logging
 import math
 import operator
+import sys
+import weakref
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import contextmanager
+from dataclasses import replace
 from typing import Any, NoReturn
 
 import numpy as np
@@ -19,7 +23,8 @@ from torch.amp.grad_scaler import GradScaler
 from torch.optim import Optimizer
 
 from ringsum import ending
-from ringsum.errors import BadInput
+from ringsum.errors import BadInput, Error
+from ringsum.saving import PathLike, Saved
 from ringsum.set_up import START
 from ringsum.settings import rank_in
 from ringsum.step import Array, Step
@@ -44,11 +49,16 @@ from ringsum.torch.support import (
 )
 from ringsum.torch.uses import Uses
 from ringsum.torch.widths import choose_bits, choose_tuning
+from ringsum.torch.writing import writer_of
 
 logger = logging.getLogger("ringsum")
 
 _MOST_REPEATS = 1000
 _NO_NOTES: Array = np.zeros(NOTE_FLOATS, np.float32)
+ONE_WEIGHT = (
+    "a step has one weight. Divide each micro-batch's summed loss by the frames of them all, and "
+    "give that number"
+)
 _COPIED = (
     "since the script copies the model after wrapping it, and would then get the weights of that "
     "time. Make the copy before wrapping, or give it to model.track()"
@@ -124,8 +134,6 @@ class DataParallel(nn.Module):
         self._guard, self._flushes, self._bystanders = Guard(self._summed), Flushes(), Bystanders()
 
         self._has_looped = self._is_step_read = self._has_jumped = False
-        self._is_start_read = False
-        """The script has asked where it resumes, and so knows that `steps()` goes on from there."""
         self._first_stop = -1
         """Of a loop over `steps()` that has run from step 0 to its end."""
         self._refetched_at = -1
@@ -141,15 +149,20 @@ class DataParallel(nn.Module):
         """The model was replaced since the last outcome, so `.grad` may hold anything."""
         self._listener: Callable[[Outcome], None] | None = None
         """A Loader's, which is told of each outcome."""
+        self._on_refusal: Callable[[BadInput], None] | None = None
+        """It is told of a refusal here instead, where it may make a collective."""
         self._is_idle = False
         """The gradient must not count: its graph was cut, or its batch is not the Loader's."""
         self._notes, self._is_empty = _NO_NOTES, False
         """What a Loader tells the others in this step, and whether it has no batch besides."""
+        self._announced: set[str] = set()
+        """Those that were in the last step only to tell their Loaders' peers of a restart."""
 
         metadata = {
             "(buffers)": self._buffer_sync.float_count,
             "(fingerprint)": fingerprint.FLOAT_COUNT,
             "(notes)": NOTE_FLOATS,
+            "(own files)": 2,
         }
         settings |= {"state": self._replica, "same_start": True}
         settings["bits"] = choose_bits(parameters, optimizers, settings)
@@ -165,7 +178,9 @@ class DataParallel(nn.Module):
             )
             self.collectives = self._collectives_for(self.ring, quorum_timeout)
             self._check_start()
-            self._uses = Uses(self.collectives.note_read)
+            if self._progress.uses_leader:
+                self.collectives.note_absence("was restarted, in a script that asks who leads")
+            self._uses = Uses()
             for part in (module, *also):
                 self._uses.watch(part)
             self._hooks = [
@@ -181,6 +196,7 @@ class DataParallel(nn.Module):
             ending.forget(self.ring)
             self.ring._detach()  # Or the traceback would keep its name from a second try.
             raise
+        atexit.register(_own_up, weakref.ref(self))
 
     @property
     def step(self) -> int:
@@ -190,7 +206,6 @@ class DataParallel(nn.Module):
         job, that does nothing.
         """
         self._is_step_read |= self._progress.first_step is None
-        self._is_start_read |= not self._has_looped
         return self._progress.step
 
     @step.setter
@@ -210,11 +225,11 @@ class DataParallel(nn.Module):
                     "files. If the script saves under that answer, the job will fail at its end"
                 )
         self._progress.uses_leader = True
-        return self.collectives.is_leader
+        return self._leads()
 
     @property
     def leader(self) -> int:
-        """The leader's rank, for `src=`. It is 0 whenever that rank counted in the last step."""
+        """The leader's rank, for `src=`. It is 0 whenever that rank was in the last step's ring."""
         return self.collectives.leader_rank
 
     def steps(self, start_or_stop: int, stop: int | None = None, /) -> Iterator[int]:
@@ -252,6 +267,23 @@ class DataParallel(nn.Module):
             self._first_stop = stop if start == 0 < stop <= self.step else self._first_stop
             progress.leave_loop(was_in_loop)
         self._signals.release()
+
+    def save(
+        self,
+        state: Any,
+        path: PathLike,
+        *,
+        remove: Iterable[PathLike] = (),
+        merge: bool = False,
+        is_result: bool = False,
+    ) -> Saved:
+        """Every worker calls it, and one writes `state` with `torch.save`. See `Collectives.save`.
+
+        `state` may also be a function, which makes a file or a folder at the path that it is given.
+        """
+        self._progress.uses_save = True
+        write = writer_of(state)
+        return self.collectives.save(write, path, remove=remove, merge=merge, is_result=is_result)
 
     def flush_every(self, steps: int) -> None:
         """Has the residuals be zero whenever `step` is a multiple of that. 0 turns it off."""
@@ -297,10 +329,7 @@ class DataParallel(nn.Module):
             raise ValueError(f"a weight must be finite and not negative, and this is {weight}")
         is_again = self._is_weighed and self._guard.objection is NOT_SYNCHRONIZED
         if is_again and float(weight) != self._weight:
-            raise Unsupported(
-                "a step has one weight. Divide each micro-batch's summed loss by the frames of "
-                "them all, and give that number"
-            )
+            raise Unsupported(ONE_WEIGHT)
         self._weight, self._is_weighed = float(weight), True
 
     def track(self, part: Tracked) -> None:
@@ -372,13 +401,13 @@ class DataParallel(nn.Module):
             raise Unsupported(
                 f"rank 0 has restarted at step {self.step}, and would repeat what follows "
                 f"model.steps({stop}), such as a save, with later weights. Leave out the loops "
-                "that end before model.step, or save under `if model.is_leader:`"
+                "that end before model.step, or save with model.save()"
             )
 
     def _check_warm_start(self, stop: int) -> None:
         """A later loop may train, and a job that died after its last save must be able to end."""
         progress = self._progress
-        is_stated = self._is_start_read or progress.source != "counting" or progress.is_new
+        is_stated = progress.source != "counting" or progress.is_new
         if not is_stated and self.step == progress.saved_step:
             progress.is_resumed |= stop == progress.saved_stop
             if 0 < self.step < stop and not progress.is_resumed:
@@ -416,6 +445,17 @@ class DataParallel(nn.Module):
         self.collectives.resume_set_up()
         self._weight, self._is_idle, self._has_looped = 1.0, False, False
 
+    def _forget_passes(self, unused: Iterable[Tensor]) -> None:
+        """Those of this step so far were on a Loader's repeats. The rest count as under DDP."""
+        if self._guard.objection is not NOT_SYNCHRONIZED:
+            return  # The script takes all of a step's batches before its first backward pass.
+        for parameter in unused:
+            parameter.grad = None
+        for parameter in self._summed:
+            if parameter.grad is not None:
+                parameter.grad.detach().zero_()
+        self._weight = self._weight if self._is_weighed else 1.0
+
     def _note_top(self) -> None:
         self._progress.note_top()
         self.collectives.begin_step()
@@ -426,9 +466,29 @@ class DataParallel(nn.Module):
         return self._missed is not None or self._progress.is_update_due
 
     def _on_load(self) -> None:
+        self._note_eviction()
         self.ringsum_state.note_copy()
         self._is_stale = True
         self._exchange.discard()
+
+    def _note_eviction(self) -> None:
+        """Nothing can stop a write that a frozen leader had begun, so it fails the job."""
+        if self._replica.has_made_a_pass and self._may_have_written():
+            self.collectives.note_overtaken()
+
+    def _may_have_written(self) -> bool:
+        """A file of its own, since the last step. This may fail a job, and never excuses one."""
+        is_training = self._progress.first_step is None and not self._progress.is_new
+        return is_training and self._uses.has_read and not self.collectives.has_just_saved
+
+    def _note_own_files(self, step: Step) -> None:
+        """Rank 0 tells all in each step, so that its next process knows what it may have missed."""
+        by_rank_0, by_any = step.sums["(own files)"]
+        self._progress.has_own_files |= bool(by_rank_0 and by_any < len(step.members))
+        if self._progress.has_own_files and not self.collectives._set_up._is_founder():
+            self.collectives.note_absence("has missed steps, and saves files of its own in some")
+        elif self._progress.has_own_files:
+            self.collectives.note_own_files()
 
     @property
     def _missed(self) -> Outcome | None:
@@ -438,7 +498,8 @@ class DataParallel(nn.Module):
 
     @property
     def _saves_as_rank_0(self) -> bool:
-        return self.ring._rank == 0 and not self._progress.uses_leader
+        progress = self._progress
+        return self.ring._rank == 0 and not (progress.uses_leader or progress.uses_save)
 
     @property
     def _takes_part(self) -> bool:
@@ -571,7 +632,7 @@ class DataParallel(nn.Module):
         for parameter in self._exchange.lacking():
             # It may have been used only in an earlier pass, inside no_sync().
             self._exchange.add(parameter, parameter.grad)
-        taken = self._replica.fingerprint()
+        taken, wrote = self._replica.fingerprint(), self._may_have_written()
 
         def ours() -> Array:
             """The model may be replaced while the step waits."""
@@ -581,6 +642,7 @@ class DataParallel(nn.Module):
             lambda: {
                 "(fingerprint)": ours(),
                 "(notes)": self._notes,
+                "(own files)": np.array([wrote and self.ring._rank == 0, wrote], np.float32),
                 **self._buffer_sync.metadata(self.ring),
             }
         )
@@ -612,7 +674,7 @@ class DataParallel(nn.Module):
         elif scaler is not None:
             note_overflow(self.ring.name, outcome, scaler)
             # Only where an optimizer will zero it, or the next step would overflow too.
-            updated = {p for p in self._progress.parameters() if p.requires_grad}
+            updated = {p for p in self._updated() if p.requires_grad}
             gradients = {p: self._exchange.overflowed(p) for p in self._summed if p in updated}
         self._guard.is_empty = isinstance(outcome, Step) and not (outcome.members or scaler)
         own_users = self._exchange.bridge.own_users
@@ -621,23 +683,36 @@ class DataParallel(nn.Module):
             self._bystanders.watch(gradients.keys() - {self._exchange.culprit(outcome)})
 
         self._signals.is_on = True
-        if self._listener is not None and self._progress.in_loop:
+        is_told_later = isinstance(outcome, BadInput) and self._on_refusal is not None
+        if self._listener is not None and self._progress.in_loop and not is_told_later:
             self._listener(outcome)
-        self.last_step = outcome if isinstance(outcome, Step) else None
+        self.last_step = _without(outcome, self._announced) if isinstance(outcome, Step) else None
         if isinstance(outcome, Step):
-            was_in_ring = self.ring.name in (*outcome.members, *outcome.skipped)
-            self.collectives.note_step(was_evicted=not was_in_ring)
+            self._note_own_files(outcome)
+            if self.ring.name not in (*outcome.members, *outcome.skipped):
+                self._note_eviction()
+        self._uses.has_read = False
         self._progress.count(self.ring.last_outcome)
         self.collectives.pin(is_training=self._progress.first_step is None)
         self._weight, self._is_weighed = 1.0, False
         self._notes, self._is_empty = _NO_NOTES, False
         was_stale = self._is_stale
         self._is_stale = self._is_idle = self._sits_out = False
-        self._buffer_sync.adopt(outcome, self.collectives, was_stale)
+        try:
+            self._buffer_sync.adopt(outcome, self.collectives, was_stale)
+        finally:
+            if isinstance(outcome, BadInput) and self._on_refusal and self._progress.in_loop:
+                self._on_refusal(outcome)
         if isinstance(outcome, BadInput) and scaler is None:
             self._guard.objection = None
             raise BadInput(*outcome.args)  # The ring keeps its own, which must get no traceback.
         self._guard.objection = outcome if isinstance(outcome, BadInput) else None
+
+    def _leads(self) -> bool:
+        return self.collectives.is_leader
+
+    def _updated(self) -> Iterable[Tensor]:
+        return self._progress.parameters()
 
     def _start_over(self, why: str) -> None:
         logger.warning("%s: %s, so the model is fetched again", self.ring.name, why)
@@ -646,6 +721,19 @@ class DataParallel(nn.Module):
         self.ring._reload()
         self._refetched_at = self._progress.step
         self._finish()
+
+
+def _own_up(model: "weakref.ref[DataParallel]") -> None:
+    """A leader that wakes when the job is over is given no step to learn of its eviction from."""
+    if isinstance(getattr(sys, "last_value", None), Error) and (failed := model()) is not None:
+        failed._note_eviction()
+
+
+def _without(step: Step, names: set[str]) -> Step:
+    if not names:
+        return step
+    members = tuple(name for name in step.members if name not in names)
+    return replace(step, members=members, skipped=tuple(sorted({*step.skipped, *names})))
 
 
 def _call(function: Callable[..., Any], args: Any, kwargs: Any) -> Any:

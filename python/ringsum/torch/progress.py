@@ -26,7 +26,10 @@ so this reaches us even if the script loads its checkpoint before it wraps the m
 _STOP_KEY = "ringsum_stop"
 """Beside it, that of the last `model.steps()`. It tells a resume from another job's warm start."""
 
-_COPIED = ("step", "first_step", "saved_step", "source", "in_loop", "passes", "top", "uses_leader")
+_COPIED = (
+    *("step", "first_step", "saved_step", "source", "in_loop", "passes", "top"),
+    *("uses_leader", "uses_save", "has_own_files"),
+)
 
 Source = Literal["counting", "script", "ringsum_state", "nowhere"]
 
@@ -59,7 +62,9 @@ class Progress:
         self._last_passes = 1
         self.passes_owed = 0
         """How many more the job had made when it gave out this worker's copy."""
-        self.uses_leader = False
+        self.uses_leader = self.uses_save = False
+        self.has_own_files = False
+        """Rank 0 has taken the model's state between two steps, and not for `save`."""
         self.is_new = False
         """This worker has joined a running job, and its optimizer has yet to apply a step."""
         self.yet_to_update: set[Optimizer] = set()

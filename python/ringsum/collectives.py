@@ -435,13 +435,20 @@ class Collectives:
         self.members = tuple(answer.parts)
         return answer.parts
 
-    def _call(self, data: bytes, kind: str, for_behind: bool, timeout: float) -> Answer:
+    def _call(
+        self,
+        data: bytes,
+        kind: str,
+        for_behind: bool,
+        timeout: float,
+        give_up_after: float | None = None,
+    ) -> Answer:
         if self._astray is not None:
             raise CallMismatch(f"{self._astray}, so its {kind} is none of the others'. Restart it")
         site = _call_site() + (self._set_up.epoch or 0)
         if (ring := self._set_up.ring) is None or self._is_recalling():
             return self._set_up.recall(kind, site, timeout)
-        wait = Wait(for_behind, timeout, self.quorum_timeout)
+        wait = Wait(for_behind, timeout, self.quorum_timeout, give_up_after)
         answer = self._ask(ring, kind, site, data, wait)
         self._check_kind(kind, answer, wait)
         if self._place.round == 0 or self._is_pinned:

@@ -32,6 +32,8 @@ class Wait(NamedTuple):
     timeout: float
     quorum_timeout: float
     """For a ring that cannot go on."""
+    give_up_after: float | None = None
+    """With no agreed answer. By default `timeout`, which is too soon for a call that only polls."""
 
 
 class Call(NamedTuple):
@@ -107,13 +109,13 @@ def gather(
 
 def exchange(ring: Ring, round: int, index: int | None, data: bytes, wait: Wait) -> Answer:
     """One instance of the protocol. No `index` stands for the last."""
-    deadline = None
+    deadline = time.monotonic() + (wait.give_up_after or wait.timeout)
     while True:
         try:
             parts, missing = ring._core.gather(round, index, data, wait.for_behind, wait.timeout)
             return Answer("", dict(parts), dict(missing))
         except StepAborted as error:
-            deadline = deadline or time.monotonic() + wait.quorum_timeout
+            deadline = min(deadline, time.monotonic() + wait.quorum_timeout)
             if time.monotonic() >= deadline:
                 raise
             logger.warning("%s: still trying: %s", ring.name, error)

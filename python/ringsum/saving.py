@@ -295,7 +295,7 @@ class _Attempt:
                     "the collectives a longer timeout",
                     (self.writer,),
                 )
-            answer, waited = calls._call(data, kind, True, poll), waited + 1
+            answer, waited = calls._call(data, kind, True, poll, timeout), waited + 1
         part = answer.parts.get(self.writer)
         return _Report(*pickle.loads(part)) if part else None
 

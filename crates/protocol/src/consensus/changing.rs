@@ -24,6 +24,13 @@ impl Consensus {
     pub fn suspect(&mut self, peer: Incarnation, fault: Fault, now: Duration) {
         let (Some(suspect), observer) = (self.view.rank_of(peer), self.rank) else { return };
         let is_neighbour = self.neighbours.contains(&suspect);
+        let has_spoilt_attempt = fault == Fault::Broken && is_neighbour && self.handed_in.is_some();
+        if has_spoilt_attempt && self.breaks.note(peer, self.view.ring, now) {
+            match self.breaks.are_ours() {
+                true => self.excuse(Reason::Partitioned, now),
+                false => self.accuse(peer, now),
+            }
+        }
         let Some(change) = self.stop(now) else { return };
         change.gossip.forget(suspect);
         let reports = &mut change.reports;
@@ -35,13 +42,55 @@ impl Consensus {
                 let reports = Body::Stopped(reports.clone().into());
                 self.send(suspect, reports);
             }
-            Fault::Gone => change.gossip.has_news |= reports.gone.insert(suspect),
+            Fault::Gone => {
+                if reports.denials.contains_key(&suspect) && !reports.gone.contains(suspect) {
+                    change.gossip.has_news |=
+                        reports.suspicions.raise(Suspicion { suspect, observer });
+                }
+                if change.believes_refusal(suspect, now) {
+                    change.gossip.has_news |= change.reports.gone.insert(suspect);
+                }
+            }
             // In a partition, each link across it and each probe would otherwise be news.
             Fault::Silent if reports.suspects().contains(suspect) && !may_be_a_partition => {}
             Fault::Silent => {
                 change.gossip.has_news |= reports.suspicions.raise(Suspicion { suspect, observer });
             }
         }
+    }
+
+    /// Our connections to `peer` carry small messages, but fail at their work. Its answer proves
+    /// nothing, then, and one of us must go.
+    pub fn accuse(&mut self, peer: Incarnation, now: Duration) {
+        let (Some(suspect), observer) = (self.view.rank_of(peer), self.rank) else { return };
+        let Some(change) = self.stop(now) else { return };
+        change.accused.insert(suspect);
+        change.gossip.has_news |= change.reports.suspicions.raise(Suspicion { suspect, observer });
+    }
+
+    /// A member has sent a frame that does not fit our attempt. Its link is not to blame.
+    pub fn reject_frame(&mut self, now: Duration) {
+        self.stop(now);
+    }
+
+    /// A collective waits for every member of a ring that has stopped.
+    ///
+    /// It is not given a short ring at once, since a firewall that refuses may only be reloading.
+    pub fn hold_up_a_collective(&mut self, now: Duration) {
+        let Phase::Stopped(change) = &mut self.phase else { return };
+        let reports = &mut change.reports;
+        change.gossip.has_news |= !std::mem::replace(&mut reports.wanted, true);
+        if now >= change.stopped_at + self.timing.heartbeat_timeout {
+            change.gossip.has_news |= !std::mem::replace(&mut reports.gathers, true);
+        }
+    }
+
+    /// Whether our ring has stopped, and some member is, or may be, out of reach.
+    pub fn lacks_a_member(&self) -> bool {
+        let Phase::Stopped(change) = &self.phase else { return false };
+        let reports = &change.reports;
+        reports.reporters().len() < self.view.members.len()
+            || reports.suspects().len() + reports.dead().len() > 0
     }
 
     /// A member can take a snapshot only from the start of its ring. If this ring has gone beyond
@@ -60,6 +109,8 @@ impl Consensus {
     pub fn excuse(&mut self, reason: Reason, now: Duration) {
         let me = self.rank;
         self.stop(now);
+        // A ring that cannot do without us is given a whole `step_timeout` before we ask again.
+        self.kept_waiting = Duration::ZERO;
         self.report_norms([me]);
         let Some(change) = self.stop(now) else { return };
         if change.reports.excused.insert(me, reason) == Some(reason) {
@@ -114,6 +165,11 @@ impl Consensus {
             if !self.proposals.is_empty() {
                 change.reports.proposers.insert(self.rank);
             }
+            if let Some(epoch) = self.epoch.filter(|_| self.handed_in.is_some()) {
+                let round = self.position.round;
+                change.reports.epochs.entry((round, epoch)).or_default().insert(self.rank);
+            }
+            self.kept_waiting = self.waited_for_us(now);
             self.phase = Phase::Stopped(Box::new(change));
             self.lateness = None;
             self.detector.note_stop();
@@ -135,9 +191,11 @@ impl Consensus {
             self.excuse(Reason::Idle, now);
         }
         let round = self.position.round;
-        if let Progress::Ready(ours) = self.progress
-            && reports.ready_with(round).any(|(theirs, _)| theirs.epoch > ours.epoch)
-        {
+        let ours = match self.progress {
+            Progress::Ready(ours) => Some(ours.epoch),
+            _ => self.epoch.filter(|_| self.handed_in.is_some()),
+        };
+        if ours.is_some() && reports.latest_epoch(round) > ours {
             if round == 0 {
                 return self.outputs.push_back(Output::MissedCheckpoint);
             }
@@ -149,6 +207,7 @@ impl Consensus {
         let theirs = Suspicion { suspect: self.rank, observer: sender };
         let Some(change) = self.stop(now) else { return };
         change.gossip.has_news |= change.reports.merge(reports);
+        change.gossip.has_news |= change.reports.deny_being_gone(theirs.suspect);
         let is_suspected = change.reports.suspicions.stands(theirs);
 
         // A probe may be the only way across a gap, so its sender becomes a neighbour.
@@ -169,7 +228,9 @@ impl Consensus {
     }
 
     pub(super) fn hear_refutation(&mut self, suspect: usize) {
-        if let Phase::Stopped(change) = &mut self.phase {
+        if let Phase::Stopped(change) = &mut self.phase
+            && !change.accused.contains(suspect)
+        {
             let ours = Suspicion { suspect, observer: self.rank };
             change.gossip.has_news |= change.reports.suspicions.withdraw(ours);
         }
@@ -324,7 +385,7 @@ impl Consensus {
 
         let proposals = std::mem::take(&mut self.proposals);
         let Some(rank) = rank else {
-            self.phase = Phase::Outside;
+            (self.phase, self.kept_waiting) = (Phase::Outside, Duration::ZERO);
             self.detector.enter_view(None, now);
             // We may be the only one to know, if we wrote this view ourselves.
             // A worker that has left will not be there to be asked for it.

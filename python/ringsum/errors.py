@@ -36,7 +36,13 @@ class OutcomeUnknown(Error):
 
 
 class StaleGradient(Error):
-    """`load_state` replaced the model during the call, so compute the gradient afresh."""
+    """`load_state` replaced the model during the call, so compute the next gradient afresh."""
+
+    def __init__(self, message: str = "", counted: bool | None = False) -> None:
+        super().__init__(message)
+        self.counted = counted
+        """Whether the call's gradient is in a step that the copy already has, so that its batch
+        must not be sent again. None if the job has written this worker off, and no longer knows."""
 
 
 class TooFarBehind(Error):

@@ -7,6 +7,7 @@ import threading
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from typing import TYPE_CHECKING, Any
 
+import numpy as np
 from numpy.typing import NDArray
 
 from ringsum import _core
@@ -81,7 +82,9 @@ def join(
     _thread.start_new_thread(relay.start, ())
     core = _core.Ring(config, access)
     try:
-        return Ring(core, checked, settings, widths | dict.fromkeys(exact, 32))
+        # `ringsum.torch`, which gives the divisor, watches over its model by itself.
+        watched = access if divisor is None else None
+        return Ring(core, checked, settings, widths | dict.fromkeys(exact, 32), watched)
     except BaseException:
         # After Ctrl-C, the traceback would keep this worker alive, and its name from the retry.
         core.detach()
@@ -99,7 +102,14 @@ def _access(
         raise SettingError("give both save_state and load_state, or neither, and not with state")
     if state is None:
         return None
-    return Access(Arrays(state) if isinstance(state, Sequence) else state, is_in_place=True)
+    if isinstance(state, Sequence):
+        if not all(isinstance(array, np.ndarray) and array.flags.writeable for array in state):
+            raise SettingError("state must hold NumPy arrays that can be written to in place")
+        return Access(Arrays(state), is_in_place=True)
+    if not all(callable(getattr(state, call, None)) for call in ("describe", "prepare", "loaded")):
+        kind = type(state).__name__
+        raise SettingError(f"state must be a list of arrays or a SharedState, and is a {kind}")
+    return Access(state, is_in_place=True)
 
 
 def _widths(

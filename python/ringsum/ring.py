@@ -23,6 +23,7 @@ from ringsum.growth import GrowthWatch
 from ringsum.outliers import OutlierWatch
 from ringsum.outputs import BFLOAT16, Outputs
 from ringsum.settings import Settings
+from ringsum.state import Access
 from ringsum.step import Array, Report, Step
 from ringsum.sums import OVERWRITTEN, Sums
 from ringsum.timeline import Event
@@ -54,6 +55,7 @@ class Ring:
         shapes: dict[str, tuple[int, ...]],
         settings: Settings,
         own_bits: dict[str, int],
+        state: Access | None = None,
     ) -> None:
         self.name = settings.name
         self._rank, self._min_workers = settings.rank, settings.min_workers
@@ -66,6 +68,10 @@ class Ring:
         self.joined_late = core.rounds_seen() > 0
         """The job was under way when this worker came, and has yet to count a gradient of it."""
         self._core = core
+        self._must_resume = core.must_resume() and not self.joined_late
+        self._state = state if self.joined_late else None
+        """The job's model, while a restarted script's set-up may yet write over it."""
+        self._copied = self._state.digest() if self._state and self._state.is_plain else None
         self._tensors = sorted(shapes)
         self._index = {name: index for index, name in enumerate(self._tensors)}
         self._places = core.places()
@@ -102,6 +108,7 @@ class Ring:
         arrays = [self._readable(gradients[name]) for name in self._tensors]
         with self._call():
             if self._core.unclaimed is None:
+                self._check_start()
                 self._sums.begin()
                 self._core.allreduce(arrays)
         return self._hand_over(self._answer(began))
@@ -160,6 +167,7 @@ class Ring:
                 if isinstance(unclaimed, _core.RawError) and unclaimed.culprit is None:
                     self._core.unclaimed = None  # No gradient is waiting to be called stale.
                 if self._core.unclaimed is None:
+                    self._end_set_up()
                     self._core.next_missed()
             if self._core.unclaimed is None:
                 return
@@ -229,6 +237,7 @@ class Ring:
         """
         self._check_nothing_unclaimed()
         codec, exact = self._core.checkpoint()
+        self._note_checkpoint()
         return {"step": self.next_step, "codec": codec, "exact": exact}
 
     def load_state_dict(self, state: Mapping[str, Any]) -> None:
@@ -236,16 +245,21 @@ class Ring:
 
         All members call it between the same two steps. Their residuals become zero, and each lists
         one write-off if they were not, or if `state` is not exact. A worker that has `joined_late`
-        loads nothing until it has been given a step, since that is a restarted script's set-up.
+        loads nothing until it has been given a step, since that is a restarted script's set-up,
+        and is given the job's `state` again in place of any weights that the script has loaded.
         """
         if not isinstance(state, Mapping) or not {"codec", "exact"} <= state.keys():
             raise ValueError("load_state_dict() takes what state_dict() returned on any one worker")
         if self.joined_late and self.last_outcome is None:
             logger.warning("%s: the job is running, so it overrides the checkpoint", self.name)
+            if self._state and (self._copied is None or self._copied != self._state.digest()):
+                self._reload()
+                self._copied = self._state.digest()
             return
         self._check_nothing_unclaimed()
         with self._call():
             self._core.restore(state["codec"], bool(state["exact"]))
+        self._note_checkpoint(is_loaded=True)
 
     def leave(self, timeout: float = 60.0) -> bool:
         """Goes while the job goes on: a flush, and then `close`. Nobody waits for this worker.
@@ -293,6 +307,40 @@ class Ring:
         with self._call():
             self._core.reload()
 
+    def _note_checkpoint(self, is_loaded: bool = False) -> None:
+        """Unless this run finishes, the job's next one will have to load a checkpoint."""
+        self._must_resume &= not is_loaded
+        is_the_scripts = os.getpid() == self._pid and not self._is_in_call  # Else it is a donor's.
+        if is_the_scripts and (is_loaded or self._core.next_step()):
+            self._core.note_checkpoint()
+
+    def _check_start(self) -> None:
+        """Before a gradient is handed in."""
+        if self._must_resume:
+            raise Error(
+                f"{self.name}: the job's last run took a checkpoint and did not finish, and this "
+                "one would start from step 0 and overwrite it. Load that checkpoint before the "
+                "first step (under PyTorch, model.step must then be its step). To start afresh, "
+                "set RINGSUM_START_OVER=1, or give the job another name"
+            )
+        if self._end_set_up():
+            raise StaleGradient(
+                f"{self.name} has joined a running job, and its script has since changed the "
+                "state. It has the job's again, so compute the gradient afresh. Load weights "
+                "before join() or before load_state_dict(), or call catch_up() after them"
+            )
+
+    def _end_set_up(self) -> bool:
+        """Fetches the job's model again if the script has written over it, and says if it has."""
+        if self._state is None:
+            return False
+        is_spoilt = self._copied is not None and self._copied != self._state.digest()
+        if is_spoilt:
+            logger.warning("%s: the job is running, so it overrides the script's state", self.name)
+            self._core.reload()
+        self._state = None
+        return is_spoilt
+
     def _check_nothing_unclaimed(self) -> None:
         if self._core.unclaimed is not None:
             raise OutcomeUnknown(
@@ -306,6 +354,7 @@ class Ring:
 
     def _begin(self) -> None:
         if self._core.unclaimed is None:
+            self._check_start()
             self._sums.begin()
             self._core.begin()
 
@@ -324,7 +373,9 @@ class Ring:
         assert raw is not None
         if not isinstance(raw, _core.RawError):
             return self._step(raw, began)
-        return BadInput(raw.message, *raw.culprit) if raw.culprit else StaleGradient(raw.message)
+        if raw.culprit:
+            return BadInput(raw.message, *raw.culprit)
+        return StaleGradient(raw.message, raw.counted)
 
     def _hand_over(self, outcome: Step | Error) -> Step:
         """Between claiming the outcome and the caller's own code, nothing may make a call."""

@@ -2,6 +2,7 @@
 
 import json
 import signal
+import zlib
 from bisect import bisect_right
 from collections.abc import Callable, Iterator, Sequence
 from itertools import accumulate
@@ -15,6 +16,7 @@ from numpy.typing import NDArray
 from ringsum.errors import Error
 
 Bytes = NDArray[np.uint8]
+_READ_BYTES = 2 << 20
 
 
 class DeviceBuffer(Protocol):
@@ -112,6 +114,24 @@ class Access:
         self.described: _Concatenation | None = None
         """The native side drops this when the call ends."""
         self._prepared: _Concatenation | None = None
+
+    @property
+    def is_plain(self) -> bool:
+        """Whether it can be read without calling any of the script's code."""
+        return isinstance(self._state, Arrays)
+
+    def digest(self) -> int | None:
+        """Of the state as it is now. None if that gives other bytes each time, as a pickle may."""
+        digest = self._checksum()
+        return digest if self.is_plain or digest == self._checksum() else None
+
+    def _checksum(self) -> int:
+        header, buffers = self._state.describe()
+        whole, checksum = _Concatenation(buffers), zlib.crc32(header)
+        for start in range(0, whole.nbytes, _READ_BYTES):
+            for part in whole.read(start, start + _READ_BYTES):
+                checksum = zlib.crc32(part.data, checksum)
+        return checksum
 
     def describe(self) -> tuple[bytes, int, bool]:
         header, buffers = self._state.describe()

@@ -9,8 +9,8 @@ use crate::reports::{Progress, Reports};
 use crate::set::MemberSet;
 use crate::succession::{Standing, check_acks};
 use crate::view::{
-    Absentee, Incarnation, Member, Peer, Position, Quorum, Reason, ResidualVersion, RingId, View,
-    WriteOff, fingerprint,
+    Absentee, Incarnation, Launch, Member, Peer, Position, Quorum, Reason, ResidualVersion, RingId,
+    View, WriteOff, fingerprint,
 };
 
 const WRITE_OFFS_KEPT: usize = 1024;
@@ -297,6 +297,8 @@ impl Decision<'_> {
 pub fn bootstrap(founders: &[Founder], quorum: Quorum, run: u64) -> View {
     let mut view = View {
         run,
+        launch: Launch::default(),
+        must_resume: false,
         ring: RingId { number: 1, nonce: fingerprint([run]) },
         quorum,
         start: Position::default(),

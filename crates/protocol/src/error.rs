@@ -22,10 +22,10 @@ pub enum Error {
     #[error("{0}")]
     OutcomeUnknown(String),
     #[error(
-        "this worker was too far behind to replay, and has loaded a copy of the model; its \
-         gradient did not count, and must be computed afresh"
+        "this worker was too far behind to replay, and has loaded a copy of the model; {}",
+        fate(*counted)
     )]
-    StaleGradient,
+    StaleGradient { counted: Option<bool> },
     #[error("{0}")]
     TooFarBehind(String),
     /// This worker could not get into the job.
@@ -41,6 +41,14 @@ pub enum Error {
     Closed,
     #[error("{0}")]
     Caller(CallerError),
+}
+
+fn fate(counted: Option<bool>) -> &'static str {
+    match counted {
+        Some(false) => "its gradient did not count, and must be computed afresh",
+        Some(true) => "its gradient has counted, so go on to the next batch",
+        None => "it was away for so long that nobody knows whether its gradient counted",
+    }
 }
 
 impl Error {

@@ -88,8 +88,8 @@ pub use skipping::{Role, StragglerWait};
 pub use slow_link::{Probe, SlowLink};
 pub use traffic::{Flow, Traffic};
 pub use view::{
-    Absentee, Attempt, Incarnation, Member, Peer, Position, Quorum, Reason, ResidualVersion,
-    ResultDigest, RingId, View, WriteOff,
+    Absentee, Attempt, Incarnation, Launch, Member, Peer, Position, Quorum, Reason,
+    ResidualVersion, ResultDigest, RingId, View, WriteOff,
 };
 pub use worker::{
     Call, Checkpoint, ChunkJob, Done, Goal, Level, Milestone, Outcome, Output, Performed, Rates,

@@ -222,11 +222,29 @@ pub struct Quorum {
     pub min_workers: usize,
 }
 
+/// Which start of which of the scheduler's jobs a worker belongs to.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Launch {
+    pub job: u64,
+    pub requeues: u64,
+}
+
+impl Launch {
+    /// Whether the scheduler gave up on `earlier` before it started this one.
+    pub fn follows(self, earlier: Self) -> bool {
+        self.job == earlier.job && self.requeues > earlier.requeues
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct View {
     /// Drawn when the job is bootstrapped. Nothing carries over between runs that share only a
     /// name.
     pub run: u64,
+    /// Of the worker that bootstrapped it.
+    pub launch: Launch,
+    /// It took the place of an unfinished run that had a checkpoint.
+    pub must_resume: bool,
     pub ring: RingId,
     pub quorum: Quorum,
     /// Where this ring starts, and so the fate of the last ring's attempt in flight.

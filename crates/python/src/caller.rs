@@ -66,7 +66,7 @@ pub fn to_python(py: Python<'_>, error: Error) -> PyErr {
         }
         Error::StepAborted(_) => exceptions::StepAborted::new_err(message),
         Error::OutcomeUnknown(_) => exceptions::OutcomeUnknown::new_err(message),
-        Error::StaleGradient => exceptions::StaleGradient::new_err(message),
+        Error::StaleGradient { counted } => exceptions::StaleGradient::new_err((message, counted)),
         Error::TooFarBehind(_) => exceptions::TooFarBehind::new_err(message),
         Error::Join(_) | Error::JobGone => exceptions::JoinError::new_err(message),
         Error::Caller(error) => match error.downcast_ref::<PyErr>() {

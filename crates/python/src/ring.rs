@@ -48,6 +48,8 @@ pub struct RawError {
     message: String,
     /// The worker, tensor and repeats of `BadInput`, or none for `StaleGradient`.
     culprit: Option<(String, String, u32)>,
+    /// Of `StaleGradient`.
+    counted: Option<bool>,
 }
 
 type RawAnswer = (Vec<(String, Vec<u8>)>, Vec<(String, &'static str)>);
@@ -171,6 +173,14 @@ impl Ring {
         self.callbacks.block(py, |caller| self.ring.restore(&checkpoint, caller))
     }
 
+    fn note_checkpoint(&self, py: Python<'_>) {
+        py.detach(|| self.ring.note_checkpoint());
+    }
+
+    fn must_resume(&self, py: Python<'_>) -> bool {
+        py.detach(|| self.ring.must_resume())
+    }
+
     fn write_off(&self, py: Python<'_>, worker: String, norm: f64, why: &str) {
         py.detach(|| self.ring.write_off(worker, norm, why));
     }
@@ -290,13 +300,15 @@ impl Ring {
         py: Python<'_>,
         call: impl FnOnce(&mut dyn Caller) -> Result<Step, Error> + Send,
     ) -> PyResult<()> {
-        let (outcome, has_moved) = self.callbacks.block(py, |caller| {
+        let (outcome, stale) = self.callbacks.block(py, |caller| {
             let round = self.ring.rounds_seen();
-            Ok((call(caller), self.ring.rounds_seen() != round))
+            let outcome = call(caller);
+            let has_moved = outcome.is_err() && self.ring.rounds_seen() != round;
+            Ok((outcome, has_moved.then(|| self.ring.stale_gradient(round))))
         })?;
         // The interrupt came after a model was loaded, so the retry must not submit again.
-        if has_moved && matches!(outcome, Err(Error::Caller(_))) {
-            self.keep(py, Err(Error::StaleGradient))?;
+        if let (Some(stale), Err(Error::Caller(_))) = (stale, &outcome) {
+            self.keep(py, Err(stale))?;
         }
         self.keep(py, outcome)
     }
@@ -308,10 +320,11 @@ impl Ring {
             Err(Error::BadInput(refusal)) => {
                 let (message, repeats) = (refusal.to_string(), refusal.rounds());
                 let culprit = (refusal.worker, refusal.tensor, repeats);
-                Py::new(py, RawError { message, culprit: Some(culprit) })?.into_any()
+                Py::new(py, RawError { message, culprit: Some(culprit), counted: None })?.into_any()
             }
-            Err(error @ Error::StaleGradient) => {
-                Py::new(py, RawError { message: error.to_string(), culprit: None })?.into_any()
+            Err(error @ Error::StaleGradient { counted }) => {
+                Py::new(py, RawError { message: error.to_string(), culprit: None, counted })?
+                    .into_any()
             }
             Err(error) => return Err(to_python(py, error)),
         };

@@ -22,6 +22,7 @@ mod memory;
 mod net;
 mod node;
 mod observer;
+mod orders;
 mod registry;
 mod rendezvous;
 mod report;

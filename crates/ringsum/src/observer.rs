@@ -11,7 +11,8 @@ use ringsum_store::StoreError;
 use tokio::time::timeout;
 
 use crate::net::{DialError, Identity};
-use crate::node::{SetUpLog, fetch_set_up_log};
+use crate::node::{SetUpLog, fetch_set_up_log, is_closed_for_good};
+use crate::orders;
 use crate::registry::Registry;
 use crate::rpc::{Request, Response, RpcClient, first_response, shuffled};
 use crate::status::{
@@ -50,7 +51,11 @@ impl Observer {
 
     /// What the members of a running job have published with [`crate::Ring::publish_set_up_log`].
     pub async fn set_up_log(&self) -> Result<Option<SetUpLog>, StoreError> {
-        let Some(view) = self.registry.peek_view().await? else { return Ok(None) };
+        let view =
+            self.registry.peek_view().await?.filter(|view| {
+                !is_closed_for_good(view.run) && !orders::launch().follows(view.launch)
+            });
+        let Some(view) = view else { return Ok(None) };
         Ok(fetch_set_up_log(&self.rpc, &view).await)
     }
 

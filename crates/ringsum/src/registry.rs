@@ -1,61 +1,120 @@
-//! A job's two keys in the store: its ring's view, and the worker that newcomers should call.
+//! A job's keys in the store: its ring's view, the worker that newcomers should call, and the note
+//! on how its run fares.
 
 use std::sync::Arc;
 
+use ringsum_protocol::encoding::encode;
+use ringsum_protocol::rendezvous::RunNote;
 use ringsum_protocol::{Peer, Stored, View};
 use ringsum_secure::Secret;
 use ringsum_store::{Reading, Store, StoreError};
 use serde::de::DeserializeOwned;
+use tokio::sync::OnceCell;
 
-use ringsum_protocol::encoding::encode;
+use crate::orders;
 
 pub struct Registry {
     pub store: Store,
-    ring_key: String,
-    rendezvous_key: String,
+    job: String,
+    requeues: u64,
+    keys: OnceCell<Keys>,
+}
+
+struct Keys {
+    ring: String,
+    rendezvous: String,
+    note: String,
+}
+
+impl Keys {
+    fn under(folder: &str) -> Self {
+        let [ring, rendezvous, note] =
+            ["ring", "rendezvous", "run"].map(|key| format!("ringsum/{folder}/{key}"));
+        Self { ring, rendezvous, note }
+    }
 }
 
 impl Registry {
     pub fn open(url: &str, job: &str, secret: &Secret) -> Result<Self, StoreError> {
-        let (ring_key, rendezvous_key) =
-            (format!("ringsum/{job}/ring"), format!("ringsum/{job}/rendezvous"));
-        Ok(Self { store: Store::open(url, secret)?, ring_key, rendezvous_key })
+        let (store, requeues) = (Store::open(url, secret)?, orders::launch().requeues);
+        Ok(Self { store, job: job.to_owned(), requeues, keys: OnceCell::new() })
+    }
+
+    /// A job that was requeued with a new secret cannot read what it wrote before, and leaves that.
+    async fn keys(&self) -> Result<&Keys, StoreError> {
+        let choose = async || {
+            let (job, requeues, usual) = (&self.job, self.requeues, Keys::under(&self.job));
+            if requeues == 0 {
+                return Ok(usual);
+            }
+            // Every run writes this key first.
+            match self.store.read(&usual.rendezvous).await {
+                Err(StoreError::Denied(_)) => Ok(Keys::under(&format!("{job}/requeue-{requeues}"))),
+                read => read.map(|_| usual),
+            }
+        };
+        self.keys.get_or_try_init(choose).await
     }
 
     /// The view, as a hint of whom to ask. It may be an old one. This costs etcd least.
     pub async fn peek_view(&self) -> Result<Option<Arc<View>>, StoreError> {
-        decode(&self.ring_key, self.store.guarded(&self.ring_key).peek().await?)
+        let key = &self.keys().await?.ring;
+        decode(key, self.store.guarded(key).peek().await?)
     }
 
     /// The view and whether it is possibly rolled back, for one who must write nothing.
     pub async fn inspect_view(&self) -> Result<Stored, StoreError> {
-        self.stored(self.store.guarded(&self.ring_key).inspect().await?)
+        let key = &self.keys().await?.ring;
+        stored(key, self.store.guarded(key).inspect().await?)
     }
 
     /// The view, for one who may write the next.
     pub async fn view(&self) -> Result<Stored, StoreError> {
-        self.stored(self.store.guarded(&self.ring_key).read().await?)
-    }
-
-    fn stored(
-        &self,
-        Reading { version, value, may_be_rolled_back }: Reading,
-    ) -> Result<Stored, StoreError> {
-        Ok(Stored { version, view: decode(&self.ring_key, value)?, may_be_rolled_back })
+        let key = &self.keys().await?.ring;
+        stored(key, self.store.guarded(key).read().await?)
     }
 
     pub async fn swap_view(&self, version: u64, view: &View) -> Result<bool, StoreError> {
-        self.store.guarded(&self.ring_key).swap(version, &encode(view)).await
+        self.store.guarded(&self.keys().await?.ring).swap(version, &encode(view)).await
     }
 
     pub async fn host(&self) -> Result<(u64, Option<Peer>), StoreError> {
-        let entry = self.store.read(&self.rendezvous_key).await?;
-        Ok((entry.version, decode(&self.rendezvous_key, entry.value)?))
+        self.read(&self.keys().await?.rendezvous).await
     }
 
     pub async fn swap_host(&self, version: u64, host: &Peer) -> Result<bool, StoreError> {
-        self.store.swap(&self.rendezvous_key, version, &encode(host)).await
+        self.store.swap(&self.keys().await?.rendezvous, version, &encode(host)).await
     }
+
+    /// It may be of any run.
+    pub async fn note(&self) -> Result<RunNote, StoreError> {
+        Ok(self.read(&self.keys().await?.note).await?.1.unwrap_or_default())
+    }
+
+    /// Returns false if another worker wrote first.
+    pub async fn amend_note(
+        &self,
+        run: u64,
+        amend: impl Fn(&mut RunNote),
+    ) -> Result<bool, StoreError> {
+        let key = &self.keys().await?.note;
+        let (version, old) = self.read::<RunNote>(key).await?;
+        let old =
+            old.filter(|note| note.run == run).unwrap_or(RunNote { run, ..RunNote::default() });
+        let mut new = old.clone();
+        amend(&mut new);
+        Ok(new == old || self.store.swap(key, version, &encode(&new)).await?)
+    }
+
+    async fn read<T: DeserializeOwned>(&self, key: &str) -> Result<(u64, Option<T>), StoreError> {
+        let entry = self.store.read(key).await?;
+        Ok((entry.version, decode(key, entry.value)?))
+    }
+}
+
+fn stored(key: &str, reading: Reading) -> Result<Stored, StoreError> {
+    let Reading { version, value, may_be_rolled_back } = reading;
+    Ok(Stored { version, view: decode(key, value)?, may_be_rolled_back })
 }
 
 fn decode<T: DeserializeOwned>(key: &str, value: Option<Vec<u8>>) -> Result<Option<T>, StoreError> {

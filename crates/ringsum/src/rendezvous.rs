@@ -2,6 +2,7 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use futures_util::stream::{FuturesUnordered, StreamExt};
@@ -18,7 +19,8 @@ use crate::Level;
 use crate::config::Config;
 use crate::job_config::JobConfig;
 use crate::net::{Acceptor, DialError, Identity, Inbound, Purpose};
-use crate::node::Parts;
+use crate::node::{Parts, last_closed};
+use crate::orders;
 use crate::registry::Registry;
 use crate::rpc::{Request, Response, RpcClient, answer, first_response, next_request};
 use crate::status::RendezvousStatus;
@@ -36,11 +38,13 @@ pub async fn find_job(
     let (me, job_config) = (Founder { worker, leftover }, JobConfig::of(config).encoded());
     // Participants that gave up on a busy host and dialled again would only make it busier.
     let dial_timeout = rpc.identity.dial_timeout.max(enrol_every(config.quorum.workers));
+    let rendezvous = Rendezvous::new(me, config.quorum, job_config, random())
+        .after(orders::from_env()?, last_closed(config));
     let driver = Driver {
         config,
         registry,
         rpc: RpcClient::new(Identity { dial_timeout, ..rpc.identity.clone() }),
-        rendezvous: Mutex::new(Rendezvous::new(me, config.quorum, job_config, random())),
+        rendezvous: Mutex::new(rendezvous),
         due: Notify::new(),
         epoch: Instant::now(),
     };
@@ -78,6 +82,7 @@ impl Driver<'_> {
                 Action::SwapView { version, view } => {
                     registry.swap_view(version, &view).await.map(Event::Swapped)
                 }
+                Action::ReadNote => registry.note().await.map(Event::Note),
                 Action::ReadHost => {
                     registry.host().await.map(|(version, host)| Event::Host { version, host })
                 }
@@ -102,13 +107,14 @@ impl Driver<'_> {
         }
     }
 
-    /// Each worker that arrives puts the deadline off.
+    /// Each worker that arrives puts the deadline off, and so does the wait for a silent run.
     async fn run_out_of_time(&self, mut deadline: Instant) {
         let most_present = || self.rendezvous.lock().most_present();
         let mut known = most_present();
         while Instant::now() < deadline {
             tokio::time::sleep_until(deadline.min(Instant::now() + COUNT_EVERY).into()).await;
-            if std::mem::replace(&mut known, most_present()) < known {
+            let is_waiting_out = self.rendezvous.lock().is_waiting_out();
+            if std::mem::replace(&mut known, most_present()) < known || is_waiting_out {
                 deadline = Instant::now() + self.config.join_timeout;
             }
         }
@@ -126,14 +132,20 @@ impl Driver<'_> {
     }
 
     async fn hedge(&self, peers: &[Peer], query: Query) -> Result<Event, Error> {
-        let query = &query;
+        let (query, gone) = (&query, &AtomicUsize::new(0));
         let first = first_response(peers.iter().collect(), |peer| async move {
             match self.call(peer, query.clone()).await {
-                Ok(Event::Reply(_, Reply::Later) | Event::Gone | Event::Silent) => None,
+                Ok(Event::Gone) => {
+                    gone.fetch_add(1, Relaxed);
+                    None
+                }
+                Ok(Event::Reply(_, Reply::Later) | Event::Silent) => None,
                 outcome => Some(outcome),
             }
         });
-        first.await.unwrap_or(Ok(Event::Silent))
+        let unanswered =
+            || if gone.load(Relaxed) == peers.len() { Event::Gone } else { Event::Silent };
+        first.await.unwrap_or_else(|| Ok(unanswered()))
     }
 
     /// Answers requests, and keeps `links` for later. Ends if one of those brings us a view.

@@ -2,14 +2,18 @@
 //!
 //! Workers arrive over a while, and meanwhile die, pause and lose calls, as does the store. A ring
 //! is only a model here: a member answers newcomers, and opens links to a few others.
+//! The store may hold an earlier run, which has ended in one of several ways, or only seems to have.
 
 use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
 
-use ringsum_protocol::rendezvous::{Action, Event, JobConfig, Query, Refusal, Rendezvous, Reply};
-use ringsum_protocol::{Founder, Incarnation, Peer, Quorum, Stored, View, bootstrap};
+use ringsum_protocol::rendezvous::{
+    Action, Closed, Event, JobConfig, Orders, Query, REFUSED_FOR, Refusal, Rendezvous, Reply,
+    RunNote, SILENT_FOR,
+};
+use ringsum_protocol::{Founder, Incarnation, Launch, Peer, Quorum, Stored, View, bootstrap};
 
 use crate::checker::promise;
 use crate::rng::Rng;
@@ -28,7 +32,35 @@ pub struct Figures {
     pub hosts: u64,
     pub views: u64,
     pub refusals: usize,
+    /// The workers entered an earlier run that had seemed dead.
+    pub found_it_alive: bool,
+    pub outwaited_silence: bool,
 }
+
+/// What has become of the run that the store holds at first.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Earlier {
+    Killed,
+    /// Its members noted that they closed, and their machines are silent for good.
+    Finished,
+    /// Its machines are silent for good, and the scheduler may say that it has given up on them.
+    Lost {
+        is_requeued: bool,
+    },
+    /// Its last member is alive, but silent or refusing until then. The rest are dead.
+    Hidden {
+        refuses: bool,
+        until: Duration,
+    },
+    /// Our workers' processes have closed it, and its last member does so only then.
+    Closing {
+        until: Duration,
+    },
+}
+
+const EARLIER_RUN: u64 = 0;
+/// As many rounds as the earlier run has made.
+const ROUNDS: u64 = 10;
 
 enum Happening {
     Start(usize),
@@ -60,6 +92,8 @@ struct World {
     processes: BTreeMap<usize, Process>,
     view: (u64, Option<Arc<View>>),
     host: (u64, Option<Peer>),
+    earlier: Option<(Earlier, Arc<View>)>,
+    note: RunNote,
     store_down_until: Duration,
     lossy_until: Duration,
     /// When the last arrival or fault is over.
@@ -83,6 +117,8 @@ pub fn simulate(seed: u64) -> Figures {
         processes: BTreeMap::new(),
         view: (0, None),
         host: (0, None),
+        earlier: None,
+        note: RunNote::default(),
         store_down_until: Duration::ZERO,
         lossy_until: Duration::ZERO,
         calm_from: spread,
@@ -96,7 +132,8 @@ pub fn simulate(seed: u64) -> Figures {
         let delay = world.rng.up_to(spread);
         world.after(delay, happening);
     }
-    world.run(if faults == 0 && misfit.is_none() { CALM_BOUND } else { RECOVERY_BOUND });
+    let bound = if faults == 0 && misfit.is_none() { CALM_BOUND } else { RECOVERY_BOUND };
+    world.run(bound + world.time_to_judge());
     world.figures
 }
 
@@ -123,6 +160,10 @@ impl World {
                     let is_stored = self.view.1.as_ref().is_some_and(|ours| ours.run == view.run);
                     promise!("one side", is_stored, "a worker is in a run that was replaced");
                     promise!("agreement", self.misfit.is_none(), "a job started with a misfit");
+                    let is_alive = matches!(self.earlier, Some((Earlier::Hidden { .. }, _)));
+                    let is_in_it = view.run == EARLIER_RUN;
+                    promise!("one side", is_in_it == is_alive, "a worker is in the wrong run");
+                    self.figures.found_it_alive |= is_alive;
                 }
                 Err(why) => promise!("recovery", self.misfit.is_some(), "refused: {why:?}"),
             }
@@ -143,10 +184,60 @@ impl World {
     }
 
     fn leave_an_earlier_run(&mut self) {
-        let dead = Vec::from_iter((0..self.quorum.workers).map(|name| self.new_peer(name)));
-        self.host.1 = Some(dead[0].clone());
-        let founders = Vec::from_iter(dead.into_iter().map(Founder::from));
-        self.view.1 = Some(Arc::new(bootstrap(&founders, self.quorum, 0)));
+        let size = self.quorum.workers + if self.rng.percent(20) { 40 } else { 0 };
+        let members = Vec::from_iter((0..size).map(|name| self.new_peer(name)));
+        self.host.1 = Some(members[0].clone());
+        let founders = Vec::from_iter(members.into_iter().map(Founder::from));
+        let view = Arc::new(bootstrap(&founders, self.quorum, EARLIER_RUN));
+        let until = self.rng.any_scale_up_to(SILENT_FOR / 2);
+        let earlier = match self.rng.within(0..=7) {
+            _ if self.misfit.is_some() => Earlier::Killed,
+            0 => Earlier::Finished,
+            1 => Earlier::Lost { is_requeued: size > 20 || self.rng.percent(50) },
+            2 | 3 => Earlier::Hidden { refuses: false, until },
+            4 => Earlier::Hidden { refuses: true, until: self.rng.up_to(REFUSED_FOR * 4 / 5) },
+            5 => Earlier::Closing { until: until / 10 },
+            _ => Earlier::Killed,
+        };
+        let closed = match earlier {
+            Earlier::Finished => size,
+            Earlier::Closing { .. } => size - 1,
+            _ => 0,
+        };
+        view.members[..closed].iter().for_each(|it| self.note.close(it.worker.incarnation, ROUNDS));
+        if let Earlier::Hidden { until, .. } | Earlier::Closing { until } = earlier {
+            self.calm_from = self.calm_from.max(until);
+        }
+        (self.view.1, self.earlier) = (Some(view.clone()), Some((earlier, view)));
+    }
+
+    /// How much longer the earlier run may keep the workers searching.
+    fn time_to_judge(&self) -> Duration {
+        // Its host is silent, and so are the members that each worker asks first.
+        let silence = 6 * CALL_TIMEOUT;
+        match self.earlier {
+            None => Duration::ZERO,
+            Some((Earlier::Killed, _)) => REFUSED_FOR + Duration::from_secs(2),
+            Some((Earlier::Lost { is_requeued: false }, _)) => SILENT_FOR + 2 * silence,
+            Some(_) => silence,
+        }
+    }
+
+    /// What comes of calling `to`, if it is a member of the earlier run.
+    fn call_earlier(&self, to: &Peer, query: &Query) -> Option<Event> {
+        let (earlier, view) = self.earlier.as_ref()?;
+        let is_last = view.rank_of(to.incarnation)? + 1 == view.members.len();
+        let answer = || {
+            let reply = query.answer_as_member(&JobConfig([0].into()), view, ROUNDS);
+            Event::Reply(to.clone(), reply)
+        };
+        Some(match *earlier {
+            Earlier::Finished | Earlier::Lost { .. } => Event::Silent,
+            Earlier::Hidden { until, .. } if is_last && self.now >= until => answer(),
+            Earlier::Hidden { refuses: false, .. } if is_last => Event::Silent,
+            Earlier::Closing { until } if is_last && self.now < until => answer(),
+            _ => Event::Gone,
+        })
     }
 
     fn process(&mut self, who: Incarnation) -> Option<&mut Process> {
@@ -156,8 +247,14 @@ impl World {
     fn start(&mut self, name: usize) {
         let (me, config) = (self.new_peer(name), [u8::from(self.misfit == Some(name))]);
         let (who, config) = (me.incarnation, JobConfig(config.into()));
+        let earlier = self.earlier.as_ref().map(|(earlier, _)| *earlier);
+        let requeues = u64::from(earlier == Some(Earlier::Lost { is_requeued: true }));
+        let orders = Orders { launch: Launch { job: 0, requeues }, ..Orders::default() };
+        let closed = matches!(earlier, Some(Earlier::Closing { .. }))
+            .then_some(Closed { run: EARLIER_RUN, round: ROUNDS });
         let rendezvous =
-            Rendezvous::new(me.clone().into(), self.quorum, config.clone(), self.rng.bits());
+            Rendezvous::new(me.clone().into(), self.quorum, config.clone(), self.rng.bits())
+                .after(orders, closed);
         let (actions, is_waiting, paused_until, found) = Default::default();
         let process = Process { me, config, rendezvous, actions, is_waiting, paused_until, found };
         self.processes.insert(name, process);
@@ -211,13 +308,15 @@ impl World {
             Action::Hedge(peers, query) => {
                 let events = peers.into_iter().map(|peer| self.call(&me, peer, query.clone()));
                 let mut events = Vec::from_iter(events);
+                let are_gone = events.iter().all(|event| matches!(event, Event::Gone));
                 events
                     .retain(|event| !matches!(event, Event::Gone | Event::Reply(_, Reply::Later)));
                 events.sort_by_key(|event| matches!(event, Event::Silent));
                 match events.into_iter().next() {
                     Some(event) => event,
                     None => {
-                        return self.after(LATENCY, Happening::Outcome(who, number, Event::Silent));
+                        let event = if are_gone { Event::Gone } else { Event::Silent };
+                        return self.after(LATENCY, Happening::Outcome(who, number, event));
                     }
                 }
             }
@@ -234,11 +333,14 @@ impl World {
 
     fn call(&mut self, from: &Peer, to: Peer, query: Query) -> Event {
         let (now, is_lost, reply_is_lost) = (self.now, self.is_lost(), self.is_lost());
+        if let Some(event) = self.call_earlier(&to, &query) {
+            return event;
+        }
         let Some(process) = self.process(to.incarnation) else { return Event::Gone };
         let reply = match &process.found {
             _ if is_lost || now < process.paused_until => return Event::Silent,
             Some(Err(_)) => return Event::Gone,
-            Some(Ok(view)) => query.answer_as_member(&process.config, view),
+            Some(Ok(view)) => query.answer_as_member(&process.config, view, ROUNDS),
             None => process.rendezvous.answer(from, query, now),
         };
         if process.is_waiting && process.rendezvous.is_due() {
@@ -257,10 +359,19 @@ impl World {
         let event = match action {
             Action::PeekView => Event::View(view),
             Action::ReadView => Event::Stored(Stored { version, view, may_be_rolled_back: false }),
+            Action::ReadNote => Event::Note(self.note.clone()),
             Action::ReadHost => Event::Host { version: host_version, host },
             Action::SwapView { version: seen, view } if seen == version => {
                 let is_whole = view.members.len() >= self.quorum.workers;
                 promise!("agreement", is_whole, "a job was bootstrapped without all its workers");
+                let earlier = self.earlier.as_ref().map(|(earlier, _)| *earlier);
+                let is_alive = match earlier {
+                    Some(Earlier::Closing { until }) => self.now < until,
+                    earlier => matches!(earlier, Some(Earlier::Hidden { .. })),
+                };
+                promise!("one side", !is_alive, "a run was replaced that is {earlier:?}");
+                self.figures.outwaited_silence |=
+                    earlier == Some(Earlier::Lost { is_requeued: false });
                 self.view = (self.rng.bits(), Some(view));
                 self.figures.views += 1;
                 Event::Swapped(true)

@@ -11,4 +11,6 @@ fn all_workers_soon_have_one_view_whatever_fails_meanwhile() {
     let reached = |is_such: fn(&&Figures) -> bool| runs.iter().filter(is_such).count();
     assert!(reached(|run| run.hosts > 2) > 100);
     assert!(reached(|run| run.refusals > 0) > 100);
+    assert!(reached(|run| run.found_it_alive) > 100);
+    assert!(reached(|run| run.outwaited_silence) > 100);
 }

@@ -84,6 +84,10 @@ class SharedRing:
     def _detach(self) -> None:
         self._end(Ring._detach)
 
+    def _note_checkpoint(self, is_loaded: bool = False) -> None:
+        if self._real is not None:
+            self._real._note_checkpoint(is_loaded)
+
     def _reload(self) -> None:
         self.call("a copy of the model", lambda _: self._real._reload())
 

@@ -49,6 +49,7 @@ class RingsumState:
         self._awaits_state = bool(progress and progress.step)
         """The other way round."""
         self.hook = private.before_loading(module, WeakHook(self._before_loading))
+        self.saving_hook = module.register_state_dict_pre_hook(WeakHook(self._before_saving))
 
     def state_dict(self) -> dict[str, Any]:
         """Text and numbers. It raises between `backward()` and `optimizer.step()`."""
@@ -114,6 +115,11 @@ class RingsumState:
         if self._owner is None:
             self._owner, self._awaits_state = self._digest(), True
 
+    def _before_saving(self, *_: object) -> None:
+        """Only where ringsum counts the steps could it tell that a later run has not resumed."""
+        if self._progress and self._progress.in_loop and not private.is_running():
+            self._ring._note_checkpoint()
+
     def note_copy(self) -> None:
         """The weights are now the job's."""
         self._owner, self._awaits_weights, self._awaits_state = None, False, False
@@ -140,6 +146,8 @@ class RingsumState:
     def check_weights(self) -> None:
         """Before a step: writes the residuals off if they belong to other weights."""
         self.check_step()
+        if self._ring.last_outcome is None and self._has_resumed():
+            self._ring._note_checkpoint(is_loaded=True)
         is_replaced = self.has_other_weights()
         if is_replaced and self._ring.last_outcome is not None:
             self._ring.load_state_dict({**self._ring.state_dict(), "exact": True})
@@ -151,6 +159,12 @@ class RingsumState:
                 f". Training goes on at step {self._progress.step}" if self._progress else "",
             )
         self.note_copy()
+
+    def _has_resumed(self) -> bool:
+        """A loop of the script's own may count its steps itself, so there any load will do."""
+        if (progress := self._progress) and (progress.step or progress.in_loop):
+            return progress.step > 0
+        return self._owner is not None
 
     def _digest(self) -> int:
         return digest(self._parameters)

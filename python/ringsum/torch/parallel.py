@@ -166,6 +166,7 @@ class DataParallel(nn.Module):
             self._hooks = [
                 self._uses,
                 self.ringsum_state.hook,
+                self.ringsum_state.saving_hook,
                 *self._replica.hooks,
                 *self._progress.attach(),
                 *(p.register_post_accumulate_grad_hook(self._on_gradient) for p in self._summed),

@@ -100,6 +100,8 @@ pub struct CatchUp<S> {
     was_ever_member: bool,
     /// The last view that we entered listed us, as a member or as absent.
     is_listed: bool,
+    /// In that view, an earlier life of ours was a member.
+    follows_member: bool,
     namesake: Namesake,
     tracker: Tracker,
     replay: Replay<S>,
@@ -125,6 +127,7 @@ impl<S: Kept> CatchUp<S> {
             caller_seen: None,
             was_ever_member: false,
             is_listed: false,
+            follows_member: false,
             namesake: Namesake::Unchecked,
             tracker: Tracker::new(),
             replay: Replay::new(history.sharding()),
@@ -152,6 +155,11 @@ impl<S: Kept> CatchUp<S> {
 
     pub fn target(&self) -> Position {
         self.target
+    }
+
+    /// Whether no member has answered since we last asked all that we know of.
+    pub fn is_alone(&self) -> bool {
+        self.is_alone
     }
 
     /// Why we are getting no further, if we know.
@@ -286,13 +294,21 @@ impl<S: Kept> CatchUp<S> {
         self.followers.enter_view(view);
         // A restarted worker that replayed a step which had counted its earlier life would take
         // the name in that step for its own. So its snapshot must be from after that life.
-        if let Some(earlier) = view.absentee(&self.me.name).filter(|a| a.worker != self.me)
-            && self.shares_model
-            && worker.position().round < earlier.ended.round
-        {
-            self.want_snapshot(earlier.ended.round);
+        let listed = view.find(&self.me.name);
+        let is_listed = listed.is_some_and(|(peer, _)| *peer == self.me);
+        let earlier_life_ended = match (view.absentee(&self.me.name), listed) {
+            (Some(earlier), _) if !is_listed => earlier.ended.round,
+            // It was a member until we took its place, and its last round may be decided only now.
+            _ if is_listed && self.follows_member => view.start.round,
+            // A view forgets those that it writes off.
+            (_, None) if !self.was_ever_member && self.needs_snapshot() => view.start.round,
+            _ => 0,
+        };
+        if self.shares_model && worker.position().round < earlier_life_ended {
+            self.want_snapshot(earlier_life_ended);
         }
-        let is_listed = view.find(&self.me.name).is_some_and(|(peer, _)| *peer == self.me);
+        self.follows_member =
+            listed.is_some_and(|(peer, _)| !is_listed && view.rank_of(peer.incarnation).is_some());
         std::mem::replace(&mut self.is_listed, is_listed)
     }
 

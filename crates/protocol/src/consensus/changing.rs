@@ -294,6 +294,7 @@ impl Consensus {
             self.commit_if_passed(ended, now);
         }
 
+        self.learn_fate(&view);
         self.unsettled = self.in_doubt() && self.position.round < view.start.round;
         let told = Vec::from_iter(self.neighbours().map(|peer| peer.incarnation));
         self.neighbours.clear();

@@ -95,7 +95,7 @@ pub enum Output {
     Seek(Arc<View>),
     /// The store has lost the view, so newcomers cannot find the ring through it.
     StoreForgot,
-    /// The store holds another run of this job. This one can never change its ring again.
+    /// The store holds another run of this job. This worker must end.
     Replaced,
     /// Other members began the job from a checkpoint, and we did not. This worker must end.
     MissedCheckpoint,
@@ -138,6 +138,9 @@ pub struct Consensus {
     progress: Progress,
     /// Our last attempt's round has ended without us, and only its replay tells whether we counted.
     unsettled: bool,
+    /// The last attempt that had our caller's whole gradient, and whether that became a step, once
+    /// we know.
+    sent: Option<(Attempt, Option<bool>)>,
     /// Since when our caller has been waiting for this round.
     handed_in: Option<Duration>,
     /// When it had begun to, if it has since taken back a gradient that had all left.
@@ -178,6 +181,7 @@ impl Consensus {
             position: Position::default(),
             progress: Progress::Partial,
             unsettled: false,
+            sent: None,
             handed_in: None,
             left_standing: None,
             lateness: None,
@@ -225,6 +229,12 @@ impl Consensus {
         (!matches!(self.phase, Phase::Outside)).then_some(self.rank)
     }
 
+    /// The rounds that the run has made, and any that our caller waits in.
+    pub fn rounds_begun(&self) -> u64 {
+        let waits = self.handed_in.is_some() && !self.is_leaving();
+        (self.position.round + u64::from(waits)).max(self.view.start.round)
+    }
+
     pub fn is_stopped(&self) -> bool {
         matches!(self.phase, Phase::Stopped(_))
     }
@@ -255,6 +265,22 @@ impl Consensus {
             _ if self.unsettled => true,
             Phase::Stopped(change) if change.reports.dooms(self.position.round) => false,
             _ => self.progress != Progress::Partial,
+        }
+    }
+
+    /// Whether the gradient that our caller gave for `round`, which is over, is in its sum.
+    pub fn has_counted(&self, round: u64) -> Option<bool> {
+        self.sent.filter(|(attempt, _)| attempt.round == round).map_or(Some(false), |sent| sent.1)
+    }
+
+    /// `view` is the first that we enter after our last attempt's ring.
+    fn learn_fate(&mut self, view: &View) {
+        let Some((attempt, fate @ None)) = &mut self.sent else { return };
+        let listed = view.find(&self.me.name).filter(|(peer, _)| **peer == self.me);
+        if view.start.round <= attempt.round {
+            *fate = Some(false);
+        } else if attempt.ring == self.view.ring {
+            *fate = listed.map(|(_, version)| version.counted == Some(*attempt));
         }
     }
 

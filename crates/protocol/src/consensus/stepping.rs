@@ -51,6 +51,9 @@ impl Consensus {
     pub fn contributed(&mut self) {
         assert!(self.attempt().is_some() && self.progress == Progress::Partial);
         (self.progress, self.left_standing) = (Progress::Sent, None);
+        if self.role() == Role::Contributes {
+            self.sent = Some((self.current_attempt(), None));
+        }
     }
 
     /// Asks that `step` be a flush. That is agreed in the step before it, so a request that comes
@@ -147,6 +150,9 @@ impl Consensus {
         let non_finite = summary.map_or(members, |summary| summary.non_finite);
         self.non_finite.commit(result.refused && can_be_spared, non_finite, members);
         let attempt = self.current_attempt();
+        if let Some((sent, fate @ None)) = &mut self.sent {
+            *fate = Some(*sent == attempt && !result.refused);
+        }
         let skipped = self.close_attendance(now).iter().collect();
         self.outputs.push_back(Output::Commit(Commit { attempt, skipped, summary, keep_history }));
 

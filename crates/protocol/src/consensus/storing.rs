@@ -6,6 +6,7 @@ use std::time::Duration;
 use super::{Consensus, Output, Phase, StoreCall, Stored};
 use crate::blocked::Blocked;
 use crate::decide::{Decision, StoreState};
+use crate::rendezvous::{REFUSED_FOR, SILENT_FOR};
 use crate::set::MemberSet;
 use crate::succession::{Standing, Successor};
 use crate::view::{View, fingerprint};
@@ -23,6 +24,14 @@ impl Consensus {
     pub(super) fn swap_store(&mut self, version: u64, view: Arc<View>) {
         self.store_call = Some(StoreCall::Swap);
         self.outputs.push_back(Output::SwapStore { version, view });
+    }
+
+    /// This process has stood still for `pause`. If the whole ring has, a new run may have taken its
+    /// place. So after a long one it stops, since the next ring must come through the store.
+    pub fn wake(&mut self, pause: Duration, now: Duration) {
+        if pause > (2 * self.timing.heartbeat_timeout).clamp(REFUSED_FOR, SILENT_FOR / 2) {
+            self.stop(now);
+        }
     }
 
     pub(super) fn dead(&self) -> MemberSet {
@@ -45,11 +54,7 @@ impl Consensus {
         self.bypass_the_overdue(now);
         let ours = self.view.ring;
         match view {
-            Some(view) if view.run != self.view.run => {
-                if self.is_stopped() {
-                    self.outputs.push_back(Output::Replaced);
-                }
-            }
+            Some(view) if view.run != self.view.run => self.outputs.push_back(Output::Replaced),
             // The answer may be older than the view that reached us meanwhile.
             _ if asked_in != ours => {}
             Some(view) if view.ring.number > ours.number => {

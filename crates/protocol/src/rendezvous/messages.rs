@@ -6,6 +6,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::RunNote;
 use crate::consensus::Stored;
 use crate::view::{Incarnation, Peer, View};
 
@@ -19,21 +20,31 @@ impl JobConfig {
     }
 }
 
+/// A run that the caller's process has closed. It is admitted again only if the run goes on beyond
+/// `round`, or a script's second job would enter its first.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Closed {
+    pub run: u64,
+    pub round: u64,
+}
+
 /// `config` is the digest of the caller's [`JobConfig`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Query {
     /// To a member.
-    Join { config: u64 },
+    Join { config: u64, closed: Option<Closed> },
     /// To the host. `leftover` is as in [`Founder`](crate::Founder), and `replaces` is an earlier
     /// bearer of our name that we found dead.
-    Enrol { config: u64, leftover: f64, replaces: Option<Incarnation> },
+    Enrol { config: u64, closed: Option<Closed>, leftover: f64, replaces: Option<Incarnation> },
 }
 
 impl Query {
-    /// What a worker says that has found its job.
-    pub fn answer_as_member(&self, ours: &JobConfig, view: &Arc<View>) -> Reply {
-        let (Self::Join { config } | Self::Enrol { config, .. }) = *self;
-        if config == ours.digest() {
+    /// What a worker says that has found its job, and has made or begun so many `rounds`.
+    pub fn answer_as_member(&self, ours: &JobConfig, view: &Arc<View>, rounds: u64) -> Reply {
+        let (Self::Join { config, closed } | Self::Enrol { config, closed, .. }) = *self;
+        if closed.is_some_and(|closed| closed.run == view.run && rounds <= closed.round) {
+            Reply::Closing
+        } else if config == ours.digest() {
             Reply::View(view.clone())
         } else {
             Reply::OtherConfig(ours.clone())
@@ -49,11 +60,22 @@ pub enum Reply {
         present: usize,
         conflict: Option<String>,
         given_up: bool,
+        last_run: Option<Doubt>,
     },
+    /// The caller has closed this worker's run.
+    Closing,
     NameTaken(Peer),
     OtherConfig(JobConfig),
     /// This worker is neither a member nor the host.
     Later,
+}
+
+/// Why a host whose roster is full has not replaced the job's last run.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Doubt {
+    pub why: String,
+    /// Waiting will settle it, one way or the other.
+    pub is_passing: bool,
 }
 
 /// Any call to the store may also come to [`Event::StoreUnreachable`].
@@ -68,6 +90,8 @@ pub enum Action {
         version: u64,
         view: Arc<View>,
     },
+    /// Comes to [`Event::Note`].
+    ReadNote,
     /// Comes to [`Event::Host`].
     ReadHost,
     /// Names this worker as the host. Comes to [`Event::Swapped`].
@@ -76,7 +100,8 @@ pub enum Action {
     },
     /// Comes to [`Event::Reply`], [`Event::Gone`] or [`Event::Silent`].
     Call(Peer, Query),
-    /// A hedged request. Comes to the first reply other than [`Reply::Later`], or [`Event::Silent`].
+    /// A hedged request. Comes to the first reply other than [`Reply::Later`], to
+    /// [`Event::Gone`] if every one of them is, or else to [`Event::Silent`].
     Hedge(Vec<Peer>, Query),
     /// Comes to [`Event::Waited`].
     Wait(Duration),
@@ -87,6 +112,7 @@ pub enum Action {
 pub enum Event {
     View(Option<Arc<View>>),
     Stored(Stored),
+    Note(RunNote),
     /// Whether the swap won.
     Swapped(bool),
     Host {

@@ -2,30 +2,30 @@
 //!
 //! The first to arrive puts its address in the store and hosts the rendezvous. The rest enrol with
 //! it, so the store sees a couple of reads from each worker, and one view. If the host goes, the
-//! first to notice takes over.
+//! first to notice takes over. The host replaces a stored view only once `last_run` finds it ended.
 //!
 //! A [`Rendezvous`] does one thing at a time. Its driver carries out an [`Action`], hands back the
 //! [`Event`] that came of it, and is given the next. Other workers' queries may come at any time.
 
+mod last_run;
 mod messages;
 mod roster;
 
 use std::sync::Arc;
 use std::time::Duration;
 
-pub use self::messages::{Action, Event, JobConfig, Query, Refusal, Reply};
+use self::last_run::{Heard, LastRun};
+pub use self::last_run::{Orders, REFUSED_FOR, RunNote, SILENT_FOR};
+pub use self::messages::{Action, Closed, Doubt, Event, JobConfig, Query, Refusal, Reply};
 use self::roster::Roster;
 use crate::decide::{Founder, bootstrap};
 use crate::names::some_of;
-use crate::view::{Incarnation, Peer, Quorum, RingId, View, fingerprint};
+use crate::view::{Incarnation, Peer, Quorum, View};
 
 const HOST_LOOKS_EVERY: Duration = Duration::from_secs(1);
 const RETRY_AFTER: Duration = Duration::from_millis(100);
 /// A host that fails to answer this many times in a row has gone.
 const ENROLMENTS_UNANSWERED: u32 = 3;
-/// How many members of the last ring must fail to answer before the job is taken for ended. Every
-/// worker of the new job finds the same of its own few.
-const MEMBERS_TRIED: usize = 16;
 
 /// Each enrolment costs the host a handshake, and it is spared more than a hundred a second.
 pub fn enrol_every(workers: usize) -> Duration {
@@ -39,8 +39,11 @@ pub struct Rendezvous {
     /// Names the run, if we are the one to bootstrap it.
     run: u64,
     state: State,
-    /// The ring that the store held when we last looked. None of its members has answered us.
-    ended: Option<RingId>,
+    orders: Orders,
+    closed: Option<Closed>,
+    /// What the store held when we last looked. None of its members has taken us in.
+    last_run: Option<LastRun>,
+    is_waiting_out: bool,
     is_hosting: bool,
     roster: Roster,
     waiting_for: String,
@@ -59,6 +62,7 @@ enum State {
     /// The host at this version is gone, but perhaps because it has bootstrapped the job.
     CheckingForView(u64),
     ClaimingHost,
+    ReadingNote,
     PreparingView(Vec<Founder>),
     ProposingView(Arc<View>),
     GivingUp,
@@ -81,12 +85,25 @@ impl Rendezvous {
             config,
             run,
             state: State::Starting,
-            ended: None,
+            orders: Orders::default(),
+            closed: None,
+            last_run: None,
+            is_waiting_out: false,
             is_hosting: false,
             roster: Roster::default(),
             most_present: 1,
             waiting_for: "the store does not answer".to_owned(),
         }
+    }
+
+    /// `closed` is the last run of this job that our process has closed.
+    pub fn after(self, orders: Orders, closed: Option<Closed>) -> Self {
+        Self { orders, closed, ..self }
+    }
+
+    /// Whether all have arrived, and only wait for the last run to be heard or given up.
+    pub fn is_waiting_out(&self) -> bool {
+        self.is_waiting_out
     }
 
     /// Why we have not found the job yet.
@@ -102,13 +119,13 @@ impl Rendezvous {
     /// Whether to cut an [`Action::Wait`] short. Ask after each query.
     pub fn is_due(&self) -> bool {
         let is_idle = matches!(self.state, State::Starting) && self.is_hosting;
-        is_idle && self.roster.len() >= self.quorum.workers
+        is_idle && self.roster.len() >= self.quorum.workers && self.roster.last_run.is_none()
     }
 
     /// What to ask a member that opens a link to us. Its view admits us, and so a first view spreads
     /// from the host without a thousand reads of the store.
     pub fn join_query(&self) -> Query {
-        Query::Join { config: self.config.digest() }
+        Query::Join { config: self.config.digest(), closed: self.closed }
     }
 
     pub fn answer(&mut self, from: &Peer, query: Query, now: Duration) -> Reply {
@@ -130,14 +147,16 @@ impl Rendezvous {
     pub fn advance(&mut self, event: Event, now: Duration) -> Action {
         match (std::mem::replace(&mut self.state, State::Starting), event) {
             (_, Event::StoreUnreachable(why)) => {
-                self.waiting_for = why;
+                (self.waiting_for, self.is_waiting_out) = (why, false);
                 Action::Wait(RETRY_AFTER)
             }
             (State::ReadingView, Event::View(view)) => self.look_at(view),
             (State::AskingMembers, Event::Reply(member, reply)) => {
-                conclusion(member, reply).unwrap_or_else(|| self.read_host())
+                self.conclusion(member, reply).unwrap_or_else(|| self.hear(Heard::Closing, now))
             }
-            (State::AskingMembers, _) => self.read_host(),
+            (State::AskingMembers, Event::Gone) => self.hear(Heard::Refusals, now),
+            (State::AskingMembers, _) => self.hear(Heard::Nothing, now),
+            (State::ReadingNote, Event::Note(note)) => self.judge_last_run(note),
             (State::ReadingHost, Event::Host { version, host }) => {
                 self.is_hosting = host.as_ref() == Some(&self.me.worker);
                 match host {
@@ -155,15 +174,18 @@ impl Rendezvous {
             (State::CheckingName(enrolment, bearer), _) => {
                 self.enrol(Enrolment { replaces: Some(bearer.incarnation), ..enrolment })
             }
-            (State::CheckingForView(version), Event::View(view)) if self.has_ended(&view) => {
+            (State::CheckingForView(version), Event::View(view)) if self.is_unchanged(&view) => {
                 self.claim_host(version)
             }
             (State::PreparingView(founders), Event::Stored(stored))
-                if self.has_ended(&stored.view) =>
+                if self.is_unchanged(&stored.view) =>
             {
                 // A swap that seems to have failed may yet take effect, so no two share a run.
                 self.run = self.run.wrapping_add(1);
-                let view = Arc::new(bootstrap(&founders, self.quorum, self.run));
+                let must_resume = !self.orders.starts_over
+                    && self.last_run.as_ref().is_some_and(LastRun::must_be_resumed);
+                let first = bootstrap(&founders, self.quorum, self.run);
+                let view = Arc::new(View { launch: self.orders.launch, must_resume, ..first });
                 let swap = Action::SwapView { version: stored.version, view: view.clone() };
                 self.then(State::ProposingView(view), swap)
             }
@@ -181,23 +203,55 @@ impl Rendezvous {
         action
     }
 
-    fn has_ended(&self, view: &Option<Arc<View>>) -> bool {
-        view.as_ref().map(|view| view.ring) == self.ended
+    fn is_unchanged(&self, view: &Option<Arc<View>>) -> bool {
+        view.as_ref().map(|view| view.ring) == self.last_run.as_ref().map(|last| last.view.ring)
     }
 
     fn look_at(&mut self, view: Option<Arc<View>>) -> Action {
-        self.ended = view.as_ref().map(|view| view.ring);
+        if !self.is_unchanged(&view) {
+            (self.last_run, self.roster.last_run) = (view.map(LastRun::new), None);
+        }
         let me = self.me.worker.incarnation;
-        match view {
-            Some(view) if view.rank_of(me).is_some() => Action::Finish(Ok(view)),
-            Some(view) => {
-                let mut members = Vec::from_iter(view.members.iter().map(|m| m.worker.clone()));
-                // Each worker tries its own few.
-                members.sort_by_cached_key(|member| fingerprint([me.0, member.incarnation.0]));
-                members.truncate(MEMBERS_TRIED);
+        match &mut self.last_run {
+            Some(last) if last.view.rank_of(me).is_some() => Action::Finish(Ok(last.view.clone())),
+            Some(last) if !self.orders.launch.follows(last.view.launch) => {
+                let members = last.next_round(me, self.is_hosting);
                 self.then(State::AskingMembers, Action::Hedge(members, self.join_query()))
             }
-            None => self.read_host(),
+            _ => self.read_host(),
+        }
+    }
+
+    fn hear(&mut self, heard: Heard, now: Duration) -> Action {
+        self.last_run.iter_mut().for_each(|last| last.hear(heard, now));
+        self.read_host()
+    }
+
+    /// The roster is full.
+    fn judge_last_run(&mut self, note: RunNote) -> Action {
+        self.last_run.iter_mut().for_each(|last| last.note = note.clone());
+        let Some(last) = self.last_run.as_ref().filter(|last| !last.has_ended(&self.orders)) else {
+            return self.then(State::PreparingView(self.roster.founders()), Action::ReadView);
+        };
+        let doubt = Doubt { why: last.doubt(&self.orders), is_passing: !last.is_heard() };
+        self.note_doubt(doubt.clone());
+        let is_first = self.roster.last_run.replace(doubt).is_none();
+        Action::Wait(if is_first { Duration::ZERO } else { HOST_LOOKS_EVERY })
+    }
+
+    fn note_doubt(&mut self, Doubt { why, is_passing }: Doubt) {
+        (self.waiting_for, self.is_waiting_out) = (why, is_passing);
+    }
+
+    /// The end of our search, if this reply is one.
+    fn conclusion(&self, from: Peer, reply: Reply) -> Option<Action> {
+        match reply {
+            Reply::View(view) if self.orders.launch.follows(view.launch) => None,
+            Reply::View(view) => Some(Action::Finish(Ok(view))),
+            Reply::OtherConfig(config) => {
+                Some(Action::Finish(Err(Refusal::OtherConfig(from, config))))
+            }
+            _ => None,
         }
     }
 
@@ -213,7 +267,8 @@ impl Rendezvous {
 
     fn enrol(&mut self, enrolment: Enrolment) -> Action {
         let (config, leftover) = (self.config.digest(), self.me.leftover);
-        let query = Query::Enrol { config, leftover, replaces: enrolment.replaces };
+        let (closed, replaces) = (self.closed, enrolment.replaces);
+        let query = Query::Enrol { config, closed, leftover, replaces };
         let call = Action::Call(enrolment.host.clone(), query);
         self.then(State::Enrolling(enrolment), call)
     }
@@ -224,8 +279,9 @@ impl Rendezvous {
             Event::Waited | Event::Gone => {
                 self.then(State::CheckingForView(enrolment.version), Action::PeekView)
             }
-            Event::Reply(host, Reply::Enrolled { present, conflict, given_up }) => {
+            Event::Reply(host, Reply::Enrolled { present, conflict, given_up, last_run }) => {
                 self.note_progress(present, conflict, &format!("{} has the list", host.name));
+                last_run.into_iter().for_each(|doubt| self.note_doubt(doubt));
                 if given_up {
                     return self.then(State::GivingUp, Action::Wait(Duration::ZERO));
                 }
@@ -238,7 +294,7 @@ impl Rendezvous {
             }
             event => {
                 if let Event::Reply(host, reply) = event
-                    && let Some(finish) = conclusion(host, reply)
+                    && let Some(finish) = self.conclusion(host, reply)
                 {
                     return finish;
                 }
@@ -247,6 +303,7 @@ impl Rendezvous {
                     "{name} hosts the rendezvous at {address}, which does not answer; check that \
                      workers can reach one another there, or set RINGSUM_ADVERTISE"
                 );
+                self.is_waiting_out = false;
                 enrolment.unanswered += 1;
                 self.then(State::Enrolling(enrolment), Action::Wait(RETRY_AFTER))
             }
@@ -259,8 +316,12 @@ impl Rendezvous {
         self.roster.drop_the_gone(&self.me.worker, enrol_every, now);
         self.roster.enrol(self.me.clone(), None, now);
         if self.roster.len() >= self.quorum.workers {
-            return self.then(State::PreparingView(self.roster.founders()), Action::ReadView);
+            return match self.last_run {
+                Some(_) => self.then(State::ReadingNote, Action::ReadNote),
+                None => self.judge_last_run(RunNote::default()),
+            };
         }
+        self.roster.last_run = None;
         let names = self.roster.names();
         self.note_progress(names.len(), self.roster.conflict.clone(), &some_of(&names));
         if self.roster.has_given_up(now) {
@@ -276,19 +337,13 @@ impl Rendezvous {
     }
 
     fn note_progress(&mut self, present: usize, conflict: Option<String>, who: &str) {
-        self.most_present = self.most_present.max(present);
+        (self.most_present, self.is_waiting_out) = (self.most_present.max(present), false);
         let conflict = conflict.map(|conflict| format!(", and {conflict}")).unwrap_or_default();
         let workers = self.quorum.workers;
+        let last = self.last_run.as_ref().filter(|last| last.is_heard());
+        let last = last.map(|last| format!(", and {}", last.doubt(&self.orders)));
+        let last = last.unwrap_or_default();
         self.waiting_for =
-            format!("only {present} of {workers} workers have arrived ({who}){conflict}");
-    }
-}
-
-/// The end of our search, if this reply is one.
-fn conclusion(from: Peer, reply: Reply) -> Option<Action> {
-    match reply {
-        Reply::View(view) => Some(Action::Finish(Ok(view))),
-        Reply::OtherConfig(config) => Some(Action::Finish(Err(Refusal::OtherConfig(from, config)))),
-        _ => None,
+            format!("only {present} of {workers} workers have arrived ({who}){conflict}{last}");
     }
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use super::Reply;
+use super::{Doubt, Reply};
 use crate::decide::Founder;
 use crate::view::{Incarnation, Peer};
 
@@ -19,6 +19,7 @@ pub struct Roster {
     participants: BTreeMap<String, (Founder, Duration)>,
     /// Why a worker was last refused.
     pub conflict: Option<String>,
+    pub last_run: Option<Doubt>,
     /// When a worker last came, or was refused.
     arrival: Duration,
 }
@@ -37,7 +38,7 @@ impl Roster {
         }
         self.participants.insert(name, (new, now));
         let (conflict, given_up) = (self.conflict.clone(), self.has_given_up(now));
-        Reply::Enrolled { present: self.len(), conflict, given_up }
+        Reply::Enrolled { present: self.len(), conflict, given_up, last_run: self.last_run.clone() }
     }
 
     pub fn refuse(&mut self, why: String, now: Duration) {

@@ -123,6 +123,8 @@ enum Effect {
 
 pub struct Call {
     goal: Goal,
+    /// The caller's next, when it made the call.
+    round: u64,
     limit: WaitLimit,
     effect: Effect,
 }
@@ -144,7 +146,12 @@ impl Call {
             }
         }
         worker.advance(now);
-        Self { goal, limit: WaitLimit::new(now), effect: Effect::Loads }
+        Self {
+            goal,
+            round: worker.delivery.seen.round,
+            limit: WaitLimit::new(now),
+            effect: Effect::Loads,
+        }
     }
 
     /// Whether the caller has applied every step that it was given, and nothing more, so that its
@@ -290,7 +297,7 @@ impl Call {
                 None if worker.delivery.submission.is_some() => limit.reached(worker, now).map(Err),
                 // A model has been loaded. Any other error would invite the same gradient again.
                 None => (worker.is_caught_up() || limit.reached(worker, now).is_some())
-                    .then_some(Err(Error::StaleGradient)),
+                    .then(|| Err(worker.stale_gradient(self.round))),
             },
             Goal::NextMissed => match next_round(worker, now) {
                 Some(turn) => return turn,
@@ -488,6 +495,11 @@ fn trouble<B: Backend>(worker: &Worker<B>) -> Option<String> {
 /// Calls that change nothing, and need nothing of the caller's thread. Each is `None` for as long as
 /// the caller must wait.
 impl<B: Backend> Worker<B> {
+    /// For a call that had a gradient for `round`, and has loaded a model instead.
+    pub fn stale_gradient(&self, round: u64) -> Error {
+        Error::StaleGradient { counted: self.consensus.has_counted(round) }
+    }
+
     /// The state that belongs to the caller's model.
     pub fn checkpoint(&self) -> Option<Result<Checkpoint, Error>> {
         if self.consensus.is_leaving() {

@@ -111,6 +111,7 @@ pub struct Worker<B: Backend> {
     watch: Watch,
     outbox: Outbox,
     ticked: Duration,
+    advanced: Duration,
     /// The ring in which we have been found caught up.
     caught_up_in: Option<RingId>,
     /// Why we cannot go on. It is never cleared.
@@ -163,6 +164,7 @@ impl<B: Backend> Worker<B> {
             watch: Watch::default(),
             outbox: Outbox::default(),
             ticked: now,
+            advanced: now,
             caught_up_in: None,
             failure: None,
             settings,
@@ -209,11 +211,17 @@ impl<B: Backend> Worker<B> {
 
     /// Lets everything happen that follows from the events so far.
     pub fn advance(&mut self, now: Duration) {
+        self.notice_pause(now);
         if self.failure.is_none()
             && let Err(error) = self.try_advance(now)
         {
             self.fail(error);
         }
+    }
+
+    fn notice_pause(&mut self, now: Duration) {
+        self.consensus.wake(now.saturating_sub(self.advanced), now);
+        self.advanced = now;
     }
 
     fn try_advance(&mut self, now: Duration) -> Result<(), Error> {
@@ -382,6 +390,7 @@ impl<B: Backend> Worker<B> {
         traffic: impl FnOnce(&Consensus) -> Traffic,
         now: Duration,
     ) {
+        self.notice_pause(now);
         let Self { consensus, exchange, outbox, .. } = self;
         let Some(values) = exchange.complete(consensus, done, &self.backend, outbox, now) else {
             return;

@@ -81,7 +81,13 @@ impl Node {
             }),
             Output::LookUp => self.spawn(|node| async move {
                 let stored = node.registry.peek_view().await.ok().flatten();
-                node.update(|state, _| state.worker.looked_up(stored.as_deref()));
+                let (run, is_alone) = node.update(|State { worker, .. }, _| {
+                    worker.looked_up(stored.as_deref());
+                    (worker.consensus().view().run, worker.catch_up().is_alone())
+                });
+                if let Some(stored) = stored.filter(|stored| is_alone && stored.run == run) {
+                    node.end_if_finished(&stored).await;
+                }
             }),
             Output::Advertise => self.spawn(|node| async move {
                 if let Ok((version, _)) = node.registry.host().await {
@@ -137,6 +143,7 @@ impl Node {
             Output::Log(level, line) => self.config.log.say(level, line),
             Output::Committed(record) => {
                 self.timeline.mark(Activity::Commit);
+                self.note_commit(consensus);
                 state.recent_steps.note(record, self.now());
                 // While the caller computes. A small model's codec is not worth a thread's waking.
                 if self.compute_threads > 1 {

@@ -10,6 +10,7 @@ mod drive;
 mod inbox;
 mod metrics;
 mod probe;
+mod run_note;
 mod serve;
 mod transfer;
 
@@ -27,6 +28,8 @@ use tokio_util::sync::CancellationToken;
 pub use self::collectives::{CollectiveRequest, SetUpLog, fetch_set_up_log};
 use self::inbox::Inbox;
 use self::metrics::RecentSteps;
+use self::run_note::Noted;
+pub use self::run_note::{is_closed_for_good, last_closed};
 use self::transfer::TransferLines;
 use crate::Error;
 use crate::backend::{Outputs, Workspace};
@@ -44,6 +47,7 @@ pub struct Node {
     job_config: ringsum_protocol::rendezvous::JobConfig,
     pub rpc: RpcClient,
     pub registry: Registry,
+    noted: Noted,
     pub bytes_sent: AtomicU64,
     /// Background traffic: responses to requests, and probes.
     pub background_bytes_sent: AtomicU64,
@@ -160,6 +164,7 @@ impl Node {
                 layout,
                 rpc,
                 registry,
+                noted: Noted::default(),
                 bytes_sent: AtomicU64::new(0),
                 background_bytes_sent: AtomicU64::new(0),
                 bytes_received: AtomicU64::new(0),

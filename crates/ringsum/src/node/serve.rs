@@ -51,7 +51,8 @@ impl Node {
         let view = state.worker.consensus().view().clone();
         match request {
             Request::Rendezvous(query) => {
-                Response::Rendezvous(query.answer_as_member(&self.job_config, &view))
+                let rounds = state.worker.consensus().rounds_begun();
+                Response::Rendezvous(query.answer_as_member(&self.job_config, &view, rounds))
             }
             Request::View => Response::View(view),
             Request::Transfers => Response::Transfers(self.transfers(state)),

@@ -15,6 +15,17 @@ impl Ring {
         self.wait(caller, Worker::checkpoint)
     }
 
+    /// The caller has taken or loaded a checkpoint, which the job's next run is to resume from
+    /// unless this one finishes.
+    pub fn note_checkpoint(&self) {
+        self.node.note_checkpoint();
+    }
+
+    /// Whether this run has taken the place of an unfinished one that had a checkpoint.
+    pub fn must_resume(&self) -> bool {
+        self.node.state.lock().worker.consensus().view().must_resume
+    }
+
     /// See [`Goal::Restore`].
     pub fn restore(&self, checkpoint: &Checkpoint, caller: &mut dyn Caller) -> Result<(), Error> {
         self.call(Goal::Restore(checkpoint.clone()), caller).map(drop)

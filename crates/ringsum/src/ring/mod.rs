@@ -66,6 +66,11 @@ impl Ring {
         self.node.state.lock().worker.seen().round
     }
 
+    /// See [`Worker::stale_gradient`].
+    pub fn stale_gradient(&self, round: u64) -> Error {
+        self.node.state.lock().worker.stale_gradient(round)
+    }
+
     /// How long a step now waits for a late worker, if it may close without one.
     pub fn patience(&self) -> Option<Duration> {
         self.node.state.lock().worker.consensus().patience()
@@ -120,6 +125,7 @@ impl Ring {
     /// Ends this worker, and gives up its residual. A worker that has failed keeps it for the next.
     pub fn close(&self) {
         self.pass_on_decisions();
+        self.node.note_closing();
         let healthy = self.node.update(|state, now| {
             state.worker.close(now);
             state.worker.failure().is_none()

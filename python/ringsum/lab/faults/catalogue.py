@@ -381,7 +381,8 @@ def _relaunch(
     scene.step = launch.Launch.announce_next(scene.folder, checkpoint).first_step
     for name in names:
         failpoint = _failpoint(scene, scene.step) if name == doomed else {}
-        scene.fleet.workers[name].start({"RINGSUM_WORKERS": str(len(names)), **failpoint})
+        env = {"RINGSUM_WORKERS": str(len(names)), "RINGSUM_START_OVER": "" if checkpoint else "1"}
+        scene.fleet.workers[name].start(env | failpoint)
     scene.until_steps()
 
 

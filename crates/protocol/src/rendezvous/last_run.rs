@@ -1,0 +1,169 @@
+//! Whether the run that the store holds has ended, so that a new one may take its place.
+//!
+//! Silence is not death, and a new process under an old name proves nothing about the old one.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::names::some_of;
+use crate::view::{Incarnation, Launch, Peer, View, fingerprint};
+
+/// Refusals that last this long come from no firewall that is being reloaded.
+pub const REFUSED_FOR: Duration = Duration::from_secs(5);
+/// By default, a run of which nobody has been heard for this long has ended.
+pub const SILENT_FOR: Duration = Duration::from_secs(600);
+/// A longer gap between two rounds of calls was our own pause, and says nothing of the members.
+const LONGEST_ROUND: Duration = Duration::from_secs(30);
+const LONGEST_ROUND_OF_REFUSALS: Duration = Duration::from_secs(2);
+/// How many members a worker calls in one round, unless it is to find that all of them refuse.
+const MEMBERS_TRIED: usize = 16;
+
+/// What a run's members leave in the store beside its view. It is written as well as they can, so
+/// it may say too little.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct RunNote {
+    pub run: u64,
+    /// The run has come at least this far.
+    pub round: u64,
+    /// The members that closed at `round`.
+    pub closed: Vec<Incarnation>,
+    /// A script has taken or loaded a checkpoint.
+    pub has_checkpoint: bool,
+}
+
+impl RunNote {
+    /// Whatever closed before this round, the run has gone on without it.
+    pub fn reach(&mut self, round: u64) {
+        if round > self.round {
+            (self.round, self.closed) = (round, Vec::new());
+        }
+    }
+
+    pub fn close(&mut self, member: Incarnation, round: u64) {
+        self.reach(round);
+        if round == self.round && !self.closed.contains(&member) {
+            self.closed.push(member);
+        }
+    }
+
+    /// Whether the last that is known of this run is that it was being closed.
+    pub fn is_closing(&self, view: &View) -> bool {
+        self.run == view.run && !self.closed.is_empty()
+    }
+
+    /// The members that are not known to have closed.
+    pub fn open<'a>(&self, view: &'a View) -> impl Iterator<Item = &'a Peer> {
+        let members = view.members.iter().map(|member| &member.worker);
+        members.filter(|member| self.run != view.run || !self.closed.contains(&member.incarnation))
+    }
+}
+
+/// What the operator and the launcher have told a worker about earlier runs.
+#[derive(Clone, Copy, Debug)]
+pub struct Orders {
+    pub launch: Launch,
+    /// Of silence, before a run is taken for ended.
+    pub replace_after: Duration,
+    /// A new run need not resume from the checkpoint of an unfinished one.
+    pub starts_over: bool,
+}
+
+impl Default for Orders {
+    fn default() -> Self {
+        Self { launch: Launch::default(), replace_after: SILENT_FOR, starts_over: false }
+    }
+}
+
+/// What came of one round of calls to the members.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Heard {
+    /// From one that lives, in a run that we have closed.
+    Closing,
+    Refusals,
+    Nothing,
+}
+
+pub struct LastRun {
+    pub view: Arc<View>,
+    pub note: RunNote,
+    last_round: Option<(Duration, Heard)>,
+    rounds: u64,
+    asked_all: bool,
+    silent_for: Duration,
+    /// `None` unless all refused in the last round.
+    refused_for: Option<Duration>,
+}
+
+impl LastRun {
+    pub fn new(view: Arc<View>) -> Self {
+        let (note, last_round, rounds, asked_all, silent_for, refused_for) = Default::default();
+        Self { view, note, last_round, rounds, asked_all, silent_for, refused_for }
+    }
+
+    /// Whom to call in the next round. Each worker tries its own few, and the host then the rest.
+    pub fn next_round(&mut self, me: Incarnation, is_hosting: bool) -> Vec<Peer> {
+        let mut members = Vec::from_iter(self.note.open(&self.view).cloned());
+        members.sort_by_cached_key(|member| fingerprint([me.0, member.incarnation.0, self.rounds]));
+        let asks_all = is_hosting && matches!(self.last_round, Some((_, Heard::Refusals)));
+        (self.asked_all, self.rounds) =
+            (asks_all || members.len() <= MEMBERS_TRIED, self.rounds + 1);
+        if !self.asked_all {
+            members.truncate(MEMBERS_TRIED);
+        }
+        members
+    }
+
+    pub fn hear(&mut self, heard: Heard, now: Duration) {
+        let last = self.last_round.replace((now, heard));
+        let gap = last.map_or(Duration::ZERO, |(at, _)| now - at);
+        self.silent_for = match heard {
+            Heard::Closing => Duration::ZERO,
+            _ => self.silent_for + gap.min(LONGEST_ROUND),
+        };
+        let longer = |so_far| so_far + gap.min(LONGEST_ROUND_OF_REFUSALS);
+        self.refused_for = (heard == Heard::Refusals && self.asked_all)
+            .then(|| self.refused_for.map_or(Duration::ZERO, longer));
+    }
+
+    pub fn is_heard(&self) -> bool {
+        matches!(self.last_round, Some((_, Heard::Closing)))
+    }
+
+    pub fn has_ended(&self, orders: &Orders) -> bool {
+        let open = self.note.open(&self.view).count();
+        let is_closed = open < self.view.members.len();
+        orders.launch.follows(self.view.launch)
+            || open == 0
+            || self.refused_for.is_some_and(|time| is_closed || time >= REFUSED_FOR)
+            || (!self.is_heard() && self.silent_for >= orders.replace_after)
+    }
+
+    /// Whether it leaves a checkpoint that a run from step 0 would overwrite.
+    pub fn must_be_resumed(&self) -> bool {
+        let is_finished = self.note.is_closing(&self.view) && self.note.round > 0;
+        let has_checkpoint = self.note.run == self.view.run && self.note.has_checkpoint;
+        !is_finished && (has_checkpoint || self.view.must_resume)
+    }
+
+    /// Why it has not ended.
+    pub fn doubt(&self, orders: &Orders) -> String {
+        let names = Vec::from_iter(self.note.open(&self.view).map(|member| &member.name));
+        let (names, left) = (some_of(&names), orders.replace_after.saturating_sub(self.silent_for));
+        match self.last_round {
+            Some((_, Heard::Closing)) => format!(
+                "this process has closed the job's last run, which some of {names} have yet to; \
+                 give a job that is to run beside it a name of its own"
+            ),
+            Some((_, Heard::Refusals)) => {
+                "the job's last run refuses connections, and is replaced if that lasts".to_owned()
+            }
+            _ => format!(
+                "the job's last run ({names}) is silent, and may only be paused or cut off. A new \
+                 run replaces it in {} s; if it is gone for good, RINGSUM_REPLACE_AFTER=0 says so",
+                left.as_secs()
+            ),
+        }
+    }
+}

@@ -1,0 +1,128 @@
+//! Tells the store how this run fares, for the next one, and remembers the runs that this process
+//! has closed.
+
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use parking_lot::Mutex;
+use ringsum_protocol::rendezvous::{Closed, RunNote};
+use ringsum_protocol::{Consensus, View};
+use tokio::time::{sleep, timeout};
+
+use super::Node;
+use crate::config::Config;
+use crate::net::{DialError, Purpose};
+
+/// A store that is down must not keep a script from ending.
+const CLOSING_TIMEOUT: Duration = Duration::from_secs(1);
+const RETRY_AFTER: Duration = Duration::from_secs(2);
+/// A ring's members close together, and share about this many tries between them.
+const TRIES_OF_A_RING: usize = 256;
+const MOST_TRIES: usize = 16;
+
+/// By job and name, since threads may be workers too.
+static CLOSED: Mutex<Vec<(String, String, Closed)>> = Mutex::new(Vec::new());
+
+/// The last run of its job that a worker of this name has closed, in this process.
+pub fn last_closed(config: &Config) -> Option<Closed> {
+    let closed = CLOSED.lock();
+    let ours = closed.iter().rfind(|(job, name, _)| *job == config.job && *name == config.name);
+    ours.map(|(.., closed)| *closed)
+}
+
+/// Whether this process has closed that run, and will never be admitted to it again.
+pub fn is_closed_for_good(run: u64) -> bool {
+    CLOSED.lock().iter().any(|(.., closed)| *closed == Closed { run, round: u64::MAX })
+}
+
+/// What this worker has already set out to note.
+#[derive(Default)]
+pub struct Noted {
+    ring: AtomicU32,
+    checkpoint: AtomicBool,
+}
+
+impl Node {
+    /// A member that closes ends its ring, so one note for each ring shows that the run went on.
+    pub(super) fn note_commit(&self, consensus: &Consensus) {
+        let (view, round) = (consensus.view(), consensus.position().round);
+        let number = view.ring.number;
+        if consensus.rank() == Some(0)
+            && round > view.start.round
+            && self.noted.ring.swap(number, Relaxed) != number
+        {
+            self.keep_noting(view.run, move |note| note.reach(round));
+        }
+    }
+
+    pub fn note_checkpoint(&self) {
+        if !self.noted.checkpoint.swap(true, Relaxed) {
+            let run = self.state.lock().worker.consensus().view().run;
+            self.keep_noting(run, |note| note.has_checkpoint = true);
+        }
+    }
+
+    fn keep_noting(&self, run: u64, amend: impl Fn(&mut RunNote) + Send + Sync + 'static) {
+        self.spawn(|node| async move {
+            while !matches!(node.registry.amend_note(run, &amend).await, Ok(true)) {
+                sleep(RETRY_AFTER).await;
+            }
+        });
+    }
+
+    /// Blocks for a second at most. A worker that has failed or ended closes nothing.
+    pub fn note_closing(&self) {
+        let (view, round, is_member) = {
+            let worker = &self.state.lock().worker;
+            if worker.failure().is_some() {
+                return;
+            }
+            let consensus = worker.consensus();
+            (consensus.view().clone(), worker.latest().round, consensus.rank().is_some())
+        };
+        let (run, Config { job, name, rank, .. }) = (view.run, &self.config);
+        // Before the first step, a script that closes and joins is trying its set-up again.
+        if round > 0 {
+            // A launcher's rank runs one script from start to end, and what it joins next is a
+            // later job. Other callers may well mean to come back.
+            let round = if rank.is_some() { u64::MAX } else { round };
+            CLOSED.lock().push((job.clone(), name.clone(), Closed { run, round }));
+        }
+        if !is_member {
+            return;
+        }
+        let (done, ended) = std::sync::mpsc::channel::<()>();
+        self.spawn(|node| async move {
+            let close = |note: &mut RunNote| note.close(node.me().incarnation, round);
+            let trying = async {
+                for _ in 0..(TRIES_OF_A_RING / view.members.len()).clamp(1, MOST_TRIES) {
+                    if !matches!(node.registry.amend_note(run, close).await, Ok(false)) {
+                        break;
+                    }
+                }
+            };
+            _ = timeout(CLOSING_TIMEOUT, trying).await;
+            drop(done);
+        });
+        _ = ended.recv_timeout(CLOSING_TIMEOUT);
+    }
+
+    /// For a worker that can reach no member: ends it, if they have closed and none is left.
+    pub(super) async fn end_if_finished(&self, stored: &View) {
+        let Ok(note) = self.registry.note().await else { return };
+        let others = Vec::from_iter(note.open(stored).filter(|&member| member != self.me()));
+        let has_closed = note.open(stored).count() < stored.members.len();
+        if !has_closed {
+            return;
+        }
+        let dials = others.into_iter().map(|member| self.rpc.identity.dial(member, Purpose::Call));
+        if join_all(dials).await.iter().all(|dial| matches!(dial, Err(DialError::Gone))) {
+            let job = &self.config.job;
+            self.fail(format!(
+                "job '{job}' has finished without this worker, which was away or catching up; its \
+                 model is not the job's last, so do not save it"
+            ));
+        }
+    }
+}

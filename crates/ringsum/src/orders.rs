@@ -1,0 +1,32 @@
+//! What the environment says about a job's earlier runs.
+
+use std::time::Duration;
+
+use ringsum_protocol::Launch;
+use ringsum_protocol::rendezvous::Orders;
+
+use crate::Error;
+
+fn variable(name: &str) -> Option<String> {
+    std::env::var(name).ok().filter(|value| !value.is_empty())
+}
+
+pub fn launch() -> Launch {
+    let number = |name| variable(name).and_then(|value| value.parse().ok()).unwrap_or(0);
+    Launch { job: number("SLURM_JOB_ID"), requeues: number("SLURM_RESTART_COUNT") }
+}
+
+pub fn from_env() -> Result<Orders, Error> {
+    let starts_over = variable("RINGSUM_START_OVER").is_some_and(|value| value != "0");
+    let mut orders = Orders { launch: launch(), starts_over, ..Orders::default() };
+    if let Some(value) = variable("RINGSUM_REPLACE_AFTER") {
+        let seconds = value.parse::<f64>().ok().filter(|seconds| *seconds >= 0.0);
+        let seconds = seconds.ok_or_else(|| {
+            Error::Join(format!(
+                "RINGSUM_REPLACE_AFTER is {value}, and must be a number of seconds"
+            ))
+        })?;
+        orders.replace_after = Duration::try_from_secs_f64(seconds).unwrap_or(Duration::MAX);
+    }
+    Ok(orders)
+}

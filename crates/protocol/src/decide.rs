@@ -101,8 +101,10 @@ impl Decision<'_> {
         let split = evicted.values().any(|&reason| reason == Reason::Diverged);
         let is_split_again = view.split && end.round == view.start.round;
         // These must be told that they are out, even if that leaves the ring short.
-        let must_go =
-            |reason| reason == Reason::Left || (reason == Reason::Diverged && is_split_again);
+        let must_go = |reason| {
+            matches!(reason, Reason::Left | Reason::MissedRollback)
+                || (reason == Reason::Diverged && is_split_again)
+        };
         let is_short = |evicted: &BTreeMap<usize, Reason>| {
             size(evicted) + evicted.values().filter(|&&r| must_go(r)).count() < quorum.min_workers
         };
@@ -209,8 +211,8 @@ impl Decision<'_> {
             }
         }
 
-        for rank in self.diverged(end) {
-            evicted.entry(rank).or_insert(Reason::Diverged);
+        for (rank, reason) in self.diverged(end) {
+            evicted.entry(rank).or_insert(reason);
         }
 
         let partitions = Vec::from_iter(self.reports.partitions(|r| !evicted.contains_key(&r)));
@@ -223,17 +225,26 @@ impl Decision<'_> {
     ///
     /// Workers that found no checkpoint must not outvote one that did, and train from scratch. Nor
     /// may new members undo a rollback: their copies are from just before it, and they fetch others.
-    fn diverged(&self, end: Position) -> Vec<usize> {
+    /// Nor may leavers, which cannot load anything.
+    fn diverged(&self, end: Position) -> Vec<(usize, Reason)> {
         let is_new = |rank| self.view.is_new(rank, end);
         let mut camps = Vec::from_iter(self.reports.ready_with(end.round));
+        let latest_epoch = camps.iter().map(|(result, _)| result.epoch).max();
         camps.sort_by_key(|(result, members)| {
+            let cannot_load =
+                |rank| self.reports.leaving.contains(rank) && Some(result.epoch) < latest_epoch;
             let has_resumed = end.round == 0 && result.epoch > 0;
-            let established = members.iter().filter(|&rank| !is_new(rank)).count();
+            let established =
+                members.iter().filter(|&rank| !is_new(rank) && !cannot_load(rank)).count();
             (has_resumed, established, result.epoch, members.len())
         });
         let Some((winner, _)) = camps.pop() else { return Vec::new() };
         let losers = camps.iter().flat_map(|(result, members)| {
-            members.iter().filter(move |&rank| !(is_new(rank) && result.epoch < winner.epoch))
+            members.iter().filter_map(move |rank| match result.epoch < winner.epoch {
+                true if self.reports.leaving.contains(rank) => Some((rank, Reason::MissedRollback)),
+                true if is_new(rank) => None,
+                _ => Some((rank, Reason::Diverged)),
+            })
         });
         losers.collect()
     }
@@ -267,9 +278,11 @@ impl Decision<'_> {
         chosen
     }
 
-    /// Of a member's residual once the ring has ended. That of an aborted attempt is passed over.
+    /// Of a member's residual once the ring has ended. That of an aborted attempt is passed over,
+    /// and so is one that is more than a step old, as from a neighbour in an earlier ring.
     fn norm(&self, rank: usize, version: ResidualVersion, end: Position) -> f64 {
-        let heard = self.reports.norms.range((rank, 0)..=(rank, end.round)).next_back();
+        let oldest = version.counted.map_or(0, |sum| sum.round).min(end.round);
+        let heard = self.reports.norms.range((rank, oldest)..=(rank, end.round)).next_back();
         if version.is_zero(end.epoch) { 0.0 } else { heard.map_or(f64::NAN, |(_, &norm)| norm) }
     }
 

@@ -56,6 +56,8 @@ pub struct Reports {
     pub gone: MemberSet,
     /// Members that ask to be evicted.
     pub excused: BTreeMap<usize, Reason>,
+    /// Members whose callers have gone, and so load no checkpoint that the others do.
+    pub leaving: MemberSet,
     /// Members that hold proposals, and so should be the first to write.
     pub proposers: MemberSet,
     /// The norms of the residuals that the suspects and the excused take into a round, by rank and
@@ -82,6 +84,7 @@ impl Reports {
         let mut grew = self.proposers.merge(&other.proposers) | self.gone.merge(&other.gone);
         grew |= self.overdue.merge(&other.overdue) | self.lapsed.merge(&other.lapsed);
         grew |= self.hearing.merge(&other.hearing) | self.suspicions.merge(&other.suspicions);
+        grew |= self.leaving.merge(&other.leaving);
         for (&report, members) in &other.reports {
             grew |= self.reports.entry(report).or_default().merge(members);
         }
@@ -115,6 +118,7 @@ impl Reports {
         let mut ranks = self.excused.keys().chain(self.norms.keys().map(|(rank, _)| rank));
         sets.all(|set| set.fits(members))
             && ranks.all(|&rank| rank < members)
+            && self.leaving.fits(members)
             && self.suspicions.fits(members)
     }
 

@@ -161,12 +161,22 @@ pub enum Reason {
     Closed,
     /// As `Closed`, but it has no residual, and stays to acknowledge the next view.
     Left,
+    /// It was leaving, when the others loaded a checkpoint.
+    MissedRollback,
 }
 
 impl Reason {
     /// Whether the same incarnation may come back, and so need the steps that it missed.
     pub fn may_return(self) -> bool {
-        !matches!(self, Self::Died | Self::Diverged | Self::NonFinite | Self::Closed | Self::Left)
+        !matches!(
+            self,
+            Self::Died
+                | Self::Diverged
+                | Self::NonFinite
+                | Self::Closed
+                | Self::Left
+                | Self::MissedRollback
+        )
     }
 }
 
@@ -184,6 +194,7 @@ impl fmt::Display for Reason {
             Self::NonFinite => "its gradients held a NaN or an infinity, step after step",
             Self::Closed => "it closed its ring",
             Self::Left => "it has left",
+            Self::MissedRollback => "it was leaving, and so missed a rollback",
         })
     }
 }

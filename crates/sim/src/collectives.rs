@@ -87,6 +87,8 @@ fn view(number: usize, round: usize, members: Vec<Peer>, absent: Vec<Peer>) -> A
     let member = |worker| Member { worker, version, slow: false };
     let absentee = |worker| Absentee { worker, version, ended, reason: Reason::Silent, norm: 0.0 };
     Arc::new(View {
+        launch: Default::default(),
+        must_resume: false,
         run: 0,
         ring: RingId { number: number as u32, nonce: 0 },
         quorum: Quorum { workers: 1, min_workers: 1 },

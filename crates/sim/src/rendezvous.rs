@@ -213,8 +213,8 @@ impl World {
 
     /// How much longer the earlier run may keep the workers searching.
     fn time_to_judge(&self) -> Duration {
-        // Its host is silent, and so are the members that each worker asks first.
-        let silence = 6 * CALL_TIMEOUT;
+        // Four calls to its silent host, and one to its members before each look for a host.
+        let silence = 8 * CALL_TIMEOUT;
         match self.earlier {
             None => Duration::ZERO,
             Some((Earlier::Killed, _)) => REFUSED_FOR + Duration::from_secs(2),

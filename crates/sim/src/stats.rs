@@ -47,6 +47,8 @@ pub struct Stats {
     pub loads: u64,
     /// Members that had a copy from just before a rollback.
     pub stale_copies: u64,
+    /// Calls that ended with `StaleGradient`, though their gradient had counted.
+    pub counted_before_a_copy: u64,
     pub write_offs: u64,
     /// Calls that ended with `StepAborted` or `OutcomeUnknown`.
     pub refused_calls: u64,
@@ -87,6 +89,7 @@ impl Stats {
         self.flushes += other.flushes;
         self.loads += other.loads;
         self.stale_copies += other.stale_copies;
+        self.counted_before_a_copy += other.counted_before_a_copy;
         self.leaves += other.leaves;
         self.abstentions += other.abstentions;
         self.abstentions_part_way += other.abstentions_part_way;

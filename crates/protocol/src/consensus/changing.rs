@@ -105,6 +105,9 @@ impl Consensus {
             if !self.proposals.is_empty() {
                 change.reports.proposers.insert(self.rank);
             }
+            if self.is_leaving() {
+                change.reports.leaving.insert(self.rank);
+            }
             self.phase = Phase::Stopped(Box::new(change));
             self.lateness = None;
             self.detector.note_stop();

@@ -177,7 +177,7 @@ impl Consensus {
     pub fn set_residual_norm(&mut self, value: f64) {
         let known = self.norms.counting(self.me.incarnation);
         if value != known.value {
-            let round = self.position.round.max(known.round);
+            let round = self.position.max(self.view.start).round.max(known.round);
             self.norms.set(self.me.incarnation, Norm { round, value });
             self.tell_norm();
         }

@@ -130,3 +130,20 @@ fn a_member_that_asks_again_to_be_evicted_says_nothing_more() {
     a.excuse(crate::Reason::Idle, SECOND);
     assert!(sent(&mut a).is_empty());
 }
+
+#[test]
+fn a_healthy_ring_that_reads_another_runs_view_ends_at_once() {
+    let mut a = member_a(first_view());
+    a.read_store(SECOND);
+    a.store_read(stored(View { run: 1, ..first_view() }, false), SECOND);
+    assert!(a.outputs.iter().any(|output| matches!(output, Output::Replaced)));
+}
+
+#[test]
+fn a_member_that_has_stood_still_for_long_goes_through_the_store() {
+    let mut a = member_a(first_view());
+    a.wake(2 * SECOND, 2 * SECOND);
+    assert!(a.attempt().is_some());
+    a.wake(20 * SECOND, 22 * SECOND);
+    assert!(a.attempt().is_none());
+}

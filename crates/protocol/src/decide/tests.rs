@@ -277,6 +277,17 @@ fn a_job_that_is_run_again_starts_at_step_0_and_writes_off_what_the_last_run_lef
 }
 
 #[test]
+fn a_norm_that_is_more_than_a_step_old_is_not_announced() {
+    let norm_if_heard_at = |round| {
+        let mut ring = Stopped::new(3, 2);
+        ring.position = (0..9).fold(ring.position, |at, _| at.after(ring.view.ring, SUM));
+        ring.reports.norms.insert((2, round), 1.0);
+        ring.reporting(&[Progress::Partial; 2]).next().absentee("c").unwrap().norm
+    };
+    assert!(norm_if_heard_at(8).is_nan() && norm_if_heard_at(9) == 1.0);
+}
+
+#[test]
 fn a_lost_residual_has_the_staged_norm_only_if_its_attempt_commits() {
     let norm_if = |progress| {
         let mut ring = Stopped::new(3, 2).reporting(&[READY, progress]);

@@ -364,7 +364,7 @@ impl<B: Backend> Worker<B> {
         self.courier.stir().enter(view.clone());
         let was_listed = self.catch_up.enter_view(&self.consensus, &view);
         let me = self.consensus.me();
-        check_listing(me, &view, was_listed, self.consensus.is_leaving()).map_err(Error::Failed)?;
+        check_listing(me, &view, was_listed).map_err(Error::Failed)?;
 
         let Settings { schedule, shape, .. } = &self.settings;
         let rank = view.rank_of(me.incarnation);
@@ -500,7 +500,7 @@ impl<B: Backend> Worker<B> {
 }
 
 /// Says why this worker must end, if the view has replaced it, or evicted it for a fault of its own.
-fn check_listing(me: &Peer, view: &View, was_listed: bool, leaves: bool) -> Result<(), String> {
+fn check_listing(me: &Peer, view: &View, was_listed: bool) -> Result<(), String> {
     if let Some((other, _)) = view.find(&me.name).filter(|&(other, _)| was_listed && other != me) {
         let (name, address) = (&me.name, other.address);
         return Err(format!(
@@ -509,7 +509,7 @@ fn check_listing(me: &Peer, view: &View, was_listed: bool, leaves: bool) -> Resu
     }
     let why = match view.absentee(&me.name).filter(|a| a.worker == *me).map(|a| a.reason) {
         // It is given no steps, and so cannot follow a `load_state_dict` of the others.
-        Some(Reason::Diverged) if leaves => {
+        Some(Reason::MissedRollback) => {
             "this worker was leaving, and its state no longer fits the ring's, as after a rollback"
         }
         Some(Reason::Diverged) => {

@@ -2,6 +2,7 @@
 //! has closed.
 
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
+use std::sync::mpsc::{Receiver, channel};
 use std::time::Duration;
 
 use futures_util::future::join_all;
@@ -14,9 +15,9 @@ use super::Node;
 use crate::config::Config;
 use crate::net::{DialError, Purpose};
 
-/// A store that is down must not keep a script from ending.
-const CLOSING_TIMEOUT: Duration = Duration::from_secs(1);
-const RETRY_AFTER: Duration = Duration::from_secs(2);
+/// A store that is down must not keep a script from saving, or from ending.
+const LONGEST_WAIT: Duration = Duration::from_secs(2);
+const RETRY_AFTER: Duration = Duration::from_secs(5);
 /// A ring's members close together, and share about this many tries between them.
 const TRIES_OF_A_RING: usize = 256;
 const MOST_TRIES: usize = 16;
@@ -56,22 +57,34 @@ impl Node {
         }
     }
 
+    /// The first time, it waits a moment for the store, so that the note comes before the file.
     pub fn note_checkpoint(&self) {
         if !self.noted.checkpoint.swap(true, Relaxed) {
             let run = self.state.lock().worker.consensus().view().run;
-            self.keep_noting(run, |note| note.has_checkpoint = true);
+            _ = self.keep_noting(run, |note| note.has_checkpoint = true).recv_timeout(LONGEST_WAIT);
         }
     }
 
-    fn keep_noting(&self, run: u64, amend: impl Fn(&mut RunNote) + Send + Sync + 'static) {
+    /// Returns a channel that ends once it is done.
+    fn keep_noting(
+        &self,
+        run: u64,
+        amend: impl Fn(&mut RunNote) + Send + Sync + 'static,
+    ) -> Receiver<()> {
+        let (done, ended) = channel();
         self.spawn(|node| async move {
-            while !matches!(node.registry.amend_note(run, &amend).await, Ok(true)) {
-                sleep(RETRY_AFTER).await;
+            loop {
+                match node.registry.amend_note(run, &amend).await {
+                    Ok(true) => return drop(done),
+                    Ok(false) => {}
+                    Err(_) => sleep(RETRY_AFTER).await,
+                }
             }
         });
+        ended
     }
 
-    /// Blocks for a second at most. A worker that has failed or ended closes nothing.
+    /// Waits a moment for the store. A worker that has failed or ended closes nothing.
     pub fn note_closing(&self) {
         let (view, round, is_member) = {
             let worker = &self.state.lock().worker;
@@ -92,7 +105,7 @@ impl Node {
         if !is_member {
             return;
         }
-        let (done, ended) = std::sync::mpsc::channel::<()>();
+        let (done, ended) = channel::<()>();
         self.spawn(|node| async move {
             let close = |note: &mut RunNote| note.close(node.me().incarnation, round);
             let trying = async {
@@ -102,10 +115,10 @@ impl Node {
                     }
                 }
             };
-            _ = timeout(CLOSING_TIMEOUT, trying).await;
+            _ = timeout(LONGEST_WAIT, trying).await;
             drop(done);
         });
-        _ = ended.recv_timeout(CLOSING_TIMEOUT);
+        _ = ended.recv_timeout(LONGEST_WAIT);
     }
 
     /// For a worker that can reach no member: ends it, if they have closed and none is left.

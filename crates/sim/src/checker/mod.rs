@@ -113,6 +113,14 @@ impl Checker {
         self.withdrawn.insert(gradient.id);
     }
 
+    /// A caller that has been given a later model was told this of its gradient.
+    pub fn told_of(&self, gradient: Gradient, counted: bool) {
+        let outcome = self.rounds.get(&gradient.round).or(self.passed_over.get(&gradient.round));
+        let sum = outcome.and_then(|outcome| outcome.sum.as_ref());
+        let is_in = sum.is_some_and(|sum| sum.contains(&Token::Bulk(gradient.id)));
+        promise!("exactly once", is_in == counted, "{gradient:?} counted: {is_in}, not {counted}");
+    }
+
     /// The worker's residual was destroyed or given up, so a write-off would be honest.
     pub fn forfeits(&mut self, worker: Name) {
         self.forfeited.insert(worker, self.contributions.keys().copied().collect());

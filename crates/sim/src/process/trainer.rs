@@ -173,6 +173,10 @@ impl Process {
             (Purpose::Finish(gradient), Err(Error::StepAborted(_))) => {
                 env.checker.withdrawn(gradient)
             }
+            (Purpose::Finish(gradient), Err(Error::StaleGradient { counted: Some(counted) })) => {
+                env.stats.counted_before_a_copy += u64::from(counted);
+                env.checker.told_of(gradient, counted);
+            }
             (Purpose::Restore, Ok(_)) => {
                 self.note(env, format_args!("has loaded a checkpoint"));
                 let (lost, step) = (self.worker.write_offs().last(), self.worker.seen().step);

@@ -1,0 +1,107 @@
+"""What a worker that returns, or one that goes, is told of its gradient, weights and residual."""
+
+import contextlib
+import math
+import os
+import signal
+import subprocess
+import sys
+from typing import Any
+
+import numpy as np
+import pytest
+import ringsum
+from support import until
+from threaded_job import Job, crash
+
+SHAPES = {"w": (8,)}
+
+
+def full(value: float) -> dict[str, Any]:
+    return {"w": np.full(8, value, np.float32)}
+
+
+VICTIM = """
+import sys, numpy, ringsum
+coordinator, state_dir = sys.argv[1:]
+callbacks = {"save_state": lambda: b"model", "load_state": len}
+ring = ringsum.join({"w": (8,)}, coordinator, name="w1", workers=2, bits=32, state_dir=state_dir, **callbacks)
+while True:
+    ring.allreduce({"w": numpy.ones(8, "f")})
+"""
+
+
+def test_a_step_that_lists_a_restarted_worker_has_the_gradient_of_its_call(job: Job) -> None:
+    """The ring is at `min_workers`, so the dead process's last step is decided by its restart."""
+    settings = {"workers": 2, "bits": 32, "save_state": lambda: b"model", "load_state": len}
+
+    def train(name: str, value: float) -> list[float]:
+        ring, sums = job.join(name, SHAPES, **settings), []
+        while ring.next_step < 4:
+            with contextlib.suppress(ringsum.StepAborted, ringsum.OutcomeUnknown):
+                step = ring.allreduce(full(value))
+                sums += [float(step.sums["w"][0])] * (name in step.members)
+        return sums
+
+    survivor = job.start(train, "w0", 0)
+    command = [sys.executable, "-c", VICTIM, job.coordinator.url, str(job.state_dir)]
+    subprocess.run(command, env=os.environ | {"RINGSUM_FAILPOINT": "ready@1"}, timeout=120)
+    assert set(train("w1", 10)) == {10}
+    survivor.result()
+
+
+@pytest.mark.parametrize("order", ["weights first", "weights last", "weights alone"])
+@pytest.mark.parametrize("is_plain", [True, False], ids=["arrays", "callbacks"])
+def test_the_job_overrides_the_weights_that_a_restarted_script_loads(
+    job: Job, order: str, is_plain: bool
+) -> None:
+    def join(name: str, weights: Any) -> ringsum.Ring:
+        def load(raw: bytes) -> None:
+            weights[...] = np.frombuffer(raw)
+
+        callbacks = {"save_state": weights.tobytes, "load_state": load}
+        state = {"state": [weights]} if is_plain else callbacks
+        return job.join(name, SHAPES, workers=1, **state)
+
+    def train() -> None:
+        while len(donor.allreduce(full(0)).members) < 2:
+            pass
+
+    donor, weights = join("w0", np.full(4, 7.0)), np.zeros(4)
+    donor.allreduce(full(0))
+    saved, training = donor.state_dict(), job.start(train)
+    ring = join("w1", weights)
+    if order == "weights last":
+        ring.load_state_dict(saved)
+    weights[...] = -1
+    if order == "weights first":
+        ring.load_state_dict(saved)
+    else:
+        with pytest.raises(ringsum.StaleGradient, match="its script has since changed"):
+            ring.allreduce(full(0))
+    assert weights.tolist() == [7] * 4
+    list(ring.catch_up())
+    ring.allreduce(full(0))
+    training.result()
+
+
+def test_a_state_that_could_never_be_loaded_is_refused_at_once(job: Job) -> None:
+    array, frozen = np.zeros(4), np.frombuffer(bytes(8))
+    for state in (array, {"w": array}, [array.tolist()], [frozen]):
+        with pytest.raises(ringsum.JoinError, match="state must"):
+            job.join("w0", SHAPES, workers=1, state=state)
+
+
+def test_leavers_do_not_outvote_a_rollback_and_are_not_blamed(
+    job: Job, caplog: pytest.LogCaptureFixture
+) -> None:
+    rings = job.found(5, min_workers=2)
+    saved = rings[0].state_dict()
+    job.step(rings)
+    stayers = rings[:2]
+    job.each(stayers, lambda ring: ring.load_state_dict(saved))
+    leaving = [job.start(ring.leave) for ring in rings[2:]]
+    job.step(stayers)
+    assert [each.result() for each in leaving] == [False] * 3
+    until(lambda: "missed a rollback" in caplog.text)
+    assert "other bits" not in caplog.text

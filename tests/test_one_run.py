@@ -109,12 +109,9 @@ def test_a_requeued_job_starts_on_etcd_with_a_new_secret(
             job.each(rings, crash)
 
 
-@pytest.mark.parametrize("has_rank", [False, True])
 def test_a_second_job_does_not_enter_the_first_while_that_is_being_saved(
-    job: Job, has_rank: bool, monkeypatch: pytest.MonkeyPatch, caplog: pytest.LogCaptureFixture
+    job: Job, caplog: pytest.LogCaptureFixture
 ) -> None:
-    if has_rank:
-        monkeypatch.setenv("RINGSUM_RANK", "1")
     saver, *others = rings = job.found(3, SHAPES)
     step(job, rings)
     job.each(others, ringsum.Ring.close)
@@ -127,6 +124,18 @@ def test_a_second_job_does_not_enter_the_first_while_that_is_being_saved(
     step(job, rings)
 
 
+def test_a_rank_that_has_closed_a_run_does_not_enter_it_again_though_it_goes_on(
+    job: Job, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setenv("RINGSUM_RANK", "1")
+    *others, early = rings = job.found(3, SHAPES)
+    step(job, rings)
+    early.close()
+    step(job, others)
+    with pytest.raises(ringsum.JoinError, match="could not join"):
+        job.join("w2", SHAPES, workers=3, join_timeout=2)
+
+
 def test_a_run_from_step_0_does_not_follow_an_unfinished_one_that_had_a_checkpoint(
     job: Job, monkeypatch: pytest.MonkeyPatch
 ) -> None:
@@ -136,7 +145,6 @@ def test_a_run_from_step_0_does_not_follow_an_unfinished_one_that_had_a_checkpoi
         job.each(rings, end)
         rings[:] = job.found(2, SHAPES)
 
-    monkeypatch.setenv("RINGSUM_REPLACE_AFTER", "0")
     restart()
     step(job, rings)
     restart()  # It had no checkpoint.

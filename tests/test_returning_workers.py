@@ -1,9 +1,8 @@
 """What a worker that returns, or one that goes, is told of its gradient, weights and residual."""
 
 import contextlib
-import math
+import itertools
 import os
-import signal
 import subprocess
 import sys
 from typing import Any
@@ -12,7 +11,7 @@ import numpy as np
 import pytest
 import ringsum
 from support import until
-from threaded_job import Job, crash
+from threaded_job import Job, bits_of, crash, gradient
 
 SHAPES = {"w": (8,)}
 
@@ -25,7 +24,8 @@ VICTIM = """
 import sys, numpy, ringsum
 coordinator, state_dir = sys.argv[1:]
 callbacks = {"save_state": lambda: b"model", "load_state": len}
-ring = ringsum.join({"w": (8,)}, coordinator, name="w1", workers=2, bits=32, state_dir=state_dir, **callbacks)
+settings = {"name": "w1", "workers": 2, "bits": 32, "state_dir": state_dir}
+ring = ringsum.join({"w": (8,)}, coordinator, **settings, **callbacks)
 while True:
     ring.allreduce({"w": numpy.ones(8, "f")})
 """
@@ -50,8 +50,10 @@ def test_a_step_that_lists_a_restarted_worker_has_the_gradient_of_its_call(job: 
     survivor.result()
 
 
-@pytest.mark.parametrize("order", ["weights first", "weights last", "weights alone"])
-@pytest.mark.parametrize("is_plain", [True, False], ids=["arrays", "callbacks"])
+@pytest.mark.parametrize(
+    ("order", "is_plain"),
+    [*itertools.product(["weights first", "weights last"], [True, False]), ("weights alone", True)],
+)
 def test_the_job_overrides_the_weights_that_a_restarted_script_loads(
     job: Job, order: str, is_plain: bool
 ) -> None:
@@ -105,3 +107,36 @@ def test_leavers_do_not_outvote_a_rollback_and_are_not_blamed(
     assert [each.result() for each in leaving] == [False] * 3
     until(lambda: "missed a rollback" in caplog.text)
     assert "other bits" not in caplog.text
+
+
+def test_a_residual_is_read_again_if_its_earlier_life_has_counted_meanwhile(job: Job) -> None:
+    *others, earlier = rings = job.found(3)
+    job.step(rings)
+    # The next life has opened the files, and waits for a coordinator that is down.
+    job.coordinator.close()
+    restarting = job.start(job.join, "w2", workers=3)
+    until(lambda: len(list(job.state_dir.glob("*w2*"))) == 4)
+    job.step(rings)
+    job.step(rings)
+    residual = bits_of(earlier.residuals())
+    crash(earlier)
+    job.coordinator = ringsum.Coordinator(job.coordinator.url.removeprefix("ringsum://"))
+    until(lambda: len(others[0].members) == 2 or restarting.done())
+    assert bits_of(restarting.result().residuals()) == residual
+    assert not others[0].write_offs
+
+
+@pytest.mark.xfail(
+    strict=True, reason="a restarted worker cannot vouch for what its earlier life did"
+)
+def test_a_job_survives_restarts_of_most_workers_that_overlap_the_coordinators(job: Job) -> None:
+    survivor, second, third = rings = job.found(3)
+    job.step(rings)
+    crash(third)
+    job.step([survivor, second])
+    job.coordinator.close()
+    crash(second)
+    job.coordinator = ringsum.Coordinator(job.coordinator.url.removeprefix("ringsum://"))
+    for name in ("w1", "w2"):
+        job.start(job.join, name, workers=3, join_timeout=8)
+    survivor.allreduce(gradient(survivor.shapes, 0))

@@ -65,6 +65,8 @@ pub trait Backend {
     fn holdings(&self) -> Holdings;
     /// The norm of the last residual known to have counted in a run other than this, or zero.
     fn leftover(&mut self, run: u64) -> f64;
+    /// Reads the files again, if all that we have is a copy of an earlier life's.
+    fn reread(&mut self) {}
     /// A member also takes its files over from any earlier life.
     fn settle(&mut self, settlement: Settlement, is_member: bool) -> Result<(), String>;
     /// `None` if a step staged the residual.

@@ -18,7 +18,7 @@ use crate::Error;
 use crate::Level;
 use crate::config::Config;
 use crate::job_config::JobConfig;
-use crate::net::{Acceptor, DialError, Identity, Inbound, Purpose};
+use crate::net::{Acceptor, DialError, Identity, Inbound, Purpose, has_ended_here};
 use crate::node::{Parts, last_closed};
 use crate::orders;
 use crate::registry::Registry;
@@ -132,6 +132,9 @@ impl Driver<'_> {
     }
 
     async fn hedge(&self, peers: &[Peer], query: Query) -> Result<Event, Error> {
+        if peers.iter().all(has_ended_here) {
+            return Ok(Event::Ended);
+        }
         let (query, gone) = (&query, &AtomicUsize::new(0));
         let first = first_response(peers.iter().collect(), |peer| async move {
             match self.call(peer, query.clone()).await {

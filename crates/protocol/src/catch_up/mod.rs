@@ -114,12 +114,14 @@ pub struct CatchUp<S> {
 impl<S: Kept> CatchUp<S> {
     /// For a worker that has just started. If it is not a member, it needs a snapshot.
     pub fn new(worker: &Consensus, shares_model: bool, history: History<S>) -> Self {
+        // A view forgets an earlier life that it has written off, which ended before it began.
+        let is_unlisted = worker.view().find(&worker.me().name).is_none();
         Self {
             me: worker.me().clone(),
             shares_model,
             outrun_snapshots: 0,
             base: if worker.rank().is_some() { Base::Own } else { Base::Lacking },
-            useless_before: 0,
+            useless_before: if is_unlisted && shares_model { worker.view().start.round } else { 0 },
             target: Position::default(),
             ring: None,
             polls: 0,
@@ -300,8 +302,6 @@ impl<S: Kept> CatchUp<S> {
             (Some(earlier), _) if !is_listed => earlier.ended.round,
             // It was a member until we took its place, and its last round may be decided only now.
             _ if is_listed && self.follows_member => view.start.round,
-            // A view forgets those that it writes off.
-            (_, None) if !self.was_ever_member && self.needs_snapshot() => view.start.round,
             _ => 0,
         };
         if self.shares_model && worker.position().round < earlier_life_ended {

@@ -82,6 +82,8 @@ pub enum Heard {
     /// From one that lives, in a run that we have closed.
     Closing,
     Refusals,
+    /// That they have ended for certain.
+    Ended,
     Nothing,
 }
 
@@ -106,7 +108,8 @@ impl LastRun {
     pub fn next_round(&mut self, me: Incarnation, is_hosting: bool) -> Vec<Peer> {
         let mut members = Vec::from_iter(self.note.open(&self.view).cloned());
         members.sort_by_cached_key(|member| fingerprint([me.0, member.incarnation.0, self.rounds]));
-        let asks_all = is_hosting && matches!(self.last_round, Some((_, Heard::Refusals)));
+        let asks_all =
+            is_hosting && matches!(self.last_round, Some((_, Heard::Refusals | Heard::Ended)));
         (self.asked_all, self.rounds) =
             (asks_all || members.len() <= MEMBERS_TRIED, self.rounds + 1);
         if !self.asked_all {
@@ -123,8 +126,12 @@ impl LastRun {
             _ => self.silent_for + gap.min(LONGEST_ROUND),
         };
         let longer = |so_far| so_far + gap.min(LONGEST_ROUND_OF_REFUSALS);
-        self.refused_for = (heard == Heard::Refusals && self.asked_all)
-            .then(|| self.refused_for.map_or(Duration::ZERO, longer));
+        self.refused_for = match heard {
+            _ if !self.asked_all => None,
+            Heard::Refusals => Some(self.refused_for.map_or(Duration::ZERO, longer)),
+            Heard::Ended => Some(REFUSED_FOR),
+            Heard::Closing | Heard::Nothing => None,
+        };
     }
 
     pub fn is_heard(&self) -> bool {

@@ -122,6 +122,8 @@ pub enum Event {
     StoreUnreachable(String),
     Reply(Peer, Reply),
     Gone,
+    /// In place of `Gone`, if those that were called are known to have ended, firewall or not.
+    Ended,
     Silent,
     Waited,
 }

@@ -155,6 +155,7 @@ impl Rendezvous {
                 self.conclusion(member, reply).unwrap_or_else(|| self.hear(Heard::Closing, now))
             }
             (State::AskingMembers, Event::Gone) => self.hear(Heard::Refusals, now),
+            (State::AskingMembers, Event::Ended) => self.hear(Heard::Ended, now),
             (State::AskingMembers, _) => self.hear(Heard::Nothing, now),
             (State::ReadingNote, Event::Note(note)) => self.judge_last_run(note),
             (State::ReadingHost, Event::Host { version, host }) => {

@@ -84,6 +84,11 @@ impl Settling {
 impl Settle {
     pub fn perform(self, backend: &RwLock<impl Backend>) -> Settled {
         let mut backend = backend.write();
+        // An earlier life that was only paused when we started may have counted since.
+        let lacks = |version| !backend.holdings().versions(self.run).contains(&version);
+        if !self.is_member && self.version.is_some_and(lacks) {
+            backend.reread();
+        }
         let settlement = backend.holdings().settle(self.run, self.version, self.is_member);
         let erases = matches!(settlement, Settlement::StartFromZero(_)) && !self.is_announced;
         let erased = if erases { backend.leftover(self.run) } else { 0.0 };

@@ -298,6 +298,10 @@ impl Backend for Workspace {
         self.residual.leftover(|old| old.run != run)
     }
 
+    fn reread(&mut self) {
+        self.residual.reread(&self.codec);
+    }
+
     fn settle(&mut self, settlement: Settlement, is_member: bool) -> Result<(), String> {
         if is_member {
             self.residual.publish().map_err(|error| error.to_string())?;

@@ -1,8 +1,10 @@
 //! How two workers open a connection: once the secret is proved, each says who it is.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use ringsum_protocol::{Incarnation, Peer};
 use ringsum_secure::{
     ConnectError, Listener, Secret, Stream, connect, read_value, socket_of, write_value,
@@ -119,6 +121,19 @@ pub struct Inbound {
     pub worker: Peer,
     pub purpose: Purpose,
     pub stream: Stream,
+}
+
+/// The workers that have run in this very process, and listen no more.
+static ENDED: Mutex<BTreeSet<Incarnation>> = Mutex::new(BTreeSet::new());
+
+pub fn has_ended_here(worker: &Peer) -> bool {
+    ENDED.lock().contains(&worker.incarnation)
+}
+
+impl Drop for Acceptor {
+    fn drop(&mut self) {
+        ENDED.lock().insert(self.identity.me.incarnation);
+    }
 }
 
 pub struct Acceptor {

@@ -10,6 +10,6 @@ mod links;
 mod meter;
 mod tail_probe;
 
-pub use acceptor::{Acceptor, DialError, Identity, Inbound, Purpose};
+pub use acceptor::{Acceptor, DialError, Identity, Inbound, Purpose, has_ended_here};
 pub use link::{Link, Listen};
 pub use links::Links;

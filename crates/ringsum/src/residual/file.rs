@@ -52,6 +52,10 @@ impl Backing {
         self.draft.take().map_or(Ok(()), |draft| fs::rename(draft, &self.path))
     }
 
+    pub fn is_copy(&self) -> bool {
+        self.draft.is_some()
+    }
+
     pub fn unlock(&self) {
         _ = self.file.unlock();
     }

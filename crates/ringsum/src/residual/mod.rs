@@ -89,6 +89,15 @@ impl Residual {
         })
     }
 
+    /// See [`Backend::reread`](ringsum_protocol::Backend::reread).
+    pub fn reread(&mut self, codec: &Codec) {
+        for (slot, suffix) in self.slots.iter_mut().zip(["0", "1"]) {
+            if let Some(fresh) = slot.reopen(suffix, codec) {
+                (*slot, self.current) = (fresh, None);
+            }
+        }
+    }
+
     pub fn holdings(&self) -> Holdings {
         Holdings { slots: self.slots.each_ref().map(Slot::stamp) }
     }

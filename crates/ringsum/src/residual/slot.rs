@@ -172,6 +172,12 @@ impl Slot {
         self.backing.as_mut().map_or(Ok(()), Backing::publish)
     }
 
+    /// What the file holds now, if we have only a copy of it.
+    pub fn reopen(&self, suffix: &str, codec: &Codec) -> Option<Self> {
+        self.backing.as_ref().filter(|backing| backing.is_copy())?;
+        Self::open(&self.home, suffix, codec).ok()
+    }
+
     pub fn unlock(&self) {
         self.backing.iter().for_each(Backing::unlock);
     }

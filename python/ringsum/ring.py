@@ -278,14 +278,14 @@ class Ring:
         """
         if os.getpid() == self._pid:
             self._is_closed = True
-            self._core.close()
+            self._core.close(_is_no_failure(sys.exc_info()[1]))
 
     def __enter__(self) -> "Ring":
         return self
 
     def __exit__(self, _kind: object, error: BaseException | None, _traceback: object) -> None:
         """Closes the ring, unless the block failed: then the residual waits for the restart."""
-        if error is None or (isinstance(error, SystemExit) and not error.code):
+        if _is_no_failure(error):
             self.close()
         else:
             self._detach()
@@ -526,6 +526,10 @@ class Pending:
         if self._ring._pending is not self._token:
             raise Error("this step is over; call ring.begin() for the next")
         return self._ring
+
+
+def _is_no_failure(error: BaseException | None) -> bool:
+    return error is None or (isinstance(error, SystemExit) and not error.code)
 
 
 _open_rings: "weakref.WeakSet[Ring]" = weakref.WeakSet()

@@ -284,8 +284,8 @@ impl Ring {
         self.callbacks.block(py, |caller| self.ring.leave(timeout, caller))
     }
 
-    fn close(&self, py: Python<'_>) {
-        py.detach(|| self.ring.close());
+    fn close(&self, py: Python<'_>, finished: bool) {
+        py.detach(|| self.ring.close_as(finished));
     }
 
     fn detach(&self, py: Python<'_>) {

@@ -24,3 +24,22 @@ fn every_script_reaches_its_marks_and_breaks_no_promise() {
     }
     assert!(complaints.is_empty(), "{}", complaints.join("\n"));
 }
+
+fn script(name: &str) -> Script {
+    let path = format!("{}/tests/scripts/{name}.txt", env!("CARGO_MANIFEST_DIR"));
+    fs::read_to_string(path).unwrap().parse().unwrap()
+}
+
+/// About one seed in 500 has the leaver's first words go only to members that cannot hear it.
+#[test]
+fn a_leaver_stays_until_its_acknowledgement_has_been_heard() {
+    let script = script("a_leaver_tells_its_neighbours_that_the_view_has_taken_effect");
+    assert_eq!(sweep(0..3000, Some(&script), 4, 1).1, []);
+}
+
+#[test]
+fn a_stale_gradient_that_has_counted_is_said_to_have() {
+    let script = script("a_worker_that_is_given_a_copy_hears_that_its_gradient_counted");
+    let (stats, failures) = sweep(0..SEEDS, Some(&script), 4, 1);
+    assert!(failures.is_empty() && stats.counted_before_a_copy > 0, "{failures:?}");
+}

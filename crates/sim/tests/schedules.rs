@@ -17,7 +17,6 @@ fn twenty_thousand_schedules_reach_every_fault_and_break_no_promise() {
         "{stats:?}"
     );
     assert!(stats.resumable_calls > 50, "{stats:?}");
-    assert!(stats.counted_before_a_copy > 0, "{stats:?}");
     assert!(stats.largest_ring >= 300);
 }
 

@@ -281,6 +281,10 @@ impl Consensus {
         let Some(Successor { view, standing }) = &change.successor else { return };
         let (view, acks) = (view.clone(), &change.reports.acks[&view.ring]);
         match check_acks(&self.view, standing, acks) {
+            Ok(()) if matches!(standing, Standing::MaybeRolledBack) => {
+                self.enter(view, now);
+                self.begin_farewell(now);
+            }
             Ok(()) => self.enter(view, now),
             // A busy machine can make it late, which is no cause for alarm.
             Err(_)

@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use super::{Consensus, Phase};
+use crate::message::Body;
 use crate::reports::Reports;
 use crate::view::Reason;
 
@@ -16,6 +17,16 @@ pub(super) enum Leaving {
     AwaitsFlush,
     /// Its residual is zero, and it has asked to be let go.
     Flushed,
+}
+
+const TELL_EVERY: Duration = Duration::from_millis(100);
+
+/// A view that lets us go has taken effect by our acknowledgement, which the others may lack.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Farewell {
+    until: Duration,
+    due: Duration,
+    told: usize,
 }
 
 impl Consensus {
@@ -47,7 +58,7 @@ impl Consensus {
                     !(0..self.view.members.len()).any(|rank| stays(&change.reports, rank))
                 }
                 Phase::Stepping(_) => false,
-                Phase::Outside => true,
+                Phase::Outside => self.farewell.is_none(),
             }
     }
 
@@ -56,8 +67,29 @@ impl Consensus {
         self.leaving == Leaving::AwaitsFlush && !self.position.is_flush()
     }
 
+    /// We have entered a view that needed a quorum's acknowledgements. If it lets us go, we stay
+    /// until one of its members shows that it has entered too.
+    pub(super) fn begin_farewell(&mut self, now: Duration) {
+        let (until, due) = (now + self.timing.heartbeat_timeout, now + TELL_EVERY);
+        self.farewell = (self.is_flushed() && self.rank().is_none()).then_some(Farewell {
+            until,
+            due,
+            told: 2,
+        });
+    }
+
+    fn tick_farewell(&mut self, now: Duration) {
+        self.farewell.take_if(|farewell| now >= farewell.until);
+        if let Some(farewell) = self.farewell.as_mut().filter(|farewell| now >= farewell.due) {
+            let rank = farewell.told % self.view.members.len();
+            (farewell.due, farewell.told) = (now + TELL_EVERY, farewell.told + 1);
+            self.send(rank, Body::View(self.view.clone()));
+        }
+    }
+
     /// This comes before any further attempt, in which to relay would give us a residual again.
     pub(super) fn tick_leaving(&mut self, now: Duration) {
+        self.tick_farewell(now);
         // A view may have been written before its writer heard that we were flushed.
         if self.leaving == Leaving::No || (self.is_flushed() && self.is_stopped()) {
             return;

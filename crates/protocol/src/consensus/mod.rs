@@ -21,7 +21,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use self::abstaining::Skipping;
-use self::leaving::Leaving;
+use self::leaving::{Farewell, Leaving};
 use crate::backoff::Backoff;
 use crate::blocked::Blocked;
 use crate::commit_tree::{self, Summary, Votes};
@@ -154,6 +154,7 @@ pub struct Consensus {
     /// The steps that our caller wants to be flushes.
     flushes: BTreeSet<u64>,
     leaving: Leaving,
+    farewell: Option<Farewell>,
     /// [`Output::StaleCopy`] is due, once this ring has ended.
     has_stale_copy: bool,
     norms: Norms,
@@ -192,6 +193,7 @@ impl Consensus {
             proposals: Vec::new(),
             flushes: BTreeSet::new(),
             leaving: Leaving::No,
+            farewell: None,
             has_stale_copy: false,
             norms: Norms::default(),
             store_call: None,
@@ -350,8 +352,14 @@ impl Consensus {
         }
         let (theirs, ours) = (ring.number, self.view.ring.number);
         let sender = self.view.rank_of(from).filter(|_| ring == self.view.ring);
+        self.farewell.take_if(|_| sender.is_some() || theirs > ours);
         match (body, sender) {
-            (Body::View(view), _) => self.offer(view, now),
+            (Body::View(view), _) => {
+                self.offer(view, now);
+                if self.view.rank_of(from).is_none() {
+                    self.reply(from, Body::Announce);
+                }
+            }
             (Body::Norm(norm), _) => self.norms.set(from, norm),
             (Body::WantView, _) if theirs < ours => {
                 self.reply(from, Body::View(self.view.clone()));

@@ -53,7 +53,12 @@ impl Node {
             && round > view.start.round
             && self.noted.ring.swap(number, Relaxed) != number
         {
-            self.keep_noting(view.run, move |note| note.reach(round));
+            // The store may have lost the last note.
+            let has_checkpoint = self.noted.checkpoint.load(Relaxed);
+            self.keep_noting(view.run, move |note| {
+                note.reach(round);
+                note.has_checkpoint |= has_checkpoint;
+            });
         }
     }
 
@@ -85,7 +90,7 @@ impl Node {
     }
 
     /// Waits a moment for the store. A worker that has failed or ended closes nothing.
-    pub fn note_closing(&self) {
+    pub fn note_closing(&self, finished: bool) {
         let (view, round, is_member) = {
             let worker = &self.state.lock().worker;
             if worker.failure().is_some() {
@@ -99,10 +104,10 @@ impl Node {
         if round > 0 {
             // A launcher's rank runs one script from start to end, and what it joins next is a
             // later job. Other callers may well mean to come back.
-            let round = if rank.is_some() { u64::MAX } else { round };
+            let round = if rank.is_some() && finished { u64::MAX } else { round };
             CLOSED.lock().push((job.clone(), name.clone(), Closed { run, round }));
         }
-        if !is_member {
+        if !is_member || !finished {
             return;
         }
         let (done, ended) = channel::<()>();

@@ -124,8 +124,13 @@ impl Ring {
 
     /// Ends this worker, and gives up its residual. A worker that has failed keeps it for the next.
     pub fn close(&self) {
+        self.close_as(true);
+    }
+
+    /// A script that closes on its way to a crash has not `finished`.
+    pub fn close_as(&self, finished: bool) {
         self.pass_on_decisions();
-        self.node.note_closing();
+        self.node.note_closing(finished);
         let healthy = self.node.update(|state, now| {
             state.worker.close(now);
             state.worker.failure().is_none()

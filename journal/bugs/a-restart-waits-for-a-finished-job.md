@@ -1,0 +1,14 @@
+# A worker that returned as the job ended waited for 300 s
+
+**How it showed.** A restarted worker was still replaying when the others finished. It waited out `quorum_timeout`, and
+failed a job that had saved (`restart_as_the_job_ends`).
+
+**Cause.** It could not tell members that had finished from members that were cut off.
+
+**Fix.** A worker that reaches no member reads the run's note. If members have closed, and all the rest refuse
+connections, it fails at once and says that the job has finished. Its own model is not the last, so it does not exit 0:
+whether the job succeeded is for the launcher to take from the workers that finished.
+
+**Test.** `test_a_worker_that_is_catching_up_is_told_that_the_job_has_finished`.
+
+**Cost.** One more read of the store for each look of a worker that is alone.

@@ -165,7 +165,7 @@ def test_a_run_from_step_0_does_not_follow_an_unfinished_one_that_had_a_checkpoi
 
 
 def test_a_worker_that_is_catching_up_is_told_that_the_job_has_finished(job: Job) -> None:
-    *others, late = job.found(3, SHAPES, step_timeout=1)
+    *others, late = job.found(3, SHAPES, step_timeout=1, save_state=bytes, load_state=len)
     step(job, others)
     job.each(others, ringsum.Ring.close)
     with pytest.raises(ringsum.Error, match="has finished without this worker"):

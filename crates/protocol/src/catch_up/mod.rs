@@ -359,7 +359,8 @@ impl<S: Kept> CatchUp<S> {
         if !self.needs_snapshot() {
             self.fetch_rounds(worker);
         }
-        if worker.rank().is_none() {
+        // A leaver that has been let go stays only to pass the view on.
+        if worker.rank().is_none() && !worker.is_flushed() {
             self.ask_for_admission(worker, local);
         }
     }

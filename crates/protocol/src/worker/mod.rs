@@ -119,7 +119,7 @@ pub struct Worker<B: Backend> {
 }
 
 /// What catch-up needs to know of the other parts.
-struct Ourselves<'a, B>(&'a Inquiry, &'a RwLock<B>);
+struct Ourselves<'a, B>(&'a Inquiry, &'a RwLock<B>, &'a Settling);
 
 impl<B: Backend> Local for Ourselves<'_, B> {
     fn is_slow(&self) -> bool {
@@ -127,7 +127,9 @@ impl<B: Backend> Local for Ourselves<'_, B> {
     }
 
     fn holds(&self, run: u64) -> Option<Vec<ResidualVersion>> {
-        Some(self.1.try_read()?.holdings().versions(run))
+        let held = self.1.try_read()?.holdings().versions(run);
+        // Settling may read the files again, and find more.
+        (!self.2.is_due() && !self.2.is_busy).then_some(held)
     }
 }
 
@@ -300,7 +302,11 @@ impl<B: Backend> Worker<B> {
     }
 
     fn advance_catch_up(&mut self, now: Duration) -> Result<(), Error> {
-        self.catch_up.tick(&mut self.consensus, &Ourselves(&self.inquiry, &self.backend), now);
+        self.catch_up.tick(
+            &mut self.consensus,
+            &Ourselves(&self.inquiry, &self.backend, &self.settling),
+            now,
+        );
         while let Some(action) = self.catch_up.poll() {
             self.outbox.push(match action {
                 Action::Call { id, to, query } => Output::Query { id, to, query },

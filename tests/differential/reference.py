@@ -191,6 +191,8 @@ class Worker:
         self.job.saves.setdefault(path.name, []).append((plain(value), path.read_bytes()))
         self._observe("save", plain(value))
 
+    save_result = save
+
     def recorded(self, dist: Any) -> Any:
         return dist
 
@@ -253,6 +255,7 @@ class Loader:
         self._readable = Counter(n for n, clip in enumerate(self.clips) if clip.isfinite().all())
         self.epoch, self.owed, self.samples = 0, self._readable, []
         self._rates, self._is_falling, self._schedule = [0.0], False, None
+        self._script: dict[str, Any] = {}
 
     def epochs(self, total: int) -> Iterator[int]:
         self._end_epoch_if_due()
@@ -265,6 +268,7 @@ class Loader:
 
     def __iter__(self) -> Iterator[torch.Tensor]:
         epoch, rank = self.epoch, self.model.worker.RANK
+        self._end_epoch_if_due()  # A checkpoint may be of its last step.
         while self.epoch == epoch:
             self._hold_rate()
             ours = [event for event in self._dealings() if event.rank == rank]

@@ -5,6 +5,7 @@ First comes what it needs of autograd, then of tensors and modules, then of `tor
 
 import importlib
 import io
+import math
 import os
 import pickle
 import sys
@@ -249,6 +250,29 @@ def reduces_gradients(sharded: Any) -> bool:
     return all(group.reduce_grads and group.all_reduce_grads for group in _groups_of(sharded))
 
 
+def holds_unreduced(sharded: Any) -> bool:
+    """Whether FSDP has kept the gradients of a backward pass that it did not reduce."""
+    groups = [*_groups_of(sharded)]
+    return any(group._partial_reduce_output is not None for group in groups) or any(
+        getattr(each, "unsharded_accumulated_grad", None) is not None
+        or getattr(getattr(each, "_unsharded_param", None), "grad", None) is not None
+        for group in groups
+        for each in group.fsdp_params
+    )
+
+
+def reshard(sharded: Any) -> None:
+    """FSDP's own keeps a gather that `unshard(async_op=True)` began, for the next forward pass."""
+    for group in _groups_of(sharded):
+        if (pending := group._all_gather_result) is not None:
+            if pending.all_gather_event is not None:
+                group.device_handle.current_stream().wait_event(pending.all_gather_event)
+            if isinstance(pending.all_gather_work, distributed_c10d.Work):
+                pending.all_gather_work.wait()
+            group._all_gather_result = None
+    sharded.reshard()
+
+
 def has_own_divisor(sharded: Any) -> bool:
     return any(group.gradient_divide_factor is not None for group in _groups_of(sharded))
 
@@ -366,6 +390,50 @@ def keep_restarts_apart() -> None:
         handlers["env"] = handler
 
 
+def watch_default_group(check: Callable[[str, FrameType], None]) -> None:
+    """Gives `check` each function of `torch.distributed` that is called with no group, and its
+    caller. It is done from inside, since a script may have imported the function already."""
+    usual = distributed_c10d._get_default_group
+
+    def watched() -> Any:
+        if not torch.compiler.is_compiling():
+            call, frame = None, sys._getframe().f_back
+            while frame is not None:
+                if frame.f_globals is vars(distributed_c10d):
+                    call = frame
+                elif not _only_passes_on(frame):
+                    break
+                frame = frame.f_back
+            if call and frame and call.f_locals.get("group", ...) is None:
+                check(call.f_code.co_name, frame)
+        return usual()
+
+    distributed_c10d._get_default_group = watched
+
+
+def _only_passes_on(frame: FrameType) -> bool:
+    """As the decorators do that log and deprecate, and the mode of `set_default_device`."""
+    module, function = frame.f_globals.get("__name__"), frame.f_code.co_name
+    if function == "wrapper":
+        return module in ("torch.distributed.c10d_logger", "typing_extensions", "warnings")
+    return function in ("handle_torch_function", "__torch_function__")
+
+
+def collectives_counter() -> Callable[[], list[float]]:
+    """How many collectives this process has begun, in each of the groups that it now has with all
+    the others. NaN for one that is gone, and so has closed its sockets, or that does not count."""
+    size = distributed_c10d.get_world_size()
+    groups = [weakref.ref(each) for each in distributed_c10d._world.pg_map if each.size() == size]
+
+    def count(group: Any) -> float:
+        try:
+            return math.nan if group is None else group._get_sequence_number_for_group()
+        except RuntimeError:
+            return math.nan
+
+    return lambda: [count(group()) for group in groups]
+
+
 def rank_and_size(url: str = "") -> tuple[int, int]:
     given = {key: value for key, value in parse_qsl(urlparse(url).query) if value != "-1"}
     rank, size = launcher_rank()
@@ -405,6 +473,15 @@ def enclosing_object_broadcast() -> ObjectBroadcast | None:
     if (frame := _enclosing("broadcast_object_list")) is None:
         return None
     return ObjectBroadcast(frame.f_locals["object_list"], frame.f_locals.get("weights_only", False))
+
+
+def file_being_saved() -> str | None:
+    """By the `torch.save` that has called us, unless that writes to memory."""
+    for frame, _ in traceback.walk_stack(sys._getframe()):
+        if frame.f_code is torch.save.__code__:
+            name = getattr(file := frame.f_locals["f"], "name", file)
+            return os.path.abspath(name) if isinstance(name, str) else None
+    return None
 
 
 def is_inside_ddp() -> bool:

@@ -1,8 +1,9 @@
 """What a script does with its model between steps: whether it saves it, and what it copies."""
 
 import gc
+import traceback
 import weakref
-from collections.abc import Callable, Iterable
+from collections.abc import Iterable
 from typing import Any
 
 from torch import Tensor, nn
@@ -13,10 +14,10 @@ from ringsum.torch.weak import WeakHook
 
 
 class Uses:
-    """`on_read` is called when the script takes a watched layer's `state_dict()`, or pickles it."""
-
-    def __init__(self, on_read: Callable[[], None]) -> None:
-        self.on_read = on_read
+    def __init__(self) -> None:
+        self.has_read = False
+        """The script has taken a watched layer's `state_dict()`, or pickled it. That may raise a
+        doubt of its own files, and never shows that it wrote any."""
         self.copies: weakref.WeakSet[nn.Module] = weakref.WeakSet()
         """The deep copies of watched layers."""
         self._hooks: list[RemovableHandle] = []
@@ -40,13 +41,19 @@ class Uses:
             hook.remove()
 
 
+def _is_our_read() -> bool:
+    """For a fingerprint, or for a joiner's copy."""
+    modules = (frame.f_globals.get("__name__") for frame, _ in traceback.walk_stack(None))
+    return private.is_running() or "ringsum.torch.replica" in modules
+
+
 class _Hook:
     def __init__(self, uses: Uses, layer_id: int) -> None:
         self._uses, self._layer_id = weakref.ref(uses), layer_id
 
     def __call__(self, *_: object) -> None:
-        if (uses := self._uses()) and not private.is_running():  # There it is we who read.
-            uses.on_read()
+        if (uses := self._uses()) and not (uses.has_read or _is_our_read()):
+            uses.has_read = True
 
     def __reduce__(self) -> tuple[type, tuple[()]]:
         self()

@@ -32,7 +32,8 @@ pub struct Place {
     /// The round of its latest copy of the model. It cannot know how many collectives the others
     /// had made in that round.
     pub copied_at: Option<u64>,
-    /// The first worker that counted in its last round, or else abstained. w2 comes before w10.
+    /// The first worker of its last round's roll, or else of those that abstained. w2 comes before
+    /// w10.
     pub leader: Option<String>,
 }
 

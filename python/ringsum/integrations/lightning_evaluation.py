@@ -1,0 +1,290 @@
+"""Lightning's validation, test and prediction cover every sample, whichever workers are gone."""
+
+import logging
+import math
+from collections.abc import Callable, Container, Iterable, Iterator, Sequence
+from contextlib import AbstractContextManager, ExitStack, contextmanager, suppress
+from functools import partial
+from itertools import islice
+from typing import Any
+
+import torch.distributed as dist
+from torch.utils import data
+
+from ringsum.errors import WorkerMissing
+from ringsum.integrations.job import Job, overriding
+from ringsum.integrations.lightning_names import fabric, pl
+from ringsum.torch.reading import is_stream
+
+logger = logging.getLogger("ringsum")
+
+_Unrepeated = pl.overrides.distributed.UnrepeatedDistributedSampler
+_KNOWN_ORDERS = (
+    data.DistributedSampler.__iter__,
+    fabric.utilities.distributed.DistributedSamplerWrapper.__iter__,
+    _Unrepeated.__iter__,
+    pl.overrides.distributed.UnrepeatedDistributedSamplerWrapper.__iter__,
+)
+"""These look at the sampler's rank and size in each pass."""
+_SIZES = ("num_replicas", "world_size")
+
+
+def share_among_the_living(trainer: pl.Trainer, job: Job) -> None:
+    for loop in trainer.fit_loop.epoch_loop.val_loop, trainer.validate_loop, trainer.test_loop:
+        vars(loop)["run"] = partial(_evaluate, job, loop)
+    vars(trainer.predict_loop)["run"] = partial(_predict, job, trainer.predict_loop)
+
+
+def _evaluate(job: Job, loop: Any) -> Any:
+    if loop.trainer.sanity_checking:
+        return type(loop).run(loop)
+    while True:
+        with _Evaluation(job, loop) as attempt:
+            outputs = type(loop).run(loop)
+        if not attempt.lost:
+            return outputs
+        logger.warning("ranks %s went during an evaluation, so it starts again", attempt.lost)
+
+
+def _predict(job: Job, loop: Any) -> Any:
+    with _Prediction(job, loop) as prediction:
+        predictions = type(loop).run(loop)
+        prediction.finish()
+    return predictions
+
+
+class _Pass(ExitStack):
+    """One run of a loop. Its samples are cut as DDP would, for the workers that are there."""
+
+    def __init__(self, job: Job, loop: Any) -> None:
+        super().__init__()
+        self._job, self._loop = job, loop
+        self._ranks: list[int] = []
+        self._loaders: list[Any] = []
+        self._movable: dict[int, Any] = {}
+        """Those that can be cut anew, by index."""
+        self._wrap(loop, "setup_data", self._share)
+
+    def _wrap(self, owner: object, name: str, method: Callable[..., Any]) -> None:
+        self.enter_context(overriding(owner, **{name: partial(method, getattr(owner, name))}))
+
+    def _share(self, set_up: Callable[[], None]) -> None:
+        set_up()
+        if self._loop.skip:
+            return
+        self._loaders = self._loop._combined_loader.flattened
+        self._movable = {at: each for at, each in enumerate(self._loaders) if _is_movable(each)}
+        self._ranks = ranks = self._job.present("evaluators")
+        if not 0 < len(ranks) < dist.get_world_size():
+            return
+        followers = self._that_follow_their_rank()
+        ranks = self._ranks
+        self._check_can_cover(ranks, {*self._movable, *followers})
+        # Any other worker only listens, and must make as many calls as these do.
+        place = ranks.index(dist.get_rank()) if dist.get_rank() in ranks else 0
+        batches = self._loop.max_batches
+        self.callback(batches.__setitem__, slice(None), [*batches])
+        for index, loader in self._movable.items():
+            self.enter_context(_moved(_sampler(loader), place, len(ranks)))
+            batches[index] = self._batches(loader)
+        for index, loader in followers.items():
+            self.enter_context(_told(loader, place, len(ranks)))
+            batches[index] = len(_listed(loader))
+
+    def _that_follow_their_rank(self) -> dict[int, Any]:
+        """The loaders whose samplers are the script's own, as lhotse's, and which are seen to give
+        the same samples in all when they are told of fewer ranks."""
+        size, limit = dist.get_world_size(), self._limit
+        others = {at: x for at, x in enumerate(self._loaders) if at not in self._movable}
+        loaders = {at: each for at, each in others.items() if _ranked_sampler(each) is not None}
+        if not loaders or isinstance(limit, int) or limit != 1:  # With a limit it may be endless.
+            return {}
+        while True:
+            ranks, own = self._ranks, {}
+            if dist.get_rank() in ranks:
+                place = ranks.index(dist.get_rank())
+                for index, loader in loaders.items():
+                    before = (_part(loader, rank, size) for rank in range(place, size, len(ranks)))
+                    own[index] = set().union(*before), _part(loader, place, len(ranks))
+            parts = self._job.gather(own, "evaluators' samples")
+            if [*parts] == ranks:
+                break
+            self._ranks = [*parts]
+
+        def is_covered(index: int) -> bool:
+            old, new = zip(*(part[index] for part in parts.values()), strict=True)
+            # One that has fixed its part beforehand gives that, whatever it is told.
+            is_deaf = all(was == now for was, now in zip(old, new, strict=True))
+            return set().union(*old) == set().union(*new) and not is_deaf
+
+        return {index: loader for index, loader in loaders.items() if is_covered(index)}
+
+    @property
+    def _limit(self) -> float:
+        trainer = self._loop.trainer
+        return getattr(trainer, f"limit_{trainer.state.stage.dataloader_prefix}_batches")  # type: ignore[no-any-return]
+
+    def _batches(self, loader: Any) -> int:
+        count, limit = len(loader), self._limit
+        return min(count, limit if isinstance(limit, int) else max(1, int(count * limit)))
+
+    def _check_can_cover(self, ranks: Sequence[int], covered: Container[int]) -> None:
+        gone = sorted({*range(dist.get_world_size())} - {*ranks})
+        fixed = (each for at, each in enumerate(self._loaders) if at not in covered)
+        if not gone or all(map(_is_whole, fixed)):
+            return
+        why = (
+            f"ranks {gone} are gone, and the others cannot read their samples from a stream or "
+            "a sampler that has fixed its part. Give the evaluation a plain DataLoader"
+        )
+        if self._loop.trainer.state.fn != pl.trainer.states.TrainerFn.FITTING:
+            names = tuple(f"w{rank}" for rank in gone)
+            raise WorkerMissing(f"{why}, or run it as a job of its own", names)
+        logger.warning("this validation is partial: %s", why)
+
+
+class _Evaluation(_Pass):
+    """One that has lost a worker ends as a sanity check does. So the script's hooks clear what
+    they have collected, and no logger, checkpoint or early stop takes notice of it."""
+
+    def __init__(self, job: Job, loop: Any) -> None:
+        super().__init__(job, loop)
+        self.lost: list[int] = []
+        self._wrap(loop, "on_run_end", self._check)
+        # By then the last reduction has been made.
+        self._wrap(loop.trainer._logger_connector, "log_eval_end_metrics", self._check)
+
+    def _check(self, usual: Callable[..., Any], *args: Any) -> Any:
+        if not self.lost:
+            self.lost = sorted({*self._ranks} - {*self._job.present("evaluators at the end")})
+            if self.lost:
+                self.enter_context(overriding(type(self._loop.trainer), sanity_checking=True))
+                self.enter_context(overriding(self._loop, verbose=False))
+        return usual(*args)
+
+
+class _Prediction(_Pass):
+    """Each worker keeps its own predictions, so the others go on with those of one that goes."""
+
+    def __init__(self, job: Job, loop: Any) -> None:
+        super().__init__(job, loop)
+        self._wrap(loop, "on_run_end", self._end)
+        self._is_spare = False
+
+    def finish(self) -> None:
+        if self._is_spare:
+            self._cover_the_lost()
+        if self._ranks and (lost := {*self._ranks} - {*self._job.present("predictors at the end")}):
+            raise WorkerMissing(
+                f"ranks {sorted(lost)} went at the end of predict(), and may not have written "
+                "their predictions. Run it again",
+                tuple(f"w{rank}" for rank in sorted(lost)),
+            )
+
+    def _share(self, set_up: Callable[[], None]) -> None:
+        super()._share(set_up)
+        self._is_spare = bool(self._ranks) and dist.get_rank() not in self._ranks
+        if self._is_spare:
+            self._loop.max_batches[:] = [0] * len(self._loaders)
+
+    def _end(self, usual: Callable[[], Any]) -> Any:
+        self._cover_the_lost()
+        if dist.get_rank() not in self._ranks:  # The others have taken its samples.
+            self.enter_context(overriding(self._loop, _on_predict_epoch_end=list))
+        return usual()
+
+    def _cover_the_lost(self) -> None:
+        """A part is every so many samples, from a first one. The others cut it between them."""
+        parts = {rank: [(at, len(self._ranks))] for at, rank in enumerate(self._ranks)}
+        while True:
+            self._ranks = ranks = self._job.present("predictors")
+            if not (lost := [part for rank in sorted({*parts} - {*ranks}) for part in parts[rank]]):
+                return
+            self._check_can_cover(ranks, self._movable)
+            more = {
+                rank: [(first + at * stride, stride * len(ranks)) for first, stride in lost]
+                for at, rank in enumerate(ranks)
+            }
+            parts = {rank: parts[rank] + more[rank] for rank in ranks}
+            for first, stride in more.get(dist.get_rank(), ()):
+                for index, loader in self._movable.items():
+                    if first < len(_sampler(loader).dataset):
+                        with _moved(_sampler(loader), first, stride):
+                            self._go_on(index, loader)
+
+    def _go_on(self, index: int, loader: Any) -> None:
+        """Predicts further batches, whose numbers follow those that were made."""
+        loop = self._loop
+        made, indices = loop.max_batches[index], loop._get_batch_indices
+        with overriding(loop, _get_batch_indices=lambda each: [[]] * made + indices(each)):
+            for batch in islice(loader, self._batches(loader)):
+                loop.max_batches[index] += 1
+                loop._predict_step(batch, loop.max_batches[index] - 1, index, None)
+
+
+def _sampler(loader: Any) -> Any:
+    """The one that decides a DataLoader's samples, if that is known."""
+    if not isinstance(loader, data.DataLoader) or is_stream(loader):
+        return None
+    outer = _index_sampler(loader)
+    return outer.sampler if type(outer) is data.BatchSampler else outer
+
+
+def _is_movable(loader: Any) -> bool:
+    """Whether it gives each rank a part, and can be made to give any other."""
+    is_known = getattr(type(sampler := _sampler(loader)), "__iter__", None) in _KNOWN_ORDERS
+    return is_known and sampler.num_replicas == dist.get_world_size()
+
+
+def _index_sampler(loader: Any) -> Any:
+    batches = getattr(loader.batch_sampler, "_batch_sampler", loader.batch_sampler)
+    return loader.sampler if batches is None else batches
+
+
+def _ranked_sampler(loader: Any) -> Any:
+    """The one that holds this worker's rank, and the job's size."""
+    if not isinstance(loader, data.DataLoader) or is_stream(loader):
+        return None
+    outer = _index_sampler(loader)
+    for each in outer, getattr(outer, "sampler", None):
+        known = getattr(each, "__dict__", {})
+        if "rank" in known and dist.get_world_size() in map(known.get, _SIZES):
+            return each
+    return None
+
+
+def _told(loader: Any, rank: int, size: int) -> AbstractContextManager[None]:
+    sampler = _ranked_sampler(loader)
+    if type(sampler).__iter__ in _KNOWN_ORDERS:  # Under a batch sampler of the script's own.
+        return _moved(sampler, rank, size)
+    return overriding(sampler, rank=rank, **{key: size for key in _SIZES if key in vars(sampler)})
+
+
+def _part(loader: Any, rank: int, size: int) -> set[str]:
+    """Nothing, if the sampler cannot stand being told so."""
+    with suppress(Exception), _told(loader, rank, size):
+        batches = [each if isinstance(each, Iterable) else [each] for each in _listed(loader)]
+        # Lightning stops at the loader's length, which may have been worked out beforehand.
+        if fabric.utilities.data.sized_len(loader) in (None, len(batches)):
+            return {str(getattr(sample, "id", sample)) for batch in batches for sample in batch}
+    return set()
+
+
+def _listed(loader: Any) -> list[Any]:
+    return [each for each in _index_sampler(loader)]  # `list` would ask for a length.
+
+
+def _is_whole(loader: Any) -> bool:
+    return type(_sampler(loader)) in (data.SequentialSampler, data.RandomSampler)
+
+
+@contextmanager
+def _moved(sampler: Any, rank: int, size: int) -> Iterator[None]:
+    samples = len(sampler.dataset)
+    if isinstance(sampler, _Unrepeated):
+        own, total = len(range(rank, samples, size)), samples
+    else:
+        own = samples // size if sampler.drop_last else math.ceil(samples / size)
+        total = own * size
+    with overriding(sampler, rank=rank, num_replicas=size, num_samples=own, total_size=total):
+        yield

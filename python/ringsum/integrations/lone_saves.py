@@ -1,0 +1,266 @@
+"""`save_model()`, which a script may call on every worker or on rank 0 alone.
+
+So the call can wait for nobody. The writer saves by itself, fenced through the folder. The others
+learn that it came through from its gradient in the next step, or by asking it at the job's end. If
+it did not, they still hold the same weights, and one of them writes in its place.
+"""
+
+import glob
+import json
+import logging
+import os
+import re
+import secrets
+import shutil
+from collections.abc import Callable, Sequence
+from contextlib import suppress
+from dataclasses import dataclass
+from functools import partial
+from pathlib import Path
+from typing import NamedTuple
+
+import torch
+from torch.optim import Optimizer
+
+from ringsum.drafts import _sync
+from ringsum.errors import CallMismatch, CollectiveTimeout, Error, Unfinished
+from ringsum.integrations.folders import alone, link_or_copy
+from ringsum.integrations.job import Job
+from ringsum.torch.checkpoint import digest
+
+logger = logging.getLogger("ringsum")
+
+_SPARE = ".ringsum-shard-of-"
+_LOST = (
+    "the worker that was to save the model in {} has gone, and the weights have changed since. "
+    "That folder may hold an earlier model, or none"
+)
+
+
+class Turn(NamedTuple):
+    """Orders a run's saves to one folder. An odd `call` is a successor's."""
+
+    run: str
+    round: int
+    call: int
+
+
+@dataclass
+class _Request:
+    write: Callable[[str], object]
+    turn: Turn
+    writer: str
+    weights: int
+    buffers: list[torch.Tensor]
+    """A forward pass may change these."""
+    is_written: bool = False
+
+    @property
+    def successors_turn(self) -> Turn:
+        return self.turn._replace(call=self.turn.call + 1)
+
+
+class LoneSaves:
+    def __init__(self, job: Job) -> None:
+        self._job, self._run = job, secrets.token_hex(4)
+        self._turns: dict[str, Turn] = {}
+        self._requests: dict[str, _Request] = {}
+        """By folder, the last one, unless it is known to have been made."""
+        self._lost: set[str] = set()
+        job.before_finishing = self._settle
+
+    def begin(self, optimizers: Sequence[Optimizer]) -> None:
+        """All call it as they set up."""
+        self._run = self._job.collectives.broadcast_object(self._run, what="the run's token")
+        for optimizer in optimizers:
+            optimizer.register_step_pre_hook(lambda *_: self._before_update())
+
+    def save(self, write: Callable[[str], object], folder: str | os.PathLike[str]) -> bool:
+        """`write` fills a draft, whose entries go into `folder`. It is True on a writer."""
+        job, key = self._job, os.path.abspath(folder)
+        last = self._turns.get(key)
+        call = last.call + 2 if last and last.round == job.round else 0
+        turn = self._turns[key] = Turn(self._run, job.round, call)
+        buffers = [each.clone() for each in self._buffers()]
+        request = _Request(write, turn, job.collectives._leader(), self._weights(), buffers)
+        if job.model is not None and not job.awaits_copy:  # Else it is part of the set-up.
+            self._requests[key] = request
+        self._lost.discard(key)
+        job.withdraw_result()
+        if job.writes_unasked():
+            with alone():
+                request.is_written = write_into(Path(folder), turn, write)
+        return request.is_written
+
+    def _before_update(self) -> None:
+        """The last moment at which the weights are those that were to be saved."""
+        model, calls = self._job.model, self._job.collectives
+        if not self._requests or model is None or (step := model.last_step) is None:
+            return
+        for folder, request in [*self._requests.items()]:
+            if request.turn.round == self._job.round:
+                continue
+            if request.is_written or request.writer in step.members or not step.members:
+                del self._requests[folder]
+            elif request.weights != self._weights():
+                logger.warning("%s: %s", calls.name, _LOST.format(folder))
+                self._lost.add(folder)
+                del self._requests[folder]
+            else:
+                request.writer = calls._leader()
+                if request.writer == calls.name:
+                    write = partial(self._write_as_it_was, request)
+                    request.is_written = write_into(Path(folder), request.successors_turn, write)
+
+    def _settle(self) -> None:
+        """At the end. Those that did not save are not in its calls, and finish or soon will."""
+        now = self._job.round
+        requests = {key: each for key, each in self._requests.items() if each.turn.round == now}
+        own = {folder: request.is_written for folder, request in requests.items()}
+        if own and all(own.values()):
+            self._job.declare_at_end()
+        try:
+            if own:
+                self._confirm(requests, own)
+        except (CallMismatch, CollectiveTimeout):
+            pass  # Few have called save_model(), or its writer is still at work.
+        except Error as error:
+            if not all(own.values()):
+                raise Unfinished(f"the model has not been saved: {error}") from error
+        if self._lost:
+            raise Unfinished(_LOST.format(min(self._lost)))
+
+    def _confirm(self, requests: dict[str, _Request], own: dict[str, bool]) -> None:
+        """A save that all asked for, and that none of them has made, is made now."""
+        calls = self._job.collectives
+        parts = calls.gather_objects(own, what="saved models").values()
+        folders = sorted({folder for part in parts for folder in part})
+        unwritten = [each for each in folders if not any(part.get(each) for part in parts)]
+        missing = [each for each in unwritten if all(each in part for part in parts)]
+
+        def write(folder: str, draft: str) -> None:
+            if (request := requests[folder]).weights != self._weights():
+                raise Error(_LOST.format(folder))
+            turn = request.successors_turn
+            if write_into(Path(folder), turn, partial(self._write_as_it_was, request)):
+                Path(draft, _mark(turn)).touch()  # The save itself only confirms that.
+
+        for folder in missing:
+            calls.save(partial(write, folder), folder, merge=True)
+        if missing == unwritten:
+            self._job.declare_at_end()
+
+    def _write_as_it_was(self, request: _Request, draft: str) -> None:
+        def load(values: list[torch.Tensor]) -> None:
+            for buffer, value in zip(self._buffers(), values, strict=True):
+                buffer.data = value
+
+        now = [each.data for each in self._buffers()]
+        try:
+            load(request.buffers)
+            with alone():
+                request.write(draft)
+        finally:
+            load(now)
+
+    def _buffers(self) -> list[torch.Tensor]:
+        return [] if self._job.model is None else [*self._job.model.buffers()]
+
+    def _weights(self) -> int:
+        return 0 if self._job.model is None else digest(self._job.model.parameters())
+
+
+def write_into(folder: Path, turn: Turn, write: Callable[[str], object]) -> bool:
+    """Each file is replaced whole, and never by that of an earlier turn, which is told False.
+
+    A writer makes its draft and then looks for a later mark. A later one leaves its mark and then
+    takes away earlier drafts. So one of the two sees the other, however they are paused.
+    """
+    attempt = folder / f"{_mark(turn)}-{secrets.token_hex(4)}.draft"
+    draft = attempt / (folder.resolve().name or "model")
+    _fence(folder, turn)
+    try:
+        draft.mkdir(parents=True)
+        if _is_overtaken(folder, turn):
+            return False
+        write(str(draft))
+        # `write` may have made the folder again, after a later writer took it away.
+        if _is_overtaken(folder, turn):
+            return False
+        if not (entries := sorted(draft.iterdir())):
+            raise Error(f"nothing was written for {folder}")
+        for each in draft.rglob("*"):
+            if not each.is_symlink():
+                _sync(each)
+        indexes = [each for each in entries if each.name.endswith(".index.json")]
+        for index in indexes:
+            _switch_shards(index, folder)
+        for entry in sorted(entries, key=indexes.__contains__):
+            _move(entry, folder / entry.name)
+        _sync(folder)
+        for index in indexes:
+            for spare in folder.glob(f"{_SPARE}{glob.escape(index.name)}-*"):
+                spare.rename(draft / spare.name)
+        return True
+    except Exception:
+        if _is_overtaken(folder, turn):
+            return False
+        raise
+    finally:
+        shutil.rmtree(attempt, ignore_errors=True)
+
+
+def _switch_shards(index: Path, folder: Path) -> None:
+    """Shards cannot all be replaced at once, but their index can. So while they are replaced, it
+    names the new ones under spare names."""
+    if not (folder / index.name).exists():
+        return
+    draft, contents, token = index.parent, json.loads(index.read_text()), secrets.token_hex(4)
+    shards = contents.get("weight_map", {})
+    spares = {shard: f"{_SPARE}{index.name}-{token}-{shard}" for shard in shards.values()}
+    for shard, spare in spares.items():
+        link_or_copy(draft / shard, draft / spare)
+        _sync(draft / spare)
+        _move(draft / spare, folder / spare)
+    contents["weight_map"] = {key: spares[shard] for key, shard in shards.items()}
+    (interim := draft / token).write_text(json.dumps(contents))
+    _sync(interim)
+    _sync(folder)
+    _move(interim, folder / index.name)
+    _sync(folder)
+
+
+def _fence(folder: Path, turn: Turn) -> None:
+    """Once this has returned, the writer of an earlier turn can change nothing in `folder`."""
+    folder.mkdir(parents=True, exist_ok=True)
+    (folder / _mark(turn)).touch()
+    for earlier, entry in _marks_and_drafts(folder, turn.run):
+        if earlier < turn:
+            with suppress(FileNotFoundError):
+                if entry.is_dir():
+                    gone = entry.with_name(f"{_mark(earlier)}-{secrets.token_hex(4)}.old")
+                    shutil.rmtree(entry.rename(gone), ignore_errors=True)
+                else:
+                    entry.unlink()
+
+
+def _is_overtaken(folder: Path, turn: Turn) -> bool:
+    return any(other > turn for other, _ in _marks_and_drafts(folder, turn.run))
+
+
+def _mark(turn: Turn) -> str:
+    return ".ringsum-{}-{}-{}".format(*turn)
+
+
+def _marks_and_drafts(folder: Path, run: str) -> list[tuple[Turn, Path]]:
+    matches = (re.match(rf"\.ringsum-{run}-(\d+)-(\d+)", name) for name in os.listdir(folder))
+    return [(Turn(run, int(m[1]), int(m[2])), folder / m.string) for m in matches if m]
+
+
+def _move(source: Path, target: Path) -> None:
+    if source.is_dir() and target.is_dir():
+        for entry in sorted(source.iterdir()):
+            _move(entry, target / entry.name)
+        _sync(target)
+    else:
+        source.replace(target)

@@ -12,3 +12,6 @@ whether or not any of them could hear it.
 **Test.** `a_leaver_stays_until_its_acknowledgement_has_been_heard`, over 3,000 seeds.
 
 **Cost.** After a store has forgotten, `leave()` takes a round trip longer, and at most `heartbeat_timeout`.
+
+At first the leaver that stayed could ask for admission again, and so put a dead member in the next ring (seed 504 of the
+random schedules). One that has been flushed now never asks.

@@ -12,3 +12,7 @@ whether the job succeeded is for the launcher to take from the workers that fini
 **Test.** `test_a_worker_that_is_catching_up_is_told_that_the_job_has_finished`.
 
 **Cost.** One more read of the store for each look of a worker that is alone.
+
+A copy of the reproducer was adapted to end with `model.save(..., is_result=True)`, and exits 0 within 3 s. The original
+saves under `is_leader` after rank 0 has been away, which now fails the job. A job that fails is not noted as finished,
+so there the restarted worker still waits out `quorum_timeout`.

@@ -74,6 +74,7 @@ class Script:
         self.optimizer = torch.optim.AdamW(self.module.weights.parameters(), fused=True)
         self.note("start", worker=name, min_workers=int(os.environ["RINGSUM_WORKERS"]) // 2 + 1)
         self.model = ringsum.torch.DataParallel(self.module, self.optimizer, exact=["tickets"])
+        self.model.collectives.declare_result()  # The record is the result, and all write it.
         self.next_number = 0
 
     def train(self) -> None:

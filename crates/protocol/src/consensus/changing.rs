@@ -170,6 +170,9 @@ impl Consensus {
                 change.reports.epochs.entry((round, epoch)).or_default().insert(self.rank);
             }
             self.kept_waiting = self.waited_for_us(now);
+            if self.is_leaving() {
+                change.reports.leaving.insert(self.rank);
+            }
             self.phase = Phase::Stopped(Box::new(change));
             self.lateness = None;
             self.detector.note_stop();
@@ -339,6 +342,10 @@ impl Consensus {
         let Some(Successor { view, standing }) = &change.successor else { return };
         let (view, acks) = (view.clone(), &change.reports.acks[&view.ring]);
         match check_acks(&self.view, standing, acks) {
+            Ok(()) if matches!(standing, Standing::MaybeRolledBack) => {
+                self.enter(view, now);
+                self.begin_farewell(now);
+            }
             Ok(()) => self.enter(view, now),
             // A busy machine can make it late, which is no cause for alarm.
             Err(_)
@@ -364,6 +371,7 @@ impl Consensus {
             self.commit_if_passed(ended, now);
         }
 
+        self.learn_fate(&view);
         self.unsettled = self.in_doubt() && self.position.round < view.start.round;
         let told = Vec::from_iter(self.neighbours().map(|peer| peer.incarnation));
         self.neighbours.clear();

@@ -21,7 +21,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use self::abstaining::Skipping;
-use self::leaving::Leaving;
+use self::leaving::{Farewell, Leaving};
 use crate::backoff::Backoff;
 use crate::blocked::Blocked;
 use crate::breaks::Breaks;
@@ -96,7 +96,7 @@ pub enum Output {
     Seek(Arc<View>),
     /// The store has lost the view, so newcomers cannot find the ring through it.
     StoreForgot,
-    /// The store holds another run of this job. This one can never change its ring again.
+    /// The store holds another run of this job. This worker must end.
     Replaced,
     /// Other members began the job from a checkpoint, and we did not. This worker must end.
     MissedCheckpoint,
@@ -139,6 +139,9 @@ pub struct Consensus {
     progress: Progress,
     /// Our last attempt's round has ended without us, and only its replay tells whether we counted.
     unsettled: bool,
+    /// The last attempt that had our caller's whole gradient, and whether that became a step, once
+    /// we know.
+    sent: Option<(Attempt, Option<bool>)>,
     /// Since when our caller has been waiting for this round.
     handed_in: Option<Duration>,
     /// When it had begun to, if it has since taken back a gradient that had all left.
@@ -159,6 +162,7 @@ pub struct Consensus {
     /// The steps that our caller wants to be flushes.
     flushes: BTreeSet<u64>,
     leaving: Leaving,
+    farewell: Option<Farewell>,
     /// [`Output::StaleCopy`] is due, once this ring has ended.
     has_stale_copy: bool,
     norms: Norms,
@@ -186,6 +190,7 @@ impl Consensus {
             position: Position::default(),
             progress: Progress::Partial,
             unsettled: false,
+            sent: None,
             handed_in: None,
             left_standing: None,
             epoch: None,
@@ -200,6 +205,7 @@ impl Consensus {
             proposals: Vec::new(),
             flushes: BTreeSet::new(),
             leaving: Leaving::No,
+            farewell: None,
             has_stale_copy: false,
             norms: Norms::default(),
             store_call: None,
@@ -237,6 +243,12 @@ impl Consensus {
         (!matches!(self.phase, Phase::Outside)).then_some(self.rank)
     }
 
+    /// The rounds that the run has made, and any that our caller waits in.
+    pub fn rounds_begun(&self) -> u64 {
+        let waits = self.handed_in.is_some() && !self.is_leaving();
+        (self.position.round + u64::from(waits)).max(self.view.start.round)
+    }
+
     pub fn is_stopped(&self) -> bool {
         matches!(self.phase, Phase::Stopped(_))
     }
@@ -267,6 +279,22 @@ impl Consensus {
             _ if self.unsettled => true,
             Phase::Stopped(change) if change.reports.dooms(self.position.round) => false,
             _ => self.progress != Progress::Partial,
+        }
+    }
+
+    /// Whether the gradient that our caller gave for `round`, which is over, is in its sum.
+    pub fn has_counted(&self, round: u64) -> Option<bool> {
+        self.sent.filter(|(attempt, _)| attempt.round == round).map_or(Some(false), |sent| sent.1)
+    }
+
+    /// `view` is the first that we enter after our last attempt's ring.
+    fn learn_fate(&mut self, view: &View) {
+        let Some((attempt, fate @ None)) = &mut self.sent else { return };
+        let listed = view.find(&self.me.name).filter(|(peer, _)| **peer == self.me);
+        if view.start.round <= attempt.round {
+            *fate = Some(false);
+        } else if attempt.ring == self.view.ring {
+            *fate = listed.map(|(_, version)| version.counted == Some(*attempt));
         }
     }
 
@@ -337,8 +365,14 @@ impl Consensus {
         }
         let (theirs, ours) = (ring.number, self.view.ring.number);
         let sender = self.view.rank_of(from).filter(|_| ring == self.view.ring);
+        self.farewell.take_if(|_| sender.is_some() || theirs > ours);
         match (body, sender) {
-            (Body::View(view), _) => self.offer(view, now),
+            (Body::View(view), _) => {
+                self.offer(view, now);
+                if self.view.rank_of(from).is_none() {
+                    self.reply(from, Body::Announce);
+                }
+            }
             (Body::Norm(norm), _) => self.norms.set(from, norm),
             (Body::WantView, _) if theirs < ours => {
                 self.reply(from, Body::View(self.view.clone()));

@@ -125,6 +125,7 @@ pub struct Worker<B: Backend> {
     watchdog: Watchdog,
     outbox: Outbox,
     ticked: Duration,
+    advanced: Duration,
     /// The ring in which we have been found caught up.
     caught_up_in: Option<RingId>,
     /// Why we cannot go on. It is never cleared.
@@ -132,7 +133,7 @@ pub struct Worker<B: Backend> {
 }
 
 /// What catch-up needs to know of the other parts.
-struct Ourselves<'a, B>(&'a Inquiry, &'a RwLock<B>);
+struct Ourselves<'a, B>(&'a Inquiry, &'a RwLock<B>, &'a Settling);
 
 impl<B: Backend> Local for Ourselves<'_, B> {
     fn is_slow(&self) -> bool {
@@ -140,7 +141,9 @@ impl<B: Backend> Local for Ourselves<'_, B> {
     }
 
     fn holds(&self, run: u64) -> Option<Vec<ResidualVersion>> {
-        Some(self.1.try_read()?.holdings().versions(run))
+        let held = self.1.try_read()?.holdings().versions(run);
+        // Settling may read the files again, and find more.
+        (!self.2.is_due() && !self.2.is_busy).then_some(held)
     }
 }
 
@@ -179,6 +182,7 @@ impl<B: Backend> Worker<B> {
             watchdog: Watchdog::default(),
             outbox: Outbox::default(),
             ticked: now,
+            advanced: now,
             caught_up_in: None,
             failure: None,
             settings,
@@ -242,11 +246,17 @@ impl<B: Backend> Worker<B> {
 
     /// Lets everything happen that follows from the events so far.
     pub fn advance(&mut self, now: Duration) {
+        self.notice_pause(now);
         if self.failure.is_none()
             && let Err(error) = self.try_advance(now)
         {
             self.fail(error);
         }
+    }
+
+    fn notice_pause(&mut self, now: Duration) {
+        self.consensus.wake(now.saturating_sub(self.advanced), now);
+        self.advanced = now;
     }
 
     fn try_advance(&mut self, now: Duration) -> Result<(), Error> {
@@ -328,7 +338,11 @@ impl<B: Backend> Worker<B> {
     }
 
     fn advance_catch_up(&mut self, now: Duration) -> Result<(), Error> {
-        self.catch_up.tick(&mut self.consensus, &Ourselves(&self.inquiry, &self.backend), now);
+        self.catch_up.tick(
+            &mut self.consensus,
+            &Ourselves(&self.inquiry, &self.backend, &self.settling),
+            now,
+        );
         while let Some(action) = self.catch_up.poll() {
             self.outbox.push(match action {
                 Action::Call { id, to, query } => Output::Query { id, to, query },
@@ -392,7 +406,7 @@ impl<B: Backend> Worker<B> {
         self.courier.stir().enter(view.clone());
         let was_listed = self.catch_up.enter_view(&self.consensus, &view);
         let me = self.consensus.me();
-        check_listing(me, &view, was_listed, self.consensus.is_leaving()).map_err(Error::Failed)?;
+        check_listing(me, &view, was_listed).map_err(Error::Failed)?;
 
         let Settings { schedule, shape, .. } = &self.settings;
         let rank = view.rank_of(me.incarnation);
@@ -419,6 +433,7 @@ impl<B: Backend> Worker<B> {
         now: Duration,
     ) {
         self.watchdog.note_done();
+        self.notice_pause(now);
         let Self { consensus, exchange, outbox, .. } = self;
         let Some(values) = exchange.complete(consensus, done, &self.backend, outbox, now) else {
             return;
@@ -533,7 +548,7 @@ impl<B: Backend> Worker<B> {
 }
 
 /// Says why this worker must end, if the view has replaced it, or evicted it for a fault of its own.
-fn check_listing(me: &Peer, view: &View, was_listed: bool, leaves: bool) -> Result<(), String> {
+fn check_listing(me: &Peer, view: &View, was_listed: bool) -> Result<(), String> {
     if let Some((other, _)) = view.find(&me.name).filter(|&(other, _)| was_listed && other != me) {
         let (name, address) = (&me.name, other.address);
         return Err(format!(
@@ -542,7 +557,7 @@ fn check_listing(me: &Peer, view: &View, was_listed: bool, leaves: bool) -> Resu
     }
     let why = match view.absentee(&me.name).filter(|a| a.worker == *me).map(|a| a.reason) {
         // It is given no steps, and so cannot follow a `load_state_dict` of the others.
-        Some(Reason::Diverged) if leaves => {
+        Some(Reason::MissedRollback) => {
             "this worker was leaving, and its state no longer fits the ring's, as after a rollback"
         }
         Some(Reason::Diverged) => {

@@ -1,0 +1,18 @@
+# A worker that returned as the job ended waited for 300 s
+
+**How it showed.** A restarted worker was still replaying when the others finished. It waited out `quorum_timeout`, and
+failed a job that had saved (`restart_as_the_job_ends`).
+
+**Cause.** It could not tell members that had finished from members that were cut off.
+
+**Fix.** A worker that reaches no member reads the run's note. If members have closed, and all the rest refuse
+connections, it fails at once and says that the job has finished. Its own model is not the last, so it does not exit 0:
+whether the job succeeded is for the launcher to take from the workers that finished.
+
+**Test.** `test_a_worker_that_is_catching_up_is_told_that_the_job_has_finished`.
+
+**Cost.** One more read of the store for each look of a worker that is alone.
+
+A copy of the reproducer was adapted to end with `model.save(..., is_result=True)`, and exits 0 within 3 s. The original
+saves under `is_leader` after rank 0 has been away, which now fails the job. A job that fails is not noted as finished,
+so there the restarted worker still waits out `quorum_timeout`.

@@ -61,7 +61,6 @@ LAYOUTS = {
         *(name for name in usual.CASES if "Sparse" not in name and "Compiled" not in name),
         *("ManyBuckets", "MixedPrecision"),
     ],
-    "few": ["NoSync", "UnequalFrames", "ManyBuckets"],
     "compiled": ["CompiledInside", "CompiledOutside"],
     "compiled-sharded": ["CompiledInside", "CompiledOutside"],
     "zero": ["NoSync", "ManyBuckets", "Overflow", "BatchNorm"],

@@ -18,7 +18,7 @@ SIZES = os.environ.get("REPLICA_SIZES", "2,2")
     ("device", "sizes", "layouts"),
     [
         ("cpu", SIZES, ALL),
-        ("cpu", "1,3", ["few"]),
+        ("cpu", "1,3", ["whole"]),
         pytest.param("cuda", "2,2", ALL, marks=NEEDS_GPU),
     ],
     ids=["alike", "of different sizes", "cuda"],

@@ -65,10 +65,14 @@ pub trait Backend {
     fn holdings(&self) -> Holdings;
     /// The norm of the last residual known to have counted in a run other than this, or zero.
     fn leftover(&mut self, run: u64) -> f64;
+    /// Reads the files again, if all that we have is a copy of an earlier life's.
+    fn reread(&mut self) {}
     /// A member also takes its files over from any earlier life.
     fn settle(&mut self, settlement: Settlement, is_member: bool) -> Result<(), String>;
     /// `None` if a step staged the residual.
     fn residual_norm(&self) -> Option<f64>;
+    /// A round has been refused since its sum overflowed. Until the next step, the residual may be to blame.
+    fn note_overflow(&mut self) {}
     /// Whether, since the last call, a step has counted that dropped a damaged part of the residual.
     fn take_loss(&mut self) -> bool {
         false

@@ -29,6 +29,7 @@
 mod backend;
 mod backoff;
 mod blocked;
+mod breaks;
 mod catch_up;
 pub mod collective;
 mod commit_tree;
@@ -88,10 +89,10 @@ pub use skipping::{Role, StragglerWait};
 pub use slow_link::{Probe, SlowLink};
 pub use traffic::{Flow, Traffic};
 pub use view::{
-    Absentee, Attempt, Incarnation, Member, Peer, Position, Quorum, Reason, ResidualVersion,
-    ResultDigest, RingId, View, WriteOff,
+    Absentee, Attempt, Incarnation, Launch, Member, Peer, Position, Quorum, Reason,
+    ResidualVersion, ResultDigest, RingId, View, WriteOff,
 };
 pub use worker::{
-    Call, Checkpoint, ChunkJob, Done, Goal, Level, Milestone, Outcome, Output, Performed, Rates,
-    Record, Replay, Settings, Settle, Settled, Task, Turn, WaitLimit, Worker,
+    Call, Checkpoint, ChunkJob, Done, Goal, Level, MessageId, Milestone, Outcome, Output,
+    Performed, Rates, Record, Replay, Settings, Settle, Settled, Task, Turn, WaitLimit, Worker,
 };

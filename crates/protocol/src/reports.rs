@@ -45,6 +45,8 @@ pub enum Fault {
 pub struct Reports {
     /// Members are never more than a round apart, so there are few distinct reports.
     pub reports: BTreeMap<Report, MemberSet>,
+    /// The members that wait with a gradient, by its round and epoch.
+    pub epochs: BTreeMap<(u64, u64), MemberSet>,
     pub suspicions: Suspicions,
     /// Members whose watch groups miss their heartbeats. That is void for one that reports.
     pub overdue: MemberSet,
@@ -52,10 +54,15 @@ pub struct Reports {
     pub lapsed: MemberSet,
     /// Members at a partition that have seen its other end's report. One that is deaf never does.
     pub hearing: MemberSet,
-    /// Members whose processes are gone. Who found that out does not matter, and would be news.
+    /// Members whose hosts refuse connections. Who found that out does not matter, and would be news.
     pub gone: MemberSet,
+    /// How often each member has denied that it is gone, as behind a firewall that refuses. Only the
+    /// member raises its count, which voids whatever was found under a lower one.
+    pub denials: BTreeMap<usize, u32>,
     /// Members that ask to be evicted.
     pub excused: BTreeMap<usize, Reason>,
+    /// Members whose callers have gone, and so load no checkpoint that the others do.
+    pub leaving: MemberSet,
     /// Members that hold proposals, and so should be the first to write.
     pub proposers: MemberSet,
     /// The norms of the residuals that the suspects and the excused take into a round, by rank and
@@ -65,6 +72,8 @@ pub struct Reports {
     pub acks: BTreeMap<RingId, MemberSet>,
     /// Someone is waiting for the next ring.
     pub wanted: bool,
+    /// A collective is, and will do with one that is too short to step.
+    pub gathers: bool,
 }
 
 impl Reports {
@@ -78,17 +87,48 @@ impl Reports {
             self.norms.entry(key).or_insert(norm);
         }
         self.wanted |= other.wanted;
+        self.gathers |= other.gathers;
 
-        let mut grew = self.proposers.merge(&other.proposers) | self.gone.merge(&other.gone);
+        let mut grew = self.proposers.merge(&other.proposers) | self.merge_gone(other);
         grew |= self.overdue.merge(&other.overdue) | self.lapsed.merge(&other.lapsed);
         grew |= self.hearing.merge(&other.hearing) | self.suspicions.merge(&other.suspicions);
+        grew |= self.leaving.merge(&other.leaving);
         for (&report, members) in &other.reports {
             grew |= self.reports.entry(report).or_default().merge(members);
+        }
+        for (&epoch, members) in &other.epochs {
+            grew |= self.epochs.entry(epoch).or_default().merge(members);
         }
         for (&successor, members) in &other.acks {
             grew |= self.acks.entry(successor).or_default().merge(members);
         }
         grew || self.entries() > entries
+    }
+
+    fn merge_gone(&mut self, other: &Self) -> bool {
+        let (mut theirs, mut has_news) = (other.gone.clone(), false);
+        for (&member, &denials) in &other.denials {
+            let ours = self.denials.entry(member).or_default();
+            if denials > *ours {
+                (*ours, has_news) = (denials, true);
+                self.gone.remove(member);
+            }
+        }
+        for (&member, denials) in &self.denials {
+            if other.denials.get(&member) != Some(denials) {
+                theirs.remove(member);
+            }
+        }
+        self.gone.merge(&theirs) || has_news
+    }
+
+    /// For a member to say of itself. Returns whether it was taken for gone.
+    pub fn deny_being_gone(&mut self, me: usize) -> bool {
+        let was_gone = self.gone.remove(me);
+        if was_gone {
+            *self.denials.entry(me).or_default() += 1;
+        }
+        was_gone
     }
 
     /// The same, less the entries of its lists that `known` has.
@@ -100,21 +140,24 @@ impl Reports {
     }
 
     fn entries(&self) -> usize {
-        self.excused.len() + self.norms.len() + usize::from(self.wanted)
+        self.excused.len() + self.norms.len() + usize::from(self.wanted) + usize::from(self.gathers)
     }
 
     /// About how many bytes its lists take. The rest is a few bits for each member.
     pub fn listed_bytes(&self) -> usize {
-        4 * self.suspicions.len() + 12 * self.norms.len()
+        4 * (self.suspicions.len() + self.denials.len()) + 12 * self.norms.len()
     }
 
     /// Whether it names only ranks in a ring of this size.
     pub fn fits(&self, members: usize) -> bool {
         let marks = [&self.proposers, &self.gone, &self.overdue, &self.lapsed, &self.hearing];
-        let mut sets = self.reports.values().chain(self.acks.values()).chain(marks);
-        let mut ranks = self.excused.keys().chain(self.norms.keys().map(|(rank, _)| rank));
+        let sets = self.reports.values().chain(self.epochs.values()).chain(self.acks.values());
+        let mut sets = sets.chain(marks);
+        let ranks = self.excused.keys().chain(self.denials.keys());
+        let mut ranks = ranks.chain(self.norms.keys().map(|(rank, _)| rank));
         sets.all(|set| set.fits(members))
             && ranks.all(|&rank| rank < members)
+            && self.leaving.fits(members)
             && self.suspicions.fits(members)
     }
 
@@ -131,11 +174,32 @@ impl Reports {
     }
 
     /// The results of `round` that members are ready with.
+    ///
+    /// Frames of two epochs may not even fit together, and then nobody ever is. So once every reporter
+    /// waits with a gradient, their epochs stand for the results that they would have had.
     pub fn ready_with(&self, round: u64) -> impl Iterator<Item = (ResultDigest, &MemberSet)> {
+        let mut results = Vec::from_iter(self.results(round));
+        let epochs = self.epochs.range((round, 0)..=(round, u64::MAX));
+        let waiting = epochs.clone().map(|(_, members)| members.len()).sum::<usize>();
+        if results.is_empty() && waiting == self.reporters().len() {
+            let result = |epoch| ResultDigest { epoch, ..ResultDigest::default() };
+            results.extend(epochs.map(|(&(_, epoch), members)| (result(epoch), members)));
+        }
+        results.into_iter()
+    }
+
+    fn results(&self, round: u64) -> impl Iterator<Item = (ResultDigest, &MemberSet)> {
         self.reports.iter().filter_map(move |(report, members)| match report.progress {
             Progress::Ready(result) if report.position.round == round => Some((result, members)),
             _ => None,
         })
+    }
+
+    /// Of any gradient for `round`.
+    pub fn latest_epoch(&self, round: u64) -> Option<u64> {
+        let waiting =
+            self.epochs.range((round, 0)..=(round, u64::MAX)).map(|(&(_, epoch), _)| epoch);
+        self.results(round).map(|(result, _)| result.epoch).chain(waiting).max()
     }
 
     /// The members that have been found dead or silent.

@@ -161,12 +161,22 @@ pub enum Reason {
     Closed,
     /// As `Closed`, but it has no residual, and stays to acknowledge the next view.
     Left,
+    /// It was leaving, when the others loaded a checkpoint.
+    MissedRollback,
 }
 
 impl Reason {
     /// Whether the same incarnation may come back, and so need the steps that it missed.
     pub fn may_return(self) -> bool {
-        !matches!(self, Self::Died | Self::Diverged | Self::NonFinite | Self::Closed | Self::Left)
+        !matches!(
+            self,
+            Self::Died
+                | Self::Diverged
+                | Self::NonFinite
+                | Self::Closed
+                | Self::Left
+                | Self::MissedRollback
+        )
     }
 }
 
@@ -184,6 +194,7 @@ impl fmt::Display for Reason {
             Self::NonFinite => "its gradients held a NaN or an infinity, step after step",
             Self::Closed => "it closed its ring",
             Self::Left => "it has left",
+            Self::MissedRollback => "it was leaving, and so missed a rollback",
         })
     }
 }
@@ -222,11 +233,29 @@ pub struct Quorum {
     pub min_workers: usize,
 }
 
+/// Which start of which of the scheduler's jobs a worker belongs to.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Launch {
+    pub job: u64,
+    pub requeues: u64,
+}
+
+impl Launch {
+    /// Whether the scheduler gave up on `earlier` before it started this one.
+    pub fn follows(self, earlier: Self) -> bool {
+        self.job == earlier.job && self.requeues > earlier.requeues
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct View {
     /// Drawn when the job is bootstrapped. Nothing carries over between runs that share only a
     /// name.
     pub run: u64,
+    /// Of the worker that bootstrapped it.
+    pub launch: Launch,
+    /// It took the place of an unfinished run that had a checkpoint.
+    pub must_resume: bool,
     pub ring: RingId,
     pub quorum: Quorum,
     /// Where this ring starts, and so the fate of the last ring's attempt in flight.

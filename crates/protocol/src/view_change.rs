@@ -1,5 +1,6 @@
 //! The timing of a view change: whom to probe, and who tries the store first.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use crate::blocked::Blocked;
@@ -17,6 +18,10 @@ const SETTLE: Duration = Duration::from_millis(20);
 const TIME_TO_ASK: Duration = Duration::from_secs(1);
 /// Even a member that is all alone looks at the store every few seconds.
 const MOST_FRAGMENTS: usize = 16;
+/// So many members keep trying the store at full pace. The rest pause twice as long after each try,
+/// so often, or a large ring that heals would find the store too busy to take its view.
+const EAGER_WRITERS: u32 = 8;
+const MOST_DOUBLINGS: u32 = 3;
 /// If more than this share of the ring is overdue, the fault is likelier the network's than theirs.
 const MOST_BYPASSED_PERCENT: usize = 3;
 
@@ -27,8 +32,11 @@ pub struct ViewChange {
     pub gossip: Gossip,
     pub successor: Option<Successor>,
     pub blocked: Option<Blocked>,
+    /// Those whose refutations we do not take.
+    pub accused: MemberSet,
     /// When we were last out of touch, if the reports say that we were.
     pub lapsed_until: Duration,
+    pub stopped_at: Duration,
     me: usize,
     members: usize,
     /// When we stop waiting for the members that nobody has heard from, or suspected.
@@ -37,13 +45,18 @@ pub struct ViewChange {
     suspected_since: Option<Duration>,
     /// The suspects that have reported after all.
     returned: MemberSet,
+    /// Of each member that has denied being gone: how often it had when it next refused us, and when.
+    refused_again: BTreeMap<usize, (u32, Duration)>,
     /// A partition is healing, and those that it cut off have until then to be heard again.
     heals_until: Duration,
+    /// The same for a firewall that has refused, from when the first of the gone denied it.
+    denials_until: Option<Duration>,
     /// A successor that we have heard of is left to spread by itself until then.
     spreads_until: Option<Duration>,
     probed: Duration,
     probes: usize,
     tried_store: Option<Duration>,
+    tries: u32,
 }
 
 impl ViewChange {
@@ -53,19 +66,37 @@ impl ViewChange {
             gossip: Gossip::new(me, members),
             successor: None,
             blocked: None,
+            accused: MemberSet::default(),
             lapsed_until: now,
+            stopped_at: now,
             me,
             members,
             deadline: now + heartbeat_timeout,
             complete_since: None,
             suspected_since: None,
             returned: MemberSet::default(),
+            refused_again: BTreeMap::new(),
             heals_until: now,
+            denials_until: None,
             spreads_until: None,
             probed: now,
             probes: 0,
             tried_store: None,
+            tries: 0,
         }
+    }
+
+    /// A member's host has refused us. Returns whether to take it for gone.
+    ///
+    /// One that has denied that is behind a partition, though it may yet die. So it is asked to deny it
+    /// again, but not at once: that would be all that the ring talked of.
+    pub fn believes_refusal(&mut self, member: usize, now: Duration) -> bool {
+        let Some(&denials) = self.reports.denials.get(&member) else { return true };
+        let first = self.refused_again.entry(member).or_insert((denials, now));
+        if first.0 != denials {
+            *first = (denials, now);
+        }
+        now >= first.1 + 2 * HEAD_START
     }
 
     /// Notes the time at which the reports became as full as they are likely to get.
@@ -74,6 +105,9 @@ impl ViewChange {
             // Whoever went silent with the suspects has already had its `heartbeat_timeout`.
             self.deadline = self.deadline.min(now + heartbeat_timeout / 4);
             self.notice_healing(now, heartbeat_timeout);
+        }
+        if !self.reports.denials.is_empty() {
+            self.denials_until.get_or_insert(now + heartbeat_timeout);
         }
         if now >= self.deadline || self.may_bypass(&self.reports.missing(self.members), view) {
             self.complete_since.get_or_insert(now);
@@ -109,9 +143,10 @@ impl ViewChange {
     fn is_healing(&self, now: Duration) -> bool {
         let (reporters, gone) = (self.reports.reporters(), &self.reports.gone);
         let is_unheard = |member| !reporters.contains(member) && !gone.contains(member);
-        now < self.heals_until
-            && ((0..self.members).any(is_unheard)
-                || self.reports.partitions(|member| !gone.contains(member)).next().is_some())
+        let is_cut = (0..self.members).any(is_unheard)
+            || self.reports.partitions(|member| !gone.contains(member)).next().is_some();
+        (now < self.heals_until && is_cut)
+            || (self.denials_until.is_some_and(|until| now < until) && (is_cut || gone.len() > 0))
     }
 
     /// Whether a successor is on its way round the ring, which probes and reads would only slow.
@@ -154,7 +189,9 @@ impl ViewChange {
             Some(ours) => self.reports.acks[&ours.view.ring].contains(member),
             None => self.reports.acks.is_empty() && self.reports.reporters().contains(member),
         };
-        (!heard && !self.reports.gone.contains(member)).then_some(member)
+        // Those that seem gone may be behind a firewall, and needed.
+        let is_gone = self.reports.gone.contains(member);
+        (if is_gone { self.blocked.is_some() } else { !heard }).then_some(member)
     }
 
     /// Whether to go to the store now. Usually one member does, and the rest hear of its view
@@ -163,8 +200,11 @@ impl ViewChange {
         let due = match (self.tried_store, self.complete_since) {
             (_, None) => false,
             (Some(at), _) => {
-                let pause = HEAD_START + Duration::from_millis(20) * self.writers_ahead();
-                now >= at + pause * self.fragments()
+                let ahead = self.writers_ahead();
+                let pause = HEAD_START + Duration::from_millis(20) * ahead;
+                let doublings =
+                    if ahead < EAGER_WRITERS { 0 } else { self.tries.min(MOST_DOUBLINGS) };
+                now >= at + pause * self.fragments() * (1 << doublings)
             }
             (None, Some(since)) => {
                 let suspected = self.reports.suspects().len() + self.reports.overdue.len();
@@ -175,7 +215,7 @@ impl ViewChange {
             }
         };
         if due {
-            self.tried_store = Some(now);
+            (self.tried_store, self.tries) = (Some(now), self.tries.saturating_add(1));
         }
         due
     }
@@ -239,6 +279,30 @@ mod tests {
     use super::*;
     use crate::reports::{Progress, Report};
     use crate::suspicions::Suspicion;
+
+    /// By one member of a blocked ring of 256.
+    fn reads_in_a_minute(me: usize) -> usize {
+        let (members, second) = (256, Duration::from_secs(1));
+        let mut change = ViewChange::new(me, members, Duration::ZERO, 3 * second);
+        let report = Report { position: Default::default(), progress: Progress::Partial };
+        change.reports.reports.insert(report, (0..members).collect());
+        change.complete_since = Some(Duration::ZERO);
+        (0..1200).filter(|&tick| change.try_store(tick * second / 20)).count()
+    }
+
+    #[test]
+    fn a_large_ring_that_stays_blocked_asks_less_of_the_store() {
+        assert!(reads_in_a_minute(0) > 200);
+        assert!((0..256).map(reads_in_a_minute).sum::<usize>() < 60 * 50);
+    }
+
+    /// Expected to fail: see journal/bugs/heal-floods-etcd.md.
+    #[test]
+    #[should_panic(expected = "reads in a minute")]
+    fn a_large_ring_that_stays_blocked_reads_the_store_under_ten_times_a_second() {
+        let reads = (0..256).map(reads_in_a_minute).sum::<usize>();
+        assert!(reads < 60 * 10, "{reads} reads in a minute");
+    }
 
     #[test]
     fn a_pause_before_a_fault_holds_back_a_writer_only_from_when_it_woke() {

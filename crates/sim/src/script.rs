@@ -2,19 +2,22 @@
 //!
 //! A script takes the place of a schedule's random faults. The seed still draws the latencies and
 //! the plan, and the job must heal afterwards as from any other faults. `heartbeat_timeout` is
-//! 500 ms, and `step_timeout` 3 s. With `skipping`, the last worker is always late.
+//! 500 ms, and `step_timeout` 3 s. With `skipping`, the last worker is always late. With `refusing`,
+//! a dial across a cut is refused.
 //!
 //! ```text
-//! ring 5 min 3                 the first line; it may end in `skipping` or `no-model`
+//! ring 5 min 3                 the first line; it may end in `skipping`, `no-model` or `refusing`
 //!
 //! kill W                       it stays dead until `start W`, or the script's end
 //! crash W                      it dies between two of its next few effects
 //! pause W for 2s               the whole process
 //! hang W for 2s                its trainer
+//! stall W                      its next job on a chunk never ends
 //! leave W                      it waits for its flush for as long as that takes
 //! interrupt W                  its trainer takes its gradient back
 //! poison W                     its gradients are not finite, until it is evicted
 //! corrupt W                    all the history that it sends from now on fails its digest
+//! damage W                     each chunk that it is sent breaks its link, until the script's end
 //! suspect W                    all others find that their link to it has broken
 //! write-off W                  it proposes to write off an absent worker
 //! rollback                     every script loads a checkpoint, two rounds from now
@@ -47,6 +50,7 @@ pub struct Script {
     pub(crate) quorum: Quorum,
     pub(crate) skips: bool,
     pub(crate) shares_model: bool,
+    pub(crate) refuses: bool,
     /// Each with its text.
     pub(crate) lines: Vec<(String, Line)>,
 }
@@ -78,6 +82,8 @@ pub(crate) enum Deed {
     Interrupt,
     Poison,
     Corrupt,
+    Damage,
+    Stall,
     Suspect,
     WriteOff,
 }
@@ -203,10 +209,11 @@ impl Script {
 
 fn header(words: &[&str]) -> Option<Script> {
     let ["ring", workers, "min", min_workers, option @ ..] = words else { return None };
-    matches!(option, [] | ["skipping" | "no-model"]).then_some(Script {
+    matches!(option, [] | ["skipping" | "no-model" | "refusing"]).then_some(Script {
         quorum: Quorum { workers: workers.parse().ok()?, min_workers: min_workers.parse().ok()? },
         skips: option == ["skipping"],
         shares_model: option != ["no-model"],
+        refuses: option == ["refusing"],
         lines: Vec::new(),
     })
 }
@@ -222,6 +229,8 @@ fn deed(verb: &str, lasts: Option<Duration>) -> Option<Deed> {
         ("interrupt", None) => Deed::Interrupt,
         ("poison", None) => Deed::Poison,
         ("corrupt", None) => Deed::Corrupt,
+        ("damage", None) => Deed::Damage,
+        ("stall", None) => Deed::Stall,
         ("suspect", None) => Deed::Suspect,
         ("write-off", None) => Deed::WriteOff,
         _ => return None,

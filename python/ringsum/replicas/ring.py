@@ -16,7 +16,7 @@ from ringsum.replicas.state import Shares
 from ringsum.ring import Ring
 from ringsum.step import Array, Step
 
-_FIXED = ("name", "bits", "tensor_bits", "shapes", "_rank", "_min_workers")
+_FIXED = ("name", "bits", "tensor_bits", "shapes", "_rank", "_min_workers", "_first_workers")
 _CHANGING = (
     *("members", "behind", "is_sitting_out", "next_step", "joined_late"),
     *("bytes_sent", "write_offs", "schedule"),
@@ -101,6 +101,10 @@ class SharedRing:
 
     def _detach(self) -> None:
         self._end(Ring._detach)
+
+    def _note_checkpoint(self, is_loaded: bool = False) -> None:
+        if self._real is not None:
+            self._real._note_checkpoint(is_loaded)
 
     def _reload(self) -> None:
         self.call("a copy of the model", lambda _: self._real._reload())

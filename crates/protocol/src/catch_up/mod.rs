@@ -100,6 +100,8 @@ pub struct CatchUp<S> {
     was_ever_member: bool,
     /// The last view that we entered listed us, as a member or as absent.
     is_listed: bool,
+    /// In that view, an earlier life of ours was a member.
+    follows_member: bool,
     namesake: Namesake,
     tracker: Tracker,
     replay: Replay<S>,
@@ -112,12 +114,14 @@ pub struct CatchUp<S> {
 impl<S: Kept> CatchUp<S> {
     /// For a worker that has just started. If it is not a member, it needs a snapshot.
     pub fn new(worker: &Consensus, shares_model: bool, history: History<S>) -> Self {
+        // A view forgets an earlier life that it has written off, which ended before it began.
+        let is_unlisted = worker.view().find(&worker.me().name).is_none();
         Self {
             me: worker.me().clone(),
             shares_model,
             outrun_snapshots: 0,
             base: if worker.rank().is_some() { Base::Own } else { Base::Lacking },
-            useless_before: 0,
+            useless_before: if is_unlisted && shares_model { worker.view().start.round } else { 0 },
             target: Position::default(),
             ring: None,
             polls: 0,
@@ -125,6 +129,7 @@ impl<S: Kept> CatchUp<S> {
             caller_seen: None,
             was_ever_member: false,
             is_listed: false,
+            follows_member: false,
             namesake: Namesake::Unchecked,
             tracker: Tracker::new(),
             replay: Replay::new(history.sharding()),
@@ -152,6 +157,11 @@ impl<S: Kept> CatchUp<S> {
 
     pub fn target(&self) -> Position {
         self.target
+    }
+
+    /// Whether no member has answered since we last asked all that we know of.
+    pub fn is_alone(&self) -> bool {
+        self.is_alone
     }
 
     /// Why we are getting no further, if we know.
@@ -286,13 +296,19 @@ impl<S: Kept> CatchUp<S> {
         self.followers.enter_view(view);
         // A restarted worker that replayed a step which had counted its earlier life would take
         // the name in that step for its own. So its snapshot must be from after that life.
-        if let Some(earlier) = view.absentee(&self.me.name).filter(|a| a.worker != self.me)
-            && self.shares_model
-            && worker.position().round < earlier.ended.round
-        {
-            self.want_snapshot(earlier.ended.round);
+        let listed = view.find(&self.me.name);
+        let is_listed = listed.is_some_and(|(peer, _)| *peer == self.me);
+        let earlier_life_ended = match (view.absentee(&self.me.name), listed) {
+            (Some(earlier), _) if !is_listed => earlier.ended.round,
+            // It was a member until we took its place, and its last round may be decided only now.
+            _ if is_listed && self.follows_member => view.start.round,
+            _ => 0,
+        };
+        if self.shares_model && worker.position().round < earlier_life_ended {
+            self.want_snapshot(earlier_life_ended);
         }
-        let is_listed = view.find(&self.me.name).is_some_and(|(peer, _)| *peer == self.me);
+        self.follows_member =
+            listed.is_some_and(|(peer, _)| !is_listed && view.rank_of(peer.incarnation).is_some());
         std::mem::replace(&mut self.is_listed, is_listed)
     }
 
@@ -343,7 +359,8 @@ impl<S: Kept> CatchUp<S> {
         if !self.needs_snapshot() {
             self.fetch_rounds(worker);
         }
-        if worker.rank().is_none() {
+        // A leaver that has been let go stays only to pass the view on.
+        if worker.rank().is_none() && !worker.is_flushed() {
             self.ask_for_admission(worker, local);
         }
     }

@@ -15,8 +15,8 @@
 //! This file makes the vote, acts on each commit and each new view, and passes word between the
 //! parts. Each of those owns its state: [`Consensus`], [`CatchUp`], `exchange` (the attempt under
 //! way), `delivery` (the caller's rounds), `settling` (the residual's version), `snapshots` (state
-//! transfer), `courier` (collectives), `inquiry` (a slow link) and `watch` (the log). `events` is
-//! what a driver may tell them and ask.
+//! transfer), `courier` (collectives), `inquiry` (a slow link), `watchdog` (work that hangs) and
+//! `watch` (the log). `events` is what a driver may tell them and ask.
 
 mod call;
 mod courier;
@@ -29,6 +29,7 @@ mod output;
 mod settling;
 mod snapshots;
 mod watch;
+mod watchdog;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -39,6 +40,7 @@ use ringsum_plan::Schedule;
 
 pub use self::call::{Call, Checkpoint, Goal, Performed, Replay, Task, Turn, WaitLimit};
 use self::courier::Courier;
+pub use self::courier::MessageId;
 use self::delivery::Delivery;
 pub use self::delivery::Outcome;
 use self::exchange::{Membership, Ready, Reduction};
@@ -51,6 +53,7 @@ use self::settling::Settling;
 pub use self::settling::{Settle, Settled};
 use self::snapshots::Snapshots;
 use self::watch::Watch;
+use self::watchdog::Watchdog;
 use crate::backend::{Backend, Sums};
 use crate::catch_up::{Action, CatchUp, Local};
 use crate::collective::{Collectives, Limits, Progress};
@@ -60,6 +63,7 @@ use crate::detector::LinkSample;
 use crate::error::Error;
 use crate::history::History;
 use crate::history::shard::Shard;
+use crate::refusal::Grounds;
 use crate::reports::Fault;
 use crate::skipping::Role;
 use crate::traffic::Traffic;
@@ -68,6 +72,8 @@ use crate::view::{Peer, Reason, ResidualVersion, RingId, View, WriteOff};
 
 /// Of the answers to collectives that are kept for workers that replay.
 const ANSWERS_KEPT_BYTES: usize = 64 << 20;
+/// However short `step_timeout` is, a busy machine may keep a thread from its work for a while.
+const LEAST_STUCK_AFTER: Duration = Duration::from_secs(6);
 
 pub struct Settings {
     pub job: String,
@@ -116,8 +122,10 @@ pub struct Worker<B: Backend> {
     courier: Courier,
     inquiry: Inquiry,
     watch: Watch,
+    watchdog: Watchdog,
     outbox: Outbox,
     ticked: Duration,
+    advanced: Duration,
     /// The ring in which we have been found caught up.
     caught_up_in: Option<RingId>,
     /// Why we cannot go on. It is never cleared.
@@ -125,7 +133,7 @@ pub struct Worker<B: Backend> {
 }
 
 /// What catch-up needs to know of the other parts.
-struct Ourselves<'a, B>(&'a Inquiry, &'a RwLock<B>);
+struct Ourselves<'a, B>(&'a Inquiry, &'a RwLock<B>, &'a Settling);
 
 impl<B: Backend> Local for Ourselves<'_, B> {
     fn is_slow(&self) -> bool {
@@ -133,7 +141,9 @@ impl<B: Backend> Local for Ourselves<'_, B> {
     }
 
     fn holds(&self, run: u64) -> Option<Vec<ResidualVersion>> {
-        Some(self.1.try_read()?.holdings().versions(run))
+        let held = self.1.try_read()?.holdings().versions(run);
+        // Settling may read the files again, and find more.
+        (!self.2.is_due() && !self.2.is_busy).then_some(held)
     }
 }
 
@@ -154,11 +164,12 @@ impl<B: Backend> Worker<B> {
         consensus.set_spared(settings.is_spared(&me.name, None));
         let mut catch_up = CatchUp::new(&consensus, settings.shares_model, history);
         let founder = consensus.rank().filter(|_| settings.same_start && view.members.len() > 1);
-        let transfer = founder.map_or_else(Transfer::default, |rank| {
+        let mut transfer = founder.map_or_else(Transfer::default, |rank| {
             catch_up.want_snapshot(view.start.round);
             Transfer::founder(view.clone(), rank, settings.join_timeout, now)
         });
         let Timing { step_timeout, heartbeat_timeout, .. } = settings.timing;
+        transfer.limit_tasks_to(step_timeout);
         let limits = Limits { step_timeout, heartbeat_timeout, kept_bytes: ANSWERS_KEPT_BYTES };
         Self {
             exchange: Reduction::new(settings.gradient_bytes),
@@ -168,8 +179,10 @@ impl<B: Backend> Worker<B> {
             courier: Courier::new(Collectives::new(me, view, limits)),
             inquiry: Inquiry::default(),
             watch: Watch::default(),
+            watchdog: Watchdog::default(),
             outbox: Outbox::default(),
             ticked: now,
+            advanced: now,
             caught_up_in: None,
             failure: None,
             settings,
@@ -200,6 +213,7 @@ impl<B: Backend> Worker<B> {
         sample: impl FnOnce(&Consensus, bool) -> Vec<LinkSample>,
         now: Duration,
     ) {
+        self.fail_if_stuck(now);
         let Self { consensus, catch_up, watch, outbox, .. } = self;
         self.ticked = now;
         if now >= consensus.next_look() {
@@ -214,8 +228,25 @@ impl<B: Backend> Worker<B> {
         }
     }
 
+    /// To be evicted would not do: the thread holds the backend, which we could never use again.
+    fn fail_if_stuck(&mut self, now: Duration) {
+        let Settings { timing, join_timeout, .. } = self.settings;
+        // To settle may be to read the whole file, as `join` does.
+        let least = if self.settling.is_busy { join_timeout } else { Duration::ZERO };
+        let limit = timing.step_timeout.max(least).max(LEAST_STUCK_AFTER);
+        if self.watchdog.tick(now.saturating_sub(self.ticked)) >= limit && self.failure.is_none() {
+            self.fail(Error::Failed(format!(
+                "a thread of this worker has been stuck on its gradient or its residual for {} s, \
+                 so the others go on without it; check its accelerator and the disk under \
+                 state_dir, then restart it",
+                limit.as_secs()
+            )));
+        }
+    }
+
     /// Lets everything happen that follows from the events so far.
     pub fn advance(&mut self, now: Duration) {
+        self.notice_pause(now);
         if self.failure.is_none()
             && let Err(error) = self.try_advance(now)
         {
@@ -223,10 +254,18 @@ impl<B: Backend> Worker<B> {
         }
     }
 
+    fn notice_pause(&mut self, now: Duration) {
+        self.consensus.wake(now.saturating_sub(self.advanced), now);
+        self.advanced = now;
+    }
+
     fn try_advance(&mut self, now: Duration) -> Result<(), Error> {
         let is_awaited = || self.catch_up.trouble().is_some();
         self.inquiry.advance(&mut self.consensus, is_awaited, &mut self.outbox, now);
         self.report_on_caller(now);
+        if self.consensus.is_stopped() && self.courier.machine.needs_every_member(now) {
+            self.consensus.hold_up_a_collective(now);
+        }
         self.advance_consensus(now)?;
         let had_applicants = self.catch_up.has_applicants();
         self.advance_catch_up(now)?;
@@ -299,7 +338,11 @@ impl<B: Backend> Worker<B> {
     }
 
     fn advance_catch_up(&mut self, now: Duration) -> Result<(), Error> {
-        self.catch_up.tick(&mut self.consensus, &Ourselves(&self.inquiry, &self.backend), now);
+        self.catch_up.tick(
+            &mut self.consensus,
+            &Ourselves(&self.inquiry, &self.backend, &self.settling),
+            now,
+        );
         while let Some(action) = self.catch_up.poll() {
             self.outbox.push(match action {
                 Action::Call { id, to, query } => Output::Query { id, to, query },
@@ -363,7 +406,7 @@ impl<B: Backend> Worker<B> {
         self.courier.stir().enter(view.clone());
         let was_listed = self.catch_up.enter_view(&self.consensus, &view);
         let me = self.consensus.me();
-        check_listing(me, &view, was_listed, self.consensus.is_leaving()).map_err(Error::Failed)?;
+        check_listing(me, &view, was_listed).map_err(Error::Failed)?;
 
         let Settings { schedule, shape, .. } = &self.settings;
         let rank = view.rank_of(me.incarnation);
@@ -389,6 +432,8 @@ impl<B: Backend> Worker<B> {
         traffic: impl FnOnce(&Consensus) -> Traffic,
         now: Duration,
     ) {
+        self.watchdog.note_done();
+        self.notice_pause(now);
         let Self { consensus, exchange, outbox, .. } = self;
         let Some(values) = exchange.complete(consensus, done, &self.backend, outbox, now) else {
             return;
@@ -435,6 +480,8 @@ impl<B: Backend> Worker<B> {
             if self.backend.write().take_loss() {
                 self.consensus.report_damage();
             }
+        } else if round.refusal.as_ref().is_some_and(|it| it.grounds == Grounds::Overflow) {
+            self.backend.write().note_overflow();
         }
 
         let sharding = self.catch_up.history.sharding();
@@ -501,7 +548,7 @@ impl<B: Backend> Worker<B> {
 }
 
 /// Says why this worker must end, if the view has replaced it, or evicted it for a fault of its own.
-fn check_listing(me: &Peer, view: &View, was_listed: bool, leaves: bool) -> Result<(), String> {
+fn check_listing(me: &Peer, view: &View, was_listed: bool) -> Result<(), String> {
     if let Some((other, _)) = view.find(&me.name).filter(|&(other, _)| was_listed && other != me) {
         let (name, address) = (&me.name, other.address);
         return Err(format!(
@@ -510,7 +557,7 @@ fn check_listing(me: &Peer, view: &View, was_listed: bool, leaves: bool) -> Resu
     }
     let why = match view.absentee(&me.name).filter(|a| a.worker == *me).map(|a| a.reason) {
         // It is given no steps, and so cannot follow a `load_state_dict` of the others.
-        Some(Reason::Diverged) if leaves => {
+        Some(Reason::MissedRollback) => {
             "this worker was leaving, and its state no longer fits the ring's, as after a rollback"
         }
         Some(Reason::Diverged) => {

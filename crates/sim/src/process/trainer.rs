@@ -173,6 +173,10 @@ impl Process {
             (Purpose::Finish(gradient), Err(Error::StepAborted(_))) => {
                 env.checker.withdrawn(gradient)
             }
+            (Purpose::Finish(gradient), Err(Error::StaleGradient { counted: Some(counted) })) => {
+                env.stats.counted_before_a_copy += u64::from(counted);
+                env.checker.told_of(gradient, counted);
+            }
             (Purpose::Restore, Ok(_)) => {
                 self.note(env, format_args!("has loaded a checkpoint"));
                 let (lost, step) = (self.worker.write_offs().last(), self.worker.seen().step);
@@ -241,7 +245,18 @@ impl Process {
         }
     }
 
+    pub(super) fn go_on_after_collective(&mut self, env: &mut Env) {
+        self.make(Move::GoOn { catches_up: true }, env);
+        self.attend(env);
+    }
+
     fn make(&mut self, next: Move, env: &mut Env) {
+        if matches!(next, Move::GoOn { .. })
+            && env.now() >= self.trainer.hung_until
+            && self.gather(env)
+        {
+            return;
+        }
         let (now, trainer) = (env.now(), &mut self.trainer);
         match next {
             Move::GoOn { .. } if now < trainer.hung_until => {

@@ -31,7 +31,8 @@ def run(work, workers, *, restarts=False, **settings):
     """Returns once all have ended but those that a fault has stopped. None may fail."""
     run.jobs += 1
     settings |= {"coordinator": URL, "workers": workers, "job": f"job{run.jobs}", "bits": 32}
-    settings |= {"min_workers": 1, "threads": 1, "state_dir": Path("state").absolute()}
+    settings |= {"threads": 1, "state_dir": Path("state").absolute()}
+    settings.setdefault("min_workers", 1)
     os.environ.update({f"RINGSUM_{key.upper()}": str(value) for key, value in settings.items()})
     os.environ.update(MASTER_ADDR="127.0.0.1", MASTER_PORT="1")  # Only Accelerate looks at them.
     ranks = {}
@@ -340,6 +341,50 @@ def saves_of_the_model_in_training_lose_their_writer():
     run(trainer_work, 2)
     run(accelerate_work, 2)
     assert (steps_in("trainer"), steps_in("best"), steps_in("final")) == (2, 2, 4)
+
+
+def a_writer_restarts_in_time_for_the_next_step(when):
+    """The other waits for it, being too few to go on."""
+
+    def work():
+        accelerator, model, steps = accelerated()
+        for _ in steps:
+            if (RANK, model.step) == (0, 2):
+                model.module.on_state_dict = lambda: fail_once("writer")
+                when == "in" or fail_once("writer")
+            if model.step == 2 or (model.step, when) == (1, "in"):
+                accelerator.save_model(model, "best")
+            if model.step == 4:
+                break
+        accelerator.save_model(model, "final")
+
+    run(work, 2, restarts=True, min_workers=2)
+    assert steps_in("best") == 2
+
+
+def a_successor_is_lost_in_the_last_step():
+    def work():
+        accelerator, model, steps = accelerated()
+        next(steps), accelerator.save_model(model, "best"), next(steps)
+        model.module.on_state_dict = lambda: RANK == 2 or fail_once(f"writer {RANK}")
+        accelerator.save_model(model, "best"), next(steps)
+        accelerator.save_model(model, "final")
+        with pytest.raises(ringsum.Unfinished, match="best has gone"):
+            model.close()
+
+    run(work, 3)
+    assert (steps_in("best"), steps_in("final")) == (1, 3)
+
+
+def accelerate_saves_after_its_end():
+    def work():
+        accelerator, model, steps = accelerated()
+        next(steps)
+        accelerator.end_training()
+        accelerator.save_model(model, "final")
+
+    run(work, 2)
+    assert steps_in("final") == 1
 
 
 def rank_0_dies_in_the_last_evaluation(saver):

@@ -82,6 +82,19 @@ def test_another_worker_saves_the_same_weights_if_a_writer_dies_during_training(
     run("saves_of_the_model_in_training_lose_their_writer")
 
 
+@pytest.mark.parametrize("when", ["before", "in"])
+def test_a_model_is_saved_if_its_writer_restarts_in_time_for_the_next_step(run, when):
+    run("a_writer_restarts_in_time_for_the_next_step", when)
+
+
+def test_a_job_fails_if_a_save_is_lost_with_its_successor_in_the_last_step(run):
+    run("a_successor_is_lost_in_the_last_step")
+
+
+def test_a_model_is_saved_after_end_training(run):
+    run("accelerate_saves_after_its_end")
+
+
 @pytest.mark.parametrize("saver", ["save_model", "save_pretrained"])
 def test_the_model_is_saved_if_rank_0_dies_after_the_last_step(run, saver):
     run("rank_0_dies_in_the_last_evaluation", saver)

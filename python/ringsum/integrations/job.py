@@ -50,6 +50,8 @@ class Job:
     def __init__(self, settings: Mapping[str, Any] | None) -> None:
         self._settings = dict(settings or {})
         self.collectives = backend.init(self._settings)
+        self._rank = dist.get_rank()
+        """A script may destroy the process group before its last save."""
         self.model: DataParallel | None = None
         self.loader: Loader | None = None
         self.before_finishing: Callable[[], None] = lambda: None
@@ -148,7 +150,7 @@ class Job:
             has_trained = self.collectives._set_up.has_ended  # Under another Trainer.
         else:
             has_trained = self.model._progress.last_outcome is not None
-        return (is_leader or dist.get_rank() == 0) and (has_trained or not self.joined_late)
+        return (is_leader or self._rank == 0) and (has_trained or not self.joined_late)
 
     def declare_at_end(self) -> None:
         """This step's model has been saved. If no step follows, that is the job's result."""

@@ -1,8 +1,8 @@
 """`save_model()`, which a script may call on every worker or on rank 0 alone.
 
 So the call can wait for nobody. The writer saves by itself, fenced through the folder. The others
-learn that it came through from its gradient in the next step, or by asking it at the job's end. If
-it did not, they still hold the same weights, and one of them writes in its place.
+learn that it came through from its mark there, or by asking it at the job's end. If it did not,
+and they still hold the same weights, one of them writes in its place. Otherwise the job fails.
 """
 
 import glob
@@ -54,6 +54,8 @@ class _Request:
     weights: int
     buffers: list[torch.Tensor]
     """A forward pass may change these."""
+    callers: frozenset[str]
+    """Those in the ring at the time. One that came later knows nothing of it."""
     is_written: bool = False
 
     @property
@@ -67,7 +69,7 @@ class LoneSaves:
         self._turns: dict[str, Turn] = {}
         self._requests: dict[str, _Request] = {}
         """By folder, the last one, unless it is known to have been made."""
-        self._lost: set[str] = set()
+        self._lost: dict[str, Turn] = {}
         job.before_finishing = self._settle
 
     def begin(self, optimizers: Sequence[Optimizer]) -> None:
@@ -83,10 +85,13 @@ class LoneSaves:
         call = last.call + 2 if last and last.round == job.round else 0
         turn = self._turns[key] = Turn(self._run, job.round, call)
         buffers = [each.clone() for each in self._buffers()]
-        request = _Request(write, turn, job.collectives._leader(), self._weights(), buffers)
+        step = None if job.model is None else job.model.last_step
+        callers = frozenset(() if step is None else (*step.members, *step.skipped))
+        writer = job.collectives._leader()
+        request = _Request(write, turn, writer, self._weights(), buffers, callers)
         if job.model is not None and not job.awaits_copy:  # Else it is part of the set-up.
             self._requests[key] = request
-        self._lost.discard(key)
+        self._lost.pop(key, None)
         job.withdraw_result()
         if job.writes_unasked():
             with alone():
@@ -99,19 +104,23 @@ class LoneSaves:
         if not self._requests or model is None or (step := model.last_step) is None:
             return
         copied_at = model.ring._core.collective_place()[1] or 0
+        there = (*step.members, *step.skipped)
         for folder, request in [*self._requests.items()]:
             if request.turn.round == self._job.round:
                 continue
-            is_through = request.is_written or request.writer in (*step.members, calls._leader())
+            # A writer that counts may have restarted, so we go by its mark, if we can see any.
+            is_unseen = request.writer in step.members and not _has_marks(Path(folder))
+            is_through = request.is_written or is_unseen
             # One that has taken a copy leaves it to those that were there.
             if is_through or copied_at > request.turn.round or _is_done(Path(folder), request.turn):
                 del self._requests[folder]
             elif request.weights != self._weights():
                 logger.warning("%s: %s", calls.name, _LOST.format(folder))
-                self._lost.add(folder)
+                self._lost[folder] = request.turn
                 del self._requests[folder]
             else:
-                request.writer = calls._leader()
+                able = (request.callers or {*there}) - {request.writer}
+                request.writer = next((each for each in there if each in able), calls.name)
                 if request.writer == calls.name:
                     write = partial(self._write_as_it_was, request)
                     request.is_written = write_into(Path(folder), request.successors_turn, write)
@@ -123,16 +132,25 @@ class LoneSaves:
         own = {folder: request.is_written for folder, request in requests.items()}
         if own and all(own.values()):
             self._job.declare_at_end()
+        model = self._job.model
+        assert model is not None
+        at_work = {*model.ring.members}
         try:
             if own:
                 self._confirm(requests, own)
+                at_work.clear()  # All that live have come to their end.
         except (CallMismatch, CollectiveTimeout):
             pass  # Few have called save_model(), or its writer is still at work.
         except Error as error:
             if not all(own.values()):
                 raise Unfinished(f"the model has not been saved: {error}") from error
-        if self._lost:
-            raise Unfinished(_LOST.format(min(self._lost)))
+        for folder, request in self._requests.items():
+            is_open = folder not in requests and not request.is_written
+            if is_open and request.writer not in at_work and _has_marks(Path(folder)):
+                self._lost[folder] = request.turn
+        if lost := [key for key, turn in self._lost.items() if not _is_done(Path(key), turn)]:
+            # Said to all, since a worker that has restarted would vouch for the job.
+            model.collectives._damage = f"has found that {_LOST.format(min(lost))}"
 
     def _confirm(self, requests: dict[str, _Request], own: dict[str, bool]) -> None:
         """A save that all asked for, and that none of them has made, is made now."""
@@ -264,6 +282,11 @@ def _is_done(folder: Path, turn: Turn) -> bool:
         marks = [path for other, path in _marks_and_drafts(folder, turn.run) if other >= turn]
         return any(path.is_file() and path.read_text() == _DONE for path in marks)
     return False
+
+
+def _has_marks(folder: Path) -> bool:
+    """Of any run. If not, the folder is new, or not shared, or the script has moved it."""
+    return any(folder.glob(".ringsum-*-*-*[0-9]"))
 
 
 def _is_overtaken(folder: Path, turn: Turn) -> bool:

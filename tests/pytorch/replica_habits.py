@@ -5,6 +5,9 @@ import os
 import signal
 import sys
 import time
+from collections import UserDict
+from contextlib import suppress
+from dataclasses import make_dataclass
 from pathlib import Path
 
 from forked_replicas import (
@@ -28,6 +31,7 @@ import ringsum.replicas
 import torch
 import torch.distributed as dist
 import torch.distributed.checkpoint as checkpoints
+import torch.distributed.nn
 from ringsum.torch import Unsupported
 from torch import nn
 from torch.distributed import all_reduce
@@ -46,6 +50,9 @@ def calls_that_name_no_group_are_refused():
             lambda: dist.all_gather_object([None, None], 1),
             lambda: dist.gather_object(1, None if rank % 2 else [None, None]),
             lambda: dist.get_rank(),
+            lambda: dist._all_gather_base(torch.ones(2), one),
+            lambda: dist.nn.all_reduce(one),
+            lambda: dist.nn.all_gather(one),
         ]:
             with pytest.raises(Unsupported, match=f"line {call.__code__.co_firstlineno}: "):
                 call()
@@ -69,6 +76,42 @@ def replicas_with_the_same_samples_are_refused():
     assert run(script, **PATIENT) == [1, 1]
     assert Path("warm").exists() and "the same samples in this step" in log()
     assert run(lambda rank: script(rank, check_batches=False), **PATIENT) == [0, 0]
+
+
+def the_same_samples_are_found_in_any_batch():
+    class Model(nn.Linear):
+        def forward(self, batch):
+            return super().forward(batch.parts["spectrum"].real)
+
+    def script(rank):
+        module = Model(WIDTH, 1)
+        model = ringsum.replicas.DataParallel(module, optimizer := torch.optim.SGD([module.weight]))
+        spectrum = torch.full((4, WIDTH), rank % 2 + 1j).conj()
+        train(model, optimizer, make_dataclass("Batch", ["parts"])(UserDict(spectrum=spectrum)))
+
+    assert run(script, **PATIENT) == [1, 1] and "the same samples in this step" in log()
+
+
+def first_processes_draw_one_sample_by_chance():
+    def script(rank):
+        model, optimizer = wrap("whole")
+        with suppress(Unsupported):
+            train(model, optimizer, torch.full((1, WIDTH), [0.0, 1.0, 0.0, 2.0][rank]))
+            once("went on")
+
+    assert run(script, **PATIENT) == [0, 0]
+
+
+def a_state_is_saved_right_in_any_order():
+    def script(rank):
+        model, optimizer = wrap("sharded")
+        train(model, optimizer)
+        state = model.module.state_dict()
+        whole = {key: value.full_tensor() for key, value in state.items()}
+        model.save({key: state[key] for key in ["0.weight", "2.weight"][:: (-1) ** rank]}, "saved")
+        assert all(torch.equal(value, whole[key]) for key, value in torch.load("saved").items())
+
+    assert run(script, 1, **PATIENT) == [0]
 
 
 def each_process_has_a_name_of_its_own():

@@ -15,6 +15,8 @@ def run():
     [
         "calls_that_name_no_group_are_refused",
         "replicas_with_the_same_samples_are_refused",
+        "the_same_samples_are_found_in_any_batch",
+        "a_state_is_saved_right_in_any_order",
         "each_process_has_a_name_of_its_own",
         "a_step_that_fsdp_accumulates_has_one_weight",
         "a_replay_drops_weights_that_were_being_gathered",
@@ -49,3 +51,12 @@ def test_what_is_read_from_the_launcher_means_the_job(run, tmp_path, case):
 @pytest.mark.xfail(strict=True, reason="the script's load is made before it is ignored")
 def test_a_restart_survives_an_unfinished_folder_of_the_scripts_own(run, tmp_path):
     run(tmp_path, "a_restart_survives_an_unfinished_folder")
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="only first processes' inputs are compared"
+)
+def test_replicas_whose_first_processes_draw_one_sample_by_chance_go_on(run, tmp_path):
+    run(tmp_path, "first_processes_draw_one_sample_by_chance")
+    if not (tmp_path / "went on").exists():
+        pytest.fail("the job was refused, though its replicas had different data")

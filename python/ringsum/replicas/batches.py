@@ -4,7 +4,9 @@ Data that is split by a rank inside the replica differs from process to process,
 replica to replica. Data that is the same on all processes would be so under DDP too.
 """
 
+import dataclasses
 import hashlib
+from collections.abc import Iterator, Mapping
 from typing import Any
 
 import numpy as np
@@ -17,7 +19,7 @@ from ringsum.torch.support import Unsupported
 
 FLOAT_COUNT = 8
 """Each holds a byte, so that the sum over the job is exact."""
-_STEPS = 8
+_STEPS, _DEPTH = 8, 4
 
 
 class Batches:
@@ -27,10 +29,10 @@ class Batches:
 
     def note(self, inputs: Any) -> None:
         """Those of a forward pass with gradients."""
-        for each in private.leaves(inputs) if self.steps_left else ():
-            if isinstance(each, Tensor) and private.is_plain(each) and not each.is_nested:
+        for each in _tensors_in(inputs) if self.steps_left else ():
+            if private.is_plain(each) and not each.is_nested:
                 digest = hashlib.blake2b(self._digest, digest_size=FLOAT_COUNT)
-                digest.update(bytes_of(each).cpu().numpy().data)
+                digest.update(bytes_of(each.resolve_conj().resolve_neg()).cpu().numpy().data)
                 self._digest = digest.digest()
 
     def take(self) -> bytes:
@@ -45,6 +47,18 @@ class Batches:
         self._last = first = digests[0]
         is_split = first and any(other != first for other in others)
         return np.array([*first] if is_split else [0] * FLOAT_COUNT, np.float32)
+
+
+def _tensors_in(inputs: Any, depth: int = _DEPTH) -> Iterator[Tensor]:
+    """A batch may be a dataclass, or a mapping that is no dict, as a tokenizer's is."""
+    for each in private.leaves(inputs) if depth else ():
+        if isinstance(each, Tensor):
+            yield each
+        elif isinstance(each, Mapping):
+            yield from _tensors_in([*each.values()], depth - 1)
+        elif dataclasses.is_dataclass(each):
+            fields = dataclasses.fields(each)
+            yield from _tensors_in([getattr(each, x.name, None) for x in fields], depth - 1)
 
 
 def check(ours: Array, sums: Array, members: int) -> None:

@@ -33,7 +33,7 @@ def _check(function: str, caller: FrameType) -> None:
             "saves, and all would train on the same samples. Give samplers and seeds "
             "ringsum.replicas.rank(), and save with model.save()"
         )
-    elif function.startswith(_COMBINING):
+    elif function.lstrip("_").startswith(_COMBINING):
         why = "would cover only this replica. For the whole job, use model.collectives"
     else:
         return

@@ -30,7 +30,8 @@ class WholeState:
         self._state, self._processes = state, processes
 
     def __call__(self, draft: str) -> None:
-        tensors = {id(x): x for x in private.leaves(self._state) if isinstance(x, Tensor)}
+        # By name, since a dict that was made from a set has another order in each process.
+        tensors = {id(x): x for x in private.leaves_by_name(self._state) if isinstance(x, Tensor)}
         sharded: list[Any] = [x for x in tensors.values() if private.local(x) is not x]
         shapes = self._processes.gather("a save's shards", [tuple(x.shape) for x in sharded])
         if any(each != shapes[0] for each in shapes):

@@ -27,7 +27,7 @@ from torch._C._distributed_c10d import PrefixStore, Store, _create_work_from_fut
 from torch.distributed import distributed_c10d
 from torch.futures import Future
 from torch.nn.parallel import DistributedDataParallel
-from torch.utils._pytree import tree_leaves, tree_map, tree_map_only
+from torch.utils._pytree import keystr, tree_flatten_with_path, tree_leaves, tree_map, tree_map_only
 
 from ringsum.settings import SettingError, launcher_rank
 from ringsum.torch.support import Unsupported
@@ -325,6 +325,14 @@ def leaves(state: Any) -> list[Any]:
     return tree_leaves(state)
 
 
+def leaves_by_name(state: Any) -> list[Any]:
+    try:
+        named, _ = tree_flatten_with_path(state)
+    except ValueError:  # A library has registered a container whose parts have no names.
+        return tree_leaves(state)
+    return [leaf for _, leaf in sorted(named, key=lambda each: keystr(each[0]))]
+
+
 def parts_of(scheduler: object) -> Sequence[object]:
     """The schedulers inside a SequentialLR or a ChainedScheduler."""
     return getattr(scheduler, "_schedulers", ())
@@ -414,6 +422,10 @@ def watch_default_group(check: Callable[[str, FrameType], None]) -> None:
 def _only_passes_on(frame: FrameType) -> bool:
     """As the decorators do that log and deprecate, and the mode of `set_default_device`."""
     module, function = frame.f_globals.get("__name__"), frame.f_code.co_name
+    if module == "torch.distributed.nn.functional":  # The same calls, with gradients.
+        return True
+    if module == "torch.autograd.function" and function == "apply":
+        return True
     if function == "wrapper":
         return module in ("torch.distributed.c10d_logger", "typing_extensions", "warnings")
     return function in ("handle_torch_function", "__torch_function__")

@@ -19,3 +19,7 @@ In `tests/pytorch/test_hugging_face_saves.py`: `test_a_restarted_worker_loads_a_
 ## Cost
 
 None.
+
+## Attack
+
+Rank 0 of three was restarted, and all then loaded the best state and called `save_model()`. The file held the best weights.

@@ -14,3 +14,5 @@ process acts alone, is as of that process's own question.
 **Test.** `a_replica_that_was_evicted_does_not_lead` in `tests/pytorch/test_replica_habits.py`.
 
 **Cost.** One round trip on a Unix socket in each step in which a process asks.
+
+**Attack.** The fix was read and its test rerun, and no flaw was found. No other variant was run.

@@ -20,3 +20,7 @@ In `tests/pytorch/test_hugging_face_saves.py`: `test_the_model_is_saved_if_rank_
 ## Cost
 
 Under Accelerate, a job that ends with `save_pretrained` and has lost rank 0 exits 70, though the leader has written. `accelerator.save_model` avoids that.
+
+## Attack
+
+The fix was read and its test rerun, and no flaw was found. No other variant was run.

@@ -14,3 +14,5 @@ reproducer was run with `group=WORLD` given to `get_rank()`.
 `shards_of_two_steps_are_not_resumed_from` in `tests/pytorch/test_replica_habits.py`.
 
 **Cost.** A sharded checkpoint of an earlier version has another digest. Set `model.step` after loading it, once.
+
+**Attack.** A process of the leading replica was killed in a job that saved and rotated at every step, whole, sharded and under ZeRO. Two checkpoints were left, and the result equalled every process's weights.

@@ -10,3 +10,5 @@ broadcast (`replica_collectives_wrong_name`).
 **Test.** `each_process_has_a_name_of_its_own` in `tests/pytorch/test_replica_habits.py`.
 
 **Cost.** A script that wants its replica's name reads `model.ring.name`.
+
+**Attack.** The fix was read and its test rerun, and no flaw was found. No other variant was run.

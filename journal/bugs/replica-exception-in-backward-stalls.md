@@ -11,3 +11,5 @@ thread.
 **Test.** `a_process_that_raises_ends_its_replica_before_it_has_ended_itself` in `tests/pytorch/test_replica_habits.py`.
 
 **Cost.** None.
+
+**Attack.** The fix was read and its test rerun, and no flaw was found. No other variant was run.

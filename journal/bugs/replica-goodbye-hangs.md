@@ -9,3 +9,5 @@
 **Test.** `a_process_that_exits_while_it_gives_a_copy_ends_its_replica` in `tests/pytorch/test_replica_habits.py`.
 
 **Cost.** None.
+
+**Attack.** The fix was read and its test rerun, and no flaw was found. No other variant was run.

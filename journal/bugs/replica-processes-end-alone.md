@@ -16,3 +16,6 @@ needs, and the second with `group=WORLD`.
 `a_restart_finds_no_unfinished_save_and_all_its_processes_end_well` in `tests/pytorch/test_replica_saves.py`.
 
 **Cost.** None.
+
+**Attack.** At the end, one process exited with 3, was killed with and without a last `model.save`, or came 8 s late; all or only the first called `close()`; the leader alone evaluated.
+Nothing hung. The kill with no save failed every replica, and the exit with 3 failed its own.

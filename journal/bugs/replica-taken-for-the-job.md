@@ -16,3 +16,7 @@ first to be the replica's, and a call with the second cannot be told from one th
 `test_what_is_read_from_the_launcher_means_the_job`, which is expected to fail.
 
 **Cost.** A script that means its replica must give `group=dist.group.WORLD`, or use `ringsum.replicas.locally()`.
+
+**Attack.** Refused as they should be: `async_op`, `all_reduce_coalesced`, `all_to_all_single`, `reduce_scatter_tensor` and `get_rank(None)`. Barriers, scatters and `new_group` pass.
+**Found and fixed:** `torch.distributed.nn.all_reduce`, its `all_gather` and `_all_gather_base` covered one replica in silence. They are now in the test. If `torch.distributed.nn`
+is first imported after the group is made, its default names that group, which is the open case above.

@@ -14,3 +14,7 @@ those, the ones that ask `get_rank()` are refused there.
 
 **Cost.** Eight floats in each step, so replicas of two versions cannot join one job. The first 8 batches are copied to
 the host and hashed. `check_batches=False` turns it off.
+
+**Attack.** **Found and fixed:** a batch in a dataclass or in a mapping that is no dict was not looked at, and a conjugated input crashed a healthy job: `the_same_samples_are_found_in_any_batch`.
+An empty batch passes. **Open:** only first processes are compared, so two replicas are refused if those two draw the same inputs by chance. To compare all would miss
+replicas of different sizes. `test_replicas_whose_first_processes_draw_one_sample_by_chance_go_on` is expected to fail.

@@ -12,3 +12,5 @@ demands every key.
 `tests/pytorch/test_replica_habits.py`.
 
 **Cost.** None.
+
+**Attack.** The fix was read and its test rerun, and no flaw was found. No other variant was run.

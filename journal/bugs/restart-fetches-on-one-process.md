@@ -9,3 +9,5 @@
 **Test.** `a_restart_that_changes_one_shard_fetches_again_on_all` in `tests/pytorch/test_replica_habits.py`.
 
 **Cost.** None.
+
+**Attack.** The fix was read and its test rerun, and no flaw was found. No other variant was run.

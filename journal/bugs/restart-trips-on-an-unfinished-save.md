@@ -14,3 +14,5 @@ The open part is `test_a_restart_survives_an_unfinished_folder_of_the_scripts_ow
 `tests/pytorch/test_replica_habits.py`, which is expected to fail.
 
 **Cost.** None.
+
+**Attack.** The fix was read and its test rerun, and no flaw was found. No other variant was run.

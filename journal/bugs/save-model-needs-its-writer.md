@@ -12,7 +12,7 @@ The writer was the last step's leader, alive or not, and it wrote in place. Scri
 ## Fix
 
 `integrations/lone_saves.py`. The writer fills a draft and renames its files, behind a fence of marks in the folder. While shards replace older ones, their index names spare links to the new ones. The other callers remember the call.
-If the writer has no gradient in the next step, the new leader writes before its optimizer changes the weights. At the job's end the callers ask one another,
+If the writer has left no mark of success by the next step, another caller writes before its optimizer changes the weights. At the job's end the callers ask one another,
 and make a save that nobody has made with `Collectives.save`. If the weights have changed by then, the job fails and says which folder is in doubt.
 
 ## Test
@@ -24,3 +24,15 @@ In `tests/pytorch/test_hugging_face_saves.py`: `test_the_model_is_saved_if_rank_
 
 The folder keeps a small hidden file for each run. A successor's save appears only at the next step or at the job's end, so a script that reads the folder straight
 after a barrier may not find it yet.
+
+## Attack
+
+Held: a frozen last writer, two writers lost over three saves, a full disk, a call on rank 0 alone, and a script that moves the folder or gives each rank its own.
+**Found and fixed,** in `lone_saves.py` and `job.py`:
+
+- A writer that was killed, and had restarted by the next step, was taken to have saved. The folder kept the earlier model, with exit 0. The others now go by its mark:
+  `test_a_model_is_saved_if_its_writer_restarts_in_time_for_the_next_step`.
+- A successor that died in the job's last step was never missed: `test_a_job_fails_if_a_save_is_lost_with_its_successor_in_the_last_step`. A lost save now fails every worker.
+- `accelerator.save_model()` after `end_training()` crashed on all but rank 0: `test_a_model_is_saved_after_end_training`.
+
+A folder with no mark is still trusted if its writer counts in the next step, since the script may have moved it. No restarted writer did count so soon, in four variants.

@@ -13,3 +13,6 @@ notes the file. Unless every process has written a file of its own, the next ste
 
 **Cost.** The writer's first process holds the whole state in host memory. Shards that are pickled by other means, or on
 another thread, are not seen.
+
+**Attack.** Shards in a dataclass or a `UserDict`, and a whole sharded module, fail the save aloud. A tuple of states is saved.
+**Found and fixed:** if the processes' dicts had different orders, as when made from a set, `model.save` joined the shards of different tensors of one shape, in silence: `a_state_is_saved_right_in_any_order`.

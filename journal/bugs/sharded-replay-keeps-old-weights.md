@@ -10,3 +10,5 @@ steps before (`sharded_replay_keeps_old_weights`).
 **Test.** `a_replay_drops_weights_that_were_being_gathered` in `tests/pytorch/test_replica_habits.py`.
 
 **Cost.** None.
+
+**Attack.** A sharded job with a prefetch after each step, and weighed micro-batches, had a process killed or stopped. It restarted, and all ended with the saved weights. Losses were not compared.

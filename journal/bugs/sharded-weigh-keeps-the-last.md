@@ -9,3 +9,5 @@
 **Test.** `a_step_that_fsdp_accumulates_has_one_weight` in `tests/pytorch/test_replica_habits.py`.
 
 **Cost.** Such a script now raises, and is told what to give.
+
+**Attack.** One weight a step over unsynchronized micro-batches was not refused, through a kill and a restart.

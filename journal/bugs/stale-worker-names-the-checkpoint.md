@@ -21,3 +21,7 @@ It was rerun as a copy that ends with `model.save(..., is_result=True)` instead.
 ## Cost
 
 None. If every worker has taken a copy, a count of the script's own is wrong on all, and nothing can show that.
+
+## Attack
+
+The fix was read and its test rerun, and no flaw was found. No other variant was run.

@@ -19,3 +19,7 @@ In `tests/pytorch/test_hugging_face_saves.py`: `test_an_evaluation_in_a_random_o
 ## Cost
 
 One broadcast of the indices for each such evaluation.
+
+## Attack
+
+The fix was read and its test rerun, and no flaw was found. No other variant was run.

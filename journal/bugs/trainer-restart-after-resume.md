@@ -20,3 +20,7 @@ In `tests/pytorch/test_hugging_face_saves.py`: `test_a_worker_restarts_in_a_job_
 ## Cost
 
 None.
+
+## Attack
+
+The fix was read and its test rerun, and no flaw was found. No other variant was run.

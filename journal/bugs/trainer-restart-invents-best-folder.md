@@ -19,3 +19,7 @@ In `tests/pytorch/test_hugging_face_saves.py`: `test_a_restarted_worker_knows_wh
 ## Cost
 
 None.
+
+## Attack
+
+The fix was read and its test rerun, and no flaw was found. No other variant was run.

@@ -28,3 +28,9 @@ All wait for the write and its sync. Each worker sends the others about 10 kB a 
 A subclass's `_save` and the like run only on the writer, into a draft, and may make no collective but a barrier. So may Accelerate's save hooks, which
 run once on every worker into a temporary folder, and again on the writer. A hook's file of one rank that is too large to send, which is
 32 MB divided by the workers, is added after the save is confirmed.
+
+## Attack
+
+Held: limits of 1 and 2 with two ranks killed in evaluations, a foreign `checkpoint-old`, a second run into one folder, and hooks that make subfolders, wait for all and write 20 MB a rank.
+**Found:** a hook that gathers failed one of two workers, and the other saved its own part alone (`a-collective-in-a-save-loops.md`). A `save_state` into a folder with the script's own
+subfolders showed new weights beside an old `ringsum.pt` when its writer was killed, until the next writer mended it (`a-merge-is-left-half-done.md`).

@@ -11,3 +11,5 @@
 **Test.** `a_leader_may_consolidate_zero_under_a_schedule` in `tests/pytorch/test_replica_habits.py`.
 
 **Cost.** None.
+
+**Attack.** ZeRO ran under a schedule and a GradScaler, with an overflow, a consolidated save at every step, and a kill in the leading replica. All ended with the saved weights.

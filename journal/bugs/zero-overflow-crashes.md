@@ -9,3 +9,5 @@
 **Test.** `an_overflow_reaches_a_zero_shard_that_is_all_frozen` in `tests/pytorch/test_replica_habits.py`.
 
 **Cost.** None.
+
+**Attack.** ZeRO ran under a schedule and a GradScaler, with an overflow, a consolidated save at every step, and a kill in the leading replica. All ended with the saved weights.

@@ -161,6 +161,8 @@ def test_another_jobs_optimizer_does_not_shorten_a_loop_in_silence(wrap):
 
     with pytest.raises(Unsupported, match="may mean 5 steps or 3"):
         steps("unclear", lambda _: [5])
+    with pytest.raises(Unsupported, match="may mean 5 steps or 3"):
+        steps("read", lambda model: [model.step + 3])
     assert steps("resumed", lambda _: [4]) == [2, 3]
     assert steps("extended", lambda model: [model.step, model.step + 3]) == [2, 3, 4]
     assert steps("tuned", lambda _: [0, 5]) == [0, 1, 2, 3, 4]

@@ -89,6 +89,11 @@ def _repeatable(
                 f"{self.name} has closed its model or ring, which carried these collectives. Make "
                 "them before close(), which itself waits for all, or use the next model's own"
             )
+        if self._is_writing:
+            raise CallMismatch(
+                "the function that a save is given runs on one worker, and so can make no "
+                "collective. Take what needs the others before the save"
+            )
         before = self._locate(), self._set_up.cursor
         try:
             return method(self, *args, **kwargs)
@@ -124,9 +129,11 @@ class Collectives:
         self.members: tuple[str, ...] = ()
         """The workers that contributed to the last collective."""
         self._place = _Place()
-        self._is_pinned = self._is_over_present = False
+        self._is_pinned = self._is_over_present = self._is_writing = False
         self._first_round: int | None = None
         self._has_result = False
+        self._has_lost_result = False
+        """The last save of the result failed, so whatever an earlier one left is stale."""
         self._absence: str | None = None
         self._damage: str | None = None
         """As in `ending.Word`."""
@@ -273,6 +280,7 @@ class Collectives:
         if self._place.is_leader and self._damage is None:
             self._damage = _OVERTAKEN
             logger.warning("%s: it %s", self.name, _OVERTAKEN)
+            ending.tell_launcher(damage=True)
 
     def doubt(self, why: str, *, is_fatal: bool = True) -> None:
         """For wrappers: logs that the result may be wrong, and fails if no later step follows."""
@@ -329,8 +337,11 @@ class Collectives:
             SaveFailed: On every worker, if `write` or the disk failed. Nothing has been removed.
         """
         self._saved_in = self._place.round
+        if is_result:
+            self._has_result, self._has_lost_result = False, True
         saved = saving.save(self, write, path, remove, merge, is_doubtful)
-        self._has_result |= is_result and bool(saved.writer)
+        if is_result:
+            self._has_result, self._has_lost_result = bool(saved.writer), False
         try:
             removed = saved.removed and saving.remove(self, saved.removed, saved.path)
         except SaveFailed as error:
@@ -345,7 +356,7 @@ class Collectives:
 
     def declare_result(self) -> None:
         """Says that the job's result is safe, so that it succeeds whatever becomes of rank 0."""
-        self._has_result = True
+        self._has_result, self._has_lost_result = True, False
 
     @_repeatable
     def barrier(self, timeout: float | None = None) -> tuple[str, ...]:
@@ -518,7 +529,8 @@ class Collectives:
         return ring._core.rounds_known() <= round
 
     def _word(self) -> ending.Word:
-        return ending.Word(self._has_result, self._is_rank_0(), self._absence, self._damage)
+        absence = "saw a save of the result fail" if self._has_lost_result else self._absence
+        return ending.Word(self._has_result, self._is_rank_0(), absence, self._damage)
 
     def _is_first(self) -> bool:
         """Whether this worker leads a job that has no faults."""

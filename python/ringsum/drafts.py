@@ -56,6 +56,12 @@ class Draft:
                 f"nothing was written at {self.new}. The function must write at exactly the path "
                 "that it is given, on whichever rank it is called"
             )
+        beside = sorted({*os.listdir(self.new.parent)} - {self._name})
+        if lost := [each for each in beside if not each.startswith(".nfs")]:  # Deleted, but open.
+            raise FileExistsError(
+                f"{lost[0]} was written beside {self.new}, where it would be lost. To save "
+                "several files, make a folder at the path that the function is given"
+            )
         if _is_open(self.new):
             raise OSError(f"{self.new} is still open. Close it, or return a Future to wait for")
         for folder, _, files in os.walk(self.new.parent, onerror=_raise):

@@ -24,7 +24,7 @@ USE_SAVE = (
     "model.collectives.declare_result()"
 )
 VERDICT_FILE = "RINGSUM_VERDICT_FILE"
-"""Set by `ringsum run`. If the job succeeds, the names of those that finished are written there."""
+"""Set by `ringsum run`. Workers write there how they ended, and `find_finishers` reads it."""
 _STILL_TRAINING = (
     "It is still training. If it has restarted and counts from 0, loop over model.steps(). If "
     "this worker was meant to end early, call leave()"
@@ -42,7 +42,7 @@ class Word(NamedTuple):
     """The script has declared that it is saved."""
     is_rank_0: bool
     absence: str | None
-    """How this worker, which a healthy job leaves its files to, has been away."""
+    """Why the result may be missing, unless it was declared: mostly, how rank 0 has been away."""
     damage: str | None
     """Why a file may be wrong, whatever else was saved."""
 
@@ -90,9 +90,32 @@ def finish(ring: Ring, round: int, word: Word, wait: Wait) -> None:
         name, why = objection
         advice = _STILL_TRAINING if name in passed else USE_SAVE
         raise Unfinished(f"{ring.name}: {why}. {advice}", (name,))
-    if (path := os.environ.get(VERDICT_FILE)) and not (late or passed):
+    if not (late or passed):
+        tell_launcher(finished=[*{*words, ring.name}], round=round)
+
+
+def tell_launcher(**facts: object) -> None:
+    if path := os.environ.get(VERDICT_FILE):
         with suppress(OSError), open(path, "a") as file:
-            file.write(json.dumps([*{*words, ring.name}]) + "\n")
+            file.write(json.dumps(facts) + "\n")
+
+
+def find_finishers(verdicts: str) -> set[str]:
+    """Those that found that the job had succeeded. None count, if they cannot have known better.
+
+    A script that raises after the last step is no lost worker: nobody does its work for it.
+    """
+    told = [json.loads(line) for line in verdicts.splitlines()]
+    ends = {each["round"] for each in told if "finished" in each}
+    if any("damage" in each or each.get("raised_in") in ends for each in told):
+        return set()
+    return {name for each in told for name in each.get("finished", ())}
+
+
+def _note_crash(ring: Ring, error: BaseException | None) -> None:
+    if not (isinstance(error, StepAborted) or (isinstance(error, Error) and ring.joined_late)):
+        with suppress(Error):
+            tell_launcher(raised_in=ring._core.collective_place()[0])
 
 
 def finish_at_exit(ring: Ring, finish: Callable[[], None]) -> None:
@@ -116,6 +139,8 @@ def close(ring: Ring) -> None:
     try:
         if finish and (error is None or (isinstance(error, SystemExit) and not error.code)):
             finish()
+        elif finish:
+            _note_crash(ring, error)
     finally:
         ring.close()
 
@@ -123,7 +148,10 @@ def close(ring: Ring) -> None:
 @atexit.register
 def _finish_all() -> None:
     """It runs before rings are closed, since it was registered later."""
-    for ring in [] if hasattr(sys, "last_value") else list(_unfinished):
+    for ring in list(_unfinished):
+        if hasattr(sys, "last_value"):
+            _note_crash(ring, sys.last_value)
+            continue
         try:
             close(ring)
         except Unfinished as error:

@@ -160,9 +160,13 @@ class _Write(_Change):
         draft.publish()
 
     def _fill(self, draft: Draft) -> Any:
-        value = self._write(str(draft.new))
-        if callable(wait := getattr(value, "result", None)):
-            value = wait()
+        self.calls._is_writing = True
+        try:
+            value = self._write(str(draft.new))
+            if callable(wait := getattr(value, "result", None)):
+                value = wait()
+        finally:
+            self.calls._is_writing = False
         return pickle.loads(pickle.dumps(value)) if type(value) is dict else None
 
 

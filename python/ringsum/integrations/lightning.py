@@ -61,13 +61,15 @@ class RingsumStrategy(Following, pl.strategies.DDPStrategy):
         settings: Keywords for `ringsum.torch.DataParallel`, such as `bits`.
     """
 
+    _has_trained = False
+
     def __init__(self, *, lengths: Sequence[float] | None = None, **settings: Any) -> None:
         super().__init__(**settings)
         self._lengths = lengths
         self._loader: EndlessLoader | None = None
         self._log_dir = cache(self._of_any)
         """Scripts take it for a constant, and read it where a joiner can make no collective."""
-        self._owes_epoch_start = self._has_trained = False
+        self._owes_epoch_start = False
         self._before_idling: Any = None
         """If this batch does not count, each metric's number of updates and its state."""
 
@@ -80,6 +82,13 @@ class RingsumStrategy(Following, pl.strategies.DDPStrategy):
             # The job then succeeds only if the worker that was told otherwise finishes.
             self._job.before_finishing = self._job.withdraw_result
         return is_zero
+
+    @property
+    def global_rank(self) -> int:
+        """A script that asks once training has ended may leave its own result to rank 0."""
+        if self._has_trained and not _is_lightning_asking():
+            self._job.before_finishing = self._job.withdraw_result
+        return super().global_rank  # type: ignore[no-any-return]
 
     def setup_environment(self) -> None:
         super().setup_environment()
@@ -538,11 +547,12 @@ def _gather_metric(state: torch.Tensor, group: Any = None) -> list[torch.Tensor]
 
 
 def _is_lightning_asking() -> bool:
-    """From inside the strategy's `is_global_zero`, to which the trainer's own passes the call."""
+    """From inside a property of the strategy's, to which the trainer's own passes the call."""
     caller = sys._getframe(2)
-    while caller.f_code.co_name == "is_global_zero" and caller.f_back is not None:
+    while caller.f_code.co_name in ("is_global_zero", "global_rank") and caller.f_back is not None:
         caller = caller.f_back
-    return bool(caller.f_globals.get("__name__", "").startswith((pl.__name__, fabric.__name__)))
+    ours = pl.__name__, fabric.__name__, "ringsum."
+    return bool(caller.f_globals.get("__name__", "").startswith(ours))
 
 
 def _shift(tracker: Any, amount: int) -> None:

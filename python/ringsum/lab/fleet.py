@@ -13,7 +13,7 @@ from queue import Empty
 from typing import Any
 
 from ringsum import _core, set_up
-from ringsum.ending import UNFINISHED, VERDICT_FILE
+from ringsum.ending import UNFINISHED, VERDICT_FILE, find_finishers
 from ringsum.lab import replica
 from ringsum.lab.errors import LabError
 from ringsum.lab.network import Network
@@ -131,8 +131,7 @@ class Fleet:
     def has_succeeded(self) -> bool:
         """Whether the workers that finished found that the job had, and then all exited with 0."""
         with suppress(OSError, ValueError):
-            verdicts = Path(self.env[VERDICT_FILE]).read_text().splitlines()
-            finished = {name for line in verdicts for name in json.loads(line)}
+            finished = find_finishers(Path(self.env[VERDICT_FILE]).read_text())
             codes = {name: worker.returncode for name, worker in self.workers.items()}
             return UNFINISHED not in codes.values() and {*map(codes.get, finished)} == {0}
         return False

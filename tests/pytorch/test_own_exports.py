@@ -1,0 +1,22 @@
+"""Lightning's last checkpoint does not stand in for a file that the script leaves to rank 0."""
+
+import json
+
+import pytest
+from test_lost_writers import check
+
+
+class Missing(Exception):
+    pass
+
+
+UNSEEN = pytest.mark.xfail(strict=True, raises=Missing, reason="nothing shows that it asks")
+
+
+@pytest.mark.parametrize("way", ["none", "global_rank", pytest.param("environment", marks=UNSEEN)])
+def test_a_job_fails_without_rank_0s_export(tmp_path, way):
+    check("own_exports.py", tmp_path, "export", way)
+    codes = json.loads((tmp_path / "codes.notes").read_text())
+    if way != "none" and codes == [-9, 0, 0]:
+        raise Missing
+    assert codes[1:] == [0 if way == "none" else 70] * 2

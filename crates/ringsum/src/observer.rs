@@ -10,8 +10,9 @@ use ringsum_secure::{Secret, random};
 use ringsum_store::StoreError;
 use tokio::time::timeout;
 
-use crate::net::{DialError, Identity};
-use crate::node::{SetUpLog, fetch_set_up_log};
+use crate::net::{DialError, Identity, Patience};
+use crate::node::{SetUpLog, fetch_set_up_log, is_closed_for_good};
+use crate::orders;
 use crate::registry::Registry;
 use crate::rpc::{Request, Response, RpcClient, first_response, shuffled};
 use crate::status::{
@@ -39,7 +40,8 @@ impl Observer {
             address: SocketAddr::from((Ipv4Addr::UNSPECIFIED, 0)),
             incarnation: Incarnation(random()),
         };
-        let identity = Identity { job: job.to_owned(), secret, me, dial_timeout: CALL_TIMEOUT };
+        let identity =
+            Identity { job: job.to_owned(), secret, me, patience: Patience::new(CALL_TIMEOUT) };
         Ok(Self { registry, rpc: RpcClient::new(identity), contact: Mutex::default() })
     }
 
@@ -50,7 +52,11 @@ impl Observer {
 
     /// What the members of a running job have published with [`crate::Ring::publish_set_up_log`].
     pub async fn set_up_log(&self) -> Result<Option<SetUpLog>, StoreError> {
-        let Some(view) = self.registry.peek_view().await? else { return Ok(None) };
+        let view =
+            self.registry.peek_view().await?.filter(|view| {
+                !is_closed_for_good(view.run) && !orders::launch().follows(view.launch)
+            });
+        let Some(view) = view else { return Ok(None) };
         Ok(fetch_set_up_log(&self.rpc, &view).await)
     }
 

@@ -47,11 +47,17 @@ pub struct Stats {
     pub loads: u64,
     /// Members that had a copy from just before a rollback.
     pub stale_copies: u64,
+    /// Calls that ended with `StaleGradient`, though their gradient had counted.
+    pub counted_before_a_copy: u64,
     pub write_offs: u64,
     /// Calls that ended with `StepAborted` or `OutcomeUnknown`.
     pub refused_calls: u64,
     /// Calls that found the attempt paused, with part of an interrupted call's gradient.
     pub resumable_calls: u64,
+    /// Counted once for each caller that is given the answer, or is told that nobody has it.
+    pub collectives: u64,
+    pub collectives_of_short_rings: u64,
+    pub collectives_forgotten: u64,
     /// Writes to a store that had lost the view, or could not vouch for it.
     pub restorations: u64,
     /// Restarts of the job, since every member that held the latest step was dead.
@@ -87,11 +93,15 @@ impl Stats {
         self.flushes += other.flushes;
         self.loads += other.loads;
         self.stale_copies += other.stale_copies;
+        self.counted_before_a_copy += other.counted_before_a_copy;
         self.leaves += other.leaves;
         self.abstentions += other.abstentions;
         self.abstentions_part_way += other.abstentions_part_way;
         self.refused_calls += other.refused_calls;
         self.resumable_calls += other.resumable_calls;
+        self.collectives += other.collectives;
+        self.collectives_of_short_rings += other.collectives_of_short_rings;
+        self.collectives_forgotten += other.collectives_forgotten;
         self.write_offs += other.write_offs;
         self.restorations += other.restorations;
         self.dead_ends += other.dead_ends;

@@ -21,9 +21,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use self::abstaining::Skipping;
-use self::leaving::Leaving;
+use self::leaving::{Farewell, Leaving};
 use crate::backoff::Backoff;
 use crate::blocked::Blocked;
+use crate::breaks::Breaks;
 use crate::commit_tree::{self, Summary, Votes};
 use crate::decide::Proposal;
 use crate::detector::Detector;
@@ -95,7 +96,7 @@ pub enum Output {
     Seek(Arc<View>),
     /// The store has lost the view, so newcomers cannot find the ring through it.
     StoreForgot,
-    /// The store holds another run of this job. This one can never change its ring again.
+    /// The store holds another run of this job. This worker must end.
     Replaced,
     /// Other members began the job from a checkpoint, and we did not. This worker must end.
     MissedCheckpoint,
@@ -138,11 +139,21 @@ pub struct Consensus {
     progress: Progress,
     /// Our last attempt's round has ended without us, and only its replay tells whether we counted.
     unsettled: bool,
+    /// The last attempt that had our caller's whole gradient, and whether that became a step, once
+    /// we know.
+    sent: Option<(Attempt, Option<bool>)>,
     /// Since when our caller has been waiting for this round.
     handed_in: Option<Duration>,
     /// When it had begun to, if it has since taken back a gradient that had all left.
     left_standing: Option<Duration>,
+    /// The epoch of our caller's gradient for this round, once an attempt has read it.
+    epoch: Option<u64>,
     lateness: Option<Lateness>,
+    /// For how long earlier rings have waited for our caller's gradient for this round.
+    kept_waiting: Duration,
+    /// When it last came further with loading the model, which it needs for a gradient.
+    loading_moved: Duration,
+    breaks: Breaks,
     detector: Detector,
     skipping: Skipping,
     pub(crate) backoff: Backoff,
@@ -151,6 +162,7 @@ pub struct Consensus {
     /// The steps that our caller wants to be flushes.
     flushes: BTreeSet<u64>,
     leaving: Leaving,
+    farewell: Option<Farewell>,
     /// [`Output::StaleCopy`] is due, once this ring has ended.
     has_stale_copy: bool,
     norms: Norms,
@@ -178,9 +190,14 @@ impl Consensus {
             position: Position::default(),
             progress: Progress::Partial,
             unsettled: false,
+            sent: None,
             handed_in: None,
             left_standing: None,
+            epoch: None,
             lateness: None,
+            kept_waiting: Duration::ZERO,
+            loading_moved: Duration::ZERO,
+            breaks: Breaks::default(),
             detector: Detector::new(timing.heartbeat_timeout, now),
             skipping: Skipping::default(),
             backoff: Backoff::default(),
@@ -188,6 +205,7 @@ impl Consensus {
             proposals: Vec::new(),
             flushes: BTreeSet::new(),
             leaving: Leaving::No,
+            farewell: None,
             has_stale_copy: false,
             norms: Norms::default(),
             store_call: None,
@@ -225,6 +243,12 @@ impl Consensus {
         (!matches!(self.phase, Phase::Outside)).then_some(self.rank)
     }
 
+    /// The rounds that the run has made, and any that our caller waits in.
+    pub fn rounds_begun(&self) -> u64 {
+        let waits = self.handed_in.is_some() && !self.is_leaving();
+        (self.position.round + u64::from(waits)).max(self.view.start.round)
+    }
+
     pub fn is_stopped(&self) -> bool {
         matches!(self.phase, Phase::Stopped(_))
     }
@@ -255,6 +279,22 @@ impl Consensus {
             _ if self.unsettled => true,
             Phase::Stopped(change) if change.reports.dooms(self.position.round) => false,
             _ => self.progress != Progress::Partial,
+        }
+    }
+
+    /// Whether the gradient that our caller gave for `round`, which is over, is in its sum.
+    pub fn has_counted(&self, round: u64) -> Option<bool> {
+        self.sent.filter(|(attempt, _)| attempt.round == round).map_or(Some(false), |sent| sent.1)
+    }
+
+    /// `view` is the first that we enter after our last attempt's ring.
+    fn learn_fate(&mut self, view: &View) {
+        let Some((attempt, fate @ None)) = &mut self.sent else { return };
+        let listed = view.find(&self.me.name).filter(|(peer, _)| **peer == self.me);
+        if view.start.round <= attempt.round {
+            *fate = Some(false);
+        } else if attempt.ring == self.view.ring {
+            *fate = listed.map(|(_, version)| version.counted == Some(*attempt));
         }
     }
 
@@ -303,6 +343,7 @@ impl Consensus {
             "a ring cannot have committed a round without one of its members"
         );
         (self.position, self.handed_in, self.unsettled) = (position, None, false);
+        (self.epoch, self.kept_waiting) = (None, Duration::ZERO);
         self.skipping.participation.catch_up();
         // The next ring needs a member that is caught up, and we may since have become the only
         // one.
@@ -324,8 +365,14 @@ impl Consensus {
         }
         let (theirs, ours) = (ring.number, self.view.ring.number);
         let sender = self.view.rank_of(from).filter(|_| ring == self.view.ring);
+        self.farewell.take_if(|_| sender.is_some() || theirs > ours);
         match (body, sender) {
-            (Body::View(view), _) => self.offer(view, now),
+            (Body::View(view), _) => {
+                self.offer(view, now);
+                if self.view.rank_of(from).is_none() {
+                    self.reply(from, Body::Announce);
+                }
+            }
             (Body::Norm(norm), _) => self.norms.set(from, norm),
             (Body::WantView, _) if theirs < ours => {
                 self.reply(from, Body::View(self.view.clone()));

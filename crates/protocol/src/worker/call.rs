@@ -123,6 +123,8 @@ enum Effect {
 
 pub struct Call {
     goal: Goal,
+    /// The caller's next, when it made the call.
+    round: u64,
     limit: WaitLimit,
     effect: Effect,
 }
@@ -144,7 +146,12 @@ impl Call {
             }
         }
         worker.advance(now);
-        Self { goal, limit: WaitLimit::new(now), effect: Effect::Loads }
+        Self {
+            goal,
+            round: worker.delivery.seen.round,
+            limit: WaitLimit::new(now),
+            effect: Effect::Loads,
+        }
     }
 
     /// Whether the caller has applied every step that it was given, and nothing more, so that its
@@ -290,7 +297,7 @@ impl Call {
                 None if worker.delivery.submission.is_some() => limit.reached(worker, now).map(Err),
                 // A model has been loaded. Any other error would invite the same gradient again.
                 None => (worker.is_caught_up() || limit.reached(worker, now).is_some())
-                    .then_some(Err(Error::StaleGradient)),
+                    .then(|| Err(worker.stale_gradient(self.round))),
             },
             Goal::NextMissed => match next_round(worker, now) {
                 Some(turn) => return turn,
@@ -489,6 +496,11 @@ fn trouble<B: Backend>(worker: &Worker<B>) -> Option<String> {
 /// Calls that change nothing, and need nothing of the caller's thread. Each is `None` for as long as
 /// the caller must wait.
 impl<B: Backend> Worker<B> {
+    /// For a call that had a gradient for `round`, and has loaded a model instead.
+    pub fn stale_gradient(&self, round: u64) -> Error {
+        Error::StaleGradient { counted: self.consensus.has_counted(round) }
+    }
+
     /// The state that belongs to the caller's model.
     pub fn checkpoint(&self) -> Option<Result<Checkpoint, Error>> {
         if self.consensus.is_leaving() {
@@ -519,8 +531,7 @@ impl<B: Backend> Worker<B> {
                 self.seen().step
             )))),
             None if self.failure.is_some() => None,
-            None => limit.reached(self, now).map(|_| {
-                let why = trouble(self).unwrap_or_default();
+            None => limit.reached_in_collective(self, key, now).map(|why| {
                 Err(Error::StepAborted(format!("a collective has no answer yet: {why}")))
             }),
         }
@@ -531,11 +542,45 @@ impl<B: Backend> Worker<B> {
 pub struct WaitLimit {
     began: Duration,
     troubled_since: Option<Duration>,
+    /// When we first saw that a collective's timeout had run out, which a pause may delay.
+    overdue_since: Option<Duration>,
 }
 
 impl WaitLimit {
     pub fn new(now: Duration) -> Self {
-        Self { began: now, troubled_since: None }
+        Self { began: now, troubled_since: None, overdue_since: None }
+    }
+
+    /// A ring that cannot step can still answer, as long as all its members are within reach.
+    fn reached_in_collective<B: Backend>(
+        &mut self,
+        worker: &Worker<B>,
+        key: Key,
+        now: Duration,
+    ) -> Option<String> {
+        let patience = (2 * worker.settings.timing.heartbeat_timeout).max(LEAST_REFUSE_AFTER);
+        let is_held_up = match worker.consensus.rank() {
+            Some(_) => worker.consensus.lacks_a_member(),
+            None => worker.catch_up.is_alone(),
+        };
+        let trouble = trouble(worker).filter(|_| is_held_up);
+        self.troubled_since = trouble.as_ref().map(|_| self.troubled_since.unwrap_or(now));
+        let is_overdue = worker.courier.machine.is_overdue(key, now);
+        self.overdue_since = is_overdue.then(|| self.overdue_since.unwrap_or(now));
+        // Members agree that a call has timed out, which may take a view change or two.
+        if self.overdue_since.is_some_and(|at| now - at >= 3 * patience) {
+            let why = "its timeout has run out, and the members cannot agree even on that; check \
+                       that every worker can open connections to the others";
+            return trouble.or(Some(why.to_owned()));
+        }
+        // A store that is down is likely to be back soon.
+        let limit = match worker.consensus.blocked() {
+            Some(Blocked::StoreUnreachable(_)) if !is_overdue => {
+                worker.settings.timing.step_timeout.max(patience)
+            }
+            _ => patience,
+        };
+        trouble.filter(|_| self.troubled_since.is_some_and(|at| now - at >= limit))
     }
 
     fn reached<B: Backend>(&mut self, worker: &Worker<B>, now: Duration) -> Option<Error> {

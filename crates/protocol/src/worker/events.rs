@@ -116,9 +116,18 @@ impl<B: Backend> Worker<B> {
         self.courier.machine.report(keys, self.progress())
     }
 
-    /// If `to` has turned out to be gone, `stored` is the store's view as read after that.
-    pub fn collective_sent(&mut self, to: Incarnation, id: MessageId, stored: Option<&View>) {
-        self.courier.sent(to, id, stored);
+    /// A refusal has not `timed_out`: the ring's own link finds out what it means.
+    pub fn collective_sent(
+        &mut self,
+        to: Incarnation,
+        id: MessageId,
+        timed_out: bool,
+        now: Duration,
+    ) {
+        let (_, view, _) = id;
+        if self.courier.sent(to, id, timed_out) && view == self.consensus.view().ring.number {
+            self.consensus.accuse(to, now);
+        }
     }
 
     pub fn absentee_reported(
@@ -142,14 +151,18 @@ impl<B: Backend> Worker<B> {
     }
 
     pub fn next_job(&mut self) -> Option<ChunkJob<B>> {
-        self.exchange.next_job(&self.consensus, self.delivery.submission.as_ref(), &self.backend)
+        let submission = self.delivery.submission.as_ref();
+        let job = self.exchange.next_job(&self.consensus, submission, &self.backend);
+        job.inspect(|_| self.watchdog.note_begun())
     }
 
     pub fn next_settlement(&mut self) -> Option<Settle> {
-        self.failure.is_none().then(|| self.settling.next(&self.consensus))?
+        let settle = self.failure.is_none().then(|| self.settling.next(&self.consensus))?;
+        settle.inspect(|_| self.watchdog.note_begun())
     }
 
     pub fn settled(&mut self, Settled { erased, norm, has_lost }: Settled) {
+        self.watchdog.note_done();
         self.settling.done();
         if has_lost {
             self.consensus.report_damage();

@@ -1,8 +1,10 @@
 //! How two workers open a connection: once the secret is proved, each says who it is.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use ringsum_protocol::{Incarnation, Peer};
 use ringsum_secure::{
     ConnectError, Listener, Secret, Stream, connect, read_value, socket_of, write_value,
@@ -12,6 +14,7 @@ use socket2::SockRef;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
+use super::Patience;
 use crate::VERSION;
 
 const GREETING_LIMIT_BYTES: usize = 16 << 10;
@@ -53,7 +56,7 @@ pub struct Identity {
     pub job: String,
     pub secret: Secret,
     pub me: Peer,
-    pub dial_timeout: Duration,
+    pub patience: Patience,
 }
 
 impl Identity {
@@ -78,7 +81,7 @@ impl Identity {
                 sleep(REDIAL_AFTER).await;
             }
         };
-        timeout(self.dial_timeout, keep_trying).await.unwrap_or(Err(DialError::Silent))
+        self.patience.wait_for(keep_trying).await.unwrap_or(Err(DialError::Silent))
     }
 
     /// Both ends speak at once, so this costs no round trip of its own.
@@ -121,6 +124,19 @@ pub struct Inbound {
     pub stream: Stream,
 }
 
+/// The workers that have run in this very process, and listen no more.
+static ENDED: Mutex<BTreeSet<Incarnation>> = Mutex::new(BTreeSet::new());
+
+pub fn has_ended_here(worker: &Peer) -> bool {
+    ENDED.lock().contains(&worker.incarnation)
+}
+
+impl Drop for Acceptor {
+    fn drop(&mut self) {
+        ENDED.lock().insert(self.identity.me.incarnation);
+    }
+}
+
 pub struct Acceptor {
     listener: Listener,
     identity: Identity,
@@ -150,8 +166,11 @@ impl Acceptor {
 
     async fn welcome(identity: Identity, mut stream: Stream) -> Option<Inbound> {
         let us = identity.me.incarnation;
-        let theirs =
-            timeout(GREETING_TIMEOUT, identity.greet(&mut stream, Purpose::Call, us)).await;
+        let theirs = timeout(
+            GREETING_TIMEOUT.max(identity.patience.get()),
+            identity.greet(&mut stream, Purpose::Call, us),
+        )
+        .await;
         let (worker, purpose, wanted) = identity.recognise(theirs.ok()?.ok()?).ok()?;
         (wanted == us).then_some(Inbound { worker, purpose, stream })
     }

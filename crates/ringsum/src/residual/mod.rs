@@ -89,6 +89,15 @@ impl Residual {
         })
     }
 
+    /// See [`Backend::reread`](ringsum_protocol::Backend::reread).
+    pub fn reread(&mut self, codec: &Codec) {
+        for (slot, suffix) in self.slots.iter_mut().zip(["0", "1"]) {
+            if let Some(fresh) = slot.reopen(suffix, codec) {
+                (*slot, self.current) = (fresh, None);
+            }
+        }
+    }
+
     pub fn holdings(&self) -> Holdings {
         Holdings { slots: self.slots.each_ref().map(Slot::stamp) }
     }
@@ -174,6 +183,16 @@ impl Residual {
             self.log.say(Level::Warning, line.to_owned());
         }
         zeros(range.len())
+    }
+
+    /// What an attempt feeds back in place of so many values. If it commits, they are lost.
+    pub fn drop_as_too_large(&self, len: usize) -> Cow<'static, [f32]> {
+        if self.slots[self.spare()].note_loss() {
+            let line = "part of this worker's residual is so large that it may be what overflows \
+                        the sum, and is dropped if this step commits; the gradients have diverged";
+            self.log.say(Level::Warning, line.to_owned());
+        }
+        zeros(len)
     }
 
     pub fn note_staged(&self, blocks: Range<usize>, checksum: u64) {

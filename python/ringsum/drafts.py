@@ -16,6 +16,9 @@ import shutil
 from collections.abc import Callable, Iterable
 from contextlib import suppress
 from pathlib import Path
+from typing import TypeVar
+
+T = TypeVar("T")
 
 _AT_FDCWD, _RENAME_EXCHANGE = -100, 2
 
@@ -135,6 +138,22 @@ class Draft:
         """It is deleted with this attempt's folder, so no name ever stands for half of it."""
         if path is not None and os.path.lexists(path):
             path.rename(self.folder / new_token())
+
+
+def save_alone(write: Callable[[str], T], path: str) -> T:
+    """With nobody to agree with. `path` is then whole or untouched, but nobody takes over."""
+    draft = Draft(path, new_token())
+    try:
+        draft.open()
+        value = write(str(draft.new))
+        draft.sync()
+        draft.seal()
+    except BaseException:
+        delete([draft.folder])
+        raise
+    draft.publish()
+    delete([draft.folder])
+    return value
 
 
 def delete(folders: Iterable[Path]) -> None:

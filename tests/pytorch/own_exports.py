@@ -1,13 +1,14 @@
-"""A Lightning script loses rank 0, and ends with an export of its own."""
+"""Scripts for frameworks that leave a file to rank 0, and lose that rank."""
 
 import os
 from pathlib import Path
 
 import forked_jobs
 import torch
-from forked_jobs import die, note, run
+from forked_jobs import die, note, notes, run
 from lightning.pytorch.callbacks import ModelCheckpoint
 from lightning_faults import Module, rows, trainer_of
+from lost_writers import keep_best, speechbrain_job, speechbrains_epochs
 from ringsum import Unfinished
 
 
@@ -31,6 +32,24 @@ def export(way):
 
     note("codes", run(work, 3, min_workers=2))
     assert [*Path("saved").glob("*.ckpt")] and not Path("export.pt").exists()
+
+
+def speechbrain_saves_on_main():
+    """Its second save is killed, after SpeechBrain has written the checkpoint's description."""
+    from speechbrain.utils.distributed import run_on_main
+
+    def work(_):
+        def write(layer, path):
+            die() if notes("kept") else torch.save(layer.state_dict(), path)
+
+        def save(recipe, epoch):
+            run_on_main(keep_best, args=[recipe, epoch])
+            note("kept")
+
+        speechbrain_job(save, 2, layer=write)
+
+    assert run(work, 1) == [-9]
+    assert speechbrains_epochs() == [1]
 
 
 if __name__ == "__main__":

@@ -1,4 +1,4 @@
-"""Lightning's last checkpoint does not stand in for a file that the script leaves to rank 0."""
+"""A file that a framework's script leaves to rank 0 is not taken for saved once that is lost."""
 
 import json
 
@@ -20,3 +20,7 @@ def test_a_job_fails_without_rank_0s_export(tmp_path, way):
     if way != "none" and codes == [-9, 0, 0]:
         raise Missing
     assert codes[1:] == [0 if way == "none" else 70] * 2
+
+
+def test_speechbrain_lists_no_half_of_a_checkpoint_that_was_saved_on_main(tmp_path):
+    check("own_exports.py", tmp_path, "speechbrain_saves_on_main")

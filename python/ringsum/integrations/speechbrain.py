@@ -31,6 +31,7 @@ from speechbrain.utils.train_logger import TrainLogger
 from torch.nn.modules.batchnorm import _BatchNorm
 from torch.utils.data import DataLoader
 
+from ringsum import drafts
 from ringsum.errors import BadInput
 from ringsum.integrations.job import Job, Registered, overriding, start_backend_early
 from ringsum.torch import Loader, Unsupported
@@ -65,7 +66,8 @@ class Brain(sb.Brain):
             (each, "log_stats", self._log) for each in hparams if isinstance(each, TrainLogger)
         ]
         if self.checkpointer is not None:
-            methods.append((self.checkpointer, "save_checkpoint", self._save))
+            usual = self.checkpointer.save_checkpoint
+            self.checkpointer.save_checkpoint = functools.partial(self._save, usual)
             methods.append((self.checkpointer, "delete_checkpoints", self._delete))
         for owner, name, ours in methods:
             setattr(owner, name, functools.partial(_unless_chosen, ours, getattr(owner, name)))
@@ -230,13 +232,13 @@ class Brain(sb.Brain):
         **kwargs: Any,
     ) -> Any:
         """A folder gets a name that SpeechBrain lists only once it is whole, and confirmed."""
-        checkpointer = self.checkpointer
-        if name is None:
-            path = self._on_any("a checkpoint's name", checkpointer._new_checkpoint_dirpath)
-        else:
-            path = self._on_any(
-                "a checkpoint's name", checkpointer._custom_checkpoint_dirpath, name
-            )
+        checkpointer, is_chosen = self.checkpointer, _is_chosen()
+        if is_chosen and not distributed.if_main_process():
+            return usual(meta or {}, end_of_epoch, name, verbosity, **kwargs)
+        find = checkpointer._new_checkpoint_dirpath
+        if name is not None:
+            find = functools.partial(checkpointer._custom_checkpoint_dirpath, name)
+        path = find() if is_chosen else self._on_any("a checkpoint's name", find)
 
         def write(draft: str) -> dict[str, Any]:
             names = ("_new_checkpoint_dirpath", "_custom_checkpoint_dirpath")
@@ -251,15 +253,19 @@ class Brain(sb.Brain):
                 "files": {k: v.name for k, v in written.paramfiles.items()},
             }
 
-        saved = self._job.collectives.save(write, path)
-        if not saved.writer:  # It has restarted, and the job is long past this save.
-            return None
-        self._job.declare_at_end()
-        if not (saved.is_writer or distributed.if_main_process()):
-            return None
+        if is_chosen:
+            value = drafts.save_alone(write, str(path))
+        else:
+            saved = self._job.collectives.save(write, path)
+            if not saved.writer:  # It has restarted, and the job is long past this save.
+                return None
+            self._job.declare_at_end()
+            if not (saved.is_writer or distributed.if_main_process()):
+                return None
+            value = saved.value
         checkpoints.logger.log(verbosity, f"Saved a checkpoint in {path}")
-        files = {key: path / file for key, file in saved.value["files"].items()}
-        return checkpoints.Checkpoint(path, saved.value["meta"], files)
+        files = {key: path / file for key, file in value["files"].items()}
+        return checkpoints.Checkpoint(path, value["meta"], files)
 
     def _delete(self, usual: Callable[..., Any], /, **choice: Any) -> None:
         """One worker lists what is to go, and nothing goes until all have agreed on those names."""
@@ -296,10 +302,13 @@ class Brain(sb.Brain):
 
 def _unless_chosen(ours: Any, usual: Any, /, *args: Any, **kwargs: Any) -> Any:
     """SpeechBrain has rank 0 write, and sends the others what it did, so needs it alive."""
+    return usual(*args, **kwargs) if _is_chosen() else ours(usual, *args, **kwargs)
+
+
+def _is_chosen() -> bool:
+    """Whether the script has chosen the worker, as by `run_on_main`."""
     is_chosen = distributed.MAIN_PROC_ONLY or getattr(distributed, "NODE_ONCE_ONLY", 0)
-    if is_chosen or not distributed.is_distributed_initialized():
-        return usual(*args, **kwargs)  # The script has chosen the worker.
-    return ours(usual, *args, **kwargs)
+    return bool(is_chosen or not distributed.is_distributed_initialized())
 
 
 class _Loader(Loader):

@@ -20,3 +20,7 @@ so does the launcher.
 ## Cost
 
 Exit 0 no longer means that no worker was lost. The log says so.
+
+## Attack
+
+This fix [made two failed jobs exit 0](launcher-excuses-what-the-others-cannot-know.md). Both are mended.

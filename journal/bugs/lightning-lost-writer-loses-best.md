@@ -16,3 +16,6 @@ disk. No real object store was tried: fsspec's `local://` stands in for one.
 **Cost.** A save takes four more collectives and an fsync, and a deletion three. `AsyncCheckpointIO` no longer overlaps
 training. A `CheckpointIO` must write only at the path that it is given. An object store copies each
 checkpoint once more.
+
+**Attack.** With rank 0 killed, [an export of the script's own](a-checkpoint-stands-in-for-an-export.md) was missing at exit 0. The rotation and Fabric's save were only read, and
+nothing was found. Fabric's example declares no result, so by the rule it exits 70 without rank 0.

@@ -26,3 +26,8 @@ it cannot be told from the one whose new leader overwrites the best.
 
 A script that saves under `is_leader` no longer exits 0 once rank 0 has been away, though it trains to the end and writes its files. Nor does one that only
 logs there and declares nothing. Both are told so in a healthy run. What workers tell one another at the end has a new format.
+
+## Attack
+
+**Found and fixed:** [a failed save of the result](a-failed-result-exits-0.md), and, in part, [an export that Lightning's checkpoint stood in for](a-checkpoint-stands-in-for-an-export.md).
+By reading: a result that is declared early, such as a best model, also excuses a later file of rank 0's own. That is what the script asked for.

@@ -1,0 +1,23 @@
+# `ringsum run` exits 0 though a script raised at its end, or a file was spoilt
+
+## How it showed
+
+After a declared result, rank 0 raised in an export of its own. Or it froze as the leader, woke after the job's end, and wrote step 2 over step 4.
+It exited 1 each time, and the launcher 0.
+
+## Cause
+
+Since it [goes by the job's verdict](launcher-fails-a-job-that-survived.md), it forgave every worker that had not finished, unless that exited 70.
+
+## Fix
+
+A worker tells the launcher if it may have spoilt a file, and in which round its script raised. Neither is forgiven, unless a step followed the exception.
+A script without PyTorch tells of no exception.
+
+## Test
+
+`test_a_declared_result_excuses_only_the_loss_of_rank_0`.
+
+## Cost
+
+A worker that raises after the last step, for whatever reason of its own, gives the launcher its exit code.

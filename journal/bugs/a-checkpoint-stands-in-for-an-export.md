@@ -10,7 +10,7 @@ A checkpoint of the last step counts as the job's result.
 
 ## Fix
 
-It does not if the script reads `global_rank` after training. Rank 0 must then finish.
+It does not if the script reads `global_rank` after training, outside an evaluation's hooks. Rank 0 must then finish.
 
 **Open** for a script that takes its rank from anywhere else, or earlier, and by reading for SpeechBrain's `if_main_process()`. It makes the same calls as one that
 has no export. The fix left to try is to count no checkpoint as a result, so that every such script has to declare one.
@@ -21,4 +21,4 @@ has no export. The fix left to try is to count no checkpoint as a result, so tha
 
 ## Cost
 
-A Lightning script that only prints its rank after `fit()`, or in a test's hooks, exits 70 without rank 0 unless it calls `declare_result()`.
+A Lightning script that only prints its rank after `fit()` exits 70 without rank 0 unless it calls `declare_result()`.

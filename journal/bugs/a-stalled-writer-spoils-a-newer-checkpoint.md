@@ -43,6 +43,6 @@ again becomes a link, and is missing between two renames that first time.
 ## Attack
 
 Four processes saved and rotated in every step, as a file, a folder and a merge, with names given through a link, with `..` and as absolute
-paths. Ranks 0 and 1 were killed or frozen at random, 41 times in 1,600 steps, and 43 warnings told of a save or a removal that began again. No confirmed save was missing or stale.
+paths. Ranks 0 and 1 were killed or frozen at random, 41 times in 1,600 steps, and 55 warnings told of a save or a removal that began again. No confirmed save was missing or stale.
 **Found and fixed:** [the launcher forgave a leader that had spoilt a file](launcher-excuses-what-the-others-cannot-know.md). It still exits 0 if that leader
 is killed before it learns of its eviction. **Open:** [a whole job's death in a merge](a-merge-is-left-half-done.md).

@@ -85,9 +85,14 @@ class RingsumStrategy(Following, pl.strategies.DDPStrategy):
 
     @property
     def global_rank(self) -> int:
-        """A script that asks once training has ended may leave its own result to rank 0."""
+        """A script that asks once training has ended may leave its own result to rank 0.
+
+        An evaluation's hooks ask for other reasons, such as to name each rank's predictions.
+        """
         if self._has_trained and not _is_lightning_asking():
-            self._job.before_finishing = self._job.withdraw_result
+            state = self._trainer().state
+            if state.stopped or state.fn == TrainerFn.FITTING:
+                self._job.before_finishing = self._job.withdraw_result
         return super().global_rank  # type: ignore[no-any-return]
 
     def setup_environment(self) -> None:

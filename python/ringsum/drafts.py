@@ -16,6 +16,9 @@ import shutil
 from collections.abc import Callable, Iterable
 from contextlib import suppress
 from pathlib import Path
+from typing import TypeVar
+
+T = TypeVar("T")
 
 _AT_FDCWD, _RENAME_EXCHANGE = -100, 2
 
@@ -55,6 +58,12 @@ class Draft:
             raise FileNotFoundError(
                 f"nothing was written at {self.new}. The function must write at exactly the path "
                 "that it is given, on whichever rank it is called"
+            )
+        beside = sorted({*os.listdir(self.new.parent)} - {self._name})
+        if lost := [each for each in beside if not each.startswith(".nfs")]:  # Deleted, but open.
+            raise FileExistsError(
+                f"{lost[0]} was written beside {self.new}, where it would be lost. To save "
+                "several files, make a folder at the path that the function is given"
             )
         if _is_open(self.new):
             raise OSError(f"{self.new} is still open. Close it, or return a Future to wait for")
@@ -129,6 +138,22 @@ class Draft:
         """It is deleted with this attempt's folder, so no name ever stands for half of it."""
         if path is not None and os.path.lexists(path):
             path.rename(self.folder / new_token())
+
+
+def save_alone(write: Callable[[str], T], path: str) -> T:
+    """With nobody to agree with. `path` is then whole or untouched, but nobody takes over."""
+    draft = Draft(path, new_token())
+    try:
+        draft.open()
+        value = write(str(draft.new))
+        draft.sync()
+        draft.seal()
+    except BaseException:
+        delete([draft.folder])
+        raise
+    draft.publish()
+    delete([draft.folder])
+    return value
 
 
 def delete(folders: Iterable[Path]) -> None:

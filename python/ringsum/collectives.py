@@ -25,6 +25,7 @@ from ringsum.errors import (
     CollectiveTimeout,
     Error,
     SaveFailed,
+    StepAborted,
     Unfinished,
     WorkerMissing,
 )
@@ -138,6 +139,8 @@ class Collectives:
         self._doubt = -1, ""
         """Unless the job gets past that round, `finish` raises with that message."""
         self._astray: str | None = None
+        self._unanswered: dict[tuple[int, int | None], bytes] = {}
+        """The call that was given up, by round and index. Its contribution stands, and may yet count."""
         self._known: set[str] = set()
         self._logged_missing: tuple[str, ...] = ()
         self._start()
@@ -423,7 +426,18 @@ class Collectives:
         """The contributions by name. A caller whose `kind` is not that of most others raises."""
         timeout = self.timeout if timeout is None else timeout
         wait = Wait(not self._is_over_present, timeout, self.quorum_timeout)
-        answer = self._call(data, kind, wait.for_behind, timeout)
+        key = self._place.round - self._place.back, self._place.index
+        if self._unanswered.get(key, data) != data:
+            raise CallMismatch(
+                f"{self.name} called a {kind} in place of one that raised StepAborted, and would be "
+                "given that one's answer. Make the same call again, with the same values"
+            )
+        try:
+            answer = self._call(data, kind, wait.for_behind, timeout)
+        except StepAborted:
+            self._unanswered = {key: data}
+            raise
+        self._unanswered = {}
         if not self._is_recalling():
             self._log_missing(answer, wait)
         if wait.for_behind and (late := answer.that_are("late", "behind")):

@@ -1,0 +1,75 @@
+"""A collective that was given up, or that a worker slept through, still has only one answer."""
+
+import signal
+import subprocess
+import sys
+
+import numpy as np
+import ringsum
+from ringsum import exchanges
+from threaded_job import SHAPES, crash
+
+PATIENCE = 120
+
+SLEEPS_THROUGH_A_SUM = """
+import sys, ringsum, numpy as np
+url, state_dir = sys.argv[1:]
+ring = ringsum.join({"w": (8,)}, name="w2", coordinator=url, state_dir=state_dir, workers=3,
+                    min_workers=2)
+ring.allreduce({"w": np.ones(8, np.float32)})
+print(flush=True)
+input()
+try:
+    print(ringsum.Collectives(ring, timeout=1).sum(100), flush=True)
+except ringsum.Error:
+    print("raised", flush=True)
+"""
+
+
+def test_a_call_is_not_given_the_answer_of_one_that_was_aborted(job, monkeypatch):
+    rings = job.found(2)
+    job.step(rings)
+    both = [ringsum.Collectives(ring) for ring in rings]
+    exchange = exchanges.exchange
+
+    def give_up_just_too_soon(*arguments):
+        exchange(*arguments)
+        raise ringsum.StepAborted("a collective has no answer yet")
+
+    with monkeypatch.context() as patch:
+        patch.setattr(exchanges, "exchange", give_up_just_too_soon)
+        assert all(job.errors(both, lambda it: it.sum(1)))
+
+    errors = job.errors(both, lambda it: it.sum(1000))
+    assert [type(error) for error in errors] == [ringsum.CallMismatch] * 2
+    assert job.each(both, lambda it: [it.sum(1), it.sum(1000)]) == [[2, 2000]] * 2
+
+
+def test_an_evicted_worker_that_finds_its_old_ring_dead_does_not_answer_alone(job):
+    command = [sys.executable, "-c", SLEEPS_THROUGH_A_SUM, job.coordinator.url, str(job.state_dir)]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as sleeper:
+        try:
+            settings = {"workers": 3, "min_workers": 2}
+            rings = job.each(["w0", "w1"], lambda name: job.join(name, {"w": (8,)}, **settings))
+            job.each(rings, lambda ring: ring.allreduce({"w": np.ones(8, np.float32)}))
+            sleeper.stdout.readline()
+            sleeper.send_signal(signal.SIGSTOP)
+            assert job.each(rings, lambda ring: ringsum.Collectives(ring).sum(1)) == [2, 2]
+            job.each(rings, crash)
+            sleeper.send_signal(signal.SIGCONT)
+            answer, _ = sleeper.communicate(b"\n", PATIENCE)
+        finally:
+            sleeper.kill()
+    assert answer.split() in [[b"raised"], [b"2"]]
+
+
+def test_gradients_that_overflow_cost_no_ordinary_residual(job):
+    rings = job.found(3)
+    job.step(rings)
+    huge = {name: np.full(shape, 3e38, np.float32) for name, shape in SHAPES.items()}
+    for _ in range(5):
+        errors = job.errors(rings, lambda ring: ring.allreduce(huge))
+        assert {type(error) for error in errors} == {ringsum.BadInput}
+    for _ in range(3):
+        job.step(rings)
+    assert not rings[0].write_offs

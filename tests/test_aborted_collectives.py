@@ -5,6 +5,7 @@ import subprocess
 import sys
 
 import numpy as np
+import pytest
 import ringsum
 from ringsum import exchanges
 from threaded_job import SHAPES, crash
@@ -23,6 +24,19 @@ try:
     print(ringsum.Collectives(ring, timeout=1).sum(100), flush=True)
 except ringsum.Error:
     print("raised", flush=True)
+"""
+
+STEPS_ON = """
+import contextlib, sys, ringsum, numpy as np
+url, state_dir = sys.argv[1:]
+ring = ringsum.join({"w": (8,)}, name="w1", coordinator=url, state_dir=state_dir, workers=2,
+                    min_workers=2)
+ring.allreduce({"w": np.ones(8, np.float32)})
+print(flush=True)
+input()
+while True:
+    with contextlib.suppress(ringsum.StepAborted, ringsum.OutcomeUnknown):
+        ring.allreduce({"w": np.ones(8, np.float32)})
 """
 
 
@@ -73,3 +87,29 @@ def test_gradients_that_overflow_cost_no_ordinary_residual(job):
     for _ in range(3):
         job.step(rings)
     assert not rings[0].write_offs
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=ringsum.JoinError,
+    reason="only a member can write the next view, and the short view has none left",
+)
+def test_a_job_outlives_the_members_of_a_short_view_if_an_evicted_worker_has_the_model(job):
+    def join(**more):
+        return job.join("w0", {"w": (8,)}, workers=2, min_workers=2, **more)
+
+    command = [sys.executable, "-c", STEPS_ON, job.coordinator.url, str(job.state_dir)]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as sleeper:
+        try:
+            ring = join()
+            ring.allreduce({"w": np.ones(8, np.float32)})
+            sleeper.stdout.readline()
+            sleeper.send_signal(signal.SIGSTOP)
+            ringsum.Collectives(ring).barrier()
+            crash(ring)
+            sleeper.send_signal(signal.SIGCONT)
+            sleeper.stdin.write(b"\n")
+            sleeper.stdin.flush()
+            assert join(join_timeout=10).next_step == 1
+        finally:
+            sleeper.kill()

@@ -140,7 +140,7 @@ class Collectives:
         """Unless the job gets past that round, `finish` raises with that message."""
         self._astray: str | None = None
         self._unanswered: dict[tuple[int, int | None], bytes] = {}
-        """The call that was given up, by round and index. Its contribution stands, and may yet count."""
+        """The call that was given up, by round and index. Its contribution may yet count."""
         self._known: set[str] = set()
         self._logged_missing: tuple[str, ...] = ()
         self._start()
@@ -429,8 +429,8 @@ class Collectives:
         key = self._place.round - self._place.back, self._place.index
         if self._unanswered.get(key, data) != data:
             raise CallMismatch(
-                f"{self.name} called a {kind} in place of one that raised StepAborted, and would be "
-                "given that one's answer. Make the same call again, with the same values"
+                f"{self.name} called a {kind} in place of one that raised StepAborted, and would "
+                "be given that one's answer. Make the same call again, with the same values"
             )
         try:
             answer = self._call(data, kind, wait.for_behind, timeout)

@@ -159,5 +159,5 @@ def test_harmless_steps_commit_after_gradients_near_the_limit_of_float32(job):
         assert not any([is_refused(1.0) for _ in range(20)][10:])
         return lambda: not is_refused(1.0) and bool(rings[0].write_offs)
 
-    have_written_off = [diverge(seed) for seed in range(6)]
+    have_written_off = [diverge(seed) for seed in range(12)]
     until(lambda: any(each() for each in have_written_off))

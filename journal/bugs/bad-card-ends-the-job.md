@@ -9,3 +9,7 @@
 **Test.** The simulator's script `a_worker_whose_links_keep_breaking_is_evicted`, with its planted bug.
 
 **Cost.** A healthy neighbour may be evicted first, and returns. The bad worker keeps returning too, as often as its backoff allows, and costs an attempt or more each time.
+
+## Attack
+
+All links of four workers were reset 14 times in 10 s, while one worker was slow. At `min_workers` nobody was evicted. Above it, the slow and healthy worker was, after about 3 s, and was still catching up when the short job ended. Every step had one result.

@@ -9,3 +9,7 @@
 **Test.** `test_a_collective_goes_on_without_a_worker_that_closed_and_whose_machine_is_gone`, and the planted bug "a collective gets no ring after a close".
 
 **Cost.** The first collective after a close takes a view change.
+
+## Attack
+
+Read, and both reproducers and the planted bug run again after the merge with the start and end of runs. Nothing was found. No new case was tried.

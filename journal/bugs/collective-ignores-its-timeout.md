@@ -9,3 +9,7 @@
 **Test.** `test_a_collective_goes_on_without_a_member_that_can_open_no_connection` and `test_a_collective_whose_members_cannot_agree_raises_after_its_timeout`.
 
 **Cost.** A call with a short `timeout` no longer rides out a blocked ring for `quorum_timeout`.
+
+## Attack
+
+Three workers, each stopped for four fifths of the time, made sums of 2 MB, and nobody was evicted. Broken, and fixed: after the new `StepAborted`, [the next sum got the aborted one's answer](aborted-collective-answers-the-next.md).

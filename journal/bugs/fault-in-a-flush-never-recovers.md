@@ -9,3 +9,7 @@
 **Test.** `a_dial_is_given_longer_when_queues_fill_meanwhile_but_not_for_ever`, a unit test. The whole case needs root and minutes. Run once before and once after, it evicted 41 healthy workers and then none.
 
 **Cost.** Where queues are long, a dial to a silent host takes longer to fail. Each link's round trip is read every 0.4 s.
+
+## Attack
+
+Read only: the longer wait is bounded, and no safety rests on it. The case was not run again.

@@ -9,3 +9,7 @@
 **Test.** `test_a_joiner_turns_to_another_member_when_its_donor_hangs`.
 
 **Cost.** One more kind of response. A `save_state` that takes longer than `step_timeout` is made by more than one member.
+
+## Attack
+
+A `save_state` of five times `step_timeout` still reached a restarted worker, with one possible donor and with two. With two, both made the copy.

@@ -12,3 +12,7 @@ To refuse large gradients sooner would prevent it, but the codec promises to car
 **Test.** `test_harmless_steps_commit_after_gradients_near_the_limit_of_float32`.
 
 **Cost.** Up to three harmless steps are refused first. Such residuals are written off even if it was the gradients that overflowed, and the write-off's norm is NaN.
+
+## Attack
+
+Five overflows in a row that the gradients caused cost no ordinary residual (`test_gradients_that_overflow_cost_no_ordinary_residual`). By reading, a chunk's small values are written off with its huge one.

@@ -20,3 +20,7 @@ Still not promised: refusals while the store forgets. Nothing then tells a dead 
 **Test.** `collectives_have_one_answer_and_jobs_heal_though_firewalls_refuse` runs collectives in the real `Worker`, with every check on. Such schedules have seeds from 2^32, so the others keep theirs. The script `two_halves_that_refuse_each_other_go_on_after_the_heal` has the cut itself. Both halves of the bug are in `scripts/plant-bugs`.
 
 **Cost.** The protocol has changed. A death in a collective takes a view change, and `heartbeat_timeout` more below `min_workers`. With a doubted store it needs as many acknowledgements as any view. After a short view, one of its members must survive. History is kept until a dead worker returns or is written off, and the root dials that worker once a second.
+
+## Attack
+
+32 jobs of 2 to 4 real processes, mostly at `min_workers`, met refusals (one way and both), drops, freezes and kills between their sums, and 16 of them a kill in set-up. Every sum and step had one answer, and no step had too few members. In three, a worker that was restarted as the job ended waited for a new run. The four planted bugs of collectives and denials are caught. Broken: [the death of a short view's members ends the job](short-view-loses-its-last-member.md).

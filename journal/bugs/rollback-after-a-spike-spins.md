@@ -9,3 +9,7 @@
 **Test.** `test_a_member_that_misses_a_rollback_straight_after_a_spike_is_told_so`. The simulator's rollbacks take the new path too.
 
 **Cost.** A few bytes in each report. The ring still re-forms until its last member has handed in.
+
+## Attack
+
+Only the reproducer and the test were run again, after the merge with the start and end of runs. Both pass.

@@ -9,3 +9,7 @@
 **Test.** `test_a_ring_at_min_workers_gets_through_a_collective_without_a_silent_member`, and the planted bug "a collective gets no short ring".
 
 **Cost.** At `min_workers`, a collective goes on without a worker that is frozen for about 10 s, as it does above `min_workers`. It used to wait.
+
+## Attack
+
+At `min_workers`, a save of 60 s came through a kill and through a freeze of 40 s, and a barrier of 30 s through a kill. Broken: a freeze in a barrier and then a kill [ends a job that used to go on](short-view-loses-its-last-member.md).

@@ -9,3 +9,7 @@
 **Test.** The simulator's script `a_worker_whose_job_never_ends_gives_up_its_place`, with its planted bug.
 
 **Cost.** The stuck process may not exit until it is killed, since its caller's gradient is still being read.
+
+## Attack
+
+The watchdog failed nobody when a caller held the GIL for 9 s with `step_timeout=3`, or when workers were stopped for four fifths of the time with `step_timeout=30`. A disk that is slow and not stuck was not tried.

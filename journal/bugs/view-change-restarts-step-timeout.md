@@ -9,3 +9,7 @@
 **Test.** The simulator's script `view_changes_do_not_restart_step_timeout`, with its planted bug.
 
 **Cost.** None.
+
+## Attack
+
+Read for a way to carry the time into a later round or a new life, and none was found. The reproducer was run again. No new case was tried.

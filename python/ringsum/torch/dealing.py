@@ -124,7 +124,10 @@ class Pass:
         elif self._is_usual or self._counts[: len(ends) + 1][-2:].min() < rules.accumulation:
             self.rows = np.split(samples, ends)
         else:
-            self.rows = _cut(rules, samples, ends, workers, rules.share if self._is_full else 1)
+            # A fault must not make the batch of one that the script was spared without it.
+            least = 2 * rules.accumulation if deal.number and rules.batch_size > 2 else 0
+            unit = rules.share if self._is_full else 1
+            self.rows = _cut(rules, samples, ends, workers, unit, least)
 
     def batch_count(self, step: int) -> int:
         """The same on every worker."""
@@ -515,10 +518,10 @@ def _count(counts: dict[int, int], samples: Sequence[int], limit: int) -> list[i
 
 
 def _cut(
-    rules: Rules, samples: Indices, ends: Sequence[int], workers: int, unit: int = 1
+    rules: Rules, samples: Indices, ends: Sequence[int], workers: int, unit: int = 1, least: int = 0
 ) -> list[Indices]:
     """Into steps. If the last would be tiny, the last two share alike, in whole units."""
-    if ends and rules.are_too_few(len(samples) - ends[-1], workers):
+    if ends and ((last := len(samples) - ends[-1]) < least or rules.are_too_few(last, workers)):
         start = ends[-2] if len(ends) > 1 else 0
         ends = [*ends[:-1], start + -(-(len(samples) - start) // (2 * unit)) * unit]
     return np.split(samples, ends)

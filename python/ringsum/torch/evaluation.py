@@ -38,9 +38,7 @@ class EvalLoader:
                 "`world_size`, and workers with their default names"
             )
         self._rank = rank
-        if self._size > 1 and not self._share(rank) == self._share(rank) != self._share(
-            (rank + 1) % self._size
-        ):
+        if self._size > 1 and not shards.in_a_child(self._follows_its_rank):
             raise Unsupported(
                 "the sampler gives the same samples when its `rank` is changed, or other ones each "
                 "time, so it cannot read an absent worker's. Have it choose them by rank in "
@@ -72,16 +70,22 @@ class EvalLoader:
         size = next(iter(said.values()))[0]
         return {name: ranks for name, (of, ranks) in said.items() if of == size}, size
 
-    def _share(self, rank: int) -> Any:
-        def look() -> int:
-            with self._as(rank):
-                return hash(frozenset(samples_in(islice(self._order, _COMPARED))))
+    def _follows_its_rank(self) -> bool:
+        """In one process, as it is read after a loss. Of a small set, later ranks may get alike."""
 
-        return shards.in_a_child(look)
+        def share(rank: int) -> set[int]:
+            with self._as(rank):
+                return samples_in(islice(self._order, _COMPARED))
+
+        return share(1) != share(0) == share(0)
 
     @contextmanager
     def _as(self, rank: int) -> Iterator[None]:
-        """A wrapper may have copied the rank of the sampler in it, so all are changed."""
+        """A wrapper may have copied the rank of the sampler in it, so all are changed.
+
+        One that counts its passes would cut the next share from another order, so it is put back.
+        """
+        epochs = [(x, vars(x).get("epoch")) for x, _ in self._layers if hasattr(x, "__dict__")]
         try:
             for layer, name in self._layers:
                 setattr(layer, name, rank)
@@ -89,3 +93,6 @@ class EvalLoader:
         finally:
             for layer, name in self._layers:
                 setattr(layer, name, self._rank)
+            for layer, epoch in epochs:
+                if isinstance(epoch, int):
+                    layer.epoch = epoch

@@ -204,7 +204,8 @@ class Loader:
         is_told = (
             is_resumed and self._reader is not None and self._reader.order == self._ended_order
         )
-        if is_told or (self._owes_an_end and (self._is_asked or self._is_told_the_ended_epoch())):
+        is_asked = self._is_asked and not self._is_told_the_next_epoch()
+        if is_told or (self._owes_an_end and (is_asked or self._is_told_the_ended_epoch())):
             return self._end_again()
         self._ended_order = None
         self._epoch_has_ended, self._is_look = False, not self._model._replica.started
@@ -370,6 +371,18 @@ class Loader:
             told, ended = getattr(self._distributed, "epoch", 0), dealer.epoch - 1 + dealer._shift
             return bool(told) and told == ended
         return self._reader is not None and self._reader.order == dealer.last_order not in (0, None)
+
+    def _is_told_the_next_epoch(self) -> bool:
+        """Then the script counts for itself, and may have read `epoch` only to log it."""
+        dealer, reader = self._dealer, self._reader
+        if self._model.collectives._set_up.epoch is not None or self._has_dealt:
+            return False
+        if isinstance(dealer, Dealer):
+            told = getattr(self._distributed, "epoch", 0)
+            return bool(told) and told == dealer.epoch + dealer._shift
+        if reader is None or reader.counts or dealer.last_order is None:
+            return False
+        return reader.order == dealer.last_order + 1
 
     def _end_again(self) -> None:
         """The script is back in an epoch that has had all its batches. What follows is training."""

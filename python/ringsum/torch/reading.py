@@ -31,7 +31,7 @@ _MOST_PASSED = 16
 """Steps whose batches are read and dropped, if those steps were refused while we were away."""
 _COMPARED, _COMPARED_IF_LAZY = 100_000, 4
 """Batches. Some samplers shuffle themselves only once they have been through them all."""
-_SKETCHED = 32
+_SKETCHED = 64
 """Samples that stand for all those of a pass."""
 _NOT_SEEN = {"first": 0, "again": 1, "other": 2, "remembers": False, "counts": 0, "sketches": []}
 
@@ -476,4 +476,6 @@ def _are_in_step(sketches: Sequence[Sequence[Sequence[int]]]) -> bool:
     earlier = Counter(sample for first, _ in sketches for sample in first)
     within = sum(earlier[sample] > 1 for first, _ in sketches for sample in first)
     across = sum(earlier[x] > (x in first) for first, second in sketches for x in second)
-    return across > 4 + 4 * within
+    # Workers that each draw a few samples of many have some in common by chance.
+    chance = min(_SKETCHED // 2, sum(len(second) for _, second in sketches) // 4)
+    return across > max(4, chance) + 4 * within

@@ -15,7 +15,8 @@ import traceback
 import zlib
 from collections.abc import Callable, Iterator, Mapping, Sequence, Sized
 from contextlib import suppress
-from itertools import islice
+from functools import partial
+from itertools import islice, zip_longest
 from typing import Any
 
 import numpy as np
@@ -57,11 +58,11 @@ def in_a_child(look: Callable[[], Any]) -> Any:
     return json.loads(answer)
 
 
-def ignores_first(loader: "DataLoader[Any]", indices: Sequence[Any]) -> bool | None:
-    """Whether a batch is the same with another first sample. None if that cannot be told."""
+def ignores_first(loader: "DataLoader[Any]", indices: Sequence[Any]) -> list[bool]:
+    """Whether a batch is the same with another first sample, in each trial that could be made."""
     is_usual = loader.collate_fn in (default_collate, default_convert)
     if len(indices) < 2 or (is_usual and loader.batch_sampler is not None):
-        return None
+        return []
 
     def load(batch: list[Any]) -> int | None:
         signal.signal(signal.SIGALRM, signal.SIG_DFL)
@@ -77,12 +78,15 @@ def ignores_first(loader: "DataLoader[Any]", indices: Sequence[Any]) -> bool | N
             return None  # If it matters, the script will meet it in training.
 
     first, *rest = indices
-    try:
-        usual = in_a_child(lambda: load([first, *rest]))
-        changed = None if usual is None else in_a_child(lambda: load([rest[-1], *rest]))
-    except Error:
-        return None
-    return None if changed is None else bool(usual == changed)
+    trials = []
+    with suppress(Error):
+        # If the batch is sorted, a new sample moves the others, unless those are all alike.
+        for others in (rest, rest[-1:] * len(rest)):
+            usual = in_a_child(partial(load, [first, *others]))
+            if usual is None or (changed := in_a_child(partial(load, [rest[-1], *others]))) is None:
+                break
+            trials.append(usual == changed)
+    return trials
 
 
 def _part_from_files() -> None:
@@ -100,9 +104,10 @@ def _part_from_files() -> None:
                 os.close(own)
 
 
-def check_whole_batches(ignoring: Sequence[bool | None]) -> None:
+def check_whole_batches(ignoring: Sequence[Sequence[bool] | None]) -> None:
     """Given each worker's `ignores_first`. A batch's first sample is in one rank's part only."""
-    if 0 < ignoring.count(False) <= ignoring.count(True):
+    trials = zip_longest(*filter(None, ignoring))
+    if any(0 < each.count(False) <= each.count(True) for each in trials):
         raise Unsupported(
             "the loader's collate_fn or dataset keeps another part of a batch on each worker, so "
             "most samples would never be trained on if the batches were dealt out too. Give "

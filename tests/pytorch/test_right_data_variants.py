@@ -1,0 +1,154 @@
+"""Other loops, samplers and batches than those of `test_right_data`, with the same promises."""
+
+import random
+from contextlib import suppress
+
+import pytest
+import test_right_data
+import torch
+from ringsum.torch import EvalLoader, Loader, Unsupported
+from ringsum.torch.dealing import Dealer, Rules
+from ringsum.torch.reading import _are_in_step, _sketch
+from test_right_data import Counting, Stream, joined, names, train, vanish
+from torch.utils.data import DataLoader, DistributedSampler
+
+start = test_right_data.start
+
+
+def is_open(reason):
+    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
+
+
+@pytest.mark.parametrize(("workers", "samples"), [(2, 3200), (4, 20_000)])
+def test_samplers_that_draw_by_themselves_are_not_taken_to_split_the_data(workers, samples):
+    dice = random.Random(0)
+    for _ in range(100):
+        drawn = [[dice.sample(range(samples), 200) for _ in range(2)] for _ in range(workers)]
+        assert not _are_in_step([[*map(_sketch, passes)] for passes in drawn])
+    orders = [dice.sample(range(samples), samples) for _ in range(2)]
+    assert _are_in_step([[_sketch(x[rank::workers]) for x in orders] for rank in range(workers)])
+
+
+def test_a_collate_fn_that_sorts_and_then_keeps_a_ranks_part_is_refused(job, start):
+    def make(rank, stride):
+        def collate(samples):
+            return torch.tensor(sorted(samples))[rank % stride :: stride]
+
+        Loader(models[rank], DataLoader(range(32), 8, collate_fn=collate))
+
+    with start(2) as models:
+        assert all("another part" in str(x) for x in job.errors(range(2), lambda r: make(r, 2)))
+        job.each(range(2), lambda rank: make(rank, 1))
+
+
+def test_a_validation_sampler_that_counts_its_passes_is_put_back_or_refused(job, start):
+    def run(rank):
+        model = models[rank]
+        with pytest.raises(Unsupported, match="other ones each time"):
+            EvalLoader(model, DataLoader(range(48), 2, sampler=Counting(rank, "passes")))
+        validation = EvalLoader(model, DataLoader(range(48), 2, sampler=Counting(rank, "epoch")))
+        train(model, torch.tensor([0]))
+        if rank == 1:
+            vanish(model)
+            return [[]]
+        return [[sample for batch in validation for sample in batch.tolist()]]
+
+    with start(2, min_workers=1) as models:
+        assert joined(job.each(range(2), run)) == [[*range(48)]]
+
+
+def test_a_validation_set_may_have_fewer_samples_than_there_are_workers(job, start):
+    def make(rank):
+        sampler = DistributedSampler(range(2), 3, rank)
+        EvalLoader(models[rank], DataLoader(range(2), sampler=sampler))
+
+    with start(3) as models:
+        job.each(range(3), make)
+
+
+@pytest.mark.parametrize(("samples", "accumulation", "killed_at"), [(277, 1, 22), (138, 2, 3)])
+def test_one_kill_in_a_small_job_makes_no_batch_of_one(samples, accumulation, killed_at):
+    dealer = Dealer(Rules(samples, 4, accumulation), names(2))
+    while not dealer.epoch:
+        share = dealer.share_of("w0", dealer.position)
+        assert not len(share) or min(map(len, dealer.plan.batches(share, dealer.position))) > 1
+        dealer.advance(names(2 if dealer.steps < killed_at else 1))
+
+
+@is_open("the last step's samples are spread over all of its micro-batches")
+def test_with_drop_last_and_accumulation_every_batch_is_full():
+    plan = Dealer(Rules(88, 8, 3, drop_last=True), names(1)).plan
+    assert {len(batch) for batch in plan.batches(plan.shares(3)[0], 3)} == {8}
+
+
+@pytest.mark.parametrize(
+    "sampler",
+    ["plain", "own", pytest.param("untold", marks=is_open("reading it is taken for using it"))],
+)
+def test_a_script_that_only_logs_the_loaders_epoch_loses_no_epoch(start, sampler):
+    def run(step=0, state=None):
+        with start(1) as (model,):
+            order = DistributedSampler(range(2), 1, 0, drop_last=sampler == "own")
+            loader, checkpoints = Loader(model, DataLoader(range(2), sampler=order)), []
+            if state:
+                loader.load_state_dict(state)
+                print("resumed in epoch", loader.epoch)
+            for epoch in range(step // len(loader), 2):
+                order.set_epoch(0 if sampler == "untold" else epoch)
+                for batch in loader:
+                    train(model, batch)
+                    checkpoints.append((step := step + 1, loader.state_dict()))
+        return checkpoints
+
+    assert [step for step, _ in run(*run()[1])] == [3, 4]
+
+
+@is_open("an unfinished iterator looks like a loop that the script is still in")
+def test_an_epochs_end_is_not_run_again_if_the_script_saved_there_with_its_iterator_open(start):
+    def run(state=None):
+        with start(1) as (model,):
+            loader, ends = Loader(model, DataLoader(range(2))), {}
+            if state:
+                loader.load_state_dict(state)
+            for epoch in loader.epochs(2):
+                batches = iter(loader)
+                with suppress(StopIteration):
+                    for _ in range(len(loader)):
+                        train(model, next(batches))
+                ends[epoch] = loader.state_dict()
+        return ends
+
+    assert [*run(run()[0])] == [1]
+
+
+@is_open("a loop that was left looks like one whose epoch's end has been run")
+def test_an_epochs_end_is_run_if_the_script_left_both_loops_in_its_last_step_to_save(start):
+    def run(state=None):
+        with start(1) as (model,):
+            loader, ends = Loader(model, DataLoader(range(2))), []
+            if state:
+                loader.load_state_dict(state)
+            for epoch in loader.epochs(2):
+                if any(train(model, batch) or (model.step == 2 and not state) for batch in loader):
+                    break
+                ends.append(epoch)
+            return ends, loader.state_dict()
+
+    ends, state = run()
+    assert ends + run(state)[0] == [0, 1]
+
+
+class Augmented(Stream):
+    def __iter__(self):
+        return ((sample, random.random()) for sample in self.samples)
+
+
+@is_open("random augmentation looks like another order")
+def test_an_augmented_stream_that_does_not_shuffle_resumes_at_its_place(start):
+    with start(1) as (model,):
+        loader, seen = Loader(model, DataLoader(Augmented(range(48)), 4)), []
+        loader.resume_at(8)
+        for batch, _ in loader:
+            train(model, batch)
+            seen += batch.tolist()
+    assert seen == [*range(32, 48)]

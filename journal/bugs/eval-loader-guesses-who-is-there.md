@@ -16,3 +16,7 @@ others read its share again only listens to collectives until the next step, sin
 **Open.** A worker that is lost between the last gather and the script's own sum still takes its share with it. The
 Loader does not hold the metric. `test_a_validation_is_whole_if_a_worker_is_lost_between_its_loop_and_its_sum` is
 expected to fail.
+
+**Attack.** Tried: a validation before the first step, two of them zipped, persistent loader processes, a sum after each
+batch, a look at the first batch on all workers and on rank 0 alone, and two losses in one validation, the second while
+the first's share was read. Each read the whole set once.

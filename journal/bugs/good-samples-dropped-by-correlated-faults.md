@@ -14,3 +14,7 @@ counts once.
 
 **Cost.** A bad batch of the script's own sampler costs one death more, and a trade costs two workers a seek. Four
 different workers may still die with one sample by chance; it is then listed in `dropped`. The states have new keys.
+
+**Attack.** 2,500 random epochs with up to two faults dropped no sample. Of 4,000 with a sampler of the script's own and
+up to three restarts, none repeated a batch or failed to end. Two let good batches go, and counted them in `lost`. By
+reading, one death can be blamed twice: when its worker is missed, and when it announces its restart.

@@ -14,3 +14,6 @@ sampler follows its rank. A newcomer's own lane starts at its first batch in eac
 
 **Cost.** If only one worker of several is there, and its sampler has no rank, nothing tells a whole sampler from a
 shard. That raises before the first step, unless `is_whole=` is given.
+
+**Attack.** Read, and no way round it was found. No variant was run for it alone, only random scripts under random
+faults.

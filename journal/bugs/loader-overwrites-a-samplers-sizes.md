@@ -12,3 +12,6 @@ from when it was made.
 
 **Cost.** A sampler with `set_epoch`, derived sizes and no `epoch` attribute resumes on another number of workers at the
 same share of the epoch, with a warning, and no longer claims to be exact.
+
+**Attack.** Read, and no way round it was found. No variant was run for it alone, only random scripts under random
+faults.

@@ -12,3 +12,6 @@ long as the lanes that had ended.
 
 **Cost.** Uneven shards end with small steps. A lane that is both longer and far behind is still cut, and `lost` then
 assumes the others' length.
+
+**Attack.** Read, and no way round it was found. No variant was run for it alone, only random scripts under random
+faults.

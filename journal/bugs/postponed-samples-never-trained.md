@@ -13,3 +13,6 @@ says, and only after the load.
 
 **Cost.** In other loops, and in an epoch that resumes with very little left, an epoch's last step may have under an
 eighth of a full one's samples.
+
+**Attack.** Read, and no way round it was found. No variant was run for it alone, only random scripts under random
+faults.

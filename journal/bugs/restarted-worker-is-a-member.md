@@ -9,3 +9,6 @@
 **Test.** `test_a_worker_that_only_says_that_it_has_restarted_is_no_member`, in `tests/pytorch/test_right_data.py`.
 
 **Cost.** None.
+
+**Attack.** Read, and no way round it was found. No variant was run for it alone, only random scripts under random
+faults.

@@ -13,3 +13,9 @@ samples meet only across passes, by a count or generator that cannot be set, is 
 
 **Cost.** Such a hidden sampler must take its order from `set_epoch`, or say `is_whole=False`. The integrations always
 give `is_whole`, so it is not refused there. The state has a new key, `last_order`.
+
+**Attack.** A worker that restarted between two epochs got the job's count, on 2 and 3 workers. The refusal was a new
+bug: workers that each draw a few samples of many, by themselves, were taken to be in step in about 1 start of 25. The
+sketches are now twice as long, and more must be in common: none of 600 since.
+`test_samplers_that_draw_by_themselves_are_not_taken_to_split_the_data`, in `tests/pytorch/test_right_data_variants.py`.
+Samplers that are in step, and cover only a small part of the data in a pass, are now more often let through.

@@ -12,3 +12,6 @@ made, unless `is_whole=` says what is meant.
 `tests/pytorch/test_right_data.py`.
 
 **Cost.** Such a script must add `is_whole=`.
+
+**Attack.** Read, and no way round it was found. No variant was run for it alone, only random scripts under random
+faults.

@@ -16,3 +16,6 @@ the notes that it lost, so no step is added.
 **Cost.** The state has a new key, `rate_hold`. Outside `epochs()`, a cyclic schedule of the script's own that turns at
 an epoch's end waits for the data to get there. With a sampler of the script's own, each refused step costs one small
 gather.
+
+**Attack.** Read, and no way round it was found. No variant was run for it alone, only random scripts under random
+faults.

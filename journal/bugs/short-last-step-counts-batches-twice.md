@@ -12,3 +12,6 @@
 
 **Open.** A script that takes all of a step's batches before its first backward pass keeps the repeats, as do Trainer
 and Lightning with a stream of no length. The test's other case is expected to fail.
+
+**Attack.** Read, and no way round it was found. No variant was run for it alone, only random scripts under random
+faults.

@@ -19,3 +19,8 @@ note has a fourth value.
 **Open.** A shuffled stream with no `len()` that resumes in its first epoch is read whole again, since nobody knows its
 length yet. Reading up to its place would never end for an endless one, which looks the same.
 `test_a_shuffled_stream_that_resumes_in_its_first_epoch_ends_when_it_would_have` is expected to fail.
+
+**Attack.** **Open:** a stream that does not shuffle, but augments at random, is taken for a shuffled one. It begins
+again at its start, and `lost` counts that. Seeding both looks alike would instead have an endless stream that shuffles
+by the global generator read up to its place. `test_an_augmented_stream_that_does_not_shuffle_resumes_at_its_place`, in
+`tests/pytorch/test_right_data_variants.py`, is expected to fail.

@@ -152,3 +152,27 @@ def test_an_augmented_stream_that_does_not_shuffle_resumes_at_its_place(start):
             train(model, batch)
             seen += batch.tolist()
     assert seen == [*range(32, 48)]
+
+
+class Integrated(Loader):
+    _tells_its_sampler = True
+
+    def __iter__(self):
+        self.sampler.set_epoch(self._dealer.epoch)
+        return super().__iter__()
+
+
+def test_an_epochs_end_is_run_after_a_resume_though_an_integration_sets_the_samplers_epoch(start):
+    def run(state=None):
+        with start(1) as (model,):
+            plain = DataLoader(range(2), sampler=DistributedSampler([0, 1], 1, 0))
+            loader, checkpoints = Integrated(model, plain), []
+            if state:
+                loader.load_state_dict(state)
+            for epoch in range(loader.epoch, 2):
+                for batch in loader:
+                    train(model, batch)
+                    checkpoints.append((epoch, loader.state_dict()))
+        return checkpoints
+
+    assert [epoch for epoch, _ in run(run()[1][1])] == [1, 1]

@@ -102,6 +102,7 @@ class _Loader(Loader):
     """It is `gradient_state`'s loader while it runs, as Accelerate's own are."""
 
     _sharding, remainder, _is_last_step = "batches", -1, False
+    _tells_its_sampler = True
     usual: Any
     """The loader that Accelerate would have made. It reads nothing."""
 

@@ -61,6 +61,8 @@ class Loader:
     _transform: Callable[[Any], Any] | None = None
     _sharding, _tail = "", "short"
     """An integration's loader cuts its epochs as its framework does. See `Rules`."""
+    _tells_its_sampler = False
+    """An integration's loader may call `set_epoch` itself, which says nothing of the script."""
     flush_epochs = False
     _asked_at: int | None = None
     """The place in the set-up's log at which the script first asked for the epoch."""
@@ -375,7 +377,11 @@ class Loader:
     def _is_told_the_next_epoch(self) -> bool:
         """Then the script counts for itself, and may have read `epoch` only to log it."""
         dealer, reader = self._dealer, self._reader
-        if self._model.collectives._set_up.epoch is not None or self._has_dealt:
+        if (
+            self._tells_its_sampler
+            or self._has_dealt
+            or self._model.collectives._set_up.epoch is not None
+        ):
             return False
         if isinstance(dealer, Dealer):
             told = getattr(self._distributed, "epoch", 0)

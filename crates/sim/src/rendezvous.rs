@@ -213,13 +213,17 @@ impl World {
 
     /// How much longer the earlier run may keep the workers searching.
     fn time_to_judge(&self) -> Duration {
-        // Four calls to its silent host, and one to its members before each look for a host.
-        let silence = 8 * CALL_TIMEOUT;
-        match self.earlier {
-            None => Duration::ZERO,
-            Some((Earlier::Killed, _)) => REFUSED_FOR + Duration::from_secs(2),
-            Some((Earlier::Lost { is_requeued: false }, _)) => SILENT_FOR + 2 * silence,
-            Some(_) => silence,
+        let second = Duration::from_secs(1);
+        let Some((earlier, _)) = self.earlier else { return Duration::ZERO };
+        match earlier {
+            Earlier::Killed | Earlier::Closing { .. } => REFUSED_FOR + 2 * second,
+            // Four calls to its silent host with a pause after each, and one to its members before
+            // and after the claim to be the host.
+            Earlier::Finished | Earlier::Lost { is_requeued: true } => 6 * CALL_TIMEOUT + second,
+            Earlier::Lost { is_requeued: false } => SILENT_FOR + 3 * CALL_TIMEOUT,
+            // A worker that has enrolled hears of the run only at its next enrolment.
+            Earlier::Hidden { refuses: true, .. } => 4 * second,
+            Earlier::Hidden { refuses: false, .. } => 4 * second + 2 * CALL_TIMEOUT,
         }
     }
 

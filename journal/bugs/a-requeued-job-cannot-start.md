@@ -15,3 +15,6 @@ Slurm does.
 
 **Cost.** With a new secret, a requeue knows nothing of the last run, and `ringsum status` needs the same
 `SLURM_RESTART_COUNT` to find it.
+
+**Attack.** The rule on `SLURM_RESTART_COUNT` took a part of the job for the whole: see
+`a-requeued-task-shuns-its-running-job.md`. The reproducer was not rerun.

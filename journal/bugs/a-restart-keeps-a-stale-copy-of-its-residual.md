@@ -12,3 +12,7 @@ remains, and is announced.
 **Test.** `test_a_residual_is_read_again_if_its_earlier_life_has_counted_meanwhile`.
 
 **Cost.** One more copy of the files, in that case alone.
+
+**Attack.** In 2 of 4 runs of the reproducer w2 exited 1. The one that was traced is a race in the script, which says that
+the first life has frozen before it has: the second was rightly told that a worker of its name is running. Such a run
+says OK without reaching the fault. The other two ended with three members, and no write-off.

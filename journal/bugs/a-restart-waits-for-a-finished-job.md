@@ -14,5 +14,12 @@ whether the job succeeded is for the launcher to take from the workers that fini
 **Cost.** One more read of the store for each look of a worker that is alone.
 
 A copy of the reproducer was adapted to end with `model.save(..., is_result=True)`, and exits 0 within 3 s. The original
-saves under `is_leader` after rank 0 has been away, which now fails the job. A job that fails is not noted as finished,
-so there the restarted worker still waits out `quorum_timeout`.
+saves under `is_leader` after rank 0 has been away, which now fails the job.
+
+**Attack.** A worker that waits in a collective is told too
+(`test_a_worker_that_is_behind_in_a_collective_is_told_that_the_job_has_finished`). A member that closes on its way to an
+error now notes that, apart from a finish, so the restart no longer waits for a job that has failed either
+(`test_a_worker_that_is_catching_up_is_told_that_the_job_has_failed`). Such a `close()` now waits up to 2 s for a store
+that is down. If the members are killed, or leave a `with` block by an exception, it still waits out `quorum_timeout`.
+The unadapted reproducer gives no verdict: an absent rank 0 leaves nobody that is told that it leads, and it looks for
+that line.

@@ -15,3 +15,5 @@ a set-up is tried again.
 
 **Cost.** A rank that closes or leaves in mid-job needs a new process to come back. The wait for the saver counts
 towards `join_timeout`.
+
+**Attack.** The reproducer says OK on the merged code. Reading `Closed` and its users found nothing.

@@ -22,3 +22,7 @@ for it.
 requeued it. The view, the rendezvous's messages and the store's keys have changed. `close()` writes to the store, and
 waits up to 2 s if that is down. The members of a large ring that close together may not all be noted, so a rerun can
 wait for them. The simulator's bound on a start has grown by the wait that each kind of earlier run calls for.
+
+**Attack.** Both reproducers say OK on the merged code. Reading the rule for Slurm found that a requeued task of an array
+could not come back (`a-requeued-task-shuns-its-running-job.md`). The simulator's one bound of 24 s was far too wide for
+three of its five cases, and each now has its own.

@@ -14,3 +14,5 @@ on to the next batch if `counted` is true; the original sends it again whatever 
 counted, so `a_stale_gradient_that_has_counted_is_said_to_have` has a script, and `scripts/plant-bugs` the old answer.
 
 **Cost.** A script that repeats a batch after `StaleGradient` must look at `counted`.
+
+**Attack.** The unadapted reproducer still says BAD on the merged code, since it sends the batch again whatever it is told.

@@ -12,3 +12,5 @@ replaced while still a member, or had been written off, was missed.
 
 **Cost.** At `min_workers` the ring waits for a second copy, if the dead process's last step commits. If that was the
 job's last step, nobody gives one, and the restart fails as it would in a larger ring.
+
+**Attack.** The reproducer says OK on the merged code. Reading `CatchUp::enter_view` found nothing; no new faults were tried.

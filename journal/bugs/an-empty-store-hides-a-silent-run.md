@@ -12,6 +12,9 @@ gone.
 every job whose store is down for ten minutes. `RINGSUM_REPLACE_AFTER=inf` rules it out, at the price of unattended
 resumes. In both, the old ring ends aloud at its next read of the store, which after a pause is before its next step.
 
-**Test.** `test_newcomers_do_not_replace_a_silent_run_that_the_store_has_forgotten`, expected to fail. (2) has no test.
+**Test.** `test_newcomers_do_not_replace_a_silent_run_that_the_store_has_forgotten`, and for (2)
+`test_a_ring_that_is_cut_off_from_the_store_and_from_newcomers_gets_no_rival`. Both are expected to fail.
 
 **Cost.** None.
+
+**Attack.** (2) was made to happen, with a relay to the store that is cut and a wait of 1 s: both runs committed a step.

@@ -12,3 +12,5 @@ of its own.
 **Test.** `test_leavers_do_not_outvote_a_rollback_and_are_not_blamed`.
 
 **Cost.** The reports and the view's reasons have changed format.
+
+**Attack.** Both reproducers say OK on the merged code. Nothing else was tried.

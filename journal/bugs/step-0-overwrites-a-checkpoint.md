@@ -16,3 +16,7 @@ script that keeps its own count of steps and saves only weights is not judged.
 **Cost.** To start afresh under the same job's name, after a crash or Ctrl-C, takes `RINGSUM_START_OVER=1`; the fault
 lab's `rerun` now sets it. A worker's first checkpoint waits up to 2 s for a store that is down. A store that is new or
 wiped knows nothing, and refuses nothing.
+
+**Attack.** The reproducer says OK on the merged code. Two faults were found: a job that died in its first save could never
+start again (`a-death-in-the-first-save-bars-the-restart.md`), and `sys.exit(3)` passes for a finish
+(`an-exit-with-an-error-passes-for-a-finish.md`, open).

@@ -70,6 +70,8 @@ class Ring:
         """The job was under way when this worker came, and has yet to count a gradient of it."""
         self._core = core
         self._must_resume = core.must_resume() and not self.joined_late
+        self._draft_is_checkpoint: bool | None = None
+        """None unless a save is writing its draft."""
         self._state = state if self.joined_late else None
         """The job's model, while a restarted script's set-up may yet write over it."""
         self._copied = self._state.digest() if self._state and self._state.is_plain else None
@@ -313,7 +315,19 @@ class Ring:
         self._must_resume &= not is_loaded
         is_the_scripts = os.getpid() == self._pid and not self._is_in_call  # Else it is a donor's.
         if is_the_scripts and (is_loaded or self._core.next_step()):
-            self._core.note_checkpoint()
+            if is_loaded or self._draft_is_checkpoint is None:
+                self._core.note_checkpoint(is_loaded)
+            else:
+                self._draft_is_checkpoint = True
+
+    def _begin_draft(self) -> None:
+        """A job that dies while its first checkpoint is only a draft has none to resume from."""
+        self._draft_is_checkpoint = self._core.withdraw_checkpoint()
+
+    def _end_draft(self, is_whole: bool) -> None:
+        is_checkpoint, self._draft_is_checkpoint = self._draft_is_checkpoint, None
+        if is_checkpoint and is_whole:
+            self._core.note_checkpoint(True)
 
     def _check_start(self) -> None:
         """Before a gradient is handed in."""

@@ -84,6 +84,10 @@ class _Change:
     def apply(self, draft: Draft) -> None:
         raise NotImplementedError
 
+    def go_ahead(self) -> None:
+        """On every worker, once all know that the draft is whole."""
+        self.is_repeat = True
+
     def commit(self, earlier: Sequence[str]) -> None:
         """What was listed before an agreement that we had a part in cannot be a later attempt's."""
 
@@ -156,6 +160,11 @@ class _Write(_Change):
             self.on_first(draft.check_nothing_is_lost)
         return value
 
+    def go_ahead(self) -> None:
+        super().go_ahead()
+        if (ring := self.calls._set_up.ring) is not None:
+            ring._end_draft(is_whole=True)
+
     def apply(self, draft: Draft) -> None:
         draft.publish()
 
@@ -195,8 +204,14 @@ def save(
     is_doubtful: bool,
 ) -> Saved:
     """Returns in `removed` the names that are agreed, and yet to be removed."""
-    path = str(Path(path))
-    return _agree(_Write(calls, write, path, merge), path, _names(remove), is_doubtful)
+    path, names, ring = str(Path(path)), _names(remove), calls._set_up.ring
+    if ring is not None:
+        ring._begin_draft()
+    try:
+        return _agree(_Write(calls, write, path, merge), path, names, is_doubtful)
+    finally:
+        if ring is not None:
+            ring._end_draft(is_whole=False)
 
 
 def remove(calls: "Collectives", paths: Iterable[PathLike], spared: str | None) -> tuple[str, ...]:
@@ -249,7 +264,7 @@ class _Attempt:
             if prepared is not None and prepared.failure and self.is_ours:
                 change.give_up(earlier)
             if self._has_succeeded(prepared):
-                change.is_repeat = True
+                change.go_ahead()
                 if self._has_succeeded(self._stage("rename", lambda: change.commit(earlier))):
                     return prepared
         except Error as error:

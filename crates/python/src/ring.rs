@@ -173,8 +173,12 @@ impl Ring {
         self.callbacks.block(py, |caller| self.ring.restore(&checkpoint, caller))
     }
 
-    fn note_checkpoint(&self, py: Python<'_>) {
-        py.detach(|| self.ring.note_checkpoint());
+    fn note_checkpoint(&self, py: Python<'_>, is_on_disk: bool) {
+        py.detach(|| self.ring.note_checkpoint(is_on_disk));
+    }
+
+    fn withdraw_checkpoint(&self, py: Python<'_>) -> bool {
+        py.detach(|| self.ring.withdraw_checkpoint())
     }
 
     fn must_resume(&self, py: Python<'_>) -> bool {

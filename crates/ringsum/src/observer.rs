@@ -52,12 +52,9 @@ impl Observer {
 
     /// What the members of a running job have published with [`crate::Ring::publish_set_up_log`].
     pub async fn set_up_log(&self) -> Result<Option<SetUpLog>, StoreError> {
-        let view =
-            self.registry.peek_view().await?.filter(|view| {
-                !is_closed_for_good(view.run) && !orders::launch().follows(view.launch)
-            });
+        let view = self.registry.peek_view().await?.filter(|view| !is_closed_for_good(view.run));
         let Some(view) = view else { return Ok(None) };
-        Ok(fetch_set_up_log(&self.rpc, &view).await)
+        Ok(fetch_set_up_log(&self.rpc, &view, orders::launch()).await)
     }
 
     pub async fn look(&self) -> Result<Status, StoreError> {

@@ -106,6 +106,14 @@ class SharedRing:
         if self._real is not None:
             self._real._note_checkpoint(is_loaded)
 
+    def _begin_draft(self) -> None:
+        if self._real is not None:
+            self._real._begin_draft()
+
+    def _end_draft(self, is_whole: bool) -> None:
+        if self._real is not None:
+            self._real._end_draft(is_whole)
+
     def _reload(self) -> None:
         self.call("a copy of the model", lambda _: self._real._reload())
 

@@ -29,15 +29,17 @@ pub struct RunNote {
     pub round: u64,
     /// The members that closed at `round`.
     pub closed: Vec<Incarnation>,
-    /// A script has taken or loaded a checkpoint.
-    pub has_checkpoint: bool,
+    /// The members that closed at `round` on their way to an error.
+    pub failed: Vec<Incarnation>,
+    /// The first round at which a script took a checkpoint, or 0 if one is known to be on a disk.
+    pub checkpoint: Option<u64>,
 }
 
 impl RunNote {
     /// Whatever closed before this round, the run has gone on without it.
     pub fn reach(&mut self, round: u64) {
         if round > self.round {
-            (self.round, self.closed) = (round, Vec::new());
+            (self.round, self.closed, self.failed) = (round, Vec::new(), Vec::new());
         }
     }
 
@@ -46,6 +48,17 @@ impl RunNote {
         if round == self.round && !self.closed.contains(&member) {
             self.closed.push(member);
         }
+    }
+
+    pub fn fail(&mut self, member: Incarnation, round: u64) {
+        self.reach(round);
+        if round == self.round && !self.failed.contains(&member) {
+            self.failed.push(member);
+        }
+    }
+
+    pub fn add_checkpoint(&mut self, round: u64) {
+        self.checkpoint = Some(self.checkpoint.map_or(round, |first| first.min(round)));
     }
 
     /// Whether the last that is known of this run is that it was being closed.
@@ -150,7 +163,7 @@ impl LastRun {
     /// Whether it leaves a checkpoint that a run from step 0 would overwrite.
     pub fn must_be_resumed(&self) -> bool {
         let is_finished = self.note.is_closing(&self.view) && self.note.round > 0;
-        let has_checkpoint = self.note.run == self.view.run && self.note.has_checkpoint;
+        let has_checkpoint = self.note.run == self.view.run && self.note.checkpoint.is_some();
         !is_finished && (has_checkpoint || self.view.must_resume)
     }
 

@@ -8,7 +8,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::RunNote;
 use crate::consensus::Stored;
-use crate::view::{Incarnation, Peer, View};
+use crate::view::{Incarnation, Launch, Peer, View};
 
 /// All that a job's workers must agree on, as the driver encodes it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -32,16 +32,29 @@ pub struct Closed {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Query {
     /// To a member.
-    Join { config: u64, closed: Option<Closed> },
+    Join { config: u64, closed: Option<Closed>, launch: Launch },
     /// To the host. `leftover` is as in [`Founder`](crate::Founder), and `replaces` is an earlier
     /// bearer of our name that we found dead.
-    Enrol { config: u64, closed: Option<Closed>, leftover: f64, replaces: Option<Incarnation> },
+    Enrol {
+        config: u64,
+        closed: Option<Closed>,
+        launch: Launch,
+        leftover: f64,
+        replaces: Option<Incarnation>,
+    },
 }
 
 impl Query {
+    /// Whether the scheduler has given up on a worker of `ours`, and started the caller in its place.
+    /// Such a worker must not answer. It says nothing of members that belong to other Slurm jobs.
+    pub fn supersedes(&self, ours: Launch) -> bool {
+        let (Self::Join { launch, .. } | Self::Enrol { launch, .. }) = self;
+        launch.follows(ours)
+    }
+
     /// What a worker says that has found its job, and has made or begun so many `rounds`.
     pub fn answer_as_member(&self, ours: &JobConfig, view: &Arc<View>, rounds: u64) -> Reply {
-        let (Self::Join { config, closed } | Self::Enrol { config, closed, .. }) = *self;
+        let (Self::Join { config, closed, .. } | Self::Enrol { config, closed, .. }) = *self;
         if closed.is_some_and(|closed| closed.run == view.run && rounds <= closed.round) {
             Reply::Closing
         } else if config == ours.digest() {

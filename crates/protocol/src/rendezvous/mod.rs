@@ -125,7 +125,11 @@ impl Rendezvous {
     /// What to ask a member that opens a link to us. Its view admits us, and so a first view spreads
     /// from the host without a thousand reads of the store.
     pub fn join_query(&self) -> Query {
-        Query::Join { config: self.config.digest(), closed: self.closed }
+        Query::Join {
+            config: self.config.digest(),
+            closed: self.closed,
+            launch: self.orders.launch,
+        }
     }
 
     pub fn answer(&mut self, from: &Peer, query: Query, now: Duration) -> Reply {
@@ -215,11 +219,11 @@ impl Rendezvous {
         let me = self.me.worker.incarnation;
         match &mut self.last_run {
             Some(last) if last.view.rank_of(me).is_some() => Action::Finish(Ok(last.view.clone())),
-            Some(last) if !self.orders.launch.follows(last.view.launch) => {
+            Some(last) => {
                 let members = last.next_round(me, self.is_hosting);
                 self.then(State::AskingMembers, Action::Hedge(members, self.join_query()))
             }
-            _ => self.read_host(),
+            None => self.read_host(),
         }
     }
 
@@ -247,7 +251,6 @@ impl Rendezvous {
     /// The end of our search, if this reply is one.
     fn conclusion(&self, from: Peer, reply: Reply) -> Option<Action> {
         match reply {
-            Reply::View(view) if self.orders.launch.follows(view.launch) => None,
             Reply::View(view) => Some(Action::Finish(Ok(view))),
             Reply::OtherConfig(config) => {
                 Some(Action::Finish(Err(Refusal::OtherConfig(from, config))))
@@ -269,7 +272,7 @@ impl Rendezvous {
     fn enrol(&mut self, enrolment: Enrolment) -> Action {
         let (config, leftover) = (self.config.digest(), self.me.leftover);
         let (closed, replaces) = (self.closed, enrolment.replaces);
-        let query = Query::Enrol { config, closed, leftover, replaces };
+        let query = Query::Enrol { config, closed, launch: self.orders.launch, leftover, replaces };
         let call = Action::Call(enrolment.host.clone(), query);
         self.then(State::Enrolling(enrolment), call)
     }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use ringsum_protocol::collective::{Key, Message, Wait};
 use ringsum_protocol::transfer::Unreachable;
-use ringsum_protocol::{Incarnation, Peer, View};
+use ringsum_protocol::{Incarnation, Launch, Peer, View};
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
@@ -20,7 +20,8 @@ pub enum CollectiveRequest {
     Query(Key, Wait),
     /// From the root, to an evicted worker.
     Report(Vec<Key>),
-    SetUpLog,
+    /// Of the caller, which does not want that of a worker that Slurm has given up on.
+    SetUpLog(Launch),
 }
 
 /// The caller's record of the collectives before the first step, for workers that come later.
@@ -48,7 +49,7 @@ impl State {
                 self.worker.collectives_mut().query(key, wait, now).map(Response::Collective)
             }
             CollectiveRequest::Report(keys) => Some(Response::Report(self.worker.report(&keys))),
-            CollectiveRequest::SetUpLog => self.set_up_log.clone().map(|bytes| {
+            CollectiveRequest::SetUpLog(_) => self.set_up_log.clone().map(|bytes| {
                 Response::SetUpLog(SetUpLog { bytes, is_complete: self.worker.seen().round > 0 })
             }),
         };
@@ -89,8 +90,8 @@ impl Node {
 }
 
 /// The set-up log of any member of `view` that has one.
-pub async fn fetch_set_up_log(rpc: &RpcClient, view: &View) -> Option<SetUpLog> {
-    match ask_members(rpc, view, || CollectiveRequest::SetUpLog).await? {
+pub async fn fetch_set_up_log(rpc: &RpcClient, view: &View, launch: Launch) -> Option<SetUpLog> {
+    match ask_members(rpc, view, || CollectiveRequest::SetUpLog(launch)).await? {
         Response::SetUpLog(log) => Some(log),
         _ => None,
     }

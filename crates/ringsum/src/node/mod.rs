@@ -20,7 +20,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex, MutexGuard, RwLock};
 use ringsum_codec::Layout;
-use ringsum_protocol::{History, Peer, Pool, Retention, Settings, Sharding, View, Worker};
+use ringsum_protocol::{History, Launch, Peer, Pool, Retention, Settings, Sharding, View, Worker};
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, Semaphore};
 use tokio_util::sync::CancellationToken;
@@ -48,6 +48,7 @@ pub struct Node {
     pub rpc: RpcClient,
     pub registry: Registry,
     noted: Noted,
+    launch: Launch,
     pub bytes_sent: AtomicU64,
     /// Background traffic: responses to requests, and probes.
     pub background_bytes_sent: AtomicU64,
@@ -165,6 +166,7 @@ impl Node {
                 rpc,
                 registry,
                 noted: Noted::default(),
+                launch: crate::orders::launch(),
                 bytes_sent: AtomicU64::new(0),
                 background_bytes_sent: AtomicU64::new(0),
                 bytes_received: AtomicU64::new(0),

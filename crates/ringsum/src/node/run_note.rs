@@ -1,7 +1,7 @@
 //! Tells the store how this run fares, for the next one, and remembers the runs that this process
 //! has closed.
 
-use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::sync::mpsc::{Receiver, channel};
 use std::time::Duration;
 
@@ -41,7 +41,8 @@ pub fn is_closed_for_good(run: u64) -> bool {
 #[derive(Default)]
 pub struct Noted {
     ring: AtomicU32,
-    checkpoint: AtomicBool,
+    /// As in [`RunNote`].
+    checkpoint: Mutex<Option<u64>>,
 }
 
 impl Node {
@@ -54,20 +55,42 @@ impl Node {
             && self.noted.ring.swap(number, Relaxed) != number
         {
             // The store may have lost the last note.
-            let has_checkpoint = self.noted.checkpoint.load(Relaxed);
+            let checkpoint = *self.noted.checkpoint.lock();
             self.keep_noting(view.run, move |note| {
                 note.reach(round);
-                note.has_checkpoint |= has_checkpoint;
+                checkpoint.into_iter().for_each(|first| note.add_checkpoint(first));
             });
         }
     }
 
     /// The first time, it waits a moment for the store, so that the note comes before the file.
-    pub fn note_checkpoint(&self) {
-        if !self.noted.checkpoint.swap(true, Relaxed) {
-            let run = self.state.lock().worker.consensus().view().run;
-            _ = self.keep_noting(run, |note| note.has_checkpoint = true).recv_timeout(LONGEST_WAIT);
+    pub fn note_checkpoint(&self, is_on_disk: bool) {
+        let (run, round) = self.callers_place();
+        let round = if is_on_disk { 0 } else { round };
+        let mut noted = self.noted.checkpoint.lock();
+        if noted.is_none_or(|first| round < first) {
+            *noted = Some(round);
+            drop(noted);
+            let done = self.keep_noting(run, move |note| note.add_checkpoint(round));
+            _ = done.recv_timeout(LONGEST_WAIT);
         }
+    }
+
+    /// Takes the note back, if the first checkpoint was taken in this round. Says whether it was.
+    pub fn withdraw_checkpoint(&self) -> bool {
+        let (run, round) = self.callers_place();
+        let is_this = move |first: &mut u64| round > 0 && *first == round;
+        let is_first = self.noted.checkpoint.lock().take_if(is_this).is_some();
+        if is_first {
+            let done = self.keep_noting(run, move |note| _ = note.checkpoint.take_if(is_this));
+            _ = done.recv_timeout(LONGEST_WAIT);
+        }
+        is_first
+    }
+
+    fn callers_place(&self) -> (u64, u64) {
+        let worker = &self.state.lock().worker;
+        (worker.consensus().view().run, worker.seen().round)
     }
 
     /// Returns a channel that ends once it is done.
@@ -107,12 +130,13 @@ impl Node {
             let round = if rank.is_some() && finished { u64::MAX } else { round };
             CLOSED.lock().push((job.clone(), name.clone(), Closed { run, round }));
         }
-        if !is_member || !finished {
+        if !is_member {
             return;
         }
         let (done, ended) = channel::<()>();
         self.spawn(|node| async move {
-            let close = |note: &mut RunNote| note.close(node.me().incarnation, round);
+            let amend = if finished { RunNote::close } else { RunNote::fail };
+            let close = |note: &mut RunNote| amend(note, node.me().incarnation, round);
             let trying = async {
                 for _ in 0..(TRIES_OF_A_RING / view.members.len()).clamp(1, MOST_TRIES) {
                     if !matches!(node.registry.amend_note(run, close).await, Ok(false)) {
@@ -131,14 +155,15 @@ impl Node {
         let Ok(note) = self.registry.note().await else { return };
         let others = Vec::from_iter(note.open(stored).filter(|&member| member != self.me()));
         let has_closed = note.open(stored).count() < stored.members.len();
-        if !has_closed {
+        let has_failed = note.failed.iter().any(|&member| stored.rank_of(member).is_some());
+        if !has_closed && !has_failed {
             return;
         }
         let dials = others.into_iter().map(|member| self.rpc.identity.dial(member, Purpose::Call));
         if join_all(dials).await.iter().all(|dial| matches!(dial, Err(DialError::Gone))) {
-            let job = &self.config.job;
+            let (job, ended) = (&self.config.job, if has_closed { "finished" } else { "failed" });
             self.fail(format!(
-                "job '{job}' has finished without this worker, which was away or catching up; its \
+                "job '{job}' has {ended} without this worker, which was away or catching up; its \
                  model is not the job's last, so do not save it"
             ));
         }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use ringsum_protocol::Peer;
 use ringsum_secure::Stream;
 
-use super::{Node, State};
+use super::{CollectiveRequest, Node, State};
 use crate::net::{Acceptor, Purpose};
 use crate::rpc::{Request, Response, answer, next_request};
 
@@ -37,6 +37,11 @@ impl Node {
                     self.answer_query(&peer, query, &mut line).await?;
                     continue;
                 }
+                Request::Collective(CollectiveRequest::SetUpLog(theirs))
+                    if theirs.follows(self.launch) =>
+                {
+                    Response::Later
+                }
                 Request::Collective(request) => {
                     self.update(|state, now| state.serve_collective(peer.incarnation, request, now))
                 }
@@ -50,7 +55,7 @@ impl Node {
     fn reply(&self, state: &mut State, request: Request, now: Duration) -> Response {
         let view = state.worker.consensus().view().clone();
         match request {
-            Request::Rendezvous(query) => {
+            Request::Rendezvous(query) if !query.supersedes(self.launch) => {
                 let rounds = state.worker.consensus().rounds_begun();
                 Response::Rendezvous(query.answer_as_member(&self.job_config, &view, rounds))
             }

@@ -17,8 +17,14 @@ impl Ring {
 
     /// The caller has taken or loaded a checkpoint, which the job's next run is to resume from
     /// unless this one finishes.
-    pub fn note_checkpoint(&self) {
-        self.node.note_checkpoint();
+    pub fn note_checkpoint(&self, is_on_disk: bool) {
+        self.node.note_checkpoint(is_on_disk);
+    }
+
+    /// The checkpoint that was just taken has yet to be written. Returns whether it is the first,
+    /// and so must be noted again.
+    pub fn withdraw_checkpoint(&self) -> bool {
+        self.node.withdraw_checkpoint()
     }
 
     /// Whether this run has taken the place of an unfinished one that had a checkpoint.

@@ -49,6 +49,6 @@ impl Ring {
     pub fn fetch_set_up_log(&self) -> Option<SetUpLog> {
         let view = self.node.state.lock().worker.consensus().view().clone();
         let runtime = self.runtime.lock();
-        runtime.as_ref()?.block_on(fetch_set_up_log(&self.node.rpc, &view))
+        runtime.as_ref()?.block_on(fetch_set_up_log(&self.node.rpc, &view, crate::orders::launch()))
     }
 }

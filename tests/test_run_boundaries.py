@@ -1,0 +1,186 @@
+"""What a restart makes of a run that is alive, has failed, or has yet to save anything."""
+
+import contextlib
+import os
+import select
+import socket
+import subprocess
+import sys
+import threading
+from collections.abc import Iterator
+from pathlib import Path
+
+import numpy as np
+import pytest
+import ringsum
+from threaded_job import Job, crash
+
+SHAPES = {"w": (8,)}
+ONES = {"w": np.ones(8, np.float32)}
+
+
+def step(job: Job, rings: list[ringsum.Ring]) -> None:
+    job.each(rings, lambda ring: ring.allreduce(ONES))
+
+
+OTHER_TASK = """
+import sys, time, numpy, ringsum
+settings = {"workers": 2, "min_workers": 1, "save_state": bytes, "load_state": len}
+ring = ringsum.join({"w": (8,)}, sys.argv[1], name="w1", state_dir=sys.argv[2], **settings)
+while True:
+    ring.allreduce({"w": numpy.ones(8, "f")})
+    time.sleep(0.1)
+"""
+
+
+def test_a_requeued_task_of_an_array_joins_the_run_that_it_began(
+    job: Job, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """Each worker is a Slurm job of its own, so one's requeue says nothing of the others."""
+
+    def join() -> ringsum.Ring:
+        return job.join("w0", SHAPES, workers=2, min_workers=1, save_state=bytes, load_state=len)
+
+    monkeypatch.setenv("RINGSUM_JOB", "array")
+    monkeypatch.setenv("SLURM_JOB_ID", "100")
+    joining = job.start(join)
+    command = [sys.executable, "-c", OTHER_TASK, job.coordinator.url, str(job.state_dir)]
+    with subprocess.Popen(command, env=os.environ | {"SLURM_JOB_ID": "101"}) as other:
+        try:
+            step(job, [joining.result()])
+            crash(joining.result())
+            monkeypatch.setenv("SLURM_RESTART_COUNT", "1")
+            assert join().next_step > 0
+        finally:
+            other.kill()
+
+
+def test_a_requeued_job_does_not_join_its_own_processes_that_still_answer(
+    job: Job, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    step(job, job.found(2, SHAPES))
+    monkeypatch.setenv("SLURM_RESTART_COUNT", "1")
+    assert [ring.next_step for ring in job.found(2, SHAPES)] == [0, 0]
+
+
+@pytest.mark.parametrize("is_taken_in_the_save", [False, True])
+def test_a_job_that_dies_in_its_first_save_starts_again_and_in_its_second_must_resume(
+    job: Job, tmp_path: Path, is_taken_in_the_save: bool
+) -> None:
+    def run(dies_in: int) -> None:
+        ring = job.join("w0", SHAPES, workers=1)
+        calls = ringsum.Collectives(ring)
+
+        def write(path: str) -> None:
+            if is_taken_in_the_save:
+                ring.state_dict()
+            if ring.next_step == dies_in:
+                crash(ring)
+                raise KeyboardInterrupt
+            Path(path).touch()
+
+        with contextlib.suppress(KeyboardInterrupt):
+            while True:
+                ring.allreduce(ONES)
+                if not is_taken_in_the_save:
+                    ring.state_dict()
+                calls.save(write, tmp_path / "checkpoint")
+
+    run(dies_in=1)
+    assert not (tmp_path / "checkpoint").exists()
+    run(dies_in=2)
+    with pytest.raises(ringsum.Error, match="would start from step 0"):
+        run(dies_in=1)
+
+
+def test_a_worker_that_is_catching_up_is_told_that_the_job_has_failed(job: Job) -> None:
+    def fail(ring: ringsum.Ring) -> None:
+        with contextlib.suppress(MemoryError), contextlib.closing(ring):
+            raise MemoryError
+
+    *others, late = job.found(3, SHAPES, step_timeout=1, save_state=bytes, load_state=len)
+    step(job, others)
+    job.each(others, fail)
+    with pytest.raises(ringsum.Error, match="has failed without this worker"):
+        list(late.catch_up())
+
+
+def test_a_worker_that_is_behind_in_a_collective_is_told_that_the_job_has_finished(
+    job: Job,
+) -> None:
+    *others, late = job.found(3, SHAPES, step_timeout=1, save_state=bytes, load_state=len)
+    calls = ringsum.Collectives(late)
+    step(job, others)
+    job.each(others, ringsum.Ring.close)
+    with pytest.raises(ringsum.Error, match="has finished without this worker"):
+        calls.barrier()
+
+
+GIVES_UP = """
+import sys, numpy, ringsum
+ring = ringsum.join({"w": (8,)}, sys.argv[1], name="w0", workers=1, state_dir=sys.argv[2])
+ring.allreduce({"w": numpy.ones(8, "f")})
+ring.state_dict()
+sys.exit(3)
+"""
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="Python does not tell an exit handler the exit code"
+)
+def test_a_run_that_ends_by_sys_exit_with_an_error_has_not_finished(job: Job) -> None:
+    command = [sys.executable, "-c", GIVES_UP, job.coordinator.url, str(job.state_dir)]
+    with pytest.raises(subprocess.CalledProcessError, match="exit status 3"):
+        subprocess.run(command, check=True)
+    [error] = job.errors(job.found(1, SHAPES), lambda ring: ring.allreduce(ONES))
+    assert "would start from step 0" in str(error)
+
+
+@contextlib.contextmanager
+def relay(url: str) -> Iterator[str]:
+    """Another way to the coordinator, which is cut when the block ends."""
+    host, port = url.removeprefix("ringsum://").rsplit(":", 1)
+    ends: dict[socket.socket, socket.socket] = {}
+    is_cut = threading.Event()
+
+    def carry() -> None:
+        while not is_cut.is_set():
+            for end in select.select([listener, *ends], [], [], 0.05)[0]:
+                if end is listener:
+                    near, far = listener.accept()[0], socket.create_connection((host, int(port)))
+                    ends.update({near: far, far: near})
+                elif end in ends:
+                    with contextlib.suppress(OSError):
+                        if data := end.recv(1 << 16):
+                            ends[end].sendall(data)
+                            continue
+                    ends.pop(ends[end]).close()
+                    ends.pop(end).close()
+
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        (thread := threading.Thread(target=carry)).start()
+        try:
+            yield f"ringsum://127.0.0.1:{listener.getsockname()[1]}"
+        finally:
+            is_cut.set()
+            thread.join()
+            for end in ends:
+                end.close()
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a ring cannot tell its cut from the store's outage"
+)
+def test_a_ring_that_is_cut_off_from_the_store_and_from_newcomers_gets_no_rival(
+    job: Job, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setenv("RINGSUM_REPLACE_AFTER", "1")
+    with socket.create_server(("127.0.0.1", 0)) as deaf:
+        address = f"127.0.0.1:{deaf.getsockname()[1]}"
+        with relay(job.coordinator.url) as url:
+            old = job.join(
+                "old", SHAPES, workers=1, coordinator=url, advertise=address, heartbeat_timeout=60
+            )
+            step(job, [old])
+        new = job.join("new", SHAPES, workers=1, heartbeat_timeout=1)
+        assert job.errors([old, new], lambda ring: ring.allreduce(ONES)) != [None, None]

@@ -172,7 +172,11 @@ def test_a_worker_that_is_catching_up_is_told_that_the_job_has_finished(job: Job
         list(late.catch_up())
 
 
-@pytest.mark.xfail(strict=True, reason="an empty store looks as it does before a job's first run")
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.fail.Exception,
+    reason="an empty store looks as it does before a job's first run",
+)
 def test_newcomers_do_not_replace_a_silent_run_that_the_store_has_forgotten(job: Job) -> None:
     with silent_run(job):
         job.coordinator.close()

@@ -3,6 +3,7 @@
 import contextlib
 import os
 import select
+import signal
 import socket
 import subprocess
 import sys
@@ -114,6 +115,46 @@ def test_a_worker_that_is_behind_in_a_collective_is_told_that_the_job_has_finish
     job.each(others, ringsum.Ring.close)
     with pytest.raises(ringsum.Error, match="has finished without this worker"):
         calls.barrier()
+
+
+FROZEN_SCRIPT = """
+import os, signal, numpy as np, ringsum
+with ringsum.join({"w": (9,)}, state=[np.zeros(1)], min_workers=2) as ring:
+    group = ringsum.Collectives(ring)
+    for step in range(6):
+        if step == {"w1": 2, "w0": 4}.get(ring.name):
+            os.kill(os.getpid(), signal.SIGSTOP)
+        group.barrier()
+        ring.allreduce({"w": np.ones(9, np.float32)})
+    group.declare_result()
+    group.finish()
+"""
+
+
+def test_a_worker_that_wakes_after_the_end_is_told_so_though_another_is_still_frozen(
+    job: Job,
+) -> None:
+    env = os.environ | {
+        "RINGSUM_COORDINATOR": job.coordinator.url,
+        "RINGSUM_STATE_DIR": str(job.state_dir),
+        "WORLD_SIZE": "4",
+    }
+    command = [sys.executable, "-c", FROZEN_SCRIPT]
+    workers = [
+        subprocess.Popen(command, env=env | {"RANK": str(rank)}, stderr=subprocess.PIPE, text=True)
+        for rank in range(4)
+    ]
+    try:
+        for worker in workers[:2]:
+            os.waitid(os.P_PID, worker.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
+        for worker in workers[2:]:
+            worker.communicate()
+        workers[1].send_signal(signal.SIGCONT)
+        assert "has finished without this worker" in workers[1].communicate()[1]
+    finally:
+        for worker in workers:
+            with worker:
+                worker.kill()
 
 
 GIVES_UP = """

@@ -72,7 +72,20 @@ impl Node {
 
             Output::ReadStore => self.spawn(|node| async move {
                 let stored = node.registry.view().await.map_err(|error| error.to_string());
-                node.update(|state, now| state.worker.store_read(stored, now));
+                let view = stored.as_ref().ok().and_then(|stored| stored.view.clone());
+                let ours = node.update(|State { worker, .. }, now| {
+                    worker.store_read(stored, now);
+                    worker.consensus().view().clone()
+                });
+                // A worker that has slept through several views looks nothing up, since it is still
+                // a member of its own.
+                if let Some(view) = view
+                    && view.run == ours.run
+                    && view.ring.number > ours.ring.number
+                    && view.rank_of(node.me().incarnation).is_none()
+                {
+                    node.end_if_finished(&view).await;
+                }
             }),
             Output::SwapStore { version, view } => self.spawn(|node| async move {
                 let swapped = node.registry.swap_view(version, &view).await;

@@ -113,3 +113,18 @@ def test_a_job_outlives_the_members_of_a_short_view_if_an_evicted_worker_has_the
             assert join(join_timeout=10).next_step == 1
         finally:
             sleeper.kill()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is taken for the repeat")
+def test_a_call_is_not_given_the_answer_of_one_that_was_interrupted(job, monkeypatch):
+    calls, exchange = ringsum.Collectives(*job.found(1)), exchanges.exchange
+
+    def interrupt(*arguments):
+        exchange(*arguments)
+        raise KeyboardInterrupt
+
+    with monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt):
+        patch.setattr(exchanges, "exchange", interrupt)
+        calls.sum(1)
+    second = job.start(calls.sum, 1000)
+    assert second.exception() or second.result() == 1000

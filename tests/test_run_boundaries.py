@@ -225,3 +225,23 @@ def test_a_ring_that_is_cut_off_from_the_store_and_from_newcomers_gets_no_rival(
             step(job, [old])
         new = job.join("new", SHAPES, workers=1, heartbeat_timeout=1)
         assert job.errors([old, new], lambda ring: ring.allreduce(ONES)) != [None, None]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like the next job's worker")
+def test_a_restart_that_comes_after_the_end_is_told_that_the_job_has_finished(job: Job) -> None:
+    *others, lost = rings = job.found(3, SHAPES)
+    step(job, rings)
+    crash(lost)
+    step(job, others)
+    job.each(others, ringsum.Ring.close)
+    error = job.start(job.join, "w2", SHAPES, workers=3, join_timeout=3).exception()
+    assert "finished" in str(error)
+
+
+@pytest.mark.xfail(strict=True, raises=ringsum.Error, reason="taking a state counts as saving it")
+def test_a_script_that_dies_in_its_own_first_checkpoint_starts_again(job: Job) -> None:
+    (ring,) = job.found(1, SHAPES)
+    step(job, [ring])
+    ring.state_dict()
+    crash(ring)
+    step(job, job.found(1, SHAPES))

@@ -32,3 +32,49 @@ Judged by reading, by someone who wrote none of these changes.
 | Limit a differential run's time in all again, with more for each planned restart | See above. | As strict without restarts. With them it is longer in all, and no longer without progress. |
 | Test again an optimizer that was saved outside any loop | See above. | It only adds a test. |
 | Take no reading of model.step for consent to a resume from another loop | A loop whose stop alone is counted from `model.step` is now refused. | An expected failure now passes. But **the old form was left untested**, and the test changed in the fix's own commit. It now demands the refusal; nobody else has checked that line. |
+
+## The Loader
+
+| Commit | Change | Verdict |
+|---|---|---|
+| 97d0aa0 | The reseeded stream's test has a stream that its seed changes, and expects 4 reads, not 2 | As strict. The count is still exact, against some 500 if it were read up to its place, and the seeds and epochs are checked as before. The old stream's case has a test of its own in `test_right_data.py`. |
+| ef6caf7 | The differential reference counted a sample and its copy once | Looser. 6e60ff8 undoes it line for line, so nothing is left of it. |
+| 6e60ff8 | Undoes ef6caf7 | As strict as at 84b0d38. |
+| a3ae5dd | The differential test draws `range(loader.epoch, 2)` | As strict. Of seeds 0-299 none changes in another feature. None of CI's 48 seeds draws the new loop, so CI loses nothing and does not run it either. The reference's new `_end_epoch_if_due()` applies the rule that it already applied after each step. |
+
+## Replicas
+
+| Commit | Why it changed | Verdict |
+|---|---|---|
+| Have the replicas' test scripts name the group whose rank they mean, as scripts now must | A bare `dist.get_rank()` is now refused in a replica. | As strict: the same value at each place, and no assertion, limit or seed changed. The bare call is covered by `calls_that_name_no_group_are_refused`. |
+| The same edit in the lab's `replica_workload.py` | The same. | As strict, though it was not in a commit of its own. |
+| Train the speech example in replicas, against float32 (a487a53, before this round) | It cut the parity test of replicas of different sizes to 3 cases. | **Weaker.** The whole list is back, and passes. |
+
+## A run's start and end
+
+Times are the worst after the last arrival, over some 85,000 seeds of the rendezvous simulator, with no fault. Each bound is added to the old 0.5 s (20 s with faults).
+
+| Change | verdict | why | now |
+|---|---|---|---|
+| No earlier run | as strict | bounds unchanged; worst 0.17 s | |
+| Killed run, +7 s | as strict as the new rule allows | the rule waits 5 s; worst 5.4 s | |
+| 18 s raised to 24 s after seed 1837 | hides no defect, but too wide | six calls of 3 s and their pauses come to 18.6 s, so 18 s was a miscount. I did not replay that seed itself | finished or requeued: 19 s |
+| The same 24 s for a hidden run that is silent | too wide | worst 8.0 s | 10 s |
+| ...that refuses | too wide | no call times out; worst 3.9 s | 4 s |
+| ...and for a closing run | too wide | worst 6.2 s | 7 s |
+| Lost run, 648 s | too wide | worst 605.5 s | 609 s |
+| Seeds draw other schedules | as strict | every old promise and count stays, two of each are added, and a killed run is still about a sixth of the seeds, where it was half | |
+| The simulator changed in the fix's own commit | against the rule on commits | | |
+| The lab's `rerun` sets `RINGSUM_START_OVER=1` | as strict | only where it starts afresh on purpose; a resume runs with the guard on | |
+| New expected failure of a forgotten run | too wide | any exception satisfied it | `raises=` |
+
+## Collectives and progress
+
+| Change | Verdict |
+|---|---|
+| 2641605: the collectives' world evicts its dead through views | As strict. Its checks, seeds and thresholds are the same, and the four planted bugs that I ran against it are all caught. |
+| 2641605: `an_evicted_worker_that_finds_its_old_ring_dead_does_not_answer_alone` deleted | **Weaker.** Its function is gone, but its own comment says that schedules reach the case too rarely, and only schedules replaced it. It is back with real processes, as `test_an_evicted_worker_that_finds_its_old_ring_dead_does_not_answer_alone`. That went in with the fix to aborted collectives, not in a commit of its own, and has not been seen to fail. |
+| f79355a: that test's planted bug replaced by "a collective leaves out members that refuse, with no view" | As strict: it plants a wider fault, and is caught at seed 4294967372. |
+| 8bdef58: two planted bugs follow the code | As strict: both are caught. Every planted bug still matches its source after the merge. |
+| 084400f, f79355a: the simulator's refusals, collectives and test of healing | As strict, by reading: nothing is drawn for earlier seeds, and healing has one more condition. The new part counts any error of a collective but `StepAborted` as "forgotten", with no bound. |
+| abb74a9: the expected failure of overflowing residuals made to pass | Stricter for each job, but **12 seeds became 6**, in the fix's own commit. It has 12 again. |

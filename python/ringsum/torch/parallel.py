@@ -676,7 +676,6 @@ class DataParallel(nn.Module):
             # Only where an optimizer will zero it, or the next step would overflow too.
             updated = {p for p in self._updated() if p.requires_grad}
             gradients = {p: self._exchange.overflowed(p) for p in self._summed if p in updated}
-        self._guard.is_empty = isinstance(outcome, Step) and not (outcome.members or scaler)
         own_users = self._exchange.bridge.own_users
         private.set_gradients({p: gradients.get(p) for p in self._summed}, own_users)
         if isinstance(outcome, BadInput):
@@ -687,6 +686,7 @@ class DataParallel(nn.Module):
         if self._listener is not None and self._progress.in_loop and not is_told_later:
             self._listener(outcome)
         self.last_step = _without(outcome, self._announced) if isinstance(outcome, Step) else None
+        self._guard.is_empty = self.last_step is not None and not (self.last_step.members or scaler)
         if isinstance(outcome, Step):
             self._note_own_files(outcome)
             if self.ring.name not in (*outcome.members, *outcome.skipped):

@@ -5,7 +5,7 @@
 - **Scripts.** With an epoch counter of the script's own, a collective at an epoch's top gets the first epoch's answer after a restart. An interrupt in
   `no_sync()`'s `finally` leaves syncing off. A random sampler overlaps the others after a restart. A lazy sampler's seek can pass `step_timeout`.
   After a fault, pruning, nested stages and a first `autograd.grad` in a replay raise.
-- **Training under random faults.** Now and then a step's buffers come from a batch that did not count. One run raised `CallMismatch` in a script that
+- **Training under random faults.** One run raised `CallMismatch` in a script that
   makes the same calls everywhere. In 2 of 4,000 simulated epochs, good batches were let go, and counted in `lost`.
 - **Integrations.** Lightning and Trainer lose batches at a run's end. `sum_of_the_punctual` estimates a count of tokens. A copy across an epoch's end
   needs a restart under Accelerate. One Lightning run in 24 raised `CallMismatch` after a copy.

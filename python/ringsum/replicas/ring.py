@@ -6,6 +6,7 @@ The exception is `is_current`, on which a save may depend.
 """
 
 import threading
+import weakref
 from collections.abc import Callable, Mapping
 from types import SimpleNamespace
 from typing import Any, TypeVar, cast
@@ -42,7 +43,9 @@ class SharedRing:
         self._rounds_known = 0
         self._were_current: dict[tuple[int, bool], bool] = {}
         self._judging = threading.Lock()
-        processes.answer = self._judge
+        # Its threads may outlive us, and the next model would then find this one's GradScaler.
+        judge = weakref.WeakMethod(self._judge)
+        processes.answer = lambda question: (alive := judge()) and alive(question)
 
         def start(_: object) -> dict[str, Any]:
             self._real = join()

@@ -21,7 +21,8 @@ end. A warm start from the middle of a loop with the very same stop is still a r
 ## Cost
 
 A script that extends a run from its optimizer alone must write `model.steps(model.step, stop)`. So must one that resumes from an
-older checkpoint, which lacks the new key `ringsum_stop`.
+older checkpoint, which lacks the new key `ringsum_stop`, and one that died after the checkpoint of its last step, or it exits 70.
+The differential test's seeds 18 and 82 met the first and the last of these, and its script now gives a start there.
 
 ## Attack
 

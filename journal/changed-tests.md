@@ -78,3 +78,17 @@ Times are the worst after the last arrival, over some 85,000 seeds of the rendez
 | 8bdef58: two planted bugs follow the code | As strict: both are caught. Every planted bug still matches its source after the merge. |
 | 084400f, f79355a: the simulator's refusals, collectives and test of healing | As strict, by reading: nothing is drawn for earlier seeds, and healing has one more condition. The new part counts any error of a collective but `StepAborted` as "forgotten", with no bound. |
 | abb74a9: the expected failure of overflowing residuals made to pass | Stricter for each job, but **12 seeds became 6**, in the fix's own commit. It has 12 again. |
+
+## The last changes
+
+Judged by someone who wrote none of them: the first by running it, and the rest by reading.
+
+| Change | Verdict |
+|---|---|
+| 009e813: the differential test's nanoGPT scripts give a start where they look like a warm start | **The test was wrong for the new rule.** With the old template, seed 18 is refused (saved at 18 of 18, then `steps(36)`) and seed 82 exits 70 (36 of 36, then `steps(36)`). Ringsum is shown the same by the warm starts that made too few steps (20 of 20, then 30 or 20), so it cannot serve both. Oracle, seeds, faults and limits are unchanged. Seeds 18, 82, 98, 150, 197, 315, 352 and 395 pass, none refused; in four a worker came too late, which the oracle allows. **Slightly narrower:** a worker that restarts into a running job with such a checkpoint now gives a start too, though it is not refused without one. And no script demands the two errors: the first has its own test, but I found none for seed 82's. |
+| 9d2ffb9: twelve jobs in the test of overflowing residuals | As strict as the expected failure was: 12 seeds, and more asked of each. The last line's "some job wrote off" has 12 chances, where it had 6. |
+| ad0019f: a bound for each kind of earlier run | Stricter: 24 s becomes 4, 7, 10 or 19 s, 648 s becomes 609 s, and a killed run keeps 7 s. |
+| c4e8607: `raises=` in the test of a forgotten run | Stricter: an ordinary exception no longer counts as the expected failure. |
+| a5c147b: `test_an_evicted_worker_that_finds_its_old_ring_dead_does_not_answer_alone` restored | Better than none, and it forbids the same wrong answer. But **weaker than the deleted one**, which also showed that the worker answers if it was not evicted. Any `ringsum.Error` passes, its own timeout of 1 s too, so nothing shows that the case was reached. |
+| 0a51d4a: a loop whose stop is counted from a step that only the optimizer gave | It only adds an assertion, which demands the refusal and its words. |
+| e5fc825: replicas of different sizes run the whole list | As strict as before a487a53: `["whole"]` again. It passed the one time that I ran it. |

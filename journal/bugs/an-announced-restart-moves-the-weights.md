@@ -11,3 +11,9 @@ optimizer from stepping looked at the ring's own members.
 **Test.** `test_a_step_that_only_announces_a_restart_moves_no_weight`.
 
 **Cost.** None.
+
+**Attack.** With one worker and the announcement forced as in the test, no weight moved under AdamW, fused AdamW, SGD with momentum, a
+closure or a disabled `GradScaler`, nor with announcements in a row and in the next epoch. Every other step moved them. No real restart was tried.
+
+**The weights still move** in such a step under an enabled `GradScaler`, and with a subclass of AdamW that has its own `step()`. Both are
+given the zeros, as in any step without members. `docs/pytorch.md` says so, but the README's known issues do not.

@@ -33,3 +33,7 @@ So did a script that only printed `model.step`, and so reading it no longer coun
 script with one `model.steps(stop)` for each epoch is now refused when it resumes at an epoch's end
 from its optimizer alone. Expected to fail:
 `test_a_script_with_a_loop_for_each_epoch_resumes_from_its_optimizer`.
+
+**Open,** from the review of the differential test's change: a job that died after the checkpoint of its last step, and resumes from its
+optimizer alone, exits 70 on every try until its script gives a start. It cannot be told from a warm start with the same stop. The README's
+known issues lack it, and I found no test of a stop that equals the saved step: `test_a_job_fails_if_a_warm_start_leaves_it_no_step` has a smaller one.

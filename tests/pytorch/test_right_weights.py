@@ -328,3 +328,20 @@ def test_the_call_at_an_old_epochs_end_enters_none_of_a_later_epochs(job, wrap):
     is_over.set()
     assert isinstance(error, ringsum.CallMismatch) and set(sums) == {100.0}
     [each.exception() for each in others]
+
+
+@pytest.mark.xfail(strict=True, raises=ringsum.Unfinished, reason="it looks like a warm start")
+def test_a_job_that_died_after_its_last_steps_checkpoint_ends_from_its_optimizer(wrap):
+    model, _ = wrap(saved=trained_optimizer(wrap, 2))
+    assert not [*model.steps(2)]
+    model.collectives.finish()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a scaler cannot do without .grad")
+def test_a_step_without_members_moves_nothing_under_a_scaler(wrap):
+    model, optimizer = wrap(scaler=(scaler := torch.amp.GradScaler("cpu", 2.0)))
+    before = copy.deepcopy(model.state_dict())
+    model._is_idle = True
+    scaler.scale(model(torch.randn(8, WIDTH)).sum()).backward()
+    scaler.step(optimizer)
+    torch.testing.assert_close(model.state_dict(), before, rtol=0, atol=0)

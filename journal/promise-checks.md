@@ -72,3 +72,22 @@ Two more came from the author of the `Loader`'s fixes. A resume must now begin i
 must be taken back, which is stricter, except for a worker that repeated the step after Ctrl-C: there either gradient passes, which is looser than the documents.
 
 The three rules that the PyTorch checker's author had loosened were left as they were.
+
+## 2027-01-05, again at bc85c33
+
+After the session's last fixes: 102 runs, 1,523 faults (747 of them in saves) and 18,947 steps, besides those of the `Loader` jobs. 1,778 checkpoints were
+read as they appeared. Seeds were drawn from 1541180 on. The checkers and their rules were the same, and nothing was rerun.
+
+No record had a wrong sum of gradients, a checkpoint that was lost or not what its name says, or an exit 0 without its result. **Four runs failed:**
+
+| seed | what happened | what it is |
+|---|---|---|
+| 1541340 (Accelerate), 1541344 (Fabric) | A frozen worker took a copy from a later epoch, and its next save raised `Unsupported`, blaming a correct script. The others went on. | That it needs a restart was known (P36). [The false error](bugs/a-copy-from-a-later-epoch-blames-the-script.md) is new, and open. |
+| 1541323 (`Loader`) | A validation lacked 30 of 120 samples: a worker was killed, and only the sum went on without it. | A wrong number, and a known issue (P81): a worker lost between the loop and its sum. The checker files that as known only after a step with members, and this step was refused. |
+| 1541225 (one run at a time) | The job never started, since the coordinator's port was in use. | The checker's fault: it picks a port, and frees it before the coordinator binds it. This run tested nothing. |
+
+The runs that passed met these again. One job ended aloud after its store forgot (X6). Streams and samplers of a script's own missed or repeated samples. Jobs that
+save under `is_leader` raised `Unfinished` once rank 0 had been away. Workers that came back at the job's end were told so, or waited out `join_timeout`. One replica said
+that it had closed its model, one worker raised `TooFarBehind`, and one more raised after a copy from a later epoch; their jobs finished. Some jobs left hidden folders behind.
+
+**No verdict changes.** The failures fall under P36, P81 and P83, which were broken already. What was not exercised before still was not.

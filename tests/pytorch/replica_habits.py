@@ -99,7 +99,9 @@ def first_processes_draw_one_sample_by_chance():
             train(model, optimizer, torch.full((1, WIDTH), [0.0, 1.0, 0.0, 2.0][rank]))
             once("went on")
 
-    assert run(script, **PATIENT) == [0, 0]
+    # Replicas that were refused in mid-step may find at their end that the job is unfinished.
+    codes = run(script, **PATIENT)
+    assert codes == [0, 0] if Path("went on").exists() else {*codes} <= {0, 70}
 
 
 def a_state_is_saved_right_in_any_order():

@@ -69,7 +69,7 @@ def test_a_folder_is_replaced_and_removed_whole(job, out, monkeypatch, can_excha
     for text in "123":
         job.each(groups, lambda g, t=text: g.save(folder_of(a=t, b=t), out / "last"))
         assert contents(out / "last") == {"a": text, "b": text}
-    assert len(contents(out)) == (1 if can_exchange else 2)
+    assert contents(out) == {"last": {"a": "3", "b": "3"}} and not (out / "last").is_symlink()
     job.each(groups, lambda group: group.remove([out / "last", out / "never" / "there"]))
     assert contents(out) == {}
 

@@ -9,9 +9,6 @@ from support import until
 from threaded_job import crash
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the old folder goes before the link is in its place"
-)
 def test_a_confirmed_folder_never_leaves_its_name_where_folders_cannot_be_exchanged(
     job, tmp_path, monkeypatch
 ):

@@ -18,6 +18,9 @@ from contextlib import suppress
 from pathlib import Path
 from typing import TypeVar
 
+from ringsum import switches
+from ringsum.switches import Switch, is_folder
+
 T = TypeVar("T")
 
 _AT_FDCWD, _RENAME_EXCHANGE = -100, 2
@@ -54,7 +57,7 @@ class Draft:
         return [token for token in found if token and token != self._token]
 
     def sync(self) -> None:
-        if not os.path.lexists(self.new) or (_is_folder(self.new) and not os.listdir(self.new)):
+        if not os.path.lexists(self.new) or (is_folder(self.new) and not os.listdir(self.new)):
             raise FileNotFoundError(
                 f"nothing was written at {self.new}. The function must write at exactly the path "
                 "that it is given, on whichever rank it is called"
@@ -79,8 +82,8 @@ class Draft:
     def check_nothing_is_lost(self) -> None:
         """A folder may hold more than an earlier save, such as all the run's checkpoints."""
         for source, target in self._moves():
-            is_swap = _is_folder(source) and target.is_dir()
-            lost = {*os.listdir(target)} - {*os.listdir(source)} if is_swap else set()
+            is_swap = is_folder(source) and target.is_dir()
+            lost = {*dict(switches.entries(target))} - {*os.listdir(source)} if is_swap else set()
             if more := sorted(each for each in lost if not _token_in(each, target.name, "draft")):
                 raise FileExistsError(
                     f"{target} holds {', '.join(more[:3])}, which the new folder lacks. Save "
@@ -100,9 +103,13 @@ class Draft:
         return moved
 
     def publish(self) -> None:
-        for source, target in self._moves():
+        if self._merge and self.path.is_dir():
+            self._switch(self.path).settle_earlier()
+        if len(moves := self._moves()) > 1:
+            return self._switch(self.path).replace(self.whole, os.listdir(self.whole))
+        for source, target in moves:
             kept = _kept_for(target)
-            if _is_folder(source) and target.is_dir():
+            if is_folder(source) and target.is_dir():
                 self._swap(source, target)
             else:
                 source.replace(target)
@@ -121,18 +128,22 @@ class Draft:
         return [(self.whole, self.path)]
 
     def _swap(self, source: Path, target: Path) -> None:
-        """Where two folders cannot be exchanged, as on NFS, the name becomes a link."""
+        """Where names cannot be exchanged, as on NFS, a folder stays one, and so does a link."""
         if _exchange(source, target):
             return
+        if is_folder(target):
+            (switch := self._switch(target)).settle_earlier()
+            return switch.replace(source, [*os.listdir(source), *os.listdir(target)])
         kept, link = (
             target.with_name(_hidden(target.name, self._token, "kept")),
             self.folder / "link",
         )
         link.symlink_to(kept.name)
         source.rename(kept)
-        if _is_folder(target):
-            self._take(target)
         link.replace(target)
+
+    def _switch(self, folder: Path) -> Switch:
+        return Switch(folder, self.folder, _sync)
 
     def _take(self, path: Path | None) -> None:
         """It is deleted with this attempt's folder, so no name ever stands for half of it."""
@@ -194,10 +205,6 @@ def _entries(folder: Path) -> list[str]:
     with suppress(FileNotFoundError, NotADirectoryError, PermissionError):
         return os.listdir(folder)
     return []
-
-
-def _is_folder(path: Path) -> bool:
-    return path.is_dir() and not path.is_symlink()
 
 
 def _is_open(path: Path) -> bool:

@@ -17,7 +17,7 @@ from typing import NamedTuple
 import torch
 import torch.distributed as dist
 
-from ringsum import Saved
+from ringsum import Saved, switches
 from ringsum.integrations.job import STATE_FILE, Job, overriding
 
 _SENT_BYTES = 1 << 25
@@ -81,7 +81,7 @@ def alone() -> Iterator[None]:
 
 
 def cannot_be_replaced(path: str) -> bool:
-    """Whether the folder is more than a checkpoint, so that the files go into it one by one."""
+    """Whether the folder is more than a checkpoint, so that the files are merged into it."""
     if not (folder := Path(path).resolve()).is_dir():
         return False
     is_fixed = folder.is_mount() or folder == Path.cwd() or not os.access(folder.parent, os.W_OK)
@@ -135,8 +135,8 @@ def _split(folder: Path, room: int) -> tuple[dict[str, bytes], list[str]]:
 
 def _keep_the_rest(old: Path, new: Path) -> None:
     """As when files are written over an old folder's, but in one step."""
-    for entry in old.iterdir():
-        target = new / entry.name
+    for name, entry in switches.entries(old):
+        target = new / name
         if entry.is_dir() and not entry.is_symlink():
             if not target.is_file():
                 target.mkdir(exist_ok=True)

@@ -1,0 +1,158 @@
+"""Changes several files of a folder in one step, though the folder itself must stay where it is.
+
+Hard links to the old files and to the new ones go into a hidden folder inside it, the switch. Each
+name that will change becomes a link through the switch's `current`, which points to the old files.
+One rename points that to the new ones. Then each link is replaced by the file that it stands for.
+
+    weights -> .ringsum-*.switch/current/0        .ringsum-*.switch/current -> old, and then new
+
+So wherever the whole job dies, the names read as one save, and the next save tidies up. Every
+change is a rename into or out of the writer's `draft` folder, and so is fenced with it.
+"""
+
+import json
+import os
+import re
+import secrets
+import shutil
+from collections.abc import Callable, Iterable, Iterator
+from pathlib import Path
+from typing import NamedTuple
+
+_SWITCH = re.compile(r"\.ringsum-\w+\.switch")
+_DRAFT = re.compile(r"\.ringsum-\w+-\w+\.draft")
+
+
+class _Tree(NamedTuple):
+    """Paths from the folder that changes, outer ones first. A link counts as a file."""
+
+    files: list[str]
+    folders: list[str]
+
+
+class Switch:
+    def __init__(self, folder: Path, draft: Path, sync: Callable[[Path], None]) -> None:
+        self._folder, self._draft, self._sync = folder, draft, sync
+
+    def replace(self, source: Path, names: Iterable[str]) -> None:
+        """Each of `names` in the folder becomes what it is in `source`, which stays whole."""
+        names = sorted(name for name in {*names} if not _DRAFT.fullmatch(name))
+        old, new = _tree(self._folder, names), _tree(source, names)
+        if clash := {*old.files} & {*new.folders} | {*old.folders} & {*new.files}:
+            raise FileExistsError(
+                f"{self._folder / min(clash)} is a folder in one save, and a file or a link in the "
+                "other. Remove it, or save under another name"
+            )
+        files, switch = sorted({*old.files, *new.files}), self._new_switch()
+        built = self._draft / switch.name
+        built.mkdir()
+        for side, root, tree in (("old", self._folder, old), ("new", source, new)):
+            self._fill(built / side, root, files, {*tree.files})
+        spare = {"old": {*new.folders} - {*old.folders}, "new": {*old.folders} - {*new.folders}}
+        plan = {"files": files, **{side: sorted(folders) for side, folders in spare.items()}}
+        (built / "plan").write_text(json.dumps(plan))
+        (built / "current").symlink_to("old")
+        self._sync_all([built / "plan", built])
+        built.rename(switch)
+        self._sync(self._folder)
+
+        for name in sorted(spare["old"]):
+            (empty := self._scratch()).mkdir()
+            empty.rename(self._folder / name)
+        for number, name in enumerate(files):
+            self._point(self._folder / name, _through(switch, number, name))
+        self._sync_all({(self._folder / name).parent for name in (*files, *spare["old"])})
+        self._point(switch / "current", "new")
+        self._sync(switch)
+        self._settle(switch)
+
+    def settle_earlier(self) -> None:
+        """Only once their writers are fenced. What the names read as does not change."""
+        for name in filter(_SWITCH.fullmatch, os.listdir(self._folder)):
+            self._settle(self._folder / name)
+
+    def _fill(self, side: Path, root: Path, files: list[str], present: set[str]) -> None:
+        side.mkdir()
+        for number, name in enumerate(files):
+            if name in present:
+                self._link(root / name, side / f"{number}.as-it-is")
+                # A link of the script's own must lead to the same place from in here.
+                own = os.readlink(root / name) if (root / name).is_symlink() else None
+                lead = f"{number}.as-it-is" if own is None else Path("../..", name).parent / own
+                (side / str(number)).symlink_to(lead)
+        self._sync(side)
+
+    def _settle(self, switch: Path) -> None:
+        plan, side = json.loads((switch / "plan").read_text()), os.readlink(switch / "current")
+        for number, name in enumerate(plan["files"]):
+            path, file = self._folder / name, switch / side / f"{number}.as-it-is"
+            if path.is_symlink() and os.readlink(path) == _through(switch, number, name):
+                if os.path.lexists(file):
+                    self._link(file, scratch := self._scratch())
+                    scratch.replace(path)
+                else:
+                    path.rename(self._scratch())
+        for path in (self._folder / name for name in reversed(plan[side])):
+            if is_folder(path) and not os.listdir(path):
+                path.rename(self._scratch())
+        parents = {(self._folder / name).parent for name in (*plan["files"], *plan[side])}
+        self._sync_all(filter(Path.is_dir, parents))
+        switch.rename(self._scratch())
+
+    def _point(self, path: Path, to: str) -> None:
+        (link := self._scratch()).symlink_to(to)
+        link.replace(path)
+
+    def _link(self, source: Path, target: Path) -> None:
+        try:
+            os.link(source, target, follow_symlinks=False)
+        except OSError:  # Some file systems have no hard links.
+            shutil.copy2(source, target, follow_symlinks=False)
+            if not target.is_symlink():
+                self._sync(target)
+
+    def _sync_all(self, paths: Iterable[Path]) -> None:
+        for path in paths:
+            self._sync(path)
+
+    def _new_switch(self) -> Path:
+        return self._folder / f".ringsum-{secrets.token_hex(8)}.switch"
+
+    def _scratch(self) -> Path:
+        return self._draft / secrets.token_hex(8)
+
+
+def entries(folder: Path) -> Iterator[tuple[str, Path]]:
+    """What a folder holds, and where that lies, as if every switch in it had been settled."""
+    for path in folder.iterdir():
+        lead = Path(os.readlink(path) if path.is_symlink() else "").parts
+        if len(lead) > 2 and _SWITCH.fullmatch(lead[-3]):
+            if os.path.lexists(file := Path(folder, *lead[:-1], f"{lead[-1]}.as-it-is")):
+                yield path.name, file
+        elif not _SWITCH.fullmatch(path.name) and not _is_only_a_switchs(path):
+            yield path.name, path
+
+
+def is_folder(path: Path) -> bool:
+    return path.is_dir() and not path.is_symlink()
+
+
+def _is_only_a_switchs(path: Path) -> bool:
+    """A folder that holds nothing but links to what the current save lacks."""
+    return is_folder(path) and bool(os.listdir(path)) and not any(entries(path))
+
+
+def _through(switch: Path, number: int, name: str) -> str:
+    return "../" * name.count("/") + f"{switch.name}/current/{number}"
+
+
+def _tree(root: Path, names: Iterable[str]) -> _Tree:
+    tree = _Tree([], [])
+    for name in names:
+        if is_folder(path := root / name):
+            inner = _tree(root, [f"{name}/{each}" for each in sorted(os.listdir(path))])
+            tree.folders.extend([name, *inner.folders])
+            tree.files.extend(inner.files)
+        elif os.path.lexists(path):
+            tree.files.append(name)
+    return tree

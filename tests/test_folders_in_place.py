@@ -1,0 +1,141 @@
+"""A folder that cannot be exchanged reads as one save, wherever the whole job dies."""
+
+import errno
+import itertools
+import os
+from pathlib import Path
+
+import pytest
+from ringsum import drafts
+from ringsum.drafts import Draft
+
+OLD = {"a": "1", "b": "1", "alias": Path("a"), "sub/c": "1", "sub/in/old/d": "1"}
+NEW = {"a": "2", "b": "2", "alias": Path("b"), "sub/c": "2", "sub/in/new/e": "2", "more/f": "2"}
+NEXT = {name: "3" if isinstance(text, str) else text for name, text in NEW.items()}
+
+
+class Killed(BaseException):
+    pass
+
+
+def fill(folder, files):
+    for name, text in files.items():
+        (path := folder / name).parent.mkdir(parents=True, exist_ok=True)
+        path.symlink_to(text) if isinstance(text, Path) else path.write_text(text)
+
+
+def read(files):
+    return {name: files[str(v)] if isinstance(v, Path) else v for name, v in files.items()}
+
+
+def as_a_script_reads(folder):
+    paths = {str(path.relative_to(folder)): path for path in folder.rglob("*")}
+    return {name: p.read_text() for name, p in paths.items() if p.is_file() and "." not in name}
+
+
+def as_it_lies(folder):
+    """With hidden entries and empty folders."""
+    ends = (p for p in folder.rglob("*") if p.is_symlink() or p.is_file() or not os.listdir(p))
+    return {
+        str(p.relative_to(folder)): p.readlink() if p.is_symlink() else p.read_text() for p in ends
+    }
+
+
+def prepared(path, files, merge):
+    draft = Draft(str(path), drafts.new_token(), merge=merge, inside=merge)
+    earlier = draft.open()
+    fill(draft.new, files)
+    draft.seal()
+    draft.check_nothing_is_lost()
+    return draft, draft.fence(earlier)
+
+
+def save(path, files, merge):
+    draft, fenced = prepared(path, files, merge)
+    draft.publish()
+    drafts.delete([*fenced, draft.folder])
+
+
+def is_killed(draft, renames):
+    left = iter(range(renames))
+
+    def unless_dead(rename):
+        def call(*paths):
+            if next(left, None) is None:
+                raise Killed
+            return rename(*paths)
+
+        return call
+
+    with pytest.MonkeyPatch.context() as patch:
+        for name in ("rename", "replace"):
+            patch.setattr(Path, name, unless_dead(getattr(Path, name)))
+        try:
+            draft.publish()
+        except Killed:
+            return True
+    return False
+
+
+@pytest.fixture(autouse=True)
+def as_on_nfs(monkeypatch):
+    monkeypatch.setattr(drafts, "_exchange", lambda *_: False)
+    monkeypatch.setattr(os, "fsync", lambda _: None)
+
+
+def no_hard_links(*_, **__):
+    raise OSError(errno.EPERM, "no hard links")
+
+
+@pytest.mark.parametrize("has_hard_links", [True, False])
+@pytest.mark.parametrize("merge", [True, False])
+def test_two_deaths_at_any_renames_leave_one_save_and_the_next_tidies_up(
+    tmp_path, monkeypatch, merge, has_hard_links
+):
+    if not has_hard_links:
+        monkeypatch.setattr(os, "link", no_hard_links)
+    rest = {"log": "kept", "checkpoint/weights": "kept"} if merge else {}
+    for renames in itertools.count():
+        fill(path := tmp_path / str(renames) / "last", OLD | rest)
+        was_killed = is_killed(prepared(path, NEW, merge)[0], renames)
+        first = as_a_script_reads(path)
+        assert first in (read(OLD | rest), read(NEW | rest))
+        is_killed(prepared(path, NEXT, merge)[0], renames * 7 % 40)
+        assert as_a_script_reads(path) in (first, read(NEXT | rest))
+        save(path, NEXT, merge)
+        assert as_it_lies(path) == NEXT | rest and os.listdir(path.parent) == ["last"]
+        if not was_killed:
+            break
+    assert first == read(NEW | rest) and renames > 10
+
+
+def test_a_save_that_never_took_effect_does_not_bar_one_of_the_old_names(tmp_path):
+    fill(path := tmp_path / "last", OLD)
+    assert is_killed(prepared(path, NEW, False)[0], 10)
+    assert (path / "more" / "f").is_symlink() and as_a_script_reads(path) == read(OLD)
+    save(path, OLD, False)
+    assert as_it_lies(path) == OLD
+
+
+def test_a_merge_leaves_an_open_log_in_use(tmp_path):
+    with (tmp_path / "log").open("w") as log:
+        save(tmp_path, OLD, True)
+        save(tmp_path, NEW, True)
+        log.write("later")
+    assert as_it_lies(tmp_path) == NEW | {"log": "later"}
+
+
+def test_a_name_that_is_the_scripts_link_is_replaced_and_what_it_led_to_stays(tmp_path):
+    fill(tmp_path / "epoch", OLD)
+    (path := tmp_path / "last").symlink_to("epoch")
+    for files in (NEW, NEXT):
+        save(path, files, False)
+        assert as_it_lies(path.resolve()) == files and as_it_lies(tmp_path / "epoch") == OLD
+    assert len(os.listdir(tmp_path)) == 3
+
+
+def test_a_file_does_not_take_a_folders_place(tmp_path):
+    fill(tmp_path, OLD)
+    with pytest.raises(FileExistsError, match="sub is a folder in one save"):
+        save(tmp_path, {"a": "2", "sub": "2"}, True)
+    assert as_a_script_reads(tmp_path) == read(OLD)

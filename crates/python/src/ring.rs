@@ -293,6 +293,7 @@ impl Ring {
     }
 
     fn close(&self, py: Python<'_>, finished: bool) {
+        crate::exit::watch_exit_code();
         py.detach(|| self.ring.close_as(finished));
     }
 

@@ -31,6 +31,8 @@ pub struct RunNote {
     pub closed: Vec<Incarnation>,
     /// The members that closed at `round` on their way to an error.
     pub failed: Vec<Incarnation>,
+    /// One that closed at `round` has since exited with an error.
+    pub has_error: bool,
     /// The first round at which a script took a checkpoint, or 0 if one is known to be on a disk.
     pub checkpoint: Option<u64>,
 }
@@ -40,6 +42,7 @@ impl RunNote {
     pub fn reach(&mut self, round: u64) {
         if round > self.round {
             (self.round, self.closed, self.failed) = (round, Vec::new(), Vec::new());
+            self.has_error = false;
         }
     }
 
@@ -55,6 +58,11 @@ impl RunNote {
         if round == self.round && !self.failed.contains(&member) {
             self.failed.push(member);
         }
+    }
+
+    /// It changes nothing in the note of a run that has gone on, or in a new one.
+    pub fn exit_with_error(&mut self, round: u64) {
+        self.has_error |= round == self.round && round > 0;
     }
 
     pub fn add_checkpoint(&mut self, round: u64) {
@@ -162,7 +170,8 @@ impl LastRun {
 
     /// Whether it leaves a checkpoint that a run from step 0 would overwrite.
     pub fn must_be_resumed(&self) -> bool {
-        let is_finished = self.note.is_closing(&self.view) && self.note.round > 0;
+        let is_finished =
+            self.note.is_closing(&self.view) && self.note.round > 0 && !self.note.has_error;
         let has_checkpoint = self.note.run == self.view.run && self.note.checkpoint.is_some();
         !is_finished && (has_checkpoint || self.view.must_resume)
     }

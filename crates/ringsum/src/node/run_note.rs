@@ -133,6 +133,9 @@ impl Node {
         if !is_member {
             return;
         }
+        if finished {
+            crate::last_close::remember(&self.config, run, round);
+        }
         let (done, ended) = channel::<()>();
         self.spawn(|node| async move {
             let amend = if finished { RunNote::close } else { RunNote::fail };

@@ -14,6 +14,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 import ringsum
+from ringsum import drafts
 from threaded_job import Job, crash
 
 SHAPES = {"w": (8,)}
@@ -94,6 +95,43 @@ def test_a_job_that_dies_in_its_first_save_starts_again_and_in_its_second_must_r
         run(dies_in=1)
 
 
+@pytest.mark.parametrize("is_renamed", [False, True])
+def test_a_first_save_must_be_resumed_from_once_it_is_in_place_and_no_sooner(
+    job: Job, tmp_path: Path, monkeypatch: pytest.MonkeyPatch, is_renamed: bool
+) -> None:
+    (ring,) = job.found(1, SHAPES)
+    calls = ringsum.Collectives(ring)
+    call = calls._call
+
+    def die(*_: object) -> None:
+        crash(ring)
+        raise KeyboardInterrupt
+
+    if is_renamed:
+        monkeypatch.setattr(calls, "_call", lambda *a: (die if "(rename)" in a[1] else call)(*a))
+    else:
+        monkeypatch.setattr(drafts.Draft, "publish", die)
+    step(job, [ring])
+    ring.state_dict()
+    with pytest.raises(KeyboardInterrupt):
+        calls.save(lambda path: Path(path).touch(), tmp_path / "checkpoint")
+    [error] = job.errors(job.found(1, SHAPES), lambda ring: ring.allreduce(ONES))
+    assert (tmp_path / "checkpoint").exists() == is_renamed
+    assert "would start from step 0" in str(error) if is_renamed else error is None
+
+
+def test_a_script_that_dies_straight_after_its_own_first_checkpoint_must_resume(
+    job: Job, tmp_path: Path
+) -> None:
+    """It makes the same calls as one that dies in that checkpoint."""
+    (ring,) = job.found(1, SHAPES)
+    step(job, [ring])
+    (tmp_path / "checkpoint").write_text(str(ring.state_dict()))
+    crash(ring)
+    with pytest.raises(ringsum.Error, match="would start from step 0"):
+        step(job, job.found(1, SHAPES))
+
+
 def test_a_worker_that_is_catching_up_is_told_that_the_job_has_failed(job: Job) -> None:
     def fail(ring: ringsum.Ring) -> None:
         with contextlib.suppress(MemoryError), contextlib.closing(ring):
@@ -166,15 +204,30 @@ sys.exit(3)
 """
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="Python does not tell an exit handler the exit code"
-)
 def test_a_run_that_ends_by_sys_exit_with_an_error_has_not_finished(job: Job) -> None:
     command = [sys.executable, "-c", GIVES_UP, job.coordinator.url, str(job.state_dir)]
     with pytest.raises(subprocess.CalledProcessError, match="exit status 3"):
         subprocess.run(command, check=True)
     [error] = job.errors(job.found(1, SHAPES), lambda ring: ring.allreduce(ONES))
     assert "would start from step 0" in str(error)
+
+
+@pytest.mark.parametrize(
+    ("ending", "has_finished"),
+    [
+        ("ring.close(); raise SystemExit('no luck')", False),
+        ("sys.exit(0)", True),
+        ("ring.close(); os.wait() if os.fork() else sys.exit(3)", True),
+    ],
+)
+def test_a_run_has_finished_only_if_its_own_process_exits_0(
+    job: Job, ending: str, has_finished: bool
+) -> None:
+    script = GIVES_UP.replace("sys.exit(3)", f"import os; {ending}")
+    command = [sys.executable, "-c", script, job.coordinator.url, str(job.state_dir)]
+    assert (subprocess.run(command).returncode == 0) == has_finished
+    [error] = job.errors(job.found(1, SHAPES), lambda ring: ring.allreduce(ONES))
+    assert error is None if has_finished else "would start from step 0" in str(error)
 
 
 @contextlib.contextmanager

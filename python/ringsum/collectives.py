@@ -14,6 +14,7 @@ import zlib
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass, replace
+from pathlib import Path
 from typing import Any, Concatenate, ParamSpec, TypeVar
 
 import numpy as np
@@ -78,7 +79,8 @@ def _repeatable(
 ) -> "Callable[Concatenate[Collectives, P], T]":
     """After an exception, even once it has its answer, the next call is this same collective.
 
-    An error that every caller raises is an answer like any other.
+    An error that every caller raises is an answer like any other. Any call may follow a save
+    that the script has interrupted.
     """
 
     @functools.wraps(method)
@@ -95,6 +97,8 @@ def _repeatable(
                 "the function that a save is given runs on one worker, and so can make no "
                 "collective. Take what needs the others before the save"
             )
+        is_save = method.__name__ == "save"
+        self._end_interrupted_save((args[1:] or [kwargs.get("path")])[0] if is_save else None)
         before = self._locate(), self._set_up.cursor
         try:
             return method(self, *args, **kwargs)
@@ -148,6 +152,8 @@ class Collectives:
         self._astray: str | None = None
         self._unanswered: dict[tuple[int, int | None], bytes] = {}
         """The call that was given up, by round and index. Its contribution may yet count."""
+        self._interrupted: tuple[int, str, Callable[[], None]] | None = None
+        """A save's round and path, and what makes the rest of its calls."""
         self._known: set[str] = set()
         self._logged_missing: tuple[str, ...] = ()
         self._start()
@@ -342,20 +348,17 @@ class Collectives:
         self._saved_in = self._place.round
         if is_result:
             self._has_result, self._has_lost_result = False, True
-        saved = saving.save(self, write, path, remove, merge, is_doubtful)
-        if is_result:
-            self._has_result, self._has_lost_result = bool(saved.writer), False
-        try:
-            removed = saved.removed and saving.remove(self, saved.removed, saved.path)
-        except SaveFailed as error:
-            logger.warning("%s. %s is saved all the same", error, saved.path)
-            removed = ()
-        return replace(saved, removed=removed)
+
+        def on_saved(saved: Saved) -> None:
+            if is_result:
+                self._has_result, self._has_lost_result = bool(saved.writer), False
+
+        return saving.save(self, write, path, remove, merge, is_doubtful, on_saved)
 
     @_repeatable
     def remove(self, paths: Iterable[PathLike]) -> tuple[str, ...]:
         """All call it. Removes the files and folders that most name, and returns those."""
-        return saving.remove(self, paths, None)
+        return saving.remove(self, paths)
 
     def declare_result(self) -> None:
         """Says that the job's result is safe, so that it succeeds whatever becomes of rank 0."""
@@ -475,7 +478,10 @@ class Collectives:
             return self._set_up.recall(kind, site, timeout)
         wait = Wait(for_behind, timeout, self.quorum_timeout, give_up_after)
         answer = self._ask(ring, kind, site, data, wait)
-        self._check_kind(kind, answer, wait)
+        if _is_premature(answer) and not for_behind and give_up_after is None:
+            answer = self._ask(ring, kind, site, data, wait._replace(for_behind=True))
+        if not (_is_premature(answer) and give_up_after):  # One that polls asks again itself.
+            self._check_kind(kind, answer, wait)
         if self._place.round == 0 or self._is_pinned:
             self._set_up.record(replace(answer, is_in_loop=self._place.since_top is not None))
         return answer
@@ -500,6 +506,29 @@ class Collectives:
             )
         self.members = tuple(answer.parts)
         return answer.parts
+
+    @contextmanager
+    def _may_be_interrupted(self, path: str, withdraw: Callable[[], None]) -> Iterator[None]:
+        try:
+            yield
+        except BaseException as error:
+            if not isinstance(error, Error):
+                self._interrupted = self._place.round, path, withdraw
+            raise
+
+    def _end_interrupted_save(self, next_path: Any) -> None:
+        """Its first calls are on record, and other workers may be waiting in the rest."""
+        if self._interrupted is None:
+            return
+        (round, path, withdraw), self._interrupted = self._interrupted, None
+        before = self._locate(), self._set_up.cursor
+        if round == self._place.round and not (next_path and Path(next_path) == Path(path)):
+            try:
+                with self._may_be_interrupted(path, withdraw):
+                    withdraw()
+            finally:
+                if self._interrupted is not None:
+                    self._place, self._set_up.cursor = before
 
     def _on_first(self, work: Callable[[], T]) -> T:
         """Where a worker is several processes, the first does it, and all get the result."""
@@ -634,6 +663,12 @@ class Collectives:
         array = np.asarray(values)
         gathered = self.gather_bytes(_encode(array), f"{verb} of {array.dtype}{list(array.shape)}")
         return [*map(_decode, gathered.values())]
+
+
+def _is_premature(answer: Answer) -> bool:
+    """No member had come to the call, as when an evicted worker asks those that were skipped."""
+    is_awaited = bool(answer.that_are("late", "behind"))
+    return is_awaited and not (answer.parts or answer.that_are("passed"))
 
 
 def _add(parts: list[NDArray[Any]], dtype: DTypeLike) -> NDArray[Any]:

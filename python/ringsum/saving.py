@@ -15,7 +15,8 @@ import pickle
 import socket
 from collections import Counter
 from collections.abc import Callable, Iterable, Sequence
-from dataclasses import dataclass
+from contextlib import suppress
+from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, NamedTuple
 
@@ -53,7 +54,7 @@ class _Offer(NamedTuple):
     token: str
     """It tells a process from an earlier one of the same name, whose answers it may hear."""
     rank: tuple[bool, ...]
-    """The lowest writes."""
+    """The lowest writes. The first says that it will not."""
     host: str
     timeout: float
     remove: tuple[str, ...]
@@ -77,6 +78,8 @@ class _Change:
         self.cause: Exception | None = None
         self.is_repeat = False
         """An earlier attempt was told to go ahead, and may have."""
+        self.is_withdrawn = False
+        """The script has given it up. This worker only sees it through for any that have not."""
 
     def prepare(self, token: str, remove: Sequence[str]) -> Any:
         raise NotImplementedError
@@ -84,9 +87,8 @@ class _Change:
     def apply(self, draft: Draft) -> None:
         raise NotImplementedError
 
-    def go_ahead(self) -> None:
-        """On every worker, once all know that the draft is whole."""
-        self.is_repeat = True
+    def note_applied(self) -> None:
+        """On the writer before it says that the change is made, and on the rest once it has."""
 
     def commit(self, earlier: Sequence[str]) -> None:
         """What was listed before an agreement that we had a part in cannot be a later attempt's."""
@@ -99,6 +101,7 @@ class _Change:
 
         self.on_first(work)
         self.kept = None
+        self.note_applied()
 
     def give_up(self, earlier: Sequence[str]) -> None:
         """Once all know of our failure. Half-written drafts may be what has filled the disk."""
@@ -160,8 +163,7 @@ class _Write(_Change):
             self.on_first(draft.check_nothing_is_lost)
         return value
 
-    def go_ahead(self) -> None:
-        super().go_ahead()
+    def note_applied(self) -> None:
         if (ring := self.calls._set_up.ring) is not None:
             ring._end_draft(is_whole=True)
 
@@ -206,20 +208,41 @@ def save(
     remove: Iterable[PathLike],
     merge: bool,
     is_doubtful: bool,
+    on_saved: Callable[[Saved], None],
 ) -> Saved:
-    """Returns in `removed` the names that are agreed, and yet to be removed."""
+    """`on_saved` is called once the save is confirmed, and before anything is removed."""
     path, names, ring = str(Path(path)), _names(remove), calls._set_up.ring
-    if ring is not None:
-        ring._begin_draft()
-    try:
-        return _agree(_Write(calls, write, path, merge), path, names, is_doubtful)
-    finally:
+    with calls._may_be_interrupted(path, lambda: withdraw(calls, path, names)):
         if ring is not None:
-            ring._end_draft(is_whole=False)
+            ring._begin_draft()
+        try:
+            saved = _agree(_Write(calls, write, path, merge), path, names, is_doubtful)
+        finally:
+            if ring is not None:
+                ring._end_draft(is_whole=False)
+        on_saved(saved)
+        try:
+            return replace(saved, removed=saved.removed and _remove(calls, saved.removed, path))
+        except SaveFailed as error:
+            logger.warning("%s. %s is saved all the same", error, path)
+            return replace(saved, removed=())
 
 
-def remove(calls: "Collectives", paths: Iterable[PathLike], spared: str | None) -> tuple[str, ...]:
-    return _agree(_Removal(calls, spared), "", _names(paths), False).value or ()
+def withdraw(calls: "Collectives", path: str, names: tuple[str, ...]) -> None:
+    """Makes the calls that are left of a save that was interrupted, and writes nothing."""
+    change = _Change(calls, f"save of {path}")
+    change.is_withdrawn = True
+    with suppress(SaveFailed):
+        if removed := _agree(change, path, names, False).removed:
+            _remove(calls, removed, path)
+
+
+def remove(calls: "Collectives", paths: Iterable[PathLike]) -> tuple[str, ...]:
+    return _remove(calls, _names(paths), None)
+
+
+def _remove(calls: "Collectives", names: tuple[str, ...], spared: str | None) -> tuple[str, ...]:
+    return _agree(_Removal(calls, spared), "", names, False).value or ()
 
 
 def _names(paths: Iterable[PathLike]) -> tuple[str, ...]:
@@ -236,13 +259,16 @@ def _agree(change: _Change, path: str, remove: tuple[str, ...], is_doubtful: boo
     while True:
         ours = calls._on_first(drafts.new_token)
         is_new = calls._set_up.ring is not None and calls._set_up.ring.joined_late
-        rank = is_doubtful, is_new, calls._leader() != calls._worker
+        rank = change.is_withdrawn, is_doubtful, is_new, calls._leader() != calls._worker
         offer = _Offer(ours, rank, socket.gethostname(), calls.timeout, remove)
         parts = calls._begin_change(pickle.dumps(tuple(offer)), change.what)
         if parts is None:
             return Saved(path)
         offers = {name: _Offer(*pickle.loads(part)) for name, part in parts.items()}
         writer = min(offers, key=lambda name: offers[name].rank)
+        if offers[writer].rank[0]:
+            why = "every worker that could have written it was interrupted"
+            raise SaveFailed(f"{calls.name}: the {change.what} failed: {why}", (writer,), None)
         votes = Counter(name for each in offers.values() for name in each.remove)
         remove = tuple(sorted(name for name in votes if 2 * votes[name] > len(offers)))
         attempt = _Attempt(change, writer, offers[writer], offers[writer].token == ours)
@@ -268,8 +294,9 @@ class _Attempt:
             if prepared is not None and prepared.failure and self.is_ours:
                 change.give_up(earlier)
             if self._has_succeeded(prepared):
-                change.go_ahead()
+                change.is_repeat = True
                 if self._has_succeeded(self._stage("rename", lambda: change.commit(earlier))):
+                    change.note_applied()
                     return prepared
         except Error as error:
             if change.kept and os.path.lexists(change.kept) and not isinstance(error, SaveFailed):
@@ -305,7 +332,7 @@ class _Attempt:
         # The first wait is for the level workers. One that misses it counts as behind from then on.
         kind, timeout = f"{change.what} ({stage})", self.offer.timeout
         poll, waited = min(_POLL_SECONDS, timeout), 0
-        answer = calls._call(data, kind, False, timeout)
+        answer = calls._call(data, kind, False, timeout, timeout)
         while self.writer in answer.that_are("late", "behind"):
             if waited >= math.ceil(timeout / poll):
                 raise CollectiveTimeout(

@@ -14,7 +14,6 @@ from torch.amp.grad_scaler import GradScaler
 from torch.futures import Future
 from torch.nn.parallel import DistributedDataParallel
 from torch.optim import Optimizer
-from torch.optim.optimizer import register_optimizer_step_post_hook
 
 from ringsum.collectives import Collectives
 from ringsum.saving import PathLike, Saved
@@ -28,6 +27,7 @@ from ringsum.torch.overflows import note_overflow
 from ringsum.torch.private import GradBucket
 from ringsum.torch.progress import has_gradient
 from ringsum.torch.support import Unsupported
+from ringsum.torch.updates import after_any_update
 from ringsum.torch.widths import choose_bits, choose_tuning, watch_optimizers, widths_of
 from ringsum.torch.writing import writer_of
 
@@ -86,7 +86,7 @@ class HookState:
         self._collectives = Collectives(self.ring)
         self._collectives.quorum_timeout = quorum_timeout
         self._update = _Update(parameters.values())
-        weakref.finalize(self, register_optimizer_step_post_hook(self._update.note).remove)
+        weakref.finalize(self, after_any_update.add(self._update.note).remove)
         self.ringsum_state = RingsumState(self.ring, model.module, None, self._update.is_due)
         self.last_step: Step | None = None
 
@@ -177,7 +177,7 @@ class _Update:
         self.has_gradients = False
         self._parameters = set(parameters)
 
-    def note(self, optimizer: Optimizer, *_: object) -> None:
+    def note(self, optimizer: Optimizer) -> None:
         if any(p in self._parameters for group in optimizer.param_groups for p in group["params"]):
             self.has_gradients = False
 

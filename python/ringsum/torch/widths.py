@@ -8,10 +8,10 @@ from typing import Any
 
 from torch import Tensor
 from torch.optim import Optimizer
-from torch.optim.optimizer import register_optimizer_step_pre_hook
 from torch.utils.hooks import RemovableHandle
 
 from ringsum.settings import resolve_width
+from ringsum.torch.updates import before_any_update
 from ringsum.widths import LION_TUNING, MUON_BITS, RELATIVE_STEP_BITS, is_compression_off
 
 logger = logging.getLogger("ringsum")
@@ -75,14 +75,14 @@ def watch_optimizers(widths: Mapping[Tensor, int]) -> RemovableHandle:
     """For a ring that was not told its optimizers: judges each when it first updates `widths`."""
     seen: set[type] = set()
 
-    def before_step(optimizer: Optimizer, *_: object) -> None:
+    def before_step(optimizer: Optimizer) -> None:
         if type(optimizer) in seen:
             return
         if any(p in widths for group in optimizer.param_groups for p in group["params"]):
             seen.add(type(optimizer))
             _warn_of_harm(optimizer, widths)
 
-    return register_optimizer_step_pre_hook(before_step)
+    return before_any_update.add(before_step)
 
 
 def _warn_of_harm(optimizer: Optimizer, widths: Mapping[Tensor, int]) -> None:

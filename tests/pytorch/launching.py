@@ -1,11 +1,13 @@
 """Starts the training scripts that lie beside this file, as real processes."""
 
+import re
 import sys
 from pathlib import Path
 
 import pytest
 import torch
 from ringsum.lab import Fleet
+from ringsum.lab.site import print_prefixed
 
 # The models are tiny, and PyTorch's idle threads would spin against the other tests' processes.
 torch.set_num_threads(1)
@@ -21,9 +23,18 @@ def command(script, *arguments):
 
 
 def run(workers, script, *arguments, **env):
-    with Fleet(command(script, *arguments), workers, env={"OMP_NUM_THREADS": "1", **env}) as fleet:
+    errors = []
+
+    def output(name, line, is_error):
+        print_prefixed(name, line, is_error)
+        if name == "ringsum" or re.search(r"Error\b|terminate called", line):
+            errors.append(f"{name}: {line}")
+
+    env = {"OMP_NUM_THREADS": "1", **env}
+    with Fleet(command(script, *arguments), workers, env=env, output=output) as fleet:
         fleet.start()
-        assert fleet.wait() == 0
+        code = fleet.wait()
+    assert code == 0, " | ".join(errors[:6])
 
 
 def assert_identical(replicas):

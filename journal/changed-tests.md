@@ -92,3 +92,4 @@ Judged by someone who wrote none of them: the first by running it, and the rest 
 | a5c147b: `test_an_evicted_worker_that_finds_its_old_ring_dead_does_not_answer_alone` restored | Better than none, and it forbids the same wrong answer. But **weaker than the deleted one**, which also showed that the worker answers if it was not evicted. Any `ringsum.Error` passes, its own timeout of 1 s too, so nothing shows that the case was reached. |
 | 0a51d4a: a loop whose stop is counted from a step that only the optimizer gave | It only adds an assertion, which demands the refusal and its words. |
 | e5fc825: replicas of different sizes run the whole list | As strict as before a487a53: `["whole"]` again. It passed the one time that I ran it. |
+| e2437ad: the expected failure of a chance refusal may end with exit 70 too | The test was wrong: once in three runs of CI the refused job ended that way. It is as strict about the refusal. |

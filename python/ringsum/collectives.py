@@ -291,6 +291,15 @@ class Collectives:
             logger.warning("%s: it %s", self.name, _OVERTAKEN)
             ending.tell_launcher(damage=True)
 
+    def own_up(self, error: BaseException | None) -> None:
+        """For wrappers: the process is ending by `error`, and may have been writing a file."""
+        if self._place.is_leader and (ring := self._set_up.ring) is not None:
+            if ending.is_evicted(ring):
+                self.note_overtaken()
+                ending.fail_at_exit()  # A restart would know nothing of it.
+            elif isinstance(error, Error):  # As when the job is over, and nobody is left to ask.
+                self.note_overtaken()
+
     def doubt(self, why: str, *, is_fatal: bool = True) -> None:
         """For wrappers: logs that the result may be wrong, and fails if no later step follows."""
         logger.warning("%s: %s", self.name, why)

@@ -5,6 +5,7 @@ import json
 import logging
 import os
 import sys
+import time
 from collections.abc import Callable, Mapping
 from contextlib import suppress
 from typing import NamedTuple
@@ -25,6 +26,7 @@ USE_SAVE = (
 )
 VERDICT_FILE = "RINGSUM_VERDICT_FILE"
 """Set by `ringsum run`. Workers write there how they ended, and `find_finishers` reads it."""
+_NEWS_SECONDS = 2.0
 _STILL_TRAINING = (
     "It is still training. If it has restarted and counts from 0, loop over model.steps(). If "
     "this worker was meant to end early, call leave()"
@@ -118,6 +120,21 @@ def _note_crash(ring: Ring, error: BaseException | None) -> None:
             tell_launcher(raised_in=ring._core.collective_place()[0])
 
 
+def is_evicted(ring: Ring) -> bool:
+    """For a worker that is about to end. One that has just woken has yet to hear of it."""
+    real, deadline = getattr(ring, "_real", ring), time.monotonic() + _NEWS_SECONDS
+    with suppress(Error):
+        while real is not None and not real._is_closed and time.monotonic() < deadline:
+            if real.name not in real.members:
+                return True
+            time.sleep(0.02)
+    return False
+
+
+def fail_at_exit() -> None:
+    _core.set_exit_code(UNFINISHED)
+
+
 def finish_at_exit(ring: Ring, finish: Callable[[], None]) -> None:
     """Only a worker with a rank is a process of its own. Threads would wait for one another."""
     if ring._rank is not None:
@@ -156,4 +173,4 @@ def _finish_all() -> None:
             close(ring)
         except Unfinished as error:
             logger.error("%s", error)
-            _core.set_exit_code(UNFINISHED)
+            fail_at_exit()

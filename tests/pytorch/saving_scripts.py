@@ -94,13 +94,30 @@ def the_leader_stalls_in_a_write_of_its_own():
     model.save(state_of(model), FINAL, is_result=True)
 
 
+def the_leader_raises_in_a_late_write_of_its_own():
+    """Its successor renames the draft that both have written."""
+    model, draft = ringsum.torch.DataParallel(layer, optimizer), FOLDER / "draft.pt"
+    for _ in model.steps(4):
+        step(model)
+        if model.step in (2, 4) and model.is_leader:
+            torch.save([*layer.parameters()], draft)
+            if model.step == 2:
+                wait_for(BEST)
+            draft.replace(BEST)
+    model.save(state_of(model), FINAL, is_result=True)
+
+
 def rank_0_misses_a_write_of_its_own():
     model = ringsum.torch.DataParallel(layer, optimizer)
     for number in model.steps(10**6):
         if RANK == 0 and number == 3 and is_first_time("killed"):
             os.kill(os.getpid(), signal.SIGKILL)
         step(model)
-        state = state_of(model) if RANK == 0 or "ALL_TAKE" in os.environ else None
+        if (writes := os.environ.get("WRITES")) is not None:
+            weights = [*layer.parameters()] if writes == "parameters" else str(layer.weight)
+            state = {"step": model.step, "model": weights}
+        else:
+            state = state_of(model) if RANK == 0 or "ALL_TAKE" in os.environ else None
         if RANK == 0 and model.step in (2, 4):
             torch.save(state, BEST)
         if model.step > 4 and all_are_back(model):

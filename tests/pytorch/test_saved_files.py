@@ -1,10 +1,14 @@
 """What was saved stays saved, and a job whose files may be wrong does not exit 0."""
 
+import pickle
+from contextlib import closing
+
 import pytest
 import torch
 from launching import command
 from ringsum.lab import Fleet
 from ringsum.lab.site import print_prefixed
+from ringsum.torch import DataParallel
 from support import until
 
 
@@ -56,15 +60,30 @@ def test_a_leader_that_stalls_in_a_write_of_its_own_spoils_no_later_file(overwri
     assert step_in(overwritten[2] / "best.pt") == 4
 
 
-ALL_TAKE = pytest.mark.xfail(
+def test_a_leader_that_raises_in_a_late_write_of_its_own_fails_the_job(tmp_path):
+    """It has taken no `state_dict()`, and the job has declared its result."""
+    script, env = "the_leader_raises_in_a_late_write_of_its_own", {"RINGSUM_STEP_TIMEOUT": "6"}
+    with fleet_of(tmp_path, script, **env) as fleet:
+        fleet.start()
+        assert fleet.wait(restarts=1) != 0
+        assert fleet.workers["w0"].returncode == 70
+
+
+OTHER_MEANS = pytest.mark.xfail(
     strict=True,
-    reason="when all take the state, nothing shows that rank 0 writes it to a file",
+    reason="nothing shows a file that is written with neither torch.save nor a state of its own",
     raises=AssertionError,
 )
 
 
 @pytest.mark.parametrize(
-    "env", [pytest.param({}, id="alone"), pytest.param({"ALL_TAKE": "1"}, id="all", marks=ALL_TAKE)]
+    "env",
+    [
+        pytest.param({}, id="alone"),
+        pytest.param({"ALL_TAKE": "1"}, id="all"),
+        pytest.param({"WRITES": "parameters"}, id="parameters"),
+        pytest.param({"WRITES": "text"}, id="text", marks=OTHER_MEANS),
+    ],
 )
 def test_all_fail_if_a_restarted_rank_0_has_missed_a_file(tmp_path, capfd, env):
     with fleet_of(tmp_path, "rank_0_misses_a_write_of_its_own", **env) as fleet:
@@ -81,3 +100,19 @@ def test_a_script_with_ddps_hook_saves_and_rotates(tmp_path):
     with fleet_of(tmp_path, "ddp_saves_through_its_hook", 2, GLOO_SOCKET_IFNAME="lo") as fleet:
         fleet.start()
         assert codes_of(fleet) == [0, 0]
+
+
+def test_only_a_scripts_own_pickle_of_the_weights_is_a_sign_of_a_file(job, tmp_path):
+    layer = torch.nn.Linear(4, 4)
+    optimizer = torch.optim.SGD(layer.parameters(), 0.1)
+    place = {"coordinator": job.coordinator.url, "state_dir": job.state_dir}
+    with closing(DataParallel(layer, optimizer, name="w0", workers=1, **place)) as model:
+        for _ in model.steps(2):
+            model(torch.ones(4)).sum().backward()
+            optimizer.step()
+            model.save(model.state_dict(), tmp_path / "saved.pt")
+            pickle.dumps(torch.ones(4, 4))
+            assert not model._may_have_written()
+            torch.save(model.state_dict(), tmp_path / "own.pt")
+            assert model._may_have_written()
+    assert torch.load(tmp_path / "own.pt")["module.weight"].equal(layer.weight)

@@ -162,7 +162,7 @@ class DataParallel(nn.Module):
             "(buffers)": self._buffer_sync.float_count,
             "(fingerprint)": fingerprint.FLOAT_COUNT,
             "(notes)": NOTE_FLOATS,
-            "(own files)": 2,
+            "(own files)": 4,
         }
         settings |= {"state": self._replica, "same_start": True}
         settings["bits"] = choose_bits(parameters, optimizers, settings)
@@ -180,7 +180,7 @@ class DataParallel(nn.Module):
             self._check_start()
             if self._progress.uses_leader:
                 self.collectives.note_absence("was restarted, in a script that asks who leads")
-            self._uses = Uses()
+            self._uses = Uses(self._is_in_a_save)
             for part in (module, *also):
                 self._uses.watch(part)
             self._hooks = [
@@ -478,13 +478,23 @@ class DataParallel(nn.Module):
 
     def _may_have_written(self) -> bool:
         """A file of its own, since the last step. This may fail a job, and never excuses one."""
-        is_training = self._progress.first_step is None and not self._progress.is_new
-        return is_training and self._uses.has_read and not self.collectives.has_just_saved
+        return any(self._signs_of_own_files())
+
+    def _signs_of_own_files(self) -> tuple[bool, bool]:
+        """Whether the script has taken the model's state for one, and whether it has pickled it."""
+        if self._progress.first_step is not None or self._progress.is_new:
+            return False, False
+        uses = self._uses
+        took = uses.has_read and not self.collectives.has_just_saved
+        return took, uses.has_pickled_weights or (took and uses.has_pickled_since_read)
+
+    def _is_in_a_save(self) -> bool:
+        return self.collectives._is_writing
 
     def _note_own_files(self, step: Step) -> None:
         """Rank 0 tells all in each step, so that its next process knows what it may have missed."""
-        by_rank_0, by_any = step.sums["(own files)"]
-        self._progress.has_own_files |= bool(by_rank_0 and by_any < len(step.members))
+        for by_rank_0, by_any in step.sums["(own files)"].reshape(2, 2).T:
+            self._progress.has_own_files |= bool(by_rank_0 and by_any < len(step.members))
         if self._progress.has_own_files and not self.collectives._set_up._is_founder():
             self.collectives.note_absence("has missed steps, and saves files of its own in some")
         elif self._progress.has_own_files:
@@ -632,7 +642,7 @@ class DataParallel(nn.Module):
         for parameter in self._exchange.lacking():
             # It may have been used only in an earlier pass, inside no_sync().
             self._exchange.add(parameter, parameter.grad)
-        taken, wrote = self._replica.fingerprint(), self._may_have_written()
+        taken, signs = self._replica.fingerprint(), np.array(self._signs_of_own_files(), np.float32)
 
         def ours() -> Array:
             """The model may be replaced while the step waits."""
@@ -642,7 +652,7 @@ class DataParallel(nn.Module):
             lambda: {
                 "(fingerprint)": ours(),
                 "(notes)": self._notes,
-                "(own files)": np.array([wrote and self.ring._rank == 0, wrote], np.float32),
+                "(own files)": np.concatenate([signs * (self.ring._rank == 0), signs]),
                 **self._buffer_sync.metadata(self.ring),
             }
         )
@@ -691,7 +701,7 @@ class DataParallel(nn.Module):
             self._note_own_files(outcome)
             if self.ring.name not in (*outcome.members, *outcome.skipped):
                 self._note_eviction()
-        self._uses.has_read = False
+        self._uses.forget()
         self._progress.count(self.ring.last_outcome)
         self.collectives.pin(is_training=self._progress.first_step is None)
         self._weight, self._is_weighed = 1.0, False
@@ -724,9 +734,11 @@ class DataParallel(nn.Module):
 
 
 def _own_up(model: "weakref.ref[DataParallel]") -> None:
-    """A leader that wakes when the job is over is given no step to learn of its eviction from."""
-    if isinstance(getattr(sys, "last_value", None), Error) and (failed := model()) is not None:
-        failed._note_eviction()
+    """A leader that raises when it wakes is given no step to learn of its eviction from."""
+    if not hasattr(sys, "last_value") or (failed := model()) is None:
+        return
+    if failed._replica.has_made_a_pass and failed._may_have_written():
+        failed.collectives.own_up(sys.last_value)
 
 
 def _without(step: Step, names: set[str]) -> Step:

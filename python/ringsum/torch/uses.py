@@ -1,11 +1,14 @@
 """What a script does with its model between steps: whether it saves it, and what it copies."""
 
 import gc
+import threading
 import traceback
 import weakref
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
+from contextlib import suppress
 from typing import Any
 
+import torch
 from torch import Tensor, nn
 from torch.utils.hooks import RemovableHandle
 
@@ -13,20 +16,48 @@ from ringsum.torch import private
 from ringsum.torch.weak import WeakHook
 
 
+_BEFORE_PYTORCHS_OWN = -7919
+"""A priority among `torch.save`'s taggers, of which no two may have the same."""
+_watchers: list["weakref.ref[Uses]"] = []
+
+
 class Uses:
-    def __init__(self) -> None:
+    def __init__(self, is_in_a_save: Callable[[], bool]) -> None:
         self.has_read = False
         """The script has taken a watched layer's `state_dict()`, or pickled it. That may raise a
         doubt of its own files, and never shows that it wrote any."""
+        self.has_pickled_weights = False
+        """It has given a watched parameter to `torch.save`, or pickled one, outside a save."""
+        self.has_pickled_since_read = False
+        """Or any tensor, such as a copy of one on the host, after it `has_read`."""
+        self._is_in_a_save, self._thread = weakref.WeakMethod(is_in_a_save), threading.get_ident()
+        self._layers: list[weakref.ref[nn.Module]] = []
         self.copies: weakref.WeakSet[nn.Module] = weakref.WeakSet()
         """The deep copies of watched layers."""
         self._hooks: list[RemovableHandle] = []
+        _watchers[:] = [*(each for each in _watchers if each()), weakref.ref(self)]
 
     def watch(self, part: object) -> None:
         """Each of its layers, since a script may save only some."""
         for layer in part.modules() if isinstance(part, nn.Module) else ():
             if [*layer.parameters(recurse=False)]:
                 self._hooks.append(layer.register_state_dict_pre_hook(_Hook(self, id(layer))))
+                self._layers.append(weakref.ref(layer))
+
+    def forget(self) -> None:
+        """At each step."""
+        self.has_read = self.has_pickled_weights = self.has_pickled_since_read = False
+
+    def note_pickled(self, storage: Any) -> None:
+        is_in_a_save = self._is_in_a_save()
+        if self.has_pickled_weights or not is_in_a_save or is_in_a_save() or _is_our_read():
+            return
+        self.has_pickled_since_read |= self.has_read and threading.get_ident() == self._thread
+        layers = (each for layer in self._layers if (each := layer()) is not None)
+        with suppress(RuntimeError, ValueError):  # A lazy or a wrapped tensor has no memory.
+            weights = (private.local(p) for layer in layers for p in layer.parameters(False))
+            places = {each.untyped_storage().data_ptr() for each in weights} - {0}
+            self.has_pickled_weights = storage.data_ptr() in places
 
     def has_copy_outside(self, parts: Iterable[Any]) -> bool:
         """Whether the script keeps a copy whose weights are in none of those parts' states."""
@@ -39,6 +70,16 @@ class Uses:
     def remove(self) -> None:
         for hook in self._hooks:
             hook.remove()
+        self._layers = []
+
+
+def _tag(storage: Any) -> None:
+    """`torch.save` asks where each storage lies. With no answer from us, it asks the next."""
+    for uses in filter(None, [each() for each in _watchers]):
+        uses.note_pickled(storage)
+
+
+torch.serialization.register_package(_BEFORE_PYTORCHS_OWN, _tag, lambda *_: None)
 
 
 def _is_our_read() -> bool:

@@ -87,8 +87,9 @@ def the_leader_stalls_in_a_write_of_its_own():
         if model.step in (2, 4) and model.is_leader:
             state = state_of(model)
             if model.step == 2:
-                wait_for(BEST)
+                wait_for(FOLDER / "written")
             torch.save(state, BEST)
+            (FOLDER / "written").touch()
         if model.step > 4 and all_are_back(model):
             break
     model.save(state_of(model), FINAL, is_result=True)

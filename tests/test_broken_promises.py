@@ -1,4 +1,4 @@
-"""What the check of the promises found, and nobody has fixed yet."""
+"""What the check of the promises found."""
 
 from pathlib import Path
 

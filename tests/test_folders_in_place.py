@@ -139,3 +139,19 @@ def test_a_file_does_not_take_a_folders_place(tmp_path):
     with pytest.raises(FileExistsError, match="sub is a folder in one save"):
         save(tmp_path, {"a": "2", "sub": "2"}, True)
     assert as_a_script_reads(tmp_path) == read(OLD)
+
+
+def test_an_old_file_that_nfs_keeps_while_it_is_open_is_left_alone(tmp_path):
+    kept = {".nfs000000000c0ffee000000001": "0"}
+    fill(path := tmp_path / "last", OLD | kept)
+    save(path, NEW, False)
+    assert as_it_lies(path) == NEW | kept
+
+
+def test_a_hugging_face_folder_keeps_its_other_files_after_a_death_among_the_renames(tmp_path):
+    folders = pytest.importorskip("ringsum.integrations.folders")
+    fill(path := tmp_path / "last", OLD)
+    assert is_killed(prepared(path, NEW, False)[0], 10)
+    (copy := tmp_path / "copy").mkdir()
+    folders._keep_the_rest(path, copy)
+    assert as_it_lies(copy) == OLD

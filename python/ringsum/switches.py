@@ -21,6 +21,8 @@ from typing import NamedTuple
 
 _SWITCH = re.compile(r"\.ringsum-\w+\.switch")
 _DRAFT = re.compile(r"\.ringsum-\w+-\w+\.draft")
+_DELETED = re.compile(r"\.nfs[0-9a-fA-F]+")
+"""What NFS calls a file that has been replaced while it was open. It cannot be moved."""
 
 
 class _Tree(NamedTuple):
@@ -129,7 +131,9 @@ def entries(folder: Path) -> Iterator[tuple[str, Path]]:
         if len(lead) > 2 and _SWITCH.fullmatch(lead[-3]):
             if os.path.lexists(file := Path(folder, *lead[:-1], f"{lead[-1]}.as-it-is")):
                 yield path.name, file
-        elif not _SWITCH.fullmatch(path.name) and not _is_only_a_switchs(path):
+        elif _SWITCH.fullmatch(path.name) or _DELETED.fullmatch(path.name):
+            continue
+        elif not _is_only_a_switchs(path):
             yield path.name, path
 
 
@@ -153,6 +157,6 @@ def _tree(root: Path, names: Iterable[str]) -> _Tree:
             inner = _tree(root, [f"{name}/{each}" for each in sorted(os.listdir(path))])
             tree.folders.extend([name, *inner.folders])
             tree.files.extend(inner.files)
-        elif os.path.lexists(path):
+        elif os.path.lexists(path) and not _DELETED.fullmatch(path.name):
             tree.files.append(name)
     return tree

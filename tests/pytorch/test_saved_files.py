@@ -2,6 +2,7 @@
 
 import pickle
 from contextlib import closing
+from pathlib import Path
 
 import pytest
 import torch
@@ -71,7 +72,7 @@ def test_a_leader_that_raises_in_a_late_write_of_its_own_fails_the_job(tmp_path)
 
 OTHER_MEANS = pytest.mark.xfail(
     strict=True,
-    reason="nothing shows a file that is written with neither torch.save nor a state of its own",
+    reason="a small file that holds no tensor of the model's looks like a log",
     raises=AssertionError,
 )
 
@@ -116,3 +117,23 @@ def test_only_a_scripts_own_pickle_of_the_weights_is_a_sign_of_a_file(job, tmp_p
             torch.save(model.state_dict(), tmp_path / "own.pt")
             assert model._may_have_written()
     assert torch.load(tmp_path / "own.pt")["module.weight"].equal(layer.weight)
+
+
+@pytest.mark.skipif(
+    not Path("/proc/thread-self/io").exists(), reason="no count of a thread's writes"
+)
+def test_a_state_that_is_written_without_torch_save_is_told_from_one_that_is_only_taken(
+    job, tmp_path
+):
+    layer = torch.nn.Linear(600, 600)
+    optimizer = torch.optim.SGD(layer.parameters(), 0.1)
+    place = {"coordinator": job.coordinator.url, "state_dir": job.state_dir}
+    with closing(DataParallel(layer, optimizer, name="w0", workers=1, **place)) as model:
+        for _ in model.steps(2):
+            model(torch.ones(600)).sum().backward()
+            optimizer.step()
+            state = layer.state_dict()
+            (tmp_path / "log").write_text(str(state))
+            assert model._signs_of_own_files() == (True, False)
+            pytest.importorskip("safetensors.torch").save_file(state, tmp_path / "weights")
+            assert model._signs_of_own_files() == (True, True)

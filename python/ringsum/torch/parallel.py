@@ -481,12 +481,12 @@ class DataParallel(nn.Module):
         return any(self._signs_of_own_files())
 
     def _signs_of_own_files(self) -> tuple[bool, bool]:
-        """Whether the script has taken the model's state for one, and whether it has pickled it."""
+        """Whether the script has taken the model's state for one, and whether it has written it."""
         if self._progress.first_step is not None or self._progress.is_new:
             return False, False
         uses = self._uses
         took = uses.has_read and not self.collectives.has_just_saved
-        return took, uses.has_pickled_weights or (took and uses.has_pickled_since_read)
+        return took, uses.has_pickled_weights or (took and uses.has_written_what_it_read())
 
     def _is_in_a_save(self) -> bool:
         return self.collectives._is_writing

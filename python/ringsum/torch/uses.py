@@ -18,6 +18,7 @@ from ringsum.torch.weak import WeakHook
 
 _BEFORE_PYTORCHS_OWN = -7919
 """A priority among `torch.save`'s taggers, of which no two may have the same."""
+_MORE_THAN_A_LOG = 1 << 20
 _watchers: list["weakref.ref[Uses]"] = []
 
 
@@ -30,8 +31,12 @@ class Uses:
         """It has given a watched parameter to `torch.save`, or pickled one, outside a save."""
         self.has_pickled_since_read = False
         """Or any tensor, such as a copy of one on the host, after it `has_read`."""
-        self._is_in_a_save, self._thread = weakref.WeakMethod(is_in_a_save), threading.get_ident()
+        self._is_in_a_save = weakref.WeakMethod(is_in_a_save)
         self._layers: list[weakref.ref[nn.Module]] = []
+        self._places: set[int] | None = None
+        """Where the watched parameters lie in this step."""
+        self._reader = 0, 0
+        """The thread that `has_read`, and how many bytes it had written by then."""
         self.copies: weakref.WeakSet[nn.Module] = weakref.WeakSet()
         """The deep copies of watched layers."""
         self._hooks: list[RemovableHandle] = []
@@ -47,17 +52,28 @@ class Uses:
     def forget(self) -> None:
         """At each step."""
         self.has_read = self.has_pickled_weights = self.has_pickled_since_read = False
+        self._places = None
+
+    def note_read(self) -> None:
+        self.has_read, thread = True, threading.get_native_id()
+        self._reader = thread, _bytes_written_by(thread)
+
+    def has_written_what_it_read(self) -> bool:
+        """By `torch.save`, or by whatever writes enough for the weights at a byte each."""
+        if self.has_pickled_since_read or not self.has_read:
+            return self.has_pickled_since_read
+        written = _bytes_written_by(self._reader[0]) - self._reader[1]
+        return written > _MORE_THAN_A_LOG and written >= sum(map(Tensor.numel, self._weights()))
 
     def note_pickled(self, storage: Any) -> None:
-        is_in_a_save = self._is_in_a_save()
+        is_in_a_save, thread = self._is_in_a_save(), threading.get_native_id()
         if self.has_pickled_weights or not is_in_a_save or is_in_a_save() or _is_our_read():
             return
-        self.has_pickled_since_read |= self.has_read and threading.get_ident() == self._thread
-        layers = (each for layer in self._layers if (each := layer()) is not None)
+        self.has_pickled_since_read |= self.has_read and thread == self._reader[0]
         with suppress(RuntimeError, ValueError):  # A lazy or a wrapped tensor has no memory.
-            weights = (private.local(p) for layer in layers for p in layer.parameters(False))
-            places = {each.untyped_storage().data_ptr() for each in weights} - {0}
-            self.has_pickled_weights = storage.data_ptr() in places
+            if self._places is None:
+                self._places = {each.untyped_storage().data_ptr() for each in self._weights()} - {0}
+            self.has_pickled_weights = storage.data_ptr() in self._places
 
     def has_copy_outside(self, parts: Iterable[Any]) -> bool:
         """Whether the script keeps a copy whose weights are in none of those parts' states."""
@@ -70,7 +86,17 @@ class Uses:
     def remove(self) -> None:
         for hook in self._hooks:
             hook.remove()
-        self._layers = []
+        self._layers, self._places = [], None
+
+    def _weights(self) -> list[Tensor]:
+        layers = (each for layer in self._layers if (each := layer()) is not None)
+        return [private.local(each) for layer in layers for each in layer.parameters(False)]
+
+
+def _bytes_written_by(thread: int) -> int:
+    with suppress(OSError, IndexError), open(f"/proc/self/task/{thread}/io") as counts:
+        return int(counts.read().split("wchar:")[1].split()[0])
+    return 0
 
 
 def _tag(storage: Any) -> None:
@@ -94,7 +120,7 @@ class _Hook:
 
     def __call__(self, *_: object) -> None:
         if (uses := self._uses()) and not (uses.has_read or _is_our_read()):
-            uses.has_read = True
+            uses.note_read()
 
     def __reduce__(self) -> tuple[type, tuple[()]]:
         self()

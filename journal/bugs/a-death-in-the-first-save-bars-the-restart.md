@@ -1,15 +1,25 @@
 # A job that died in its first save could never start again
 
-**How it showed.** In the check of the promises: every restart was told to load a checkpoint that did not exist.
+**Fixed** for `save()`. **Given up** for a script that writes its own first checkpoint, where no fix is possible.
+
+**How it showed.** In the check of the promises: every restart was told to load a checkpoint that did not exist. After a first fix that
+still happened to a job that was killed between the whole draft and its rename.
 
 **Cause.** The run noted a checkpoint when the script took its state, minutes before there was a file.
 
-**Fix.** The note holds the round of the first checkpoint. A `save()` in that round takes it back, and every worker
-notes it for good once the draft is whole, the writer before it renames. A note for good cannot be taken back, so a
-worker that is slow or has restarted does no harm.
+**Fix.** The note holds the round of the first checkpoint. A `save()` in that round takes it back. The writer notes it for good once
+it has renamed the draft, before it tells the others, and they note it before their `save()` returns. So no confirmed save lacks the note.
+A note for good cannot be taken back, so a worker that is slow or has restarted does no harm.
 
-**Test.** `test_a_job_that_dies_in_its_first_save_starts_again_and_in_its_second_must_resume`.
+**Given up.** A script takes its state, writes its own file, and is killed in that write or just after it. Both make the same calls, and
+leave the same note, and ringsum knows no file's name. The first should start again, and the second must not, or it overwrites its only
+checkpoint. To note the checkpoint only at the next call would lose just that one, which is what a preempted script does. So both are
+refused, with an error that names `RINGSUM_START_OVER=1`. The same holds between taking the state and calling `save()`.
 
-**Cost.** Two more calls to the store in a worker's first save, of up to 2 s each if it is down. A script that writes
-its own files, and dies in the first, still needs `RINGSUM_START_OVER=1`. So does one that dies between taking the state
-and calling `save()`, or between the whole draft and its rename.
+**Test.** `test_a_job_that_dies_in_its_first_save_starts_again_and_in_its_second_must_resume` and
+`test_a_first_save_must_be_resumed_from_once_it_is_in_place_and_no_sooner`. The two scripts are
+`test_a_script_that_dies_straight_after_its_own_first_checkpoint_must_resume` and, expected to fail,
+`test_a_script_that_dies_in_its_own_first_checkpoint_starts_again`.
+
+**Cost.** Two more calls to the store in a worker's first save, of up to 2 s each if it is down. If the whole job dies between the
+first save's rename and the note, a script with no code to resume overwrites that save, which was never confirmed.

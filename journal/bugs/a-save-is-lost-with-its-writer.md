@@ -30,4 +30,4 @@ A lost writer's work is done again. A writer that is alive and takes longer than
 
 A save before `join`, and one in which all got a SIGTERM that they handle, came out right. So did workers with a folder each, though the result is then only on the
 writer's host, and rank 0's keeps an older checkpoint. **Found and fixed:** [a collective in the function](a-collective-in-a-save-loops.md), and
-[a file beside the draft](a-file-beside-the-draft-is-dropped.md). **Open:** [another save after an interrupted one](an-interrupted-save-must-be-repeated.md).
+[a file beside the draft](a-file-beside-the-draft-is-dropped.md). **Fixed since:** [another save after an interrupted one](an-interrupted-save-must-be-repeated.md).

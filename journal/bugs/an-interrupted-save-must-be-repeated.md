@@ -1,21 +1,16 @@
-# After an interrupted save, one under another name raises
+# After an interrupted save, one under another name raised
 
-## How it showed
+**Fixed.**
 
-Ctrl-C came while the writer wrote. The script caught it and saved `interrupted.pt`, which raised `CallMismatch`.
+**How it showed.** Ctrl-C came while the writer wrote. The script caught it and saved `interrupted.pt`, which raised `CallMismatch`.
 
-## Cause
+**Cause.** After an exception the next call had to be the same collective, since the first save's agreements are on record.
 
-After an exception the next call must be the same collective, and the first save's agreement is on record.
+**Fix.** If the next call of that step is not a save of the same path, the worker first makes the rest of the interrupted save's calls,
+and says in them that it will not write. A worker that was not interrupted then writes it, and the removal follows as usual. If all
+were, the save is dropped and nothing is removed. The function is never called again.
 
-## Fix
+**Test.** `test_a_script_that_is_interrupted_in_a_save_can_save_under_another_name`, and
+`test_a_save_that_is_interrupted_anywhere_is_followed_by_other_calls`, for the writer alone and for all.
 
-**Open**, and not tried. It fails aloud, and earlier checkpoints stay.
-
-## Test
-
-`test_a_script_that_is_interrupted_in_a_save_can_save_under_another_name`, expected to fail.
-
-## Cost
-
-None.
+**Cost.** A save's offer has one more field. A dropped save's draft stays until the next save or removal of its name.

@@ -19,4 +19,4 @@ wiped knows nothing, and refuses nothing.
 
 **Attack.** The reproducer says OK on the merged code. Two faults were found: a job that died in its first save could never
 start again (`a-death-in-the-first-save-bars-the-restart.md`), and `sys.exit(3)` passes for a finish
-(`an-exit-with-an-error-passes-for-a-finish.md`, open).
+(`an-exit-with-an-error-passes-for-a-finish.md`). Both are fixed.

@@ -23,7 +23,7 @@ from torch.amp.grad_scaler import GradScaler
 from torch.optim import Optimizer
 
 from ringsum import ending
-from ringsum.errors import BadInput, Error
+from ringsum.errors import BadInput
 from ringsum.saving import PathLike, Saved
 from ringsum.set_up import START
 from ringsum.settings import rank_in

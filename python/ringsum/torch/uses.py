@@ -15,7 +15,6 @@ from torch.utils.hooks import RemovableHandle
 from ringsum.torch import private
 from ringsum.torch.weak import WeakHook
 
-
 _BEFORE_PYTORCHS_OWN = -7919
 """A priority among `torch.save`'s taggers, of which no two may have the same."""
 _MORE_THAN_A_LOG = 1 << 20
@@ -90,7 +89,8 @@ class Uses:
 
     def _weights(self) -> list[Tensor]:
         layers = (each for layer in self._layers if (each := layer()) is not None)
-        return [private.local(each) for layer in layers for each in layer.parameters(False)]
+        weights = (each for layer in layers for each in layer.parameters(False))
+        return [private.local(each) for each in weights if not nn.parameter.is_lazy(each)]
 
 
 def _bytes_written_by(thread: int) -> int:

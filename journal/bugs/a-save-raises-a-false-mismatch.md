@@ -16,6 +16,7 @@ goes on to wait for its writer, as for any slow one. Any other call is made once
 depends only on the agreed answer, so all do the same.
 
 **Test.** `test_a_skipped_member_saves_though_one_that_only_listens_asks_before_it_has_come`, which raised the same error. A listener stands
-in for the evicted worker, since a thread that replays asks to come back.
+in for the evicted worker, since a thread that replays asks to come back. The case itself was then made with three processes: the first
+writer frozen and woken, the second killed, the third skipped. It raised on both survivors before the fix, and both exit 0 with the file after it.
 
 **Cost.** None.

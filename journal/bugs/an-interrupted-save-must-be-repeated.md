@@ -11,6 +11,7 @@ and says in them that it will not write. A worker that was not interrupted then 
 were, the save is dropped and nothing is removed. The function is never called again.
 
 **Test.** `test_a_script_that_is_interrupted_in_a_save_can_save_under_another_name`, and
-`test_a_save_that_is_interrupted_anywhere_is_followed_by_other_calls`, for the writer alone and for all.
+`test_a_save_that_is_interrupted_anywhere_is_followed_by_other_calls`, for the writer alone and for all. Three processes that were sent SIGINT in a save
+raised before the fix, and now save under the other name.
 
 **Cost.** A save's offer has one more field. A dropped save's draft stays until the next save or removal of its name.

@@ -11,19 +11,23 @@ from ringsum import exchanges
 from threaded_job import SHAPES, crash
 
 PATIENCE = 120
+NO_ANSWER = (
+    "a collective has no answer yet: this worker has been evicted, and cannot reach any member of "
+    "the ring; if the others have finished, the job is over"
+)
 
 SLEEPS_THROUGH_A_SUM = """
 import sys, ringsum, numpy as np
-url, state_dir = sys.argv[1:]
+url, state_dir, timeout = sys.argv[1:]
 ring = ringsum.join({"w": (8,)}, name="w2", coordinator=url, state_dir=state_dir, workers=3,
                     min_workers=2)
 ring.allreduce({"w": np.ones(8, np.float32)})
 print(flush=True)
 input()
 try:
-    print(ringsum.Collectives(ring, timeout=1).sum(100), flush=True)
-except ringsum.Error:
-    print("raised", flush=True)
+    print(ringsum.Collectives(ring, timeout=float(timeout)).sum(100), flush=True)
+except ringsum.StepAborted as error:
+    print(error, flush=True)
 """
 
 STEPS_ON = """
@@ -59,8 +63,11 @@ def test_a_call_is_not_given_the_answer_of_one_that_was_aborted(job, monkeypatch
     assert job.each(both, lambda it: [it.sum(1), it.sum(1000)]) == [[2, 2000]] * 2
 
 
-def test_an_evicted_worker_that_finds_its_old_ring_dead_does_not_answer_alone(job):
+@pytest.mark.parametrize("is_evicted", [True, False])
+def test_an_evicted_worker_that_finds_its_old_ring_dead_does_not_answer_alone(job, is_evicted):
+    """One that is still a member does, so only its eviction stands in the way."""
     command = [sys.executable, "-c", SLEEPS_THROUGH_A_SUM, job.coordinator.url, str(job.state_dir)]
+    command.append(str(1 if is_evicted else PATIENCE))
     with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as sleeper:
         try:
             settings = {"workers": 3, "min_workers": 2}
@@ -68,13 +75,14 @@ def test_an_evicted_worker_that_finds_its_old_ring_dead_does_not_answer_alone(jo
             job.each(rings, lambda ring: ring.allreduce({"w": np.ones(8, np.float32)}))
             sleeper.stdout.readline()
             sleeper.send_signal(signal.SIGSTOP)
-            assert job.each(rings, lambda ring: ringsum.Collectives(ring).sum(1)) == [2, 2]
+            if is_evicted:
+                assert job.each(rings, lambda ring: ringsum.Collectives(ring).sum(1)) == [2, 2]
             job.each(rings, crash)
             sleeper.send_signal(signal.SIGCONT)
             answer, _ = sleeper.communicate(b"\n", PATIENCE)
         finally:
             sleeper.kill()
-    assert answer.split() in [[b"raised"], [b"2"]]
+    assert answer.decode().strip() == (NO_ANSWER if is_evicted else "100")
 
 
 def test_gradients_that_overflow_cost_no_ordinary_residual(job):

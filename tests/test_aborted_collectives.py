@@ -123,7 +123,6 @@ def test_a_job_outlives_the_members_of_a_short_view_if_an_evicted_worker_has_the
             sleeper.kill()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is taken for the repeat")
 def test_a_call_is_not_given_the_answer_of_one_that_was_interrupted(job, monkeypatch):
     calls, exchange = ringsum.Collectives(*job.found(1)), exchanges.exchange
 
@@ -135,4 +134,26 @@ def test_a_call_is_not_given_the_answer_of_one_that_was_interrupted(job, monkeyp
         patch.setattr(exchanges, "exchange", interrupt)
         calls.sum(1)
     second = job.start(calls.sum, 1000)
+    assert second.exception() or second.result() == 1000
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing tells it from a repeat")
+def test_a_call_with_the_same_values_is_not_given_the_answer_of_an_interrupted_one(
+    job, monkeypatch
+):
+    source, receiver = map(ringsum.Collectives, job.found(2))
+    exchange = exchanges.exchange
+
+    def interrupt(ring, *arguments):
+        answer = exchange(ring, *arguments)
+        if ring.name == receiver.name:
+            raise KeyboardInterrupt
+        return answer
+
+    with monkeypatch.context() as patch:
+        patch.setattr(exchanges, "exchange", interrupt)
+        job.errors([source, receiver], lambda it: it.broadcast(1, source.name))
+    second = job.start(receiver.broadcast, 1, source.name)
+    source.timeout = 1
+    job.start(source.broadcast, 1000, source.name).exception()
     assert second.exception() or second.result() == 1000

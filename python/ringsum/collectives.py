@@ -5,6 +5,7 @@ that a worker is missing from the answer.
 """
 
 import functools
+import hashlib
 import json
 import logging
 import os
@@ -25,7 +26,6 @@ from ringsum.errors import (
     CollectiveTimeout,
     Error,
     SaveFailed,
-    StepAborted,
     Unfinished,
     WorkerMissing,
 )
@@ -146,8 +146,8 @@ class Collectives:
         self._doubt = -1, ""
         """Unless the job gets past that round, `finish` raises with that message."""
         self._astray: str | None = None
-        self._unanswered: dict[tuple[int, int | None], bytes] = {}
-        """The call that was given up, by round and index. Its contribution may yet count."""
+        self._given: dict[tuple[int, int], tuple[str, bytes]] = {}
+        """The kind and a digest of its latest contributions, by round and index."""
         self._known: set[str] = set()
         self._logged_missing: tuple[str, ...] = ()
         self._start()
@@ -437,18 +437,8 @@ class Collectives:
         """The contributions by name. A caller whose `kind` is not that of most others raises."""
         timeout = self.timeout if timeout is None else timeout
         wait = Wait(not self._is_over_present, timeout, self.quorum_timeout)
-        key = self._place.round - self._place.back, self._place.index
-        if self._unanswered.get(key, data) != data:
-            raise CallMismatch(
-                f"{self.name} called a {kind} in place of one that raised StepAborted, and would "
-                "be given that one's answer. Make the same call again, with the same values"
-            )
-        try:
-            answer = self._call(data, kind, wait.for_behind, timeout)
-        except StepAborted:
-            self._unanswered = {key: data}
-            raise
-        self._unanswered = {}
+        self._note_values(data, kind)
+        answer = self._call(data, kind, wait.for_behind, timeout)
         if not self._is_recalling():
             self._log_missing(answer, wait)
         if wait.for_behind and (late := answer.that_are("late", "behind")):
@@ -459,6 +449,20 @@ class Collectives:
             )
         self.members = tuple(answer.parts)
         return answer.parts
+
+    def _note_values(self, data: bytes, kind: str) -> None:
+        """The first contribution in a place stands, even if an exception then ends its call."""
+        place = self._place
+        if place.index is None or self._is_recalling():
+            return
+        key, ours = (place.round - place.back, place.index), (kind, hashlib.sha256(data).digest())
+        self._given = {later: given for later, given in self._given.items() if later >= key}
+        first = self._given.setdefault(key, ours)
+        if first[0] == kind and first != ours:
+            raise CallMismatch(
+                f"{self.name} called a {kind} in place of one that an exception ended, and would "
+                "be given that one's answer. Make the same call again, with the same values"
+            )
 
     def _call(
         self,
@@ -510,7 +514,7 @@ class Collectives:
         return [work()]
 
     def _start(self) -> None:
-        self._place = _Place()
+        self._place, self._given = _Place(), {}
         self._locate()
         if self._set_up.ring is not None:
             self._known.update(self._set_up.ring.members)

@@ -97,11 +97,6 @@ def test_gradients_that_overflow_cost_no_ordinary_residual(job):
     assert not rings[0].write_offs
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=ringsum.JoinError,
-    reason="only a member can write the next view, and the short view has none left",
-)
 def test_a_job_outlives_the_members_of_a_short_view_if_an_evicted_worker_has_the_model(job):
     def join(**more):
         return job.join("w0", {"w": (8,)}, workers=2, min_workers=2, **more)

@@ -38,9 +38,6 @@ def test_a_confirmed_folder_never_leaves_its_name_where_folders_cannot_be_exchan
     assert set(was_there) == {True}
 
 
-@pytest.mark.xfail(
-    strict=True, raises=ringsum.TooFarBehind, reason="only a step's members answer its collectives"
-)
 def test_a_member_that_has_just_returned_answers_a_collective_when_the_others_are_lost(job):
     settings = {"workers": 3, "min_workers": 1}
     *others, lost = rings = job.found(**settings)

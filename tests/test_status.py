@@ -164,7 +164,6 @@ def test_a_wrong_address_of_the_store_is_named() -> None:
     assert "UNREACHABLE" in shown.stdout and "127.0.0.1:1" in shown.stdout
 
 
-@pytest.mark.xfail(strict=True, reason="the status knows nothing of collectives")
 def test_a_worker_that_the_others_await_in_a_collective_is_named(job: Job) -> None:
     rings = job.found(3)
     for _ in range(3):

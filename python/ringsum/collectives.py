@@ -594,8 +594,20 @@ class Collectives:
         if place.listens:
             call, data = call._replace(kind=exchanges.LISTENING), b""
         round = place.round - place.back
+
+        def gather(index: int, first: Call, own: bytes, how: Wait) -> tuple[Answer, int]:
+            answer, index = exchanges.gather(ring, round, index, first, own, how)
+            if answer.parts or set(answer.missing.values()) - {"gone"}:
+                return answer, index
+            # Only listeners are left, so they make the call themselves. One that is at the top of
+            # the loop may have left out calls that another has yet to make.
+            again = call._replace(kind=f"{call.kind} at the top") if call.is_first else call
+            again = call if place.listens else again
+            answer, index = exchanges.gather(ring, round, index, again, data, wait)
+            return replace(answer, kind=kind) if answer.kind == again.kind else answer, index
+
         if place.index is not None:
-            answer, index = exchanges.gather(ring, round, place.index, call, data, wait)
+            answer, index = gather(place.index, call, data, wait)
         elif place.since_top is None:
             raise CallMismatch(
                 f"{self.name} has been given a copy of the model, and cannot tell which of the "
@@ -605,7 +617,7 @@ class Collectives:
             # Should the others have yet to make one of these, it must not hurry them.
             patient, index = wait._replace(for_behind=True, timeout=self.timeout), 0
             while True:
-                answer, index = exchanges.gather(ring, round, index, call, b"", patient)
+                answer, index = gather(index, call._replace(kind=exchanges.LISTENING), b"", patient)
                 if answer.is_first or not answer.parts:
                     break
         since_top = None if place.since_top is None else place.since_top + 1

@@ -320,6 +320,18 @@ impl Decision<'_> {
     }
 }
 
+/// The successor of a short `view` whose members are all dead, as written by a worker outside it
+/// that has the model of its start. No round commits in a short view, so that model is the latest.
+pub fn take_over(view: &View, candidate: &Candidate, nonce: u32) -> View {
+    let (reports, memory) = (&Reports::default(), StoreState::Current);
+    let decision =
+        Decision { view, reports, proposals: &[], writer: 0, nonce, memory, absent_had_time: true };
+    let all_dead = (0..view.members.len()).map(|rank| (rank, Reason::Died)).collect();
+    let mut next = decision.successor(view.start, &all_dead);
+    next.admit(candidate);
+    next.put_in_order()
+}
+
 /// The first ring of a new run, called `run`, which must be drawn at random.
 ///
 /// Even if the same workers have just run a job of this name, it starts at step 0, and their

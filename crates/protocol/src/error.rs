@@ -90,6 +90,11 @@ impl From<Failure> for Error {
             Failure::NameTaken(bearer) => Self::name_taken(&bearer),
             Failure::MissedCheckpoint => Self::missed_checkpoint(),
             Failure::JobGone => Self::JobGone,
+            Failure::MembersDead => Self::Failed(
+                "every member of the job has died before this worker was admitted; restart it with \
+                 the others, and they resume from a checkpoint"
+                    .to_owned(),
+            ),
             Failure::TooFarBehind { step, why } => Self::TooFarBehind(format!(
                 "this worker cannot catch up, since {why} step {step}; restart it from a recent \
                  checkpoint, or give join() save_state and load_state, or a longer history"

@@ -276,6 +276,11 @@ impl View {
         self.members.iter().position(|member| member.worker.incarnation == incarnation)
     }
 
+    /// Whether it has too few members to step. Its ring stops at once, and commits nothing.
+    pub fn is_short(&self) -> bool {
+        self.members.len() < self.quorum.min_workers
+    }
+
     pub fn absentee(&self, name: &str) -> Option<&Absentee> {
         self.absent.iter().find(|absentee| absentee.worker.name == name)
     }

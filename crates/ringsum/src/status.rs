@@ -93,6 +93,7 @@ pub struct Metrics {
     pub changing: bool,
     pub blocked: Option<String>,
     pub awaited: Vec<String>,
+    pub awaited_in_collective: Vec<String>,
     pub silent: Vec<String>,
     pub skips: BTreeMap<String, u64>,
     pub stragglers_s: f64,

@@ -126,6 +126,7 @@ impl Scenario {
             harms: Vec::new(),
             fault_count: 0,
             refuses: script.refuses,
+            gathers: script.gathers,
             ..Self::draw(rng)
         }
     }

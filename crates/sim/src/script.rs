@@ -3,10 +3,10 @@
 //! A script takes the place of a schedule's random faults. The seed still draws the latencies and
 //! the plan, and the job must heal afterwards as from any other faults. `heartbeat_timeout` is
 //! 500 ms, and `step_timeout` 3 s. With `skipping`, the last worker is always late. With `refusing`,
-//! a dial across a cut is refused.
+//! a dial across a cut is refused. With `gathering`, callers make a collective before some rounds.
 //!
 //! ```text
-//! ring 5 min 3                 the first line; it may end in `skipping`, `no-model` or `refusing`
+//! ring 5 min 3                 the first line; it may end in one of those, or `no-model`
 //!
 //! kill W                       it stays dead until `start W`, or the script's end
 //! crash W                      it dies between two of its next few effects
@@ -51,6 +51,7 @@ pub struct Script {
     pub(crate) skips: bool,
     pub(crate) shares_model: bool,
     pub(crate) refuses: bool,
+    pub(crate) gathers: bool,
     /// Each with its text.
     pub(crate) lines: Vec<(String, Line)>,
 }
@@ -209,11 +210,12 @@ impl Script {
 
 fn header(words: &[&str]) -> Option<Script> {
     let ["ring", workers, "min", min_workers, option @ ..] = words else { return None };
-    matches!(option, [] | ["skipping" | "no-model" | "refusing"]).then_some(Script {
+    matches!(option, [] | ["skipping" | "no-model" | "refusing" | "gathering"]).then_some(Script {
         quorum: Quorum { workers: workers.parse().ok()?, min_workers: min_workers.parse().ok()? },
         skips: option == ["skipping"],
         shares_model: option != ["no-model"],
         refuses: option == ["refusing"],
+        gathers: option == ["gathering"],
         lines: Vec::new(),
     })
 }

@@ -115,6 +115,10 @@ def _of_step(metrics: Metrics) -> Iterator[Finding]:
         text = f"{some_of(awaited)} still computing: {step} is waiting for the gradient"
         fix = "The process lives and its link is well. Look at its training loop and data loader."
         yield Finding(Cause.COMPUTE, text, fix, awaited)
+    if late := [name for name in metrics.awaited_in_collective if name not in metrics.silent]:
+        text = f"{some_of(late)} still busy: a collective before {step} is waiting"
+        fix = "It may be saving, evaluating or replaying. If not, look at its stack, as with py-spy."
+        yield Finding(Cause.COMPUTE, text, fix, late)
 
 
 def _of_pace(ring: Ring, metrics: Metrics) -> Iterator[Finding]:

@@ -64,7 +64,8 @@ def _state(metrics: Metrics) -> State:
         return State.BLOCKED
     if metrics.changing:
         return State.CHANGING
-    return State.WAITING if metrics.awaited or metrics.silent else State.STEPPING
+    is_waiting = metrics.awaited or metrics.silent or metrics.awaited_in_collective
+    return State.WAITING if is_waiting else State.STEPPING
 
 
 def _ring(fields: dict[str, Any]) -> Ring:

@@ -123,6 +123,8 @@ class Metrics:
     """The steps that each worker was skipped in, since this member joined."""
     stragglers_s: float = 0.0
     """The sum of `Sample.stragglers_s`, since this member joined."""
+    awaited_in_collective: list[str] = field(default_factory=list)
+    """Up to 32 of the live workers that a collective or a save has been waiting for, for 2 s."""
 
 
 @dataclass(frozen=True)

@@ -67,6 +67,11 @@ impl Hedge {
         !self.open.is_empty()
     }
 
+    /// Whether every one of the workers has refused.
+    pub fn were_all_gone(&self) -> bool {
+        self.asked == 0 && self.unasked.is_empty()
+    }
+
     /// Ends a call, and returns whom it went to, if it is one of ours.
     pub fn close(&mut self, id: CallId, error: Option<&CallError>) -> Option<Peer> {
         let index = self.open.iter().position(|(open, _)| *open == id)?;

@@ -129,6 +129,8 @@ pub enum Failure {
     NameTaken(Peer),
     /// Nobody answers, and we have nothing to lose by looking for the job afresh.
     JobGone,
+    /// Every member is dead, and we have joined but were never one.
+    MembersDead,
     /// The members have loaded a checkpoint, and we cannot be given a copy of it.
     MissedCheckpoint,
     /// This step cannot be replayed, and we have no model to load.

@@ -38,6 +38,7 @@ use crate::blocked::Blocked;
 use crate::consensus::Consensus;
 use crate::decide::Candidate;
 use crate::history::{History, Kept, Part, fill_reply};
+use crate::rendezvous::REFUSED_FOR;
 use crate::reports::Fault;
 use crate::view::{Incarnation, Peer, Position, ResidualVersion, View};
 
@@ -355,6 +356,11 @@ impl<S: Kept> CatchUp<S> {
                 return self.fail(Failure::JobGone);
             }
             (self.ring, self.is_alone) = (None, true);
+            if self.could_fill_short_ring(worker) {
+                self.take_over(worker, local);
+            } else if !self.was_ever_member && self.tracker.is_refused_for(REFUSED_FOR) {
+                return self.fail(Failure::MembersDead);
+            }
         }
         if !self.needs_snapshot() {
             self.fetch_rounds(worker);
@@ -362,6 +368,24 @@ impl<S: Kept> CatchUp<S> {
         // A leaver that has been let go stays only to pass the view on.
         if worker.rank().is_none() && !worker.is_flushed() {
             self.ask_for_admission(worker, local);
+        }
+    }
+
+    /// Whether we are outside a ring that is too short to step, and lack nothing that it has.
+    fn could_fill_short_ring(&self, worker: &Consensus) -> bool {
+        let view = worker.view();
+        let has_all = worker.position().round == view.start.round && !self.needs_snapshot();
+        view.is_short() && has_all && worker.rank().is_none() && !worker.is_leaving()
+    }
+
+    /// Not while a firewall may only be reloading. Nor unless our caller waits to step: members that
+    /// live behind one could then finish no collective, and we could answer none.
+    fn take_over(&self, worker: &mut Consensus, local: &impl Local) {
+        if self.tracker.is_refused_for(worker.timing().heartbeat_timeout)
+            && self.is_caller_present(self.outbox.now)
+            && let Some(holds) = local.holds(worker.view().run)
+        {
+            worker.take_over(Candidate { worker: self.me.clone(), holds });
         }
     }
 
@@ -446,8 +470,13 @@ impl<S: Kept> CatchUp<S> {
         // A ring that cannot go on needs us, however we have behaved.
         let is_rested = ring.stalled || worker.is_rested(now);
         let is_fit = ring.blocked.is_some() || !local.is_slow();
-        let checker = self.tracker.contact.as_ref().filter(|_| !ring.stalled);
-        if is_close && is_rested && is_fit && self.is_caller_present(now) {
+        let is_present = self.is_caller_present(now);
+        let checker = self.tracker.contact.as_ref().filter(|_| !(ring.stalled && is_present));
+        // A short ring may die before our caller's next step, and its answers to collectives with it.
+        // But it may be busy with those, so we pass every check first.
+        let is_needed =
+            self.could_fill_short_ring(worker) && worker.is_rested(now) && checker.is_some();
+        if is_close && is_rested && is_fit && (is_present || is_needed) {
             self.admission.apply(view, checker, &mut self.outbox);
         }
         let candidate =

@@ -1,6 +1,7 @@
 //! Follows the ring from outside: polls a member for its view and position, and turns to the store
 //! when no member answers.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -37,17 +38,25 @@ pub struct Tracker {
     /// How many polls in this view found no healthy member. It varies whom we try.
     misses: u64,
     looked_up: Duration,
+    /// From the first to the latest of the last polls in a row that every member has refused.
+    refused: Option<Range<Duration>>,
 }
 
 impl Tracker {
     pub fn new() -> Self {
         let stage = Stage::Resting { until: Duration::ZERO };
-        Self { stage, contact: None, search: None, misses: 0, looked_up: Duration::ZERO }
+        let (contact, search, misses, looked_up, refused) = Default::default();
+        Self { stage, contact, search, misses, looked_up, refused }
     }
 
     pub fn enter_view(&mut self) {
-        (self.contact, self.search, self.misses) = (None, None, 0);
+        (self.contact, self.search, self.misses, self.refused) = (None, None, 0, None);
         self.stage = Stage::Resting { until: Duration::ZERO };
+    }
+
+    /// Whether every member has refused every poll, for this long.
+    pub fn is_refused_for(&self, time: Duration) -> bool {
+        self.refused.as_ref().is_some_and(|refused| refused.end - refused.start >= time)
     }
 
     pub fn poll_at_once(&mut self) {
@@ -77,6 +86,8 @@ impl Tracker {
         match &mut self.stage {
             Stage::Polling(hedge) => {
                 if !hedge.advance(outbox) {
+                    let since = self.refused.as_ref().map_or(outbox.now, |refused| refused.start);
+                    self.refused = hedge.were_all_gone().then_some(since..outbox.now);
                     self.look_up(true, outbox);
                 }
                 false
@@ -122,6 +133,7 @@ impl Tracker {
         let Stage::Polling(hedge) = &mut self.stage else { return false };
         let member = hedge.close(id, reply.as_ref().err());
         let (Some(member), Ok(Reply::Ring(state))) = (member, reply) else { return false };
+        self.refused = None;
         if state.ring != view.ring {
             return false;
         }

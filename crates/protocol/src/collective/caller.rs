@@ -72,6 +72,13 @@ impl Caller {
         }
     }
 
+    /// Nobody is left to listen to in this round.
+    pub fn stop_listening(&mut self, round: u64) {
+        if round == self.place.round {
+            self.first_round = self.first_round.min(round);
+        }
+    }
+
     /// Returns whether its contribution may count.
     pub fn note_call(&mut self, key: Key) -> bool {
         let may_count = key.round >= self.first_round;

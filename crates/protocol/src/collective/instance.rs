@@ -6,12 +6,18 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Answer, Contribution, RESEND_AFTER, Wait};
+use super::{Answer, Contribution, Key, RESEND_AFTER, Wait};
 use crate::commit_tree::{children, parent};
 use crate::view::{Incarnation, View};
 
 /// A decision takes less than this to follow its proposal, unless a member has failed.
 const DECISION_COMES_WITHIN: Duration = Duration::from_secs(1);
+
+/// Once a collective has waited this long, its members tell one another for whom.
+const SLOW_AFTER: Duration = Duration::from_secs(2);
+/// What a neighbour said of that holds for so long, unless it says it again.
+const AWAITED_FOR: Duration = Duration::from_secs(1);
+const MOST_AWAITED: usize = 32;
 
 /// Orders proposals. It is the view's number.
 pub type Ballot = u32;
@@ -79,9 +85,20 @@ pub enum Body {
     /// By the sender's whole subtree.
     Accepted,
     Decided(Answer),
+    /// On the sender's side of the tree, it waits for these.
+    Awaiting(Vec<String>),
+    /// Which collectives from this one on may have been answered in earlier views?
+    Enquire,
+    /// Of those from this one on, only the `listed`. `is_final`: the sender will learn no more.
+    Testimony {
+        listed: Vec<Key>,
+        is_final: bool,
+    },
 }
 
 impl Body {
+    pub const FIRST_ASIDE: u8 = 5;
+
     pub fn kind(&self) -> u8 {
         match self {
             Self::Open => 0,
@@ -89,6 +106,9 @@ impl Body {
             Self::Propose(_) => 2,
             Self::Accepted => 3,
             Self::Decided(_) => 4,
+            Self::Awaiting(_) => Self::FIRST_ASIDE,
+            Self::Enquire => 6,
+            Self::Testimony { .. } => 7,
         }
     }
 }
@@ -116,6 +136,10 @@ struct Attempt {
     /// The parent has been sent our latest word, and has not asked again.
     told_parent: bool,
     resend_at: Option<Duration>,
+    /// Whom our own offer waits for.
+    awaited_here: Option<String>,
+    /// And whom each neighbour has named, and when.
+    awaited_beyond: BTreeMap<Incarnation, (Vec<String>, Duration)>,
 }
 
 impl Instance {
@@ -133,18 +157,46 @@ impl Instance {
         has_proposal && proposed_at.is_none_or(|at| now < at + DECISION_COMES_WITHIN)
     }
 
+    pub fn has_accepted(&self) -> bool {
+        self.accepted.is_some()
+    }
+
+    /// In this view.
+    pub fn has_proposal(&self) -> bool {
+        self.attempt.has_proposal
+    }
+
+    /// If it is slow, whom it waits for, but for those that we know of from `except`.
+    pub fn awaited(&self, except: Option<Incarnation>, now: Duration) -> Vec<String> {
+        if self.attempt.has_proposal || now < self.opened + SLOW_AFTER {
+            return Vec::new();
+        }
+        let beyond = self.attempt.awaited_beyond.iter();
+        let beyond = beyond.filter(|&(&by, &(_, at))| Some(by) != except && now < at + AWAITED_FOR);
+        let all = self.attempt.awaited_here.iter().chain(beyond.flat_map(|(_, (names, _))| names));
+        all.take(MOST_AWAITED).cloned().collect()
+    }
+
     pub fn offer(&self, contributions: Vec<Contribution>, vouched: bool) -> Offer {
         Offer { contributions, accepted: self.accepted.clone(), vouched }
     }
 
     /// A message of the current view.
-    pub fn receive(&mut self, from: Incarnation, body: Body, tree: &Tree, ballot: Ballot) {
+    pub fn receive(
+        &mut self,
+        from: Incarnation,
+        body: Body,
+        tree: &Tree,
+        ballot: Ballot,
+        now: Duration,
+    ) {
         let (is_parent, is_child) = (tree.parent == Some(from), tree.children.contains(&from));
         match body {
             Body::Open if is_parent => self.attempt.told_parent = false,
             Body::Offer(offer) if is_child => _ = self.attempt.offers.insert(from, offer),
             Body::Propose(answer) if is_parent => self.accept(ballot, answer),
             Body::Accepted if is_child => _ = self.attempt.acceptances.insert(from),
+            Body::Awaiting(names) => _ = self.attempt.awaited_beyond.insert(from, (names, now)),
             _ => {}
         }
     }
@@ -160,14 +212,15 @@ impl Instance {
     /// Returns what to send, and at the root the answer once every member has accepted it.
     pub fn advance(
         &mut self,
-        own: Option<Offer>,
+        own: Result<Offer, String>,
         tree: &Tree,
         ballot: Ballot,
         now: Duration,
     ) -> (Vec<(Incarnation, Body)>, Option<Answer>) {
         let mut upwards = None;
+        self.attempt.awaited_here = own.as_ref().err().cloned();
         let attempt = &self.attempt;
-        if let Some(own) = own
+        if let Ok(own) = own
             && !attempt.has_proposal
             && !attempt.told_parent
             && attempt.offers.len() == tree.children.len()
@@ -199,6 +252,9 @@ impl Instance {
                 Some(answer) => Some((child, Body::Propose(answer.clone()))),
                 None => (!attempt.offers.contains_key(&child)).then_some((child, Body::Open)),
             }));
+            let awaited = tree.neighbours().map(|to| (to, self.awaited(Some(to), now)));
+            let awaited = awaited.filter(|(_, names)| !names.is_empty());
+            sends.extend(awaited.map(|(to, names)| (to, Body::Awaiting(names))));
         }
         sends.extend(tree.parent.zip(upwards));
         (sends, None)

@@ -13,13 +13,15 @@
 //!
 //! A member's thread speaks for its caller (`caller`), and the root for the evicted (`absentees`).
 //! Each offers a contribution, or the [`Absence`] that explains why there is none. So all callers
-//! also agree on who is missing, and on whether the call has timed out.
+//! also agree on who is missing, and on whether the call has timed out. A new answer needs a member
+//! that can vouch that there is no other (`witness`).
 
 mod absentees;
 mod caller;
 mod instance;
+mod witness;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -31,6 +33,7 @@ use self::absentees::Absentees;
 use self::caller::{Caller, Standing};
 pub use self::caller::{Place, Progress};
 use self::instance::{Body, Instance, Offer, Tree};
+use self::witness::Witness;
 use crate::view::{Incarnation, Peer, View};
 
 /// Messages may be lost, so those that are unanswered for this long are sent again.
@@ -94,6 +97,10 @@ pub enum Answer {
 }
 
 impl Answer {
+    fn is_deserted(&self) -> bool {
+        matches!(self, Self::Gathered(all) if all.iter().all(|one| one.bytes == Err(Absence::Gone)))
+    }
+
     fn bytes(&self) -> usize {
         let Self::Gathered(all) = self else { return BYTES_PER_ENTRY };
         let given = all.iter().flat_map(|one| &one.bytes).map(|bytes| bytes.len());
@@ -114,6 +121,11 @@ impl Message {
     /// Equal for a message and its retransmissions.
     pub fn id(&self) -> (Key, u32, u8) {
         (self.key, self.view, self.body.kind())
+    }
+
+    /// Whether no answer depends on the message of this `id`.
+    pub fn is_aside((.., kind): (Key, u32, u8)) -> bool {
+        kind >= Body::FIRST_ASIDE
     }
 
     pub fn is_decision(&self) -> bool {
@@ -137,8 +149,7 @@ pub struct Collectives {
     view: Arc<View>,
     /// `None` while we are not a member.
     tree: Option<Tree>,
-    /// Of any answer to this key or a later one, we hold the proposal.
-    vouches_from: Key,
+    witness: Witness,
     caller: Caller,
     absentees: Absentees,
     undecided: BTreeMap<Key, Instance>,
@@ -155,7 +166,7 @@ impl Collectives {
         let tree = Tree::new(&view, me.incarnation);
         let round = view.start.round;
         Self {
-            vouches_from: Key { round, index: 0 },
+            witness: Witness::new(Key { round, index: 0 }, false),
             caller: Caller::new(round, tree.is_some()),
             absentees: Absentees::default(),
             me,
@@ -175,11 +186,14 @@ impl Collectives {
         if view.ring.number <= self.view.ring.number {
             return;
         }
-        if self.tree.is_none() || view.ring.number != self.view.ring.number + 1 {
+        let tree = Tree::new(&view, self.me.incarnation);
+        if self.tree.is_none() || tree.is_none() || view.ring.number != self.view.ring.number + 1 {
             // Answers may have been decided without us, up to the round that this view starts at.
-            self.vouches_from = Key { round: view.start.round + 1, index: 0 };
+            let asks = tree.is_some() && view.members.len() > 1;
+            self.witness = Witness::new(Key { round: view.start.round + 1, index: 0 }, asks);
         }
-        self.tree = Tree::new(&view, self.me.incarnation);
+        self.witness.ask_at_once();
+        self.tree = tree;
         self.absentees.enter(&view, self.tree.as_ref().is_some_and(Tree::is_root));
         self.undecided.values_mut().for_each(Instance::start_over);
         self.view = view;
@@ -201,8 +215,12 @@ impl Collectives {
     }
 
     /// The caller's contribution. It counts unless we have already said that there is none, or the
-    /// caller has lost its place, and so only listens.
+    /// caller has lost its place, and so only listens. It does that until a call has only listeners.
     pub fn contribute(&mut self, key: Key, bytes: Vec<u8>, wait: Wait, now: Duration) {
+        let last = key.index.checked_sub(1).and_then(|index| self.answer(Key { index, ..key }));
+        if last.is_some_and(Answer::is_deserted) {
+            self.caller.stop_listening(key.round);
+        }
         let may_count = self.caller.note_call(key);
         let bytes = may_count.then(|| Arc::new(bytes.into())).ok_or(Absence::Gone);
         let own = Contribution { worker: self.me.name.clone(), bytes };
@@ -295,16 +313,46 @@ impl Collectives {
         if let Body::Decided(answer) = body {
             return self.decide(key, answer, Some(from));
         }
-        if let Some(answer) = self.answer(key) {
-            return self.send(from, key, Body::Decided(answer.clone()));
+        let is_ours = view == self.view.ring.number && self.tree.is_some();
+        match (body, self.answer(key)) {
+            (Body::Enquire, _) if is_ours => self.testify(from, key),
+            (Body::Testimony { listed, is_final }, _) if is_ours => {
+                for key in self.witness.hear(key, listed, is_final) {
+                    // Whoever has its answer replies with that.
+                    if self.open(key, Wait::default(), now).is_none() {
+                        self.witness.note_held(key);
+                    }
+                }
+            }
+            (Body::Enquire | Body::Testimony { .. }, _) => {}
+            (_, Some(answer)) => self.send(from, key, Body::Decided(answer.clone())),
+            (body, None) if is_ours => {
+                self.open(key, wait, now);
+                if let (Some(instance), Some(tree)) = (self.undecided.get_mut(&key), &self.tree) {
+                    instance.receive(from, body, tree, view, now);
+                }
+            }
+            _ => {}
         }
-        if view != self.view.ring.number || self.tree.is_none() {
-            return;
-        }
-        self.open(key, wait, now);
-        if let (Some(instance), Some(tree)) = (self.undecided.get_mut(&key), &self.tree) {
-            instance.receive(from, body, tree, view);
-        }
+    }
+
+    fn testify(&mut self, to: Incarnation, wanted: Key) {
+        let accepted = self.undecided.iter().filter(|(_, instance)| instance.has_accepted());
+        let held = self.answers.range(wanted..).map(|(&key, _)| key);
+        let held = held.chain(accepted.map(|(&key, _)| key));
+        let (from, listed) = self.witness.testify(wanted.max(self.kept_from), held);
+        self.send(to, from, Body::Testimony { listed, is_final: !self.witness.is_asking() });
+    }
+
+    /// Whether we have just been admitted, and should soon hear what has been answered without us.
+    pub fn awaits_testimony(&self, now: Duration) -> bool {
+        self.witness.has_asked_for_under(self.limits.heartbeat_timeout, now)
+    }
+
+    /// Some of the workers that a slow collective is known to be waiting for.
+    pub fn awaited(&self, now: Duration) -> Vec<String> {
+        let slow = self.undecided.values().flat_map(|instance| instance.awaited(None, now));
+        Vec::from_iter(BTreeSet::from_iter(slow))
     }
 
     /// Whether a collective waits for every member, so that a ring which has stopped needs a successor.
@@ -317,19 +365,28 @@ impl Collectives {
     /// Whether [`poll`](Self::poll) must be called even though nothing happens.
     pub fn is_active(&self) -> bool {
         match self.tree {
-            Some(_) => !self.undecided.is_empty(),
+            Some(_) => !self.undecided.is_empty() || self.witness.is_asking(),
             None => !self.to_query().is_empty(),
         }
     }
 
     /// Does what has become possible, and returns the messages to send. Call it after any event.
     pub fn poll(&mut self, progress: Progress, now: Duration) -> Vec<(Peer, Message)> {
+        let wanted = Key { round: self.caller.place.round, index: 0 };
+        if self.witness.asks(wanted, now) {
+            for neighbour in Vec::from_iter(self.tree.iter().flat_map(Tree::neighbours)) {
+                self.send(neighbour, wanted, Body::Enquire);
+            }
+        }
         for key in Vec::from_iter(self.undecided.keys().copied()) {
             let Some(tree) = self.tree.clone() else { break };
-            let offer = self.own_offer(key, progress, now);
+            let Some(offer) = self.own_offer(key, progress, now) else { continue };
             let ballot = self.view.ring.number;
             let Some(instance) = self.undecided.get_mut(&key) else { continue };
             let (sends, decided) = instance.advance(offer, &tree, ballot, now);
+            if instance.has_proposal() {
+                self.witness.note_held(key);
+            }
             sends.into_iter().for_each(|(to, body)| self.send(to, key, body));
             if let Some(answer) = decided {
                 self.decide(key, answer, None);
@@ -338,12 +395,21 @@ impl Collectives {
         std::mem::take(&mut self.outbox)
     }
 
-    /// `None` while the collective waits for our caller or, if we are the root, for the evicted.
-    fn own_offer(&mut self, key: Key, progress: Progress, now: Duration) -> Option<Offer> {
+    /// Or else whom the collective waits for: our caller or, if we are the root, an evicted worker.
+    fn own_offer(
+        &mut self,
+        key: Key,
+        progress: Progress,
+        now: Duration,
+    ) -> Option<Result<Offer, String>> {
         let instance = self.undecided.get(&key)?;
         let Wait { for_behind, timeout } = instance.wait;
         let timeout = if for_behind { timeout } else { timeout.min(self.limits.step_timeout) };
         let is_over = now >= instance.opened.saturating_add(timeout);
+
+        if self.awaits_testimony(now) {
+            return Some(Err(self.me.name.clone()));
+        }
 
         let absent = |why| Contribution::absent(&self.me, why);
         let mut parts = vec![match (&instance.own, self.caller.standing(key, progress)) {
@@ -351,7 +417,7 @@ impl Collectives {
             (None, Standing::Passed) => absent(Absence::Passed),
             (None, Standing::Gone) => absent(Absence::Gone),
             (None, Standing::Behind) if !for_behind => absent(Absence::Behind),
-            _ if !is_over => return None,
+            _ if !is_over => return Some(Err(self.me.name.clone())),
             _ if self.caller.place.round < key.round => absent(Absence::Behind),
             _ => absent(Absence::Late),
         }];
@@ -360,13 +426,13 @@ impl Collectives {
                 Some(part) => part.clone(),
                 None if is_gone => Contribution::absent(peer, Absence::Gone),
                 None if is_over => Contribution::absent(peer, Absence::Behind),
-                None => return None,
+                None => return Some(Err(peer.name.clone())),
             });
         }
         if parts[0].bytes == Err(Absence::Late) {
             self.caller.give_up_on();
         }
-        Some(instance.offer(parts, key >= self.vouches_from))
+        Some(Ok(instance.offer(parts, self.witness.vouches_for(key))))
     }
 
     fn open(&mut self, key: Key, wait: Wait, now: Duration) -> Option<&mut Instance> {
@@ -377,6 +443,7 @@ impl Collectives {
     fn decide(&mut self, key: Key, answer: Answer, from: Option<Incarnation>) {
         // Unless we are waiting for it, it is an echo of one that we have, or have dropped.
         let Some(instance) = self.undecided.remove(&key) else { return };
+        self.witness.note_held(key);
         // The evicted would ask for it, but after the job's last there is nobody to ask.
         let neighbours = self.tree.iter().flat_map(Tree::neighbours);
         let waiting = neighbours.chain(instance.of_absentees.into_keys());

@@ -415,7 +415,7 @@ impl Consensus {
             self.propose(proposal);
         }
         // A short ring waits for more workers.
-        if view.members.len() < view.quorum.min_workers {
+        if view.is_short() {
             self.stop(now);
         }
     }

@@ -26,7 +26,7 @@ use crate::backoff::Backoff;
 use crate::blocked::Blocked;
 use crate::breaks::Breaks;
 use crate::commit_tree::{self, Summary, Votes};
-use crate::decide::Proposal;
+use crate::decide::{Candidate, Proposal};
 use crate::detector::Detector;
 use crate::lateness::Lateness;
 use crate::message::{Body, Message};
@@ -121,6 +121,11 @@ enum StoreCall {
         asked_in: RingId,
         held_proposals: bool,
         dead: MemberSet,
+    },
+    /// From outside a short ring, all of whose members we knew to be dead when we called.
+    ReadToTakeOver {
+        asked_in: RingId,
+        candidate: Candidate,
     },
     Swap,
 }
@@ -233,6 +238,10 @@ impl Consensus {
 
     pub fn view(&self) -> &Arc<View> {
         &self.view
+    }
+
+    pub fn timing(&self) -> Timing {
+        self.timing
     }
 
     pub fn position(&self) -> Position {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use super::{Consensus, Output, Phase, StoreCall, Stored};
 use crate::blocked::Blocked;
-use crate::decide::{Decision, StoreState};
+use crate::decide::{Candidate, Decision, StoreState, take_over};
 use crate::rendezvous::{REFUSED_FOR, SILENT_FOR};
 use crate::set::MemberSet;
 use crate::succession::{Standing, Successor};
@@ -41,10 +41,45 @@ impl Consensus {
         }
     }
 
-    pub fn store_read(&mut self, result: Result<Stored, String>, now: Duration) {
-        let Some(StoreCall::Read { asked_in, held_proposals, dead }) = self.store_call.take()
-        else {
+    /// We are outside a short ring, have the model of its start, and have found all its members dead.
+    /// Call it again for as long as that holds.
+    pub fn take_over(&mut self, candidate: Candidate) {
+        assert!(self.rank().is_none() && self.view.is_short());
+        if self.store_call.is_none() && self.position.round == self.view.start.round {
+            let asked_in = self.view.ring;
+            self.store_call = Some(StoreCall::ReadToTakeOver { asked_in, candidate });
+            self.outputs.push_back(Output::ReadStore);
+        }
+    }
+
+    /// The dead acknowledge no view, so the first successor in a store that has lost nothing can have
+    /// no rival. A store that may have lost one may have lost a ring that has stepped.
+    fn succeed_the_dead(&mut self, stored: Stored, candidate: &Candidate, now: Duration) {
+        let Stored { version, view: Some(view), may_be_rolled_back: false } = stored else {
             return;
+        };
+        let ours = self.view.ring;
+        if view.run != self.view.run {
+            self.outputs.push_back(Output::Replaced);
+        } else if view.ring == ours {
+            self.swap_store(version, Arc::new(take_over(&self.view, candidate, self.nonce(now))));
+        } else if view.ring.number == ours.number + 1 && !view.restored {
+            self.enter(view, now);
+        }
+    }
+
+    pub fn store_read(&mut self, result: Result<Stored, String>, now: Duration) {
+        let (asked_in, held_proposals, dead) = match self.store_call.take() {
+            Some(StoreCall::Read { asked_in, held_proposals, dead }) => {
+                (asked_in, held_proposals, dead)
+            }
+            Some(StoreCall::ReadToTakeOver { asked_in, candidate }) => {
+                if let Some(stored) = result.ok().filter(|_| asked_in == self.view.ring) {
+                    self.succeed_the_dead(stored, &candidate, now);
+                }
+                return;
+            }
+            _ => return,
         };
         self.store_is_up = held_proposals && result.is_ok();
         let Stored { version, view, may_be_rolled_back } = match result {
@@ -120,7 +155,7 @@ impl Consensus {
             reports: &change.reports,
             proposals: &self.proposals,
             writer: self.rank,
-            nonce: fingerprint([self.me.incarnation.0, now.as_nanos() as u64]),
+            nonce: self.nonce(now),
             memory,
             absent_had_time: change.absent_had_time(now),
         };
@@ -128,6 +163,10 @@ impl Consensus {
             Ok(view) => self.swap_store(version, Arc::new(view)),
             Err(blocked) => self.block(blocked),
         }
+    }
+
+    fn nonce(&self, now: Duration) -> u32 {
+        fingerprint([self.me.incarnation.0, now.as_nanos() as u64])
     }
 
     pub(super) fn block(&mut self, why: Blocked) {

@@ -307,6 +307,8 @@ impl Call {
                     worker.consensus.await_commit(now);
                     None
                 }
+                // Until then we could answer no collective, if the others were lost.
+                None if worker.courier.machine.awaits_testimony(now) => None,
                 None if worker.is_caught_up() && !is_gradient_in_doubt(worker) => Some(Ok(())),
                 None => limit.reached(worker, now).map(Err),
             },

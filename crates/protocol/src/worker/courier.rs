@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::output::{Outbox, Output};
-use crate::collective::{Collectives, Contribution, Key, Progress};
+use crate::collective::{Collectives, Contribution, Key, Message, Progress};
 use crate::transfer::Unreachable;
 use crate::view::Incarnation;
 
@@ -17,7 +17,7 @@ const CALL_THE_DEAD_EVERY: Duration = Duration::from_secs(1);
 /// A member is out of reach once so many calls in a row have timed out, one after the other.
 const MOST_UNDELIVERED: u32 = 3;
 
-/// As [`Message::id`](crate::collective::Message::id) gives it.
+/// As [`Message::id`] gives it.
 pub type MessageId = (Key, u32, u8);
 
 #[derive(Clone, Copy)]
@@ -106,6 +106,9 @@ impl Courier {
     pub fn sent(&mut self, to: Incarnation, id: MessageId, has_timed_out: bool) -> bool {
         if self.in_flight.remove(&(to, id)) == Some(true) {
             self.stir();
+            return false;
+        }
+        if Message::is_aside(id) {
             return false;
         }
         let (key, view, _) = id;

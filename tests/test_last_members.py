@@ -1,0 +1,109 @@
+"""The members of the last step are lost, and workers that have come back since have its model."""
+
+import contextlib
+import signal
+import subprocess
+import sys
+from pathlib import Path
+
+import numpy as np
+import pytest
+import ringsum
+from support import until
+from threaded_job import crash
+
+PATIENCE = 120
+
+SLEEPS_THROUGH_A_SUM = """
+import sys, ringsum, numpy as np
+url, state_dir = sys.argv[1:]
+ring = ringsum.join({"w": (8,)}, name="w1", coordinator=url, state_dir=state_dir, workers=2,
+                    min_workers=2, heartbeat_timeout=1)
+ring.allreduce({"w": np.ones(8, np.float32)})
+calls = ringsum.Collectives(ring)
+print(flush=True)
+for line in sys.stdin:
+    calls.quorum_timeout = float(line)
+    print(calls.sum(100), flush=True)
+"""
+
+
+@pytest.fixture
+def short_view(job):
+    """A member that has made a sum alone, and the frozen process of the worker that it left out."""
+    command = [sys.executable, "-c", SLEEPS_THROUGH_A_SUM, job.coordinator.url, str(job.state_dir)]
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "bufsize": 0}
+    with subprocess.Popen(command, **pipes) as sleeper:
+        try:
+            ring = job.join("w0", {"w": (8,)}, workers=2, min_workers=2, heartbeat_timeout=1)
+            ring.allreduce({"w": np.ones(8, np.float32)})
+            sleeper.stdout.readline()
+            sleeper.send_signal(signal.SIGSTOP)
+            assert ringsum.Collectives(ring).sum(1) == 1
+            yield ring, sleeper
+        finally:
+            sleeper.kill()
+
+
+def test_a_worker_that_wakes_between_steps_returns_to_a_short_view_and_outlives_it(short_view):
+    ring, sleeper = short_view
+    sleeper.send_signal(signal.SIGCONT)
+    until(lambda: "w1" in ring.members)
+    calls = ringsum.Collectives(ring)
+    sleeper.stdin.write(b"%d\n%d\n" % (PATIENCE, PATIENCE))
+    assert [calls.sum(1), calls.sum(1)] == [1, 101]
+    assert [sleeper.stdout.readline(), sleeper.stdout.readline()] == [b"1\n", b"101\n"]
+    crash(ring)
+    sleeper.stdin.write(b"%d\n" % PATIENCE)
+    assert sleeper.stdout.readline() == b"100\n"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the answer has died with the member")
+def test_a_worker_that_wakes_after_a_short_views_death_is_given_its_answers(short_view):
+    ring, sleeper = short_view
+    crash(ring)
+    sleeper.send_signal(signal.SIGCONT)
+    sleeper.stdin.write(b"0\n")
+    assert sleeper.stdout.readline() == b"1\n"
+
+
+def test_a_restart_hears_what_the_lost_members_were_told_and_then_sums_and_saves(job, tmp_path):
+    settings = {"workers": 3, "min_workers": 1}
+    *others, lost = rings = job.found(**settings)
+    job.step(rings)
+    crash(lost)
+    job.step(others)
+    back = job.join(lost.name, **settings)
+
+    def sum_at_top(ring):
+        calls = ringsum.Collectives(ring)
+        calls.begin_step()
+        return calls, calls.sum(1)
+
+    theirs = job.each(others, sum_at_top)
+    assert [total for _, total in theirs] == [2, 2]
+    assert not list(back.catch_up())
+    calls, total = sum_at_top(back)
+    assert total == 2
+    job.each(others, crash)
+    assert calls.sum(100) == 100
+    saved = calls.save(lambda to: Path(to).write_text("whole"), tmp_path / "file")
+    assert (saved.writer, (tmp_path / "file").read_text()) == (back.name, "whole")
+
+
+def test_a_worker_that_has_yet_to_be_admitted_ends_soon_after_the_last_member(job):
+    """Nobody can dial its address, which is all that keeps it out."""
+    settings = {"workers": 1, "save_state": lambda: b"model", "load_state": lambda state: None}
+    (member,) = job.found(**settings)
+    joining = job.start(job.join, "w1", advertise="127.0.0.1:1", **settings)
+    while not joining.done():
+        job.step([member])
+    crash(member)
+
+    def catch_up():
+        for _ in range(3):
+            with contextlib.suppress(ringsum.StepAborted):
+                list(joining.result().catch_up())
+
+    with pytest.raises(ringsum.Error, match="every member of the job has died"):
+        catch_up()

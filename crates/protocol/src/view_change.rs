@@ -140,12 +140,19 @@ impl ViewChange {
                 || missing.iter().all(|rank| Some(machine(rank)) == other_machine))
     }
 
-    fn is_healing(&self, now: Duration) -> bool {
+    fn is_healing(&self, now: Duration, heartbeat_timeout: Duration) -> bool {
         let (reporters, gone) = (self.reports.reporters(), &self.reports.gone);
         let is_unheard = |member| !reporters.contains(member) && !gone.contains(member);
         let is_cut = (0..self.members).any(is_unheard)
             || self.reports.partitions(|member| !gone.contains(member)).next().is_some();
+        // One that was cut off suspects all that it lost, and may be heard before it hears them again.
+        let suspicions = &self.reports.suspicions;
+        let is_back = self.reports.lapsed.len() > 0
+            && (self.returned.len() > 0 || suspicions.len() > suspicions.standing().count());
         (now < self.heals_until && is_cut)
+            || (is_back
+                && now < self.stopped_at + heartbeat_timeout
+                && (0..self.members).any(is_unheard))
             || (self.denials_until.is_some_and(|until| now < until) && (is_cut || gone.len() > 0))
     }
 
@@ -247,7 +254,7 @@ impl ViewChange {
         let mut acks = self.reports.acks.values().flat_map(MemberSet::iter);
         self.tried_store.is_some()
             && self.successor.is_none()
-            && !self.is_healing(now)
+            && !self.is_healing(now, heartbeat_timeout)
             && !self.must_defer(now, heartbeat_timeout)
             && acks.all(|b| suspect.contains(b))
     }
@@ -302,6 +309,21 @@ mod tests {
     fn a_large_ring_that_stays_blocked_reads_the_store_under_ten_times_a_second() {
         let reads = (0..256).map(reads_in_a_minute).sum::<usize>();
         assert!(reads < 60 * 10, "{reads} reads in a minute");
+    }
+
+    #[test]
+    fn a_member_that_is_back_from_a_cut_does_not_have_one_written_out_on_its_word_alone() {
+        let (second, timeout) = (Duration::from_secs(1), Duration::from_secs(3));
+        let mut change = ViewChange::new(0, 3, Duration::ZERO, timeout);
+        let report = Report { position: Default::default(), progress: Progress::Partial };
+        change.reports.reports.insert(report, MemberSet::from_iter([0, 1]));
+        change.reports.lapsed.insert(1);
+        for suspect in [0, 2] {
+            change.reports.suspicions.raise(Suspicion { suspect, observer: 1 });
+        }
+        change.reports.suspicions.withdraw(Suspicion { suspect: 0, observer: 1 });
+        change.tried_store = Some(second);
+        assert!(!change.may_write(second, timeout) && change.may_write(timeout, timeout));
     }
 
     #[test]

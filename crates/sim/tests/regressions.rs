@@ -43,3 +43,11 @@ fn a_stale_gradient_that_has_counted_is_said_to_have() {
     let (stats, failures) = sweep(0..SEEDS, Some(&script), 4, 1);
     assert!(failures.is_empty() && stats.counted_before_a_copy > 0, "{failures:?}");
 }
+
+/// Expected to fail: see journal/bugs/a-cut-evicts-a-healthy-neighbour.md.
+#[test]
+#[should_panic(expected = "for 1s w1-w4 member")]
+fn a_member_whose_only_neighbour_is_cut_off_is_found_in_time() {
+    let script = "ring 5 min 3\nawait all counts\ncut w0 from w1-w4 for 850ms\nfor 1s w1-w4 member";
+    assert_eq!(sweep(0..1000, Some(&script.parse().unwrap()), 4, 1).1, []);
+}

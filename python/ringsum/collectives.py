@@ -221,6 +221,7 @@ class Collectives:
         """For wrappers: a restarted worker's script is `rounds` before the step of its copy."""
         index, since_top = (None, 0) if is_top else (0, 1)
         self._place = replace(self._locate(), back=rounds, index=index, since_top=since_top)
+        self._given = {}
 
     def only_listen(self) -> None:
         """For wrappers: until the next step, this worker hears the answers, and is in none."""
@@ -532,6 +533,7 @@ class Collectives:
             round, leader = copied_at, None
         if (round, round == copied_at) == (place.round, place.is_copy):
             return place
+        self._given = {}
         if round == copied_at:
             self._place = _Place(round, None, True, None, 0 if place.since_top == 0 else None)
         else:

@@ -117,7 +117,9 @@ def _of_step(metrics: Metrics) -> Iterator[Finding]:
         yield Finding(Cause.COMPUTE, text, fix, awaited)
     if late := [name for name in metrics.awaited_in_collective if name not in metrics.silent]:
         text = f"{some_of(late)} still busy: a collective before {step} is waiting"
-        fix = "It may be saving, evaluating or replaying. If not, look at its stack, as with py-spy."
+        fix = (
+            "It may be saving, evaluating or replaying. If not, look at its stack, as with py-spy."
+        )
         yield Finding(Cause.COMPUTE, text, fix, late)
 
 

@@ -2,6 +2,8 @@
 
 import contextlib
 import logging
+import threading
+import time
 from collections.abc import Callable
 
 import numpy as np
@@ -232,6 +234,30 @@ def test_a_worker_that_computes_while_it_is_behind_is_told_to_catch_up(
         for _ in range(12):
             assert late.name not in late.allreduce(gradient(SHAPES, 1)).members
     assert caplog.text.count("w2: its last 10 gradients did not count") == 1
+
+
+def test_a_worker_that_never_catches_up_and_computes_slowly_is_waited_for(job: Job) -> None:
+    shapes = {"w": (8,)}
+    *others, late = job.found(3, shapes, step_timeout=2, history=100_000)
+    tensors, ends = gradient(shapes, 0), threading.Event()
+    job.step([*others, late])
+    for _ in range(3):
+        job.each(others, lambda ring: ring.allreduce(tensors))
+
+    def train() -> None:
+        while not ends.wait(0.005):
+            if late.name in job.each(others, lambda ring: ring.allreduce(tensors))[0].members:
+                return
+
+    def compute_and_count() -> bool:
+        time.sleep(0.03)
+        return late.name in late.allreduce(tensors).members
+
+    training = job.start(train)
+    has_counted = any(compute_and_count() for _ in range(1000))
+    ends.set()
+    training.result()
+    assert has_counted
 
 
 class Model:

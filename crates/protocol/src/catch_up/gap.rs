@@ -17,6 +17,9 @@ const NEGLIGIBLE_BYTES: usize = 2 << 20;
 /// The most strides that a ring waits for. On idle links, a round comes in about half a step.
 const WIDEST_GAP: u64 = 8;
 
+/// A caller that computes a gradient for each round that it replays is judged after so many.
+const TRIAL_ROUNDS: u64 = 16;
+
 #[derive(Default)]
 pub struct Gap {
     /// The ring's next round, at each poll in the last `CAUGHT_UP_WITHIN`.
@@ -25,6 +28,9 @@ pub struct Gap {
     lap: Range<u64>,
     /// How often the ring has committed as many rounds as we fetched meanwhile.
     setbacks: u64,
+    /// The rounds that our caller lacked, when its trial began.
+    trial: Option<Range<u64>>,
+    is_outrun: bool,
 }
 
 impl Gap {
@@ -36,6 +42,22 @@ impl Gap {
             let last = std::mem::replace(&mut self.lap, unfetched.clone());
             self.setbacks += u64::from(!last.is_empty() && unfetched.count() >= last.count());
         }
+    }
+
+    /// Our caller has replayed a round, and still lacks these.
+    pub fn note_replayed(&mut self, lacked: Range<u64>, had_gradient: bool) {
+        let trial = self.trial.get_or_insert(lacked.clone());
+        if !had_gradient {
+            (self.trial, self.is_outrun) = (None, false);
+        } else if lacked.start >= trial.start + TRIAL_ROUNDS {
+            self.is_outrun |= lacked.clone().count() >= trial.clone().count();
+            *trial = lacked;
+        }
+    }
+
+    /// Whether our caller computes too slowly to gain on the ring, which must then wait for it.
+    pub fn is_outrun(&self) -> bool {
+        self.is_outrun
     }
 
     /// `round` is our caller's next, and `unfetched` rounds have yet to come.

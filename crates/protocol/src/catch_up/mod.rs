@@ -238,7 +238,8 @@ impl<S: Kept> CatchUp<S> {
     }
 
     /// The driver has applied [`CatchUp::next_missed`], and moved the worker past it.
-    pub fn replayed(&mut self, worker: &Consensus) {
+    pub fn replayed(&mut self, worker: &Consensus, had_gradient: bool) {
+        self.gap.note_replayed(worker.position().round..self.target.round, had_gradient);
         let shards = self.replay.pop().into_iter().flatten();
         let has_siblings = self.ring.as_ref().is_some_and(|ring| !ring.siblings.is_empty());
         if has_siblings || self.may_gain_siblings(worker.view()) {
@@ -464,7 +465,7 @@ impl<S: Kept> CatchUp<S> {
             && (ring.position.round.max(view.start.round)..self.target.round).contains(&round);
         let is_close = match self.base {
             Base::Lacking => self.is_admitted_first(),
-            _ if has_all_there_is => true,
+            _ if has_all_there_is || self.gap.is_outrun() => true,
             _ => self.gap.is_narrow(round, unfetched, self.history.sharding()),
         };
         // A ring that cannot go on needs us, however we have behaved.

@@ -115,7 +115,7 @@ impl Job {
         if let Some(shards) = catch_up.next_missed() {
             assert!(shards.iter().all(|shard| shard.round == worker.position().round));
             worker.caught_up(at(worker.position().round + 1));
-            catch_up.replayed(worker);
+            catch_up.replayed(worker, false);
         }
         catch_up.tick(worker, &Healthy, self.now);
         let me = worker.me().clone();

@@ -404,7 +404,8 @@ fn take_replayed<B: Backend>(
         Err(why) => return worker.catch_up.cannot_replay(&worker.consensus, why),
     };
     if catch_up_to(worker, at.after(round.ring, round.result)) {
-        worker.catch_up.replayed(&worker.consensus);
+        let had_gradient = worker.delivery.submission.as_ref().is_some_and(|it| it.has_gradient());
+        worker.catch_up.replayed(&worker.consensus, had_gradient);
         worker.delivery.next =
             Some(Outcome { at, round, sums, summary: None, attempts: 0, took_part: false });
     }

@@ -1,13 +1,26 @@
-# A job ends if the members of a short view die, though an evicted worker has the model
+# A job ended if the members of a short view died, though an evicted worker had the model
 
-**Open.**
+**Fixed**, unless that worker still needs an answer that only they had: [that is open](a-short-views-answers-die-with-it.md).
 
-**How it showed.** Two workers, and `min_workers=2`. One froze for 13 s in a barrier, woke, and worked on between steps. Then the other was killed, and its restart waited for a new run. Before there were [short views](refusing-firewall.md), the same job went on.
+## How it showed
 
-**Cause.** The barrier went on in a view of one. Only a member can write the next view, and an evicted worker asks to come back only from a step's call. So until then, the death of that one member ends the run. It resumes from its checkpoint, and nothing that was saved is lost.
+Two workers, and `min_workers=2`. One froze for 13 s in a barrier, woke, and worked on between steps. Then the other was killed, and its restart waited for a new run. Before there were [short views](refusing-firewall.md), the same job went on.
 
-**Fix.** None yet. No step commits in a short view, so an evicted worker that is level could write its successor, once all its members are dead. To undo short views would bring back two answers to one collective, which is worse.
+## Cause
 
-**Test.** `test_a_job_outlives_the_members_of_a_short_view_if_an_evicted_worker_has_the_model`, expected to fail.
+The barrier went on in a view of one. Only a member could write the next view, and an evicted worker asked to come back only from a step's call.
 
-**Cost.** The steps since the last checkpoint.
+## Fix
+
+- A worker that lacks no step asks a short ring for admission whatever its caller is doing. It first passes the checks that a healthy ring demands, so that a broken link does not keep ending the ring's collectives.
+- If every member of a short view has refused it for `heartbeat_timeout`, and its caller waits to step, it writes the next view, of itself alone. No step commits in a short view, so its model is the latest.
+
+The swap decides between several such workers, and against members that live behind a firewall. It needs a store that has lost nothing, since the members may have admitted others and stepped. It answers no collective of that round, since the dead may have. So nothing gets two answers.
+
+## Test
+
+`test_a_job_outlives_the_members_of_a_short_view_if_an_evicted_worker_has_the_model`, `test_a_worker_that_wakes_between_steps_returns_to_a_short_view_and_outlives_it`, and the scripts `an_evicted_worker_takes_over_a_short_view_whose_members_are_dead` and `an_evicted_worker_returns_to_a_short_view_while_its_trainer_is_busy`, each with its planted bug.
+
+## Cost
+
+If a firewall refuses for longer than `heartbeat_timeout` after a short view, a worker that waits to step takes the ring from members that live. One of those that has a collective of that round still to make then raises.

@@ -1,21 +1,23 @@
-# `ringsum status` says "stepping" while a collective waits for a hung worker
+# `ringsum status` said "stepping" while a collective waited for a hung worker
+
+**Fixed.**
 
 ## How it showed
 
-`status_green_while_stuck`.
+`status_green_while_stuck`: 15 s after the last step there was no finding.
 
 ## Cause
 
-The status reports only who a step waits for.
+The status reported only whom a step waits for. In a collective, only the late member's own thread knew.
 
 ## Fix
 
-**Open.** Not yet tried.
+Once a collective has waited for 2 s, members pass along the tree the names of up to 32 workers that it waits for. So any member can tell an observer, which says "waiting" and names them.
 
 ## Test
 
-Expected to fail, in `tests/test_status.py`: `test_a_worker_that_the_others_await_in_a_collective_is_named`.
+`test_a_worker_that_the_others_await_in_a_collective_is_named`.
 
 ## Cost
 
-None.
+One more small message on each link of the tree, five times a second, while a collective is slow. A job also shows as waiting while its writer saves. `--json` has the new field `awaited_in_collective`.

@@ -1,0 +1,25 @@
+# A job ends if a short view dies with an answer that an evicted worker needs
+
+**Open.**
+
+## How it showed
+
+Two workers, and `min_workers=2`. One froze before a sum, and the other made it alone and was killed. The first woke, and its sum raised `StepAborted`, though it had the latest model.
+
+## Cause
+
+The answer was known only to the dead. To make another would give one collective two answers.
+
+[Taking over](short-view-loses-its-last-member.md) also fails if the worker has slept through more than one view, and all members of the last are dead. It cannot tell that those views took effect.
+
+## Fix
+
+Left to try: a short view's root writes each answer to the store before it proposes it, so that whoever takes over can vouch. That makes those collectives need the store, and limits their size.
+
+## Test
+
+Expected to fail: `test_a_worker_that_wakes_after_a_short_views_death_is_given_its_answers`.
+
+## Cost
+
+The steps since the last checkpoint.

@@ -416,7 +416,7 @@ class Ring:
         if self._wasted_gradients == _WASTED_BEFORE_WARNING:
             logger.warning(
                 "%s: its last %d gradients did not count, since it is behind. Apply the steps of "
-                "ring.catch_up() before computing a gradient, or it may never be level again",
+                "ring.catch_up() before computing a gradient, or the ring will have to wait for it",
                 self.name,
                 self._wasted_gradients,
             )

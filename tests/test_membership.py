@@ -3,7 +3,6 @@
 import contextlib
 import logging
 import threading
-import time
 from collections.abc import Callable
 
 import numpy as np
@@ -241,19 +240,20 @@ def test_a_worker_that_never_catches_up_and_computes_slowly_is_waited_for(job: J
     *others, late = job.found(3, shapes, step_timeout=2, history=100_000)
     tensors, ends = gradient(shapes, 0), threading.Event()
     job.step([*others, late])
-    for _ in range(3):
-        job.each(others, lambda ring: ring.allreduce(tensors))
 
     def train() -> None:
-        while not ends.wait(0.005):
+        while not ends.wait(0.01):
             if late.name in job.each(others, lambda ring: ring.allreduce(tensors))[0].members:
                 return
 
     def compute_and_count() -> bool:
-        time.sleep(0.03)
+        """A gradient takes it two of the ring's steps, while that goes on without it."""
+        done_at = others[0].next_step + 2
+        until(lambda: others[0].next_step >= done_at or late.name in late.members)
         return late.name in late.allreduce(tensors).members
 
     training = job.start(train)
+    until(lambda: others[0].next_step > 150)
     has_counted = any(compute_and_count() for _ in range(1000))
     ends.set()
     training.result()

@@ -5,6 +5,7 @@ that a worker is missing from the answer.
 """
 
 import functools
+import hashlib
 import json
 import logging
 import os
@@ -26,7 +27,6 @@ from ringsum.errors import (
     CollectiveTimeout,
     Error,
     SaveFailed,
-    StepAborted,
     Unfinished,
     WorkerMissing,
 )
@@ -150,8 +150,8 @@ class Collectives:
         self._doubt = -1, ""
         """Unless the job gets past that round, `finish` raises with that message."""
         self._astray: str | None = None
-        self._unanswered: dict[tuple[int, int | None], bytes] = {}
-        """The call that was given up, by round and index. Its contribution may yet count."""
+        self._given: dict[tuple[int, int], tuple[str, bytes]] = {}
+        """The kind and a digest of its latest contributions, by round and index."""
         self._interrupted: tuple[int, str, Callable[[], None]] | None = None
         """A save's round and path, and what makes the rest of its calls."""
         self._known: set[str] = set()
@@ -227,6 +227,7 @@ class Collectives:
         """For wrappers: a restarted worker's script is `rounds` before the step of its copy."""
         index, since_top = (None, 0) if is_top else (0, 1)
         self._place = replace(self._locate(), back=rounds, index=index, since_top=since_top)
+        self._given = {}
 
     def only_listen(self) -> None:
         """For wrappers: until the next step, this worker hears the answers, and is in none."""
@@ -449,18 +450,8 @@ class Collectives:
         """The contributions by name. A caller whose `kind` is not that of most others raises."""
         timeout = self.timeout if timeout is None else timeout
         wait = Wait(not self._is_over_present, timeout, self.quorum_timeout)
-        key = self._place.round - self._place.back, self._place.index
-        if self._unanswered.get(key, data) != data:
-            raise CallMismatch(
-                f"{self.name} called a {kind} in place of one that raised StepAborted, and would "
-                "be given that one's answer. Make the same call again, with the same values"
-            )
-        try:
-            answer = self._call(data, kind, wait.for_behind, timeout)
-        except StepAborted:
-            self._unanswered = {key: data}
-            raise
-        self._unanswered = {}
+        self._note_values(data, kind)
+        answer = self._call(data, kind, wait.for_behind, timeout)
         if not self._is_recalling():
             self._log_missing(answer, wait)
         if wait.for_behind and (late := answer.that_are("late", "behind")):
@@ -471,6 +462,20 @@ class Collectives:
             )
         self.members = tuple(answer.parts)
         return answer.parts
+
+    def _note_values(self, data: bytes, kind: str) -> None:
+        """The first contribution in a place stands, even if an exception then ends its call."""
+        place = self._place
+        if place.index is None or self._is_recalling():
+            return
+        key, ours = (place.round - place.back, place.index), (kind, hashlib.sha256(data).digest())
+        self._given = {later: given for later, given in self._given.items() if later >= key}
+        first = self._given.setdefault(key, ours)
+        if first[0] == kind and first != ours:
+            raise CallMismatch(
+                f"{self.name} called a {kind} in place of one that an exception ended, and would "
+                "be given that one's answer. Make the same call again, with the same values"
+            )
 
     def _call(
         self,
@@ -548,7 +553,7 @@ class Collectives:
         return [work()]
 
     def _start(self) -> None:
-        self._place = _Place()
+        self._place, self._given = _Place(), {}
         self._locate()
         if self._set_up.ring is not None:
             self._known.update(self._set_up.ring.members)
@@ -566,6 +571,7 @@ class Collectives:
             round, leader = copied_at, None
         if (round, round == copied_at) == (place.round, place.is_copy):
             return place
+        self._given = {}
         if round == copied_at:
             self._place = _Place(round, None, True, None, 0 if place.since_top == 0 else None)
         else:
@@ -628,8 +634,20 @@ class Collectives:
         if place.listens:
             call, data = call._replace(kind=exchanges.LISTENING), b""
         round = place.round - place.back
+
+        def gather(index: int, first: Call, own: bytes, how: Wait) -> tuple[Answer, int]:
+            answer, index = exchanges.gather(ring, round, index, first, own, how)
+            if answer.parts or set(answer.missing.values()) - {"gone"}:
+                return answer, index
+            # Only listeners are left, so they make the call themselves. One that is at the top of
+            # the loop may have left out calls that another has yet to make.
+            again = call._replace(kind=f"{call.kind} at the top") if call.is_first else call
+            again = call if place.listens else again
+            answer, index = exchanges.gather(ring, round, index, again, data, wait)
+            return replace(answer, kind=kind) if answer.kind == again.kind else answer, index
+
         if place.index is not None:
-            answer, index = exchanges.gather(ring, round, place.index, call, data, wait)
+            answer, index = gather(place.index, call, data, wait)
         elif place.since_top is None:
             raise CallMismatch(
                 f"{self.name} has been given a copy of the model, and cannot tell which of the "
@@ -639,7 +657,7 @@ class Collectives:
             # Should the others have yet to make one of these, it must not hurry them.
             patient, index = wait._replace(for_behind=True, timeout=self.timeout), 0
             while True:
-                answer, index = exchanges.gather(ring, round, index, call, b"", patient)
+                answer, index = gather(index, call._replace(kind=exchanges.LISTENING), b"", patient)
                 if answer.is_first or not answer.parts:
                     break
         since_top = None if place.since_top is None else place.since_top + 1

@@ -14,6 +14,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 import ringsum
+from support import until
 from threaded_job import Job, crash
 
 SHAPES = {"w": (8,)}
@@ -209,9 +210,6 @@ def relay(url: str) -> Iterator[str]:
                 end.close()
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a ring cannot tell its cut from the store's outage"
-)
 def test_a_ring_that_is_cut_off_from_the_store_and_from_newcomers_gets_no_rival(
     job: Job, monkeypatch: pytest.MonkeyPatch
 ) -> None:
@@ -225,6 +223,50 @@ def test_a_ring_that_is_cut_off_from_the_store_and_from_newcomers_gets_no_rival(
             step(job, [old])
         new = job.join("new", SHAPES, workers=1, heartbeat_timeout=1)
         assert job.errors([old, new], lambda ring: ring.allreduce(ONES)) != [None, None]
+
+
+def test_a_ring_that_reaches_the_store_is_not_replaced_by_newcomers_that_cannot_reach_it(
+    job: Job, monkeypatch: pytest.MonkeyPatch, caplog: pytest.LogCaptureFixture
+) -> None:
+    with socket.create_server(("127.0.0.1", 0)) as deaf:
+        old = job.join("old", SHAPES, workers=1, advertise=f"127.0.0.1:{deaf.getsockname()[1]}")
+        step(job, [old])
+        monkeypatch.setenv("RINGSUM_REPLACE_AFTER", "10")
+        new = job.start(job.join, "new", SHAPES, workers=1, heartbeat_timeout=1)
+        until(lambda: new.done() or "reaches the store, but cannot be reached" in caplog.text)
+        assert not new.done()
+        step(job, [old])
+        old.close()
+    step(job, [new.result()])
+
+
+def test_a_ring_whose_lease_is_over_goes_on_when_the_store_is_back(
+    job: Job, monkeypatch: pytest.MonkeyPatch, caplog: pytest.LogCaptureFixture
+) -> None:
+    def train(ring: ringsum.Ring) -> None:
+        while ring.next_step < last[0]:
+            with contextlib.suppress(ringsum.StepAborted, ringsum.OutcomeUnknown):
+                ring.allreduce(ONES)
+
+    monkeypatch.setenv("RINGSUM_REPLACE_AFTER", "2")
+    rings, last = job.found(2, SHAPES), [sys.maxsize]
+    training = [job.start(train, ring) for ring in rings]
+    job.coordinator.close()
+    until(lambda: "a new run may replace this one" in caplog.text)
+    last[0] = rings[0].next_step + 3
+    job.coordinator = ringsum.Coordinator(job.coordinator.url.removeprefix("ringsum://"))
+    assert [each.result() for each in training] == [None, None]
+
+
+def test_a_ring_between_two_steps_shows_an_empty_store_where_it_is(job: Job) -> None:
+    def is_found() -> bool:
+        error = job.start(job.join, "w0", SHAPES, workers=2, join_timeout=5).exception()
+        return "already" in str(error)
+
+    step(job, job.found(2, SHAPES))
+    job.coordinator.close()
+    job.coordinator = ringsum.Coordinator(job.coordinator.url.removeprefix("ringsum://"))
+    until(is_found)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like the next job's worker")

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use ringsum_protocol::encoding::encode;
 use ringsum_protocol::rendezvous::RunNote;
-use ringsum_protocol::{Peer, Stored, View};
+use ringsum_protocol::{Incarnation, Peer, Stored, View};
 use ringsum_secure::Secret;
 use ringsum_store::{Reading, Store, StoreError};
 use serde::de::DeserializeOwned;
@@ -72,6 +72,22 @@ impl Registry {
     pub async fn view(&self) -> Result<Stored, StoreError> {
         let key = &self.keys().await?.ring;
         stored(key, self.store.guarded(key).read().await?)
+    }
+
+    /// The same for a member, which thereby shows newcomers that its run is alive.
+    pub async fn view_as_member(&self, me: Incarnation) -> Result<Stored, StoreError> {
+        let key = &self.keys().await?.ring;
+        let lists_us = |value: &[u8]| {
+            postcard::from_bytes::<View>(value).is_ok_and(|view| view.rank_of(me).is_some())
+        };
+        stored(key, self.store.guarded(key).read_as_owner(|it| it.is_none_or(lists_us)).await?)
+    }
+
+    /// The same for one who would replace the run, with the challenge that stands against it.
+    pub async fn challenge(&self) -> Result<(Stored, u64), StoreError> {
+        let key = &self.keys().await?.ring;
+        let (reading, challenge) = self.store.guarded(key).challenge().await?;
+        Ok((stored(key, reading)?, challenge))
     }
 
     pub async fn swap_view(&self, version: u64, view: &View) -> Result<bool, StoreError> {

@@ -82,6 +82,9 @@ impl Driver<'_> {
             let outcome = match action {
                 Action::PeekView => registry.peek_view().await.map(Event::View),
                 Action::ReadView => registry.view().await.map(Event::Stored),
+                Action::Challenge => {
+                    registry.challenge().await.map(|(stored, id)| Event::Challenged(stored, id))
+                }
                 Action::SwapView { version, view } => {
                     registry.swap_view(version, &view).await.map(Event::Swapped)
                 }

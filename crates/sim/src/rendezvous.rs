@@ -50,6 +50,7 @@ enum Earlier {
     /// Its last member is alive, but silent or refusing until then. The rest are dead.
     Hidden {
         refuses: bool,
+        reaches_store: bool,
         until: Duration,
     },
     /// Our workers' processes have closed it, and its last member does so only then.
@@ -194,10 +195,22 @@ impl World {
             _ if self.misfit.is_some() => Earlier::Killed,
             0 => Earlier::Finished,
             1 => Earlier::Lost { is_requeued: size > 20 || self.rng.percent(50) },
-            2 | 3 => Earlier::Hidden { refuses: false, until },
-            4 => Earlier::Hidden { refuses: true, until: self.rng.up_to(REFUSED_FOR * 4 / 5) },
+            2 | 3 => Earlier::Hidden { refuses: false, reaches_store: false, until },
+            4 => {
+                let until = self.rng.up_to(REFUSED_FOR * 4 / 5);
+                Earlier::Hidden { refuses: true, reaches_store: false, until }
+            }
             5 => Earlier::Closing { until: until / 10 },
             _ => Earlier::Killed,
+        };
+        // One that reaches the store may stay hidden for as long as it likes.
+        let earlier = match earlier {
+            Earlier::Hidden { refuses, until, .. }
+                if size <= 12 && until.subsec_nanos() % 4 == 0 =>
+            {
+                Earlier::Hidden { refuses, reaches_store: true, until: 4 * until }
+            }
+            earlier => earlier,
         };
         let closed = match earlier {
             Earlier::Finished => size,
@@ -363,6 +376,13 @@ impl World {
         let event = match action {
             Action::PeekView => Event::View(view),
             Action::ReadView => Event::Stored(Stored { version, view, may_be_rolled_back: false }),
+            Action::Challenge => {
+                // A run that reaches the store takes the last one away every two seconds.
+                let answers =
+                    matches!(self.earlier, Some((Earlier::Hidden { reaches_store: true, .. }, _)));
+                let challenge = if answers { self.now.as_secs() / 2 } else { 0 };
+                Event::Challenged(Stored { version, view, may_be_rolled_back: false }, challenge)
+            }
             Action::ReadNote => Event::Note(self.note.clone()),
             Action::ReadHost => Event::Host { version: host_version, host },
             Action::SwapView { version: seen, view } if seen == version => {

@@ -5,7 +5,10 @@
 //! are on that list, etcd has not been restored from a backup. Once they are not, the value is
 //! *possibly rolled back* until it is next swapped.
 //! The embedded coordinator has no disk, and needs no such list.
+//!
+//! The value can also be *challenged*, by one who would replace it if its owners are gone.
 
+use ringsum_secure::random;
 use serde::{Deserialize, Serialize};
 
 use crate::etcd::{self, Process};
@@ -39,6 +42,7 @@ struct Envelope {
     may_be_rolled_back: bool,
     #[serde(with = "serde_bytes")]
     value: Option<Vec<u8>>,
+    challenge: Option<u64>,
 }
 
 impl Envelope {
@@ -73,12 +77,38 @@ impl Guarded<'_> {
 
     /// The value, whether it can be relied on, and a version to swap.
     pub async fn read(&self) -> Result<Reading, StoreError> {
+        Ok(self.read_with(|envelope| envelope.challenge).await?.0)
+    }
+
+    /// As [`read`](Self::read), but first leaves a challenge, unless one stands. Returns its number
+    /// too. If two calls return the same, no owner has read or swapped the value between them.
+    pub async fn challenge(&self) -> Result<(Reading, u64), StoreError> {
+        let fresh = random();
+        let (reading, standing) = self.read_with(|it| it.challenge.or(Some(fresh))).await?;
+        Ok((reading, standing.unwrap_or(fresh)))
+    }
+
+    /// As [`read`](Self::read), but first takes any challenge away, if the value `is_ours`.
+    pub async fn read_as_owner(
+        &self,
+        is_ours: impl Fn(Option<&[u8]>) -> bool,
+    ) -> Result<Reading, StoreError> {
+        let left = |it: &Envelope| it.challenge.filter(|_| !is_ours(it.value.as_deref()));
+        Ok(self.read_with(left).await?.0)
+    }
+
+    async fn read_with(
+        &self,
+        challenge: impl Fn(&Envelope) -> Option<u64>,
+    ) -> Result<(Reading, Option<u64>), StoreError> {
         for _ in 0..READ_TRIES {
             let (entry, mut envelope) = self.open().await?;
-            match self.check(&entry, &mut envelope).await? {
-                Check::Amended => _ = self.write(&entry, envelope).await?,
-                check => return Ok(envelope.into_reading(&entry, check)),
+            let check = self.check(&entry, &mut envelope).await?;
+            let challenge = challenge(&envelope);
+            if check != Check::Amended && challenge == envelope.challenge {
+                return Ok((envelope.into_reading(&entry, check), challenge));
             }
+            self.write(&entry, Envelope { challenge, ..envelope }).await?;
         }
         Err(StoreError::Unreachable(format!("{} keeps changing in {}", self.key, self.store.url)))
     }
@@ -92,10 +122,14 @@ impl Guarded<'_> {
         }
         let value = Some(value.to_vec());
         // A doubt that no write can end would otherwise fill etcd with copies.
-        if value == envelope.value && !envelope.may_be_rolled_back {
+        if value == envelope.value && !envelope.may_be_rolled_back && envelope.challenge.is_none() {
             return Ok(true);
         }
-        self.write(&entry, Envelope { value, may_be_rolled_back: false, ..envelope }).await
+        self.write(
+            &entry,
+            Envelope { value, may_be_rolled_back: false, challenge: None, ..envelope },
+        )
+        .await
     }
 
     /// Brings the witnesses and the doubt up to date.

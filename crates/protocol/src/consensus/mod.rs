@@ -10,6 +10,7 @@
 mod abstaining;
 mod changing;
 mod detecting;
+mod lease;
 mod leaving;
 mod stepping;
 mod storing;
@@ -21,6 +22,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use self::abstaining::Skipping;
+use self::lease::Lease;
 use self::leaving::{Farewell, Leaving};
 use crate::backoff::Backoff;
 use crate::blocked::Blocked;
@@ -84,7 +86,8 @@ pub enum Output {
     Silent(Incarnation),
     /// Close the connections to this peer, and report nothing.
     Disconnect(Incarnation),
-    /// Answer with [`Consensus::store_read`]. One call to the store is outstanding at a time.
+    /// Answer with [`Consensus::store_read`]. One call to the store is outstanding at a time. The
+    /// read must take away any challenge, unless the store holds a view without us.
     ReadStore,
     /// Answer with [`Consensus::store_swapped`].
     SwapStore {
@@ -167,7 +170,9 @@ pub struct Consensus {
     has_stale_copy: bool,
     norms: Norms,
     store_call: Option<StoreCall>,
+    /// When we last asked to read it.
     store_watched: Duration,
+    lease: Lease,
     /// The store has answered since we took on our first proposal, so a change would not stall.
     store_is_up: bool,
     /// The version at which the store was found to have lost our view, and our round at the time.
@@ -210,6 +215,7 @@ impl Consensus {
             norms: Norms::default(),
             store_call: None,
             store_watched: now,
+            lease: Lease::new(now),
             store_is_up: false,
             store_forgot: None,
             asked_for_view: None,

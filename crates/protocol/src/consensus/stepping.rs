@@ -267,7 +267,8 @@ impl Consensus {
             return self.excuse(Reason::NonFinite, now);
         }
         self.tick_skipping(now);
-        let watches = self.rank < STORE_WATCHERS && now >= self.store_watched + WATCH_STORE_EVERY;
+        let every = WATCH_STORE_EVERY.min(self.lease.term() / 4);
+        let watches = self.rank < STORE_WATCHERS && now >= self.store_watched + every;
         if watches {
             self.read_store(now);
         } else if !self.proposals.is_empty() {

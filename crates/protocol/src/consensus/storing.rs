@@ -32,6 +32,19 @@ impl Consensus {
         if pause > (2 * self.timing.heartbeat_timeout).clamp(REFUSED_FOR, SILENT_FOR / 2) {
             self.stop(now);
         }
+        if self.lapsed_lease(now).is_some() {
+            self.stop(now);
+        }
+    }
+
+    /// How long newcomers wait before they replace a run that is silent.
+    pub fn set_replace_after(&mut self, time: Duration) {
+        self.lease.set_replace_after(time);
+    }
+
+    /// That time, if we hold the ring's lease and it is over. No round commits without rank 0.
+    pub fn lapsed_lease(&self, now: Duration) -> Option<Duration> {
+        (self.rank() == Some(0) && self.lease.is_over(now)).then_some(self.lease.replace_after)
     }
 
     pub(super) fn dead(&self) -> MemberSet {
@@ -49,8 +62,15 @@ impl Consensus {
         self.store_is_up = held_proposals && result.is_ok();
         let Stored { version, view, may_be_rolled_back } = match result {
             Ok(stored) => stored,
-            Err(error) => return self.block(Blocked::StoreUnreachable(error)),
+            Err(mut error) => {
+                if self.lapsed_lease(now).is_some() {
+                    error += "; it has been out of reach for so long that a new run may replace \
+                              this one, unless RINGSUM_REPLACE_AFTER=inf";
+                }
+                return self.block(Blocked::StoreUnreachable(error));
+            }
         };
+        self.lease.renew(self.store_watched);
         self.bypass_the_overdue(now);
         let ours = self.view.ring;
         match view {
@@ -103,10 +123,11 @@ impl Consensus {
         if self.store_forgot.is_none_or(|(seen, _)| seen != version) {
             self.store_forgot = Some((version, self.position.round));
         }
-        if self.is_stopped() {
+        // Our next step may be minutes away, and newcomers would meanwhile begin a run of their own.
+        if self.is_stopped() || memory == StoreState::Lost {
             self.outputs.push_back(Output::StoreForgot);
-            self.write_next_view(version, memory, now);
         }
+        self.write_next_view(version, memory, now);
     }
 
     fn write_next_view(&mut self, version: u64, memory: StoreState, now: Duration) {

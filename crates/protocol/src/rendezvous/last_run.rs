@@ -109,12 +109,27 @@ pub struct LastRun {
     silent_for: Duration,
     /// `None` unless all refused in the last round.
     refused_for: Option<Duration>,
+    /// Those times count only while this has stood in the store.
+    challenge: Option<u64>,
+    /// An earlier one was taken away.
+    has_answered: bool,
 }
 
 impl LastRun {
     pub fn new(view: Arc<View>) -> Self {
         let (note, last_round, rounds, asked_all, silent_for, refused_for) = Default::default();
-        Self { view, note, last_round, rounds, asked_all, silent_for, refused_for }
+        let (challenge, has_answered) = Default::default();
+        Self {
+            view,
+            note,
+            last_round,
+            rounds,
+            asked_all,
+            silent_for,
+            refused_for,
+            challenge,
+            has_answered,
+        }
     }
 
     /// Whom to call in the next round. Each worker tries its own few, and the host then the rest.
@@ -147,16 +162,41 @@ impl LastRun {
         };
     }
 
+    /// This challenge stands in the store now.
+    pub fn note_challenge(&mut self, challenge: u64, now: Duration) {
+        let earlier = self.challenge.replace(challenge);
+        if earlier != Some(challenge) {
+            (self.silent_for, self.has_answered) = (Duration::ZERO, earlier.is_some());
+            self.refused_for.iter_mut().for_each(|time| *time = Duration::ZERO);
+            self.last_round.iter_mut().for_each(|(at, _)| *at = now);
+        }
+    }
+
+    /// Whether a member that we cannot reach has lately been to the store.
+    pub fn reaches_the_store(&self) -> bool {
+        self.has_answered && self.silent_for < 2 * REFUSED_FOR
+    }
+
     pub fn is_heard(&self) -> bool {
         matches!(self.last_round, Some((_, Heard::Closing)))
     }
 
+    /// Whether it has ended, with no need to wait.
     pub fn has_ended(&self, orders: &Orders) -> bool {
         let open = self.note.open(&self.view).count();
         let is_closed = open < self.view.members.len();
         orders.launch.follows(self.view.launch)
             || open == 0
-            || self.refused_for.is_some_and(|time| is_closed || time >= REFUSED_FOR)
+            || self.refused_for.is_some() && (is_closed || self.has_ended_here())
+    }
+
+    fn has_ended_here(&self) -> bool {
+        matches!(self.last_round, Some((_, Heard::Ended)))
+    }
+
+    /// Ask just after [`LastRun::note_challenge`].
+    pub fn is_given_up(&self, orders: &Orders) -> bool {
+        self.refused_for.is_some_and(|time| time >= REFUSED_FOR)
             || (!self.is_heard() && self.silent_for >= orders.replace_after)
     }
 
@@ -175,6 +215,10 @@ impl LastRun {
             Some((_, Heard::Closing)) => format!(
                 "this process has closed the job's last run, which some of {names} have yet to; \
                  give a job that is to run beside it a name of its own"
+            ),
+            _ if self.reaches_the_store() => format!(
+                "the job's last run ({names}) reaches the store, but cannot be reached from here; \
+                 mend the network, end that run, or give this job a name of its own"
             ),
             Some((_, Heard::Refusals)) => {
                 "the job's last run refuses connections, and is replaced if that lasts".to_owned()

@@ -98,6 +98,9 @@ pub enum Action {
     PeekView,
     /// Comes to [`Event::Stored`].
     ReadView,
+    /// As `ReadView`, but first leaves a challenge beside the view, unless one stands. A member that
+    /// reaches the store takes it away. Comes to [`Event::Challenged`].
+    Challenge,
     /// Comes to [`Event::Swapped`].
     SwapView {
         version: u64,
@@ -125,6 +128,8 @@ pub enum Action {
 pub enum Event {
     View(Option<Arc<View>>),
     Stored(Stored),
+    /// With a number that names the challenge that stands at that version.
+    Challenged(Stored, u64),
     Note(RunNote),
     /// Whether the swap won.
     Swapped(bool),

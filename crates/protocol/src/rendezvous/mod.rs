@@ -41,7 +41,7 @@ pub struct Rendezvous {
     state: State,
     orders: Orders,
     closed: Option<Closed>,
-    /// What the store held when we last looked. None of its members has taken us in.
+    /// The last view that we saw in the store. None of its members has taken us in.
     last_run: Option<LastRun>,
     is_waiting_out: bool,
     is_hosting: bool,
@@ -63,6 +63,7 @@ enum State {
     CheckingForView(u64),
     ClaimingHost,
     ReadingNote,
+    Challenging(Vec<Founder>),
     PreparingView(Vec<Founder>),
     ProposingView(Arc<View>),
     GivingUp,
@@ -185,14 +186,19 @@ impl Rendezvous {
             (State::PreparingView(founders), Event::Stored(stored))
                 if self.is_unchanged(&stored.view) =>
             {
-                // A swap that seems to have failed may yet take effect, so no two share a run.
-                self.run = self.run.wrapping_add(1);
-                let must_resume = !self.orders.starts_over
-                    && self.last_run.as_ref().is_some_and(LastRun::must_be_resumed);
-                let first = bootstrap(&founders, self.quorum, self.run);
-                let view = Arc::new(View { launch: self.orders.launch, must_resume, ..first });
-                let swap = Action::SwapView { version: stored.version, view: view.clone() };
-                self.then(State::ProposingView(view), swap)
+                self.propose_view(&founders, stored.version)
+            }
+            (State::Challenging(founders), Event::Challenged(stored, challenge))
+                if self.is_unchanged(&stored.view) =>
+            {
+                let last = self.last_run.as_mut().expect("only a run is challenged");
+                last.note_challenge(challenge, now);
+                if last.is_given_up(&self.orders) {
+                    return self.propose_view(&founders, stored.version);
+                }
+                let is_passing = !last.is_heard() && !last.reaches_the_store();
+                let why = last.doubt(&self.orders);
+                self.wait_in_doubt(Doubt { why, is_passing })
             }
             (State::ProposingView(view), Event::Swapped(true)) => Action::Finish(Ok(view)),
             (State::GivingUp, _) => {
@@ -208,8 +214,20 @@ impl Rendezvous {
         action
     }
 
+    fn propose_view(&mut self, founders: &[Founder], version: u64) -> Action {
+        // A swap that seems to have failed may yet take effect, so no two share a run.
+        self.run = self.run.wrapping_add(1);
+        let must_resume = !self.orders.starts_over
+            && self.last_run.as_ref().is_some_and(LastRun::must_be_resumed);
+        let first = bootstrap(founders, self.quorum, self.run);
+        let view = Arc::new(View { launch: self.orders.launch, must_resume, ..first });
+        self.then(State::ProposingView(view.clone()), Action::SwapView { version, view })
+    }
+
+    /// A run has not ended merely because the store has forgotten it.
     fn is_unchanged(&self, view: &Option<Arc<View>>) -> bool {
-        view.as_ref().map(|view| view.ring) == self.last_run.as_ref().map(|last| last.view.ring)
+        let known = self.last_run.as_ref().map(|last| last.view.ring);
+        view.as_ref().is_none_or(|view| Some(view.ring) == known)
     }
 
     fn look_at(&mut self, view: Option<Arc<View>>) -> Action {
@@ -234,11 +252,17 @@ impl Rendezvous {
 
     /// The roster is full.
     fn judge_last_run(&mut self, note: RunNote) -> Action {
-        self.last_run.iter_mut().for_each(|last| last.note = note.clone());
-        let Some(last) = self.last_run.as_ref().filter(|last| !last.has_ended(&self.orders)) else {
-            return self.then(State::PreparingView(self.roster.founders()), Action::ReadView);
-        };
-        let doubt = Doubt { why: last.doubt(&self.orders), is_passing: !last.is_heard() };
+        if let Some(last) = self.last_run.as_mut().filter(|last| last.view.run == note.run) {
+            last.note = note;
+        }
+        let founders = self.roster.founders();
+        if self.last_run.as_ref().is_none_or(|last| last.has_ended(&self.orders)) {
+            return self.then(State::PreparingView(founders), Action::ReadView);
+        }
+        self.then(State::Challenging(founders), Action::Challenge)
+    }
+
+    fn wait_in_doubt(&mut self, doubt: Doubt) -> Action {
         self.note_doubt(doubt.clone());
         let is_first = self.roster.last_run.replace(doubt).is_none();
         Action::Wait(if is_first { Duration::ZERO } else { HOST_LOOKS_EVERY })

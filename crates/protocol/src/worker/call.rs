@@ -18,6 +18,7 @@ use crate::catch_up::Unreplayable;
 use crate::collective::{Answer, Contribution, Key};
 use crate::error::{CallerError, Error};
 use crate::history::shard::{Round, Shard, verified_result};
+use crate::rendezvous::SILENT_FOR;
 use crate::skipping::Role;
 use crate::transfer;
 use crate::view::{Position, WriteOff};
@@ -591,7 +592,12 @@ impl WaitLimit {
         self.troubled_since = trouble.as_ref().map(|_| self.troubled_since.unwrap_or(now));
         // A store that is down is likely to be back soon, and needs nothing of the caller.
         let limit = match consensus.blocked() {
-            Some(Blocked::StoreUnreachable(_)) => timing.step_timeout.max(refuse_after),
+            Some(Blocked::StoreUnreachable(_)) => match consensus.lapsed_lease(now) {
+                Some(replace_after) if replace_after < SILENT_FOR => {
+                    replace_after.max(LEAST_REFUSE_AFTER)
+                }
+                _ => timing.step_timeout.max(refuse_after),
+            },
             _ => refuse_after,
         };
         let hopeless = (attempts >= HOPELESS_ATTEMPTS && waited > 4 * refuse_after)

@@ -49,6 +49,11 @@ impl<B: Backend> Worker<B> {
         self.inquiry.retested(rates, &mut self.outbox, now);
     }
 
+    /// See [`Consensus::set_replace_after`].
+    pub fn set_replace_after(&mut self, time: Duration) {
+        self.consensus.set_replace_after(time);
+    }
+
     pub fn store_read(&mut self, result: Result<Stored, String>, now: Duration) {
         self.consensus.store_read(result, now);
     }

@@ -71,7 +71,8 @@ impl Node {
             }
 
             Output::ReadStore => self.spawn(|node| async move {
-                let stored = node.registry.view().await.map_err(|error| error.to_string());
+                let stored = node.registry.view_as_member(node.me().incarnation).await;
+                let stored = stored.map_err(|error| error.to_string());
                 let view = stored.as_ref().ok().and_then(|stored| stored.view.clone());
                 let ours = node.update(|State { worker, .. }, now| {
                     worker.store_read(stored, now);

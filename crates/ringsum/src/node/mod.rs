@@ -127,7 +127,9 @@ pub fn new_worker(
     };
     let retention = Retention::new(gradient_bytes, config.history);
     let history = History::new(Sharding::new(result_bytes), retention);
-    Worker::new(me, view, settings, workspace.clone(), history, Duration::ZERO)
+    let mut worker = Worker::new(me, view, settings, workspace.clone(), history, Duration::ZERO);
+    worker.set_replace_after(crate::orders::from_env().unwrap_or_default().replace_after);
+    worker
 }
 
 /// The bytes of a gradient in float32, and of a result.

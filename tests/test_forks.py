@@ -1,9 +1,13 @@
 """Workers that fork, as a data loader does. The children must hold nothing of the worker's."""
 
+import contextlib
 import fcntl
 import os
+import socket
+import struct
 import subprocess
 import sys
+import time
 from collections.abc import Iterator
 
 import psutil
@@ -73,3 +77,34 @@ def test_a_child_keeps_the_descriptors_that_are_not_ours(job: Job) -> None:
     reader, writer = os.pipe()
     subprocess.run(["echo", "kept"], stdout=writer, preexec_fn=os.getpid, check=True)
     assert os.read(reader, 5) == b"kept\n"
+
+
+FORKS_WHILE_IT_ACCEPTS = """
+import os, stat, sys, ringsum
+
+def is_socket(descriptor):
+    try:
+        return stat.S_ISSOCK(os.fstat(descriptor).st_mode) and descriptor not in before
+    except OSError:
+        return False
+
+before = ()
+coordinator = ringsum.Coordinator()
+before = set(filter(is_socket, range(256)))
+print(coordinator.url, flush=True)
+for _ in range(1000):
+    if not os.fork():
+        os._exit(any(map(is_socket, range(256))))
+    assert os.wait()[1] == 0, "a child holds a connection"
+"""
+
+
+def test_a_child_has_no_connection_that_was_being_accepted() -> None:
+    command = [sys.executable, "-c", FORKS_WHILE_IT_ACCEPTS]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as parent:
+        port = int(parent.stdout.readline().rpartition(":")[2])
+        while parent.poll() is None:
+            with contextlib.suppress(OSError), socket.create_connection(("127.0.0.1", port)) as line:
+                line.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+                time.sleep(0.0002)
+    assert parent.returncode == 0

@@ -19,7 +19,7 @@ use tokio::io::BufReader;
 use tokio::net::{TcpSocket, TcpStream};
 
 pub use connect::{ConnectError, connect};
-pub use fork::close_on_fork;
+pub use fork::{between_forks, close_on_fork};
 pub use listener::{BindError, Listener};
 pub use own::own_secret;
 pub use secret::{SHORTEST_SECRET, SIGNATURE_LEN, Secret, random};
@@ -34,7 +34,8 @@ pub fn socket_of(stream: &Stream) -> &TcpStream {
 }
 
 fn new_socket(address: SocketAddr) -> io::Result<TcpSocket> {
-    if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }.inspect(close_on_fork)
+    let new = if address.is_ipv4() { TcpSocket::new_v4 } else { TcpSocket::new_v6 };
+    between_forks(|| new().inspect(close_on_fork))
 }
 
 /// rustls reads 4 KiB at a time, which must not each be a system call.

@@ -6,6 +6,7 @@
 //! A peer earns more with a ticket in its hello. Anyone may overhear that, so each counts only once.
 
 use std::collections::{HashMap, HashSet};
+use std::future::poll_fn;
 use std::io;
 use std::net::SocketAddr;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -20,7 +21,7 @@ use tokio::task::{AbortHandle, Id, JoinError, JoinSet};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_rustls::LazyConfigAcceptor;
 
-use crate::{SHORTEST_SECRET, Secret, Stream, WELCOME, close_on_fork};
+use crate::{SHORTEST_SECRET, Secret, Stream, WELCOME, between_forks, close_on_fork};
 
 /// The kernel lowers this to `net.core.somaxconn`.
 const BACKLOG: u32 = 65_535;
@@ -126,8 +127,8 @@ impl Listener {
                     out_of_descriptors = false;
                     self.make_room();
                 }
-                accepted = self.socket.accept(), if !crowded => match accepted {
-                    Ok((socket, _)) => self.start(socket),
+                accepted = accept(&self.socket), if !crowded => match accepted {
+                    Ok(socket) => self.start(socket),
                     // The usual cause. For any other, a pause is as good an answer.
                     Err(_) => out_of_descriptors = true,
                 },
@@ -136,7 +137,6 @@ impl Listener {
     }
 
     fn start(&mut self, socket: TcpStream) {
-        close_on_fork(&socket);
         let has_ticket = Arc::new(AtomicBool::new(false));
         let handshake =
             handshake(socket, self.secret.clone(), self.spent.clone(), has_ticket.clone());
@@ -160,6 +160,14 @@ impl Listener {
             }
         }
     }
+}
+
+async fn accept(listener: &TcpListener) -> io::Result<TcpStream> {
+    let mark = |(socket, _)| {
+        close_on_fork(&socket);
+        socket
+    };
+    poll_fn(|context| between_forks(|| listener.poll_accept(context).map_ok(mark))).await
 }
 
 fn listen(address: SocketAddr) -> io::Result<TcpListener> {

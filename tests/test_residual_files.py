@@ -70,18 +70,7 @@ def test_a_worker_announces_its_damaged_residual_before_it_leaves(job: Job, _rac
         assert [(lost.worker, math.isnan(lost.norm)) for lost in ring.write_offs] == [("w2", True)]
 
 
-@pytest.mark.parametrize(
-    "is_down",
-    [
-        False,
-        pytest.param(
-            True,
-            marks=pytest.mark.xfail(
-                strict=True, reason="a dead worker's files look like those of a finished job"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("is_down", [False, True])
 def test_another_job_of_the_same_name_leaves_a_residual_alone(job: Job, is_down: bool) -> None:
     rings = job.found(3)
     job.step(rings)

@@ -20,6 +20,7 @@ use serde::{Deserialize, Serialize};
 pub use embedded::Coordinator;
 pub use etcd::EtcdAccess;
 pub use guarded::{Guarded, Reading};
+pub use url::is_another_live_store;
 use url::{Scheme, Url};
 
 /// The largest value. By default etcd takes requests of up to 1.5 MiB, keys included.

@@ -1,6 +1,6 @@
 //! A store's URL, and the addresses behind it.
 
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, TcpStream, ToSocketAddrs, UdpSocket};
 use std::{fmt, io};
 
 use futures_util::future::select_ok;
@@ -78,6 +78,21 @@ impl Url {
             Err(error) => Err(StoreError::Unreachable(format!("no route to {self}: {error}"))),
         }
     }
+}
+
+/// Whether something takes connections at the URL `theirs`, and is not the store at `ours`. It
+/// blocks, and sends nothing.
+pub fn is_another_live_store(theirs: &str, ours: &str) -> bool {
+    let addresses = |url| {
+        let endpoints = Url::parse(url).map_or(Vec::new(), |url| url.endpoints);
+        Vec::from_iter(endpoints.iter().filter_map(|it| it.to_socket_addrs().ok()).flatten())
+    };
+    if theirs == ours {
+        return false;
+    }
+    let (theirs, ours) = (addresses(theirs), addresses(ours));
+    !theirs.iter().any(|address| ours.contains(address))
+        && theirs.iter().any(|address| TcpStream::connect_timeout(address, CALL_TIMEOUT).is_ok())
 }
 
 impl fmt::Display for Url {

@@ -16,15 +16,16 @@ pub struct Backing {
 }
 
 impl Backing {
-    /// Fails with `ResourceBusy` if a process holds the file, unless that `is_earlier_life`.
-    pub fn open(path: PathBuf, is_earlier_life: impl Fn(&File) -> bool) -> io::Result<Self> {
+    /// Fails with `ResourceBusy` if the file `is_anothers`, which is told whether a process holds it.
+    pub fn open(path: PathBuf, is_anothers: impl Fn(&File, bool) -> bool) -> io::Result<Self> {
         let mut backing = Self { file: open_ours(&path)?, path, draft: None };
-        match backing.file.try_lock() {
+        let locked = backing.file.try_lock();
+        if is_anothers(&backing.file, matches!(locked, Err(TryLockError::WouldBlock))) {
+            return Err(ErrorKind::ResourceBusy.into());
+        }
+        match locked {
             Ok(()) => {}
             Err(TryLockError::Error(error)) => return Err(error),
-            Err(TryLockError::WouldBlock) if !is_earlier_life(&backing.file) => {
-                return Err(ErrorKind::ResourceBusy.into());
-            }
             // An earlier life is paused or cut off, and may yet write to its file. It never writes
             // to the version that counts, so a copy has that version whole.
             Err(TryLockError::WouldBlock) => {
@@ -39,7 +40,12 @@ impl Backing {
     }
 
     pub fn map(&self, len: usize) -> io::Result<Floats> {
-        let fresh = self.file.metadata()?.len() == 0;
+        let found = self.file.metadata()?.len();
+        // A larger model's file is cut down, so that the seal's page ends it.
+        if found > 4 * len as u64 {
+            self.file.set_len(4 * len as u64)?;
+        }
+        let fresh = found == 0;
         Floats::in_file(&self.file, len).inspect_err(|_| {
             if fresh && self.draft.is_none() {
                 _ = fs::remove_file(&self.path);

@@ -55,7 +55,7 @@ impl Residual {
             // The plain name is preferred, so that a job which comes back with a new coordinator
             // announces the loss of its old files, and reuses their room.
             if !file::with_suffix(&dir.join(&tagged), "0").exists() {
-                match open(Some(dir.join(file(""))), Some(store)) {
+                match open(Some(dir.join(file(""))), Some(config.coordinator.clone())) {
                     Err(error) if error.kind() == io::ErrorKind::ResourceBusy => {}
                     outcome => return outcome,
                 }

@@ -14,6 +14,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use parking_lot::{Mutex, RwLock};
 use ringsum_codec::Codec;
 use ringsum_protocol::Stamp;
+use ringsum_store::is_another_live_store;
 
 use super::file::{Backing, with_suffix};
 use super::pieces::Pieces;
@@ -25,8 +26,9 @@ const SEAL_FLOATS: usize = 1024;
 /// Where in that page one word marks the version as committed. It is apart from the seal, so that
 /// setting it is a single write.
 const COMMITTED_AT: usize = SEAL_FLOATS - 1;
-/// Where another word has the holder's [`Home::store`].
-const STORE_AT: usize = SEAL_FLOATS - 2;
+/// Where the words up to that one have the last holder's [`Home::store`], and then zeros.
+const STORE_AT: usize = SEAL_FLOATS / 4;
+const STORE_BYTES: usize = 4 * (COMMITTED_AT - STORE_AT);
 /// The checksum of a version that has never counted. It stands for zeros, whatever the slot holds.
 pub const UNWRITTEN: u64 = 0;
 
@@ -38,8 +40,8 @@ pub struct Home {
     pub values: usize,
     /// A digest of the worker's name and tensors, so that another's file never passes for ours.
     pub owner: u64,
-    /// A digest of the coordinator's URL, unless that is in `stem`.
-    pub store: Option<u32>,
+    /// The coordinator's URL, unless `stem` stands for that.
+    pub store: Option<String>,
 }
 
 pub struct Slot {
@@ -58,15 +60,16 @@ pub struct Slot {
 impl Slot {
     /// Opens what an earlier life has left, or else makes an empty slot.
     pub fn open(home: &Home, suffix: &str, codec: &Codec) -> io::Result<Self> {
-        let (len, store_at) = (home.values + SEAL_FLOATS, home.values + STORE_AT);
-        let is_earlier_life = |held: &File| {
-            let mut theirs = [0; 4];
-            home.store.is_none_or(|ours| {
-                held.read_exact_at(&mut theirs, 4 * store_at as u64).is_ok()
-                    && theirs == ours.to_ne_bytes()
-            })
+        let len = home.values + SEAL_FLOATS;
+        let mut store = home.store.clone().unwrap_or_default().into_bytes();
+        store.resize(STORE_BYTES, 0);
+        // While its coordinator is up, a job may yet restart the worker that left the file.
+        let is_anothers = |file: &File, is_held| {
+            let (Some(ours), theirs) = (&home.store, store_in(file)) else { return false };
+            let url = String::from_utf8_lossy(&theirs);
+            theirs != store && (is_held || is_another_live_store(url.trim_end_matches('\0'), ours))
         };
-        let backing = home.path(suffix).map(|path| Backing::open(path, is_earlier_life));
+        let backing = home.path(suffix).map(|path| Backing::open(path, is_anothers));
         let backing = backing.transpose()?;
         let floats = match &backing {
             Some(backing) => backing.map(len)?,
@@ -81,7 +84,8 @@ impl Slot {
             pieces: RwLock::default(),
             follows_loss: AtomicBool::new(false),
         };
-        slot.floats.all_mut()[store_at] = f32::from_bits(home.store.unwrap_or(0));
+        let place = &mut slot.floats.all_mut()[home.values..][STORE_AT..COMMITTED_AT];
+        bytemuck::cast_slice_mut(place).copy_from_slice(&store);
         let page = bytemuck::cast_slice(&slot.floats.all_mut()[home.values..]);
         if let Ok((Some(stamp), seal)) = postcard::from_bytes::<(Option<Stamp>, u64)>(page)
             && let pieces = stamp.version.counted.map(|_| Pieces::of(codec, slot.values_mut()))
@@ -192,6 +196,15 @@ impl Home {
     pub fn path(&self, suffix: &str) -> Option<PathBuf> {
         self.stem.as_deref().map(|stem| with_suffix(stem, suffix))
     }
+}
+
+/// It is found from the file's end, since another job's model may be of another size.
+fn store_in(file: &File) -> Vec<u8> {
+    let (mut store, len) = (vec![0; STORE_BYTES], file.metadata().map_or(0, |found| found.len()));
+    if let Some(at) = len.checked_sub(4 * (SEAL_FLOATS - STORE_AT) as u64) {
+        _ = file.read_exact_at(&mut store, at);
+    }
+    store
 }
 
 fn energy(values: &[f32]) -> f64 {

@@ -300,6 +300,9 @@ impl Decision<'_> {
     fn norm(&self, rank: usize, version: ResidualVersion, end: Position) -> f64 {
         let oldest = version.counted.map_or(0, |sum| sum.round).min(end.round);
         let heard = self.reports.norms.range((rank, oldest)..=(rank, end.round)).next_back();
+        // Zero is taken at its word, and one from before the last sum says nothing of what that left.
+        let is_last = |round| version.counted.is_none_or(|sum| round > sum.round);
+        let heard = heard.filter(|&(&(_, round), &norm)| norm != 0.0 || is_last(round));
         if version.is_zero(end.epoch) { 0.0 } else { heard.map_or(f64::NAN, |(_, &norm)| norm) }
     }
 
@@ -366,7 +369,8 @@ impl View {
 
     fn write_off_where(&mut self, lost: impl Fn(&Absentee) -> bool) {
         let (Position { step, epoch, .. }, ring) = (self.start, self.ring.number);
-        let owed = self.absent.extract_if(.., |a| lost(a)).filter(|a| !a.version.is_zero(epoch));
+        let lost = self.absent.extract_if(.., |a| lost(a));
+        let owed = lost.filter(|a| !a.version.is_zero(epoch) && a.norm != 0.0);
         let write_offs = owed.map(|a| WriteOff { worker: a.worker.name, norm: a.norm, step, ring });
         self.write_offs.extend(write_offs);
     }

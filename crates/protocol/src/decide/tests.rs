@@ -287,6 +287,19 @@ fn a_norm_that_is_more_than_a_step_old_is_not_announced() {
     assert!(norm_if_heard_at(8).is_nan() && norm_if_heard_at(9) == 1.0);
 }
 
+/// A member that has just been admitted starts from zero, and stays there if it is skipped.
+#[test]
+fn no_write_off_has_a_norm_of_zero() {
+    let written_off_if_zero_at = |round| {
+        let mut ring = Stopped::new(3, 2).admitting(candidate("c", 9, &[]));
+        ring.reports.norms.insert((2, round), 0.0);
+        let next = ring.reporting(&[Progress::Partial; 2]).next();
+        Vec::from_iter(next.write_offs.iter().map(|lost| lost.norm.to_string()))
+    };
+    assert_eq!(written_off_if_zero_at(0), ["NaN"]);
+    assert_eq!(written_off_if_zero_at(1), [""; 0]);
+}
+
 #[test]
 fn a_lost_residual_has_the_staged_norm_only_if_its_attempt_commits() {
     let norm_if = |progress| {

@@ -94,6 +94,7 @@ impl Settle {
         let erased = if erases { backend.leftover(self.run) } else { 0.0 };
         let erased = backend.settle(settlement, self.is_member).map(|()| erased);
         let has_lost = self.is_member && backend.take_loss();
-        Settled { erased, norm: backend.residual_norm(), has_lost }
+        let norm = backend.residual_norm().filter(|_| settlement != Settlement::Wait);
+        Settled { erased, norm, has_lost }
     }
 }

@@ -18,6 +18,8 @@ pub enum Query {
     },
     /// Any reply shows that this very incarnation is within reach.
     Ping,
+    /// To the first member: the asker is on its way back, so its residual is not to be written off.
+    Returning,
     /// To dial the asker. The driver answers this one, with `Done` or `Refused`.
     DialBack,
     History(Vec<Part>),

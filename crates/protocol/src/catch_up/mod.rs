@@ -97,6 +97,8 @@ pub struct CatchUp<S> {
     /// No member has answered since we last asked all that we know of.
     is_alone: bool,
     caller_seen: Option<Duration>,
+    /// When we last sent [`Query::Returning`].
+    announced: Option<Duration>,
     was_ever_member: bool,
     /// The last view that we entered listed us, as a member or as absent.
     is_listed: bool,
@@ -127,6 +129,7 @@ impl<S: Kept> CatchUp<S> {
             polls: 0,
             is_alone: false,
             caller_seen: None,
+            announced: None,
             was_ever_member: false,
             is_listed: false,
             follows_member: false,
@@ -191,6 +194,15 @@ impl<S: Kept> CatchUp<S> {
 
     pub fn caller_seen(&self) -> Option<Duration> {
         self.caller_seen
+    }
+
+    /// For as long as our caller works at coming back, tells the member that writes absentees off.
+    pub fn announce_return(&mut self, view: &View, every: Duration, now: Duration) {
+        let is_due = self.announced.is_none_or(|at| now - at >= every);
+        if is_due && self.caller_seen > self.announced && view.absentee(&self.me.name).is_some() {
+            self.announced = Some(now);
+            self.outbox.call(view.members[0].worker.clone(), Query::Returning);
+        }
     }
 
     /// Our link to a member has failed.
@@ -560,7 +572,7 @@ impl<S: Kept> CatchUp<S> {
                 Reply::Done
             }
             Query::Admit { .. } => Reply::Refused,
-            Query::Ping | Query::DialBack => Reply::Done,
+            Query::Ping | Query::DialBack | Query::Returning => Reply::Done,
         }
     }
 

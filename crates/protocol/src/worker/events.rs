@@ -70,6 +70,11 @@ impl<B: Backend> Worker<B> {
 /// Other workers' questions, and their answers to ours.
 impl<B: Backend> Worker<B> {
     pub fn answer(&mut self, from: &Peer, query: Query, now: Duration) -> Reply<Shard> {
+        if let (Query::Returning, Some(absentee)) =
+            (&query, self.consensus.view().absentee(&from.name))
+        {
+            self.watch.note_return(absentee.worker.incarnation, now);
+        }
         self.catch_up.answer(&self.consensus, from, query, now)
     }
 

@@ -222,6 +222,9 @@ impl<B: Backend> Worker<B> {
         watch.complain(consensus, self.delivery.submission.is_some(), outbox, now);
         let goal = (!catch_up.needs_snapshot()).then(|| catch_up.target().step);
         watch.tell_of_replay(consensus.position().step, goal, outbox, now);
+        if !self.inquiry.link.is_slow() {
+            catch_up.announce_return(consensus.view(), self.settings.write_off_after / 8, now);
+        }
         // A collective may be waiting for an absentee, and would take it for gone.
         if consensus.rank() == Some(0) && !self.courier.machine.is_active() {
             watch.write_off_the_long_absent(consensus, self.settings.write_off_after, now);

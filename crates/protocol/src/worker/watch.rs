@@ -21,6 +21,8 @@ pub(super) struct Watch {
     pub write_offs: VecDeque<WriteOff>,
     last_ring: Option<u32>,
     absent_since: BTreeMap<Incarnation, Duration>,
+    /// The first member, which alone hears who is returning, and since when it has been.
+    first: Option<(Incarnation, Duration)>,
     complained: Option<Duration>,
     told_of_replay: Option<Duration>,
     warned_of_lateness: Option<Duration>,
@@ -106,12 +108,19 @@ impl Watch {
         }
     }
 
+    pub fn note_return(&mut self, absentee: Incarnation, now: Duration) {
+        self.absent_since.insert(absentee, now);
+    }
+
     pub fn write_off_the_long_absent(
         &self,
         consensus: &mut Consensus,
         after: Duration,
         now: Duration,
     ) {
+        if self.first.is_some_and(|(_, since)| now - since < after / 2) {
+            return;
+        }
         for (&of, _) in self.absent_since.iter().filter(|&(_, &since)| now - since >= after) {
             consensus.propose(Proposal::WriteOff { of });
         }
@@ -136,6 +145,8 @@ impl Watch {
         now: Duration,
     ) {
         let last = self.last_ring.replace(view.ring.number);
+        let first = view.members[0].worker.incarnation;
+        self.first = self.first.filter(|&(known, _)| known == first).or(Some((first, now)));
         let mut since = std::mem::take(&mut self.absent_since);
         let mut evicted = Vec::<(Reason, Vec<&str>)>::new();
         for absentee in &view.absent {

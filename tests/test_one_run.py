@@ -70,21 +70,6 @@ def test_newcomers_wait_for_a_silent_run_and_join_it_when_it_wakes(
         assert min(newcomer.result() for newcomer in newcomers) >= 3
 
 
-def test_newcomers_go_on_waiting_for_a_silent_run_when_the_store_forgets_it(
-    job: Job, caplog: pytest.LogCaptureFixture
-) -> None:
-    with silent_run(job) as first_run:
-        founding = job.start(job.found, 2, SHAPES, heartbeat_timeout=2)
-        until(lambda: "may only be paused" in caplog.text)
-        job.coordinator.close()
-        job.coordinator = ringsum.Coordinator(job.coordinator.url.removeprefix("ringsum://"))
-        caplog.clear()
-        until(lambda: founding.done() or "may only be paused" in caplog.text)
-        assert not founding.done()
-        first_run.kill()
-        step(job, founding.result())
-
-
 def test_a_job_resumes_unattended_over_machines_that_stay_silent_and_fences_them(
     job: Job, monkeypatch: pytest.MonkeyPatch
 ) -> None:

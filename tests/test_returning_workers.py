@@ -5,6 +5,8 @@ import itertools
 import os
 import subprocess
 import sys
+import time
+from concurrent.futures import wait
 from typing import Any
 
 import numpy as np
@@ -140,3 +142,42 @@ def test_a_job_survives_restarts_of_most_workers_that_overlap_the_coordinators(j
     for name in ("w1", "w2"):
         job.start(job.join, name, workers=3, join_timeout=8)
     survivor.allreduce(gradient(survivor.shapes, 0))
+
+
+def test_a_worker_that_is_on_its_way_back_is_not_written_off(job: Job) -> None:
+    """Its copy of the model is held up, since the members make no call meanwhile."""
+    model = {"save_state": bytes, "load_state": len, "write_off_after": 4}
+    *others, earlier = rings = job.found(3, **model)
+    job.step(rings)
+    residual = bits_of(earlier.residuals())
+    crash(earlier)
+    restarting = job.start(job.join, "w2", workers=3, **model)
+    until(lambda: len(others[0].members) == 2)
+    assert not wait([restarting], timeout=6).done
+    while not restarting.done():
+        job.step(others)
+    assert not others[0].write_offs
+    assert bits_of(restarting.result().residuals()) == residual
+
+
+def test_a_job_survives_most_workers_dying_a_step_after_the_coordinator_has_restarted(
+    job: Job,
+) -> None:
+    """Nobody has looked at the new coordinator by then, but it is older than the last votes."""
+
+    def finish(ring: ringsum.Ring) -> None:
+        while ring.next_step < 4:
+            ring.allreduce(gradient(ring.shapes, 0))
+
+    survivor, second, third = rings = job.found(3)
+    job.step(rings)
+    crash(third)
+    job.step([survivor, second])
+    job.coordinator.close()
+    job.coordinator = ringsum.Coordinator(job.coordinator.url.removeprefix("ringsum://"))
+    time.sleep(1)  # Its age is known only to within the time that a call to it takes.
+    job.step([survivor, second])
+    crash(second)
+    restart = job.start(lambda: finish(job.join("w1", workers=3)))
+    finish(survivor)
+    restart.result()

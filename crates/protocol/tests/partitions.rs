@@ -91,7 +91,8 @@ impl Ring {
                 Output::Send { to, message } => self.send(rank, to.0 as usize, message),
                 Output::ReadStore => {
                     let (version, view) = (self.store.0, Some(self.store.1.clone()));
-                    let stored = Stored { version, view, may_be_rolled_back: false };
+                    let stored =
+                        Stored { version, view, may_be_rolled_back: false, empty_for: None };
                     self.workers[rank].store_read(Ok(stored), now);
                 }
                 Output::SwapStore { version, view } => {

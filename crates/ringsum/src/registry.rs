@@ -80,7 +80,9 @@ impl Registry {
         let lists_us = |value: &[u8]| {
             postcard::from_bytes::<View>(value).is_ok_and(|view| view.rank_of(me).is_some())
         };
-        stored(key, self.store.guarded(key).read_as_owner(|it| it.is_none_or(lists_us)).await?)
+        let guarded = self.store.guarded(key);
+        let reading = guarded.read_as_owner(|it| it.is_none_or(lists_us)).await?;
+        Ok(Stored { empty_for: guarded.empty_for(&reading).await, ..stored(key, reading)? })
     }
 
     /// The same for one who would replace the run, with the challenge that stands against it.
@@ -130,7 +132,7 @@ impl Registry {
 
 fn stored(key: &str, reading: Reading) -> Result<Stored, StoreError> {
     let Reading { version, value, may_be_rolled_back } = reading;
-    Ok(Stored { version, view: decode(key, value)?, may_be_rolled_back })
+    Ok(Stored { version, view: decode(key, value)?, may_be_rolled_back, empty_for: None })
 }
 
 fn decode<T: DeserializeOwned>(key: &str, value: Option<Vec<u8>>) -> Result<Option<T>, StoreError> {

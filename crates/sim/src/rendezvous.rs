@@ -375,13 +375,18 @@ impl World {
         let ((version, view), (host_version, host)) = (self.view.clone(), self.host.clone());
         let event = match action {
             Action::PeekView => Event::View(view),
-            Action::ReadView => Event::Stored(Stored { version, view, may_be_rolled_back: false }),
+            Action::ReadView => {
+                Event::Stored(Stored { version, view, may_be_rolled_back: false, empty_for: None })
+            }
             Action::Challenge => {
                 // A run that reaches the store takes the last one away every two seconds.
                 let answers =
                     matches!(self.earlier, Some((Earlier::Hidden { reaches_store: true, .. }, _)));
                 let challenge = if answers { self.now.as_secs() / 2 } else { 0 };
-                Event::Challenged(Stored { version, view, may_be_rolled_back: false }, challenge)
+                Event::Challenged(
+                    Stored { version, view, may_be_rolled_back: false, empty_for: None },
+                    challenge,
+                )
             }
             Action::ReadNote => Event::Note(self.note.clone()),
             Action::ReadHost => Event::Host { version: host_version, host },

@@ -23,6 +23,8 @@ pub struct Store {
     /// Every state that it has been in during this run of the job.
     pub backups: Vec<Backup>,
     pub down_until: Duration,
+    /// When it last came back with nothing, as the embedded coordinator does.
+    emptied: Option<Duration>,
 }
 
 /// The default is an empty store.
@@ -33,14 +35,15 @@ pub struct Backup {
 }
 
 impl Store {
-    pub fn come_back_with(&mut self, Backup { version, view }: Backup) {
+    pub fn come_back_with(&mut self, Backup { version, view }: Backup, now: Duration) {
+        self.emptied = view.is_none().then_some(now);
         (self.version, self.view, self.signpost) = (version, view, None);
         self.lacks_process_ids = true;
         self.written.clear();
     }
 
     /// As in `ringsum_store::Guarded`, the first read after a restart casts doubt on the view.
-    pub fn read(&mut self, rng: &mut Rng) -> Stored {
+    pub fn read(&mut self, now: Duration, rng: &mut Rng) -> Stored {
         if std::mem::take(&mut self.lacks_process_ids) {
             self.may_be_rolled_back = true;
             self.hold(self.view.clone(), rng);
@@ -49,6 +52,7 @@ impl Store {
             version: self.version,
             view: self.view.clone(),
             may_be_rolled_back: self.may_be_rolled_back,
+            empty_for: self.emptied.filter(|_| self.view.is_none()).map(|at| now - at),
         }
     }
 

@@ -8,6 +8,8 @@
 //!
 //! The value can also be *challenged*, by one who would replace it if its owners are gone.
 
+use std::time::Duration;
+
 use ringsum_secure::random;
 use serde::{Deserialize, Serialize};
 
@@ -111,6 +113,14 @@ impl Guarded<'_> {
             self.write(&entry, Envelope { challenge, ..envelope }).await?;
         }
         Err(StoreError::Unreachable(format!("{} keeps changing in {}", self.key, self.store.url)))
+    }
+
+    /// For how long nothing has been swapped in, if `reading` is empty and the store can tell.
+    pub async fn empty_for(&self, reading: &Reading) -> Option<Duration> {
+        match reading.value {
+            None => self.store.age_at(self.key, reading.version).await,
+            Some(_) => None,
+        }
     }
 
     /// Like [`Store::swap`]. The store may have been restored since `version` was read, so only a

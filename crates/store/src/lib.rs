@@ -127,6 +127,12 @@ impl Store {
         }
     }
 
+    /// For how long the store has lost nothing, if it can tell. etcd cannot.
+    async fn age_at(&self, key: &str, version: u64) -> Option<Duration> {
+        let Client::Embedded(client) = &self.client else { return None };
+        client.age_at(key, version).await.ok()?
+    }
+
     /// Writes a value if the key is still at `version`.
     ///
     /// `Ok(false)` means that it was never written. After an error the outcome is unknown.

@@ -375,6 +375,7 @@ impl Consensus {
         // A view that keeps us was written after we had reported.
         if let Phase::Stopped(change) = &self.phase {
             self.lease.renew(change.stopped_at);
+            self.alibi.note_view_in_store(change.stopped_at);
         }
         self.unsettled = self.in_doubt() && self.position.round < view.start.round;
         let told = Vec::from_iter(self.neighbours().map(|peer| peer.incarnation));

@@ -8,6 +8,7 @@
 //! must come to `suspect` the recipient, who may still be in an earlier ring and so not care.
 
 mod abstaining;
+mod alibi;
 mod changing;
 mod detecting;
 mod lease;
@@ -22,6 +23,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use self::abstaining::Skipping;
+use self::alibi::Alibi;
 use self::lease::Lease;
 use self::leaving::{Farewell, Leaving};
 use crate::backoff::Backoff;
@@ -67,6 +69,8 @@ pub struct Stored {
     pub view: Option<Arc<View>>,
     /// The store has restarted since `view` was written, and may have lost a later one.
     pub may_be_rolled_back: bool,
+    /// The store has held no view since it started, which was this long ago.
+    pub empty_for: Option<Duration>,
 }
 
 #[derive(Clone, Debug)]
@@ -173,6 +177,7 @@ pub struct Consensus {
     /// When we last asked to read it.
     store_watched: Duration,
     lease: Lease,
+    alibi: Alibi,
     /// The store has answered since we took on our first proposal, so a change would not stall.
     store_is_up: bool,
     /// The version at which the store was found to have lost our view, and our round at the time.
@@ -216,6 +221,7 @@ impl Consensus {
             store_call: None,
             store_watched: now,
             lease: Lease::new(now),
+            alibi: Alibi::new(now),
             store_is_up: false,
             store_forgot: None,
             asked_for_view: None,

@@ -129,6 +129,7 @@ impl Consensus {
             self.send(child, Body::Commit { round, vote, norm });
         }
         self.commit(vote.result, Some(vote.summary), now);
+        self.alibi.note_unanimous();
 
         // Every member voted after we saw the store empty, so none had stopped before: there is no
         // later view that it could have lost, and ours can simply be put back.
@@ -265,6 +266,9 @@ impl Consensus {
     pub(super) fn tick_stepping(&mut self, now: Duration) {
         if self.non_finite.take_eviction() {
             return self.excuse(Reason::NonFinite, now);
+        }
+        if self.progress == Progress::Partial {
+            self.alibi.note_incomplete(now);
         }
         self.tick_skipping(now);
         let every = WATCH_STORE_EVERY.min(self.lease.term() / 4);

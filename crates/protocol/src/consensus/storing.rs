@@ -60,7 +60,7 @@ impl Consensus {
             return;
         };
         self.store_is_up = held_proposals && result.is_ok();
-        let Stored { version, view, may_be_rolled_back } = match result {
+        let Stored { version, view, may_be_rolled_back, empty_for } = match result {
             Ok(stored) => stored,
             Err(mut error) => {
                 if self.lapsed_lease(now).is_some() {
@@ -71,6 +71,9 @@ impl Consensus {
             }
         };
         self.lease.renew(self.store_watched);
+        if view.is_some() {
+            self.alibi.note_view_in_store(self.store_watched);
+        }
         self.bypass_the_overdue(now);
         let ours = self.view.ring;
         match view {
@@ -92,6 +95,10 @@ impl Consensus {
             }
             Some(view) if view.ring == ours => {
                 self.restore(version, StoreState::MaybeRolledBack, now)
+            }
+            None if empty_for.is_some_and(|age| self.alibi.covers(age, now)) => {
+                self.store_forgot = None;
+                self.swap_store(version, self.view.clone());
             }
             _ => self.restore(version, StoreState::Lost, now),
         }
@@ -168,6 +175,8 @@ impl Consensus {
 
 #[cfg(test)]
 mod tests {
+    use std::ops::Range;
+
     use super::*;
     use crate::consensus::Timing;
     use crate::decide::bootstrap;
@@ -201,7 +210,12 @@ mod tests {
 
         let mut writes_at = |now| {
             frozen.tick(now);
-            let stored = Stored { version: 7, view: Some(view.clone()), may_be_rolled_back: false };
+            let stored = Stored {
+                version: 7,
+                view: Some(view.clone()),
+                may_be_rolled_back: false,
+                empty_for: None,
+            };
             frozen.store_read(Ok(stored), now);
             Vec::from_iter(frozen.outputs.drain(..))
                 .iter()
@@ -209,6 +223,85 @@ mod tests {
         };
         assert!(!writes_at(7 * second) && !writes_at(10 * second));
         assert!(writes_at(13 * second), "it may be the only one that reaches the store");
+    }
+
+    /// A ring that waits in a collective is cut in two. First d and e have the store, which then
+    /// loses what they wrote, and comes back to a, b and c empty or with the first view.
+    fn both_sides_go_on(min_workers: usize, fault: Fault, is_empty: bool) -> bool {
+        let founders = ["a", "b", "c", "d", "e"].into_iter().zip(0..);
+        let founders =
+            Vec::from_iter(founders.map(|(name, id)| candidate(name, id, &[]).worker.into()));
+        let view = Arc::new(bootstrap(&founders, Quorum { workers: 5, min_workers }, 0));
+        let timing = Timing {
+            heartbeat_timeout: Duration::from_secs(1),
+            step_timeout: Duration::MAX,
+            straggler_wait: crate::StragglerWait::Forever,
+        };
+        let goes_on = |side: Range<usize>, mut held: Option<Arc<View>>| {
+            let member = |rank: usize| {
+                let me = founders[rank].worker.clone();
+                let mut member = Consensus::new(me, timing, view.clone(), Duration::ZERO);
+                member.meet(0..5);
+                for other in (0..5).filter(|other| !side.contains(other)) {
+                    member.suspect(founders[other].worker.incarnation, fault, Duration::ZERO);
+                }
+                member
+            };
+            let mut members = Vec::from_iter(side.clone().map(member));
+            for now in (0..500).map(|tick| Duration::from_millis(20 * tick)) {
+                for index in 0..members.len() {
+                    let from = members[index].me.incarnation;
+                    members[index].hold_up_a_collective(now);
+                    members[index].tick(now);
+                    while let Some(output) = members[index].poll() {
+                        match output {
+                            Output::Send { to, message } => {
+                                let reached = members.iter_mut().find(|it| it.me.incarnation == to);
+                                reached
+                                    .into_iter()
+                                    .for_each(|it| it.receive(from, message.clone(), now));
+                            }
+                            Output::ReadStore => {
+                                let (view, may_be_rolled_back) = (held.clone(), false);
+                                let stored = Stored {
+                                    version: 7,
+                                    view,
+                                    may_be_rolled_back,
+                                    empty_for: None,
+                                };
+                                members[index].store_read(Ok(stored), now);
+                            }
+                            Output::SwapStore { view, .. } => {
+                                held = Some(view);
+                                members[index].store_swapped(Ok(()), now);
+                            }
+                            _ => {}
+                        }
+                    }
+                }
+            }
+            members.iter().any(|member| member.view.ring != view.ring)
+        };
+        goes_on(3..5, Some(view.clone())) && goes_on(0..3, (!is_empty).then(|| view.clone()))
+    }
+
+    #[test]
+    fn one_side_of_a_silent_cut_goes_on_though_the_store_forgets() {
+        assert!((1..=3).all(|min_workers| !both_sides_go_on(min_workers, Fault::Silent, true)));
+    }
+
+    /// Expected to fail: see journal/bugs/refusals-while-the-store-forgets.md.
+    #[test]
+    #[should_panic(expected = "both sides")]
+    fn one_side_of_a_cut_that_refuses_goes_on_though_the_store_forgets() {
+        assert!(!both_sides_go_on(3, Fault::Gone, true), "both sides have gone on");
+    }
+
+    /// Expected to fail: see journal/bugs/an-etcd-member-with-an-old-disk.md.
+    #[test]
+    #[should_panic(expected = "both sides")]
+    fn one_side_of_a_cut_goes_on_though_etcd_loses_a_write_and_shows_no_sign() {
+        assert!(!both_sides_go_on(2, Fault::Silent, false), "both sides have gone on");
     }
 
     /// A swap that is delayed until the store is restored can meet the version that a rival met.
@@ -232,7 +325,12 @@ mod tests {
                 Duration::ZERO,
             );
             (0..2).for_each(|second| member.tick(Duration::from_secs(second)));
-            let stored = Stored { version: 7, view: Some(view.clone()), may_be_rolled_back: false };
+            let stored = Stored {
+                version: 7,
+                view: Some(view.clone()),
+                may_be_rolled_back: false,
+                empty_for: None,
+            };
             member.store_read(Ok(stored), Duration::from_secs(1));
             std::iter::from_fn(|| member.poll()).find_map(|output| match output {
                 Output::SwapStore { view, .. } => Some(view.ring),

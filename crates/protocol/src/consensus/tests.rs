@@ -30,7 +30,7 @@ fn member_a(view: View) -> Consensus {
 }
 
 fn stored(view: View, may_be_rolled_back: bool) -> Result<Stored, String> {
-    Ok(Stored { version: 7, view: Some(Arc::new(view)), may_be_rolled_back })
+    Ok(Stored { version: 7, view: Some(Arc::new(view)), may_be_rolled_back, empty_for: None })
 }
 
 /// Takes the outputs, and returns the messages among them.
@@ -146,4 +146,20 @@ fn a_member_that_has_stood_still_for_long_goes_through_the_store() {
     assert!(a.attempt().is_some());
     a.wake(20 * SECOND, 22 * SECOND);
     assert!(a.attempt().is_none());
+}
+
+#[test]
+fn a_ring_stops_before_newcomers_may_replace_it_unless_it_reaches_the_store() {
+    let stops_at = |store_is_lost_at| {
+        let mut a = member_a(first_view());
+        (0..2000).find(|&seconds| {
+            let now = seconds * SECOND;
+            a.wake(SECOND, now);
+            a.tick(now);
+            let is_up = seconds < store_is_lost_at;
+            a.store_read(if is_up { stored(first_view(), false) } else { Err(String::new()) }, now);
+            a.is_stopped()
+        })
+    };
+    assert_eq!([1, 1001, 2000].map(stops_at), [Some(451), Some(1451), None]);
 }

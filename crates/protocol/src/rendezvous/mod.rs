@@ -375,3 +375,46 @@ impl Rendezvous {
             format!("only {present} of {workers} workers have arrived ({who}){conflict}{last}");
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::consensus::Stored;
+    use crate::decide::tests::candidate;
+
+    /// When a lone newcomer replaces a run that stays silent, and whether it must resume.
+    fn replacement(store_forgets_at: Duration) -> (Duration, bool) {
+        let quorum = Quorum { workers: 1, min_workers: 1 };
+        let [old, me] = [0, 1].map(|id| candidate("a", id, &[]).worker);
+        let last = Arc::new(bootstrap(&[old.into()], quorum, 1));
+        let note = RunNote { run: 1, checkpoint: Some(5), ..RunNote::default() };
+        let mut rendezvous = Rendezvous::new(me.clone().into(), quorum, JobConfig([].into()), 7);
+        let (mut event, mut now) = (Event::Waited, Duration::ZERO);
+        loop {
+            let remembers = now < store_forgets_at;
+            let view = remembers.then(|| last.clone());
+            let stored = Stored { version: 0, view, may_be_rolled_back: false, empty_for: None };
+            event = match rendezvous.advance(event, now) {
+                Action::PeekView => Event::View(stored.view),
+                Action::ReadView => Event::Stored(stored),
+                Action::Challenge => Event::Challenged(stored, remembers.into()),
+                Action::ReadHost => Event::Host { version: 0, host: Some(me.clone()) },
+                Action::ReadNote if remembers => Event::Note(note.clone()),
+                Action::ReadNote => Event::Note(RunNote::default()),
+                Action::SwapView { view, .. } => return (now, view.must_resume),
+                Action::Wait(time) => {
+                    now += time;
+                    Event::Waited
+                }
+                _ => Event::Silent,
+            };
+        }
+    }
+
+    #[test]
+    fn newcomers_go_on_waiting_for_a_silent_run_when_the_store_forgets_it() {
+        let minute = Duration::from_secs(60);
+        assert_eq!(replacement(Duration::MAX), (SILENT_FOR, true));
+        assert_eq!(replacement(minute), (minute + SILENT_FOR, true));
+    }
+}

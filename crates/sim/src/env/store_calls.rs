@@ -46,7 +46,7 @@ impl Env {
 
     fn apply(&mut self, operation: Operation) -> Option<Input> {
         match operation {
-            Operation::Read => Some(Input::Read(Ok(self.store.read(&mut self.rng)))),
+            Operation::Read => Some(Input::Read(Ok(self.store.read(self.now(), &mut self.rng)))),
             Operation::Swap { version, view, parent } => {
                 if self.store.is_at(version) {
                     let (replaced, delayed) = (self.store.ring(), self.store.lacks_process_ids());

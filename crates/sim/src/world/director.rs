@@ -119,13 +119,13 @@ impl World {
             Line::WipeStore => {
                 self.count(Harm::StoreForgets);
                 self.director.wiped = self.env.store.backups.last().cloned().unwrap_or_default();
-                self.env.store.come_back_with(Backup::default());
+                self.env.store.come_back_with(Backup::default(), self.env.now());
             }
             Line::RestoreStore => {
                 self.count(Harm::OldStore);
                 let backup = self.director.wiped.clone();
                 backup.view.iter().for_each(|old| self.env.checker.lineage.bring_back(old.ring));
-                self.env.store.come_back_with(backup);
+                self.env.store.come_back_with(backup, self.env.now());
             }
             Line::Meter => self.env.hosts.iter_mut().for_each(|h| h.spent = Some(Spent::default())),
             Line::Budget(budget) => {

@@ -160,7 +160,7 @@ impl World {
         (0..self.env.hosts.len()).for_each(|host| self.kill(host));
         let hosts = self.staff();
         // As the host of a rendezvous does, for the version to swap.
-        self.env.store.read(&mut self.env.rng);
+        self.env.store.read(self.env.now(), &mut self.env.rng);
         let founders = Vec::from_iter(hosts.into_iter().map(|host| Founder {
             leftover: self.env.hosts[host].file.current().map_or(0, |left| left.tokens.len())
                 as f64,

@@ -190,7 +190,7 @@ impl World {
 
     fn restart_store(&mut self, backup: Backup, during: Range<Duration>) {
         let env = &mut self.env;
-        env.store.come_back_with(backup);
+        env.store.come_back_with(backup, env.now());
         env.store.down_until = if env.rng.percent(50) { during.end } else { during.start };
         if env.rng.percent(50) {
             note!(env, "      and moves to the other side of any split");

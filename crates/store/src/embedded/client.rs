@@ -26,6 +26,10 @@ impl Client {
         self.ask(&Request::Write(write.clone())).await
     }
 
+    pub async fn age_at(&self, key: &str, version: u64) -> Result<Option<Duration>, StoreError> {
+        Ok(self.ask(&Request::Age { key: key.to_owned(), version }).await?.value)
+    }
+
     async fn ask<T: DeserializeOwned>(&self, request: &Request) -> Result<Answer<T>, StoreError> {
         let exchange = |mut stream: Stream| async move {
             write_value(&mut stream, request).await.map_err(passing)?;

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use ringsum_secure::{BindError, Listener, Secret, Stream, read_value, write_value};
@@ -35,7 +35,11 @@ impl Coordinator {
 
     /// Answers clients until this future is dropped, which closes every connection.
     pub async fn serve(mut self) {
-        let table = Table { entries: HashMap::new(), missing_version: new_version() };
+        let table = Table {
+            entries: HashMap::new(),
+            missing_version: new_version(),
+            started: Instant::now(),
+        };
         let table = Arc::new(Mutex::new(table));
         let mut clients = JoinSet::new();
         loop {
@@ -61,6 +65,10 @@ async fn answer(stream: &mut Stream, table: &Mutex<Table>) -> io::Result<()> {
             let written = table.lock().write(write);
             write_value(stream, &written).await
         }
+        Request::Age { key, version } => {
+            let age = table.lock().age_at(&key, version);
+            write_value(stream, &age).await
+        }
     }
 }
 
@@ -68,6 +76,7 @@ struct Table {
     entries: HashMap<String, Arc<Entry>>,
     /// Differs from run to run, so that "missing" in an earlier run is no ground for a swap.
     missing_version: u64,
+    started: Instant,
 }
 
 impl Table {
@@ -80,6 +89,10 @@ impl Table {
             })
         };
         self.entries.get(key).cloned().unwrap_or_else(missing)
+    }
+
+    fn age_at(&self, key: &str, version: u64) -> Option<Duration> {
+        (self.read(key).version == version).then(|| self.started.elapsed())
     }
 
     fn write(&mut self, Write { key, over, version, value }: Write) -> bool {

@@ -18,4 +18,6 @@ enum Request {
     Read { key: String },
     /// Answered with whether it was written.
     Write(Write),
+    /// Answered with how long the coordinator has been running, if the key is at this version.
+    Age { key: String, version: u64 },
 }

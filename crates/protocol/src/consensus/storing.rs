@@ -9,7 +9,7 @@ use crate::decide::{Decision, StoreState};
 use crate::rendezvous::{REFUSED_FOR, SILENT_FOR};
 use crate::set::MemberSet;
 use crate::succession::{Standing, Successor};
-use crate::view::{View, fingerprint};
+use crate::view::{RingId, View, fingerprint};
 
 impl Consensus {
     pub(super) fn read_store(&mut self, now: Duration) {
@@ -104,6 +104,25 @@ impl Consensus {
         }
     }
 
+    /// Our ring, if it is stopped and we have no view to write. The driver may then answer a read
+    /// with [`Consensus::store_unchanged`], which costs etcd far less than to vouch for the view.
+    pub fn only_watches_store(&self, now: Duration) -> Option<RingId> {
+        let has_no_view = !matches!(self.next_view(StoreState::Current, now), Some(Ok(_)));
+        (self.is_stopped() && has_no_view).then_some(self.view.ring)
+    }
+
+    /// The store holds that ring's view, rolled back or not, and no challenge.
+    pub fn store_unchanged(&mut self, ring: RingId, now: Duration) {
+        let Some(StoreCall::Read { held_proposals, .. }) = self.store_call.take() else { return };
+        self.store_is_up = held_proposals;
+        self.lease.renew(self.store_watched);
+        match self.next_view(StoreState::Current, now).filter(|_| ring == self.view.ring) {
+            Some(Ok(_)) => self.read_store(now),
+            Some(Err(blocked)) => self.block(blocked),
+            None => {}
+        }
+    }
+
     /// Won or lost, we read what came of it. The store may have come back old since our last read.
     pub fn store_swapped(&mut self, result: Result<(), String>, now: Duration) {
         let Some(StoreCall::Swap) = self.store_call.take() else { return };
@@ -138,10 +157,19 @@ impl Consensus {
     }
 
     fn write_next_view(&mut self, version: u64, memory: StoreState, now: Duration) {
-        let Phase::Stopped(change) = &self.phase else { return };
+        match self.next_view(memory, now) {
+            Some(Ok(view)) => self.swap_store(version, Arc::new(view)),
+            Some(Err(blocked)) => self.block(blocked),
+            None => {}
+        }
+    }
+
+    /// `None` if it is not for us to write one now.
+    fn next_view(&self, memory: StoreState, now: Duration) -> Option<Result<View, Blocked>> {
+        let Phase::Stopped(change) = &self.phase else { return None };
         // Once all have left, there is nobody to make a ring of.
         if self.has_left() || !change.may_write(now, self.timing.heartbeat_timeout) {
-            return;
+            return None;
         }
         let decision = Decision {
             view: &self.view,
@@ -152,10 +180,7 @@ impl Consensus {
             memory,
             absent_had_time: change.absent_had_time(now),
         };
-        match decision.next_view() {
-            Ok(view) => self.swap_store(version, Arc::new(view)),
-            Err(blocked) => self.block(blocked),
-        }
+        Some(decision.next_view())
     }
 
     pub(super) fn block(&mut self, why: Blocked) {

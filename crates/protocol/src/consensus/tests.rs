@@ -163,3 +163,22 @@ fn a_ring_stops_before_newcomers_may_replace_it_unless_it_reaches_the_store() {
     };
     assert_eq!([1, 1001, 2000].map(stops_at), [Some(451), Some(1451), None]);
 }
+
+#[test]
+fn a_member_has_the_store_vouch_for_its_view_only_once_it_has_the_next() {
+    let mut a = member_a(View { quorum: Quorum { workers: 4, min_workers: 2 }, ..first_view() });
+    let ring = a.view.ring;
+    (1..4).for_each(|id| a.suspect(Incarnation(id), Fault::Gone, Duration::ZERO));
+    for now in (0..60).map(|seconds| seconds * SECOND) {
+        a.tick(now);
+        assert_eq!(a.only_watches_store(now), Some(ring));
+        a.store_unchanged(ring, now);
+    }
+    assert!(matches!(a.blocked(), Some(Blocked::TooFew { .. })));
+
+    let now = 60 * SECOND;
+    a.tick(now);
+    a.propose(Proposal::Admit { candidate: candidate("e", 4, &[]), ring });
+    a.store_unchanged(ring, now);
+    assert!(a.store_call.is_some() && a.only_watches_store(now).is_none());
+}

@@ -4,7 +4,9 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use ringsum_protocol::{Fault, Frame, Incarnation, Message, Milestone, Output, Pool, Probe};
+use ringsum_protocol::{
+    Fault, Frame, Incarnation, Message, Milestone, Output, Pool, Probe, RingId,
+};
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
@@ -70,24 +72,10 @@ impl Node {
                 state.stopped_since = None;
             }
 
-            Output::ReadStore => self.spawn(|node| async move {
-                let stored = node.registry.view_as_member(node.me().incarnation).await;
-                let stored = stored.map_err(|error| error.to_string());
-                let view = stored.as_ref().ok().and_then(|stored| stored.view.clone());
-                let ours = node.update(|State { worker, .. }, now| {
-                    worker.store_read(stored, now);
-                    worker.consensus().view().clone()
-                });
-                // A worker that has slept through several views looks nothing up, since it is still
-                // a member of its own.
-                if let Some(view) = view
-                    && view.run == ours.run
-                    && view.ring.number > ours.ring.number
-                    && view.rank_of(node.me().incarnation).is_none()
-                {
-                    node.end_if_finished(&view).await;
-                }
-            }),
+            Output::ReadStore => {
+                let watched = consensus.only_watches_store(self.now());
+                self.spawn(|node| async move { node.read_store(watched).await });
+            }
             Output::SwapStore { version, view } => self.spawn(|node| async move {
                 let swapped = node.registry.swap_view(version, &view).await;
                 failpoint::reach("swapped", view.start.step);
@@ -175,6 +163,35 @@ impl Node {
                 links.sever();
                 self.stop(state);
             }
+        }
+    }
+
+    /// It is enough to find that the store holds the `watched` ring.
+    async fn read_store(&self, watched: Option<RingId>) {
+        let stored = async {
+            if let Some(ring) = watched
+                && self.registry.holds_just(ring).await?
+            {
+                self.update(|state, now| state.worker.store_unchanged(ring, now));
+                return Ok(None);
+            }
+            self.registry.view_as_member(self.me().incarnation).await.map(Some)
+        };
+        let Some(stored) = stored.await.transpose() else { return };
+        let stored = stored.map_err(|error| error.to_string());
+        let view = stored.as_ref().ok().and_then(|stored| stored.view.clone());
+        let ours = self.update(|State { worker, .. }, now| {
+            worker.store_read(stored, now);
+            worker.consensus().view().clone()
+        });
+        // A worker that has slept through several views looks nothing up, since it is still
+        // a member of its own.
+        if let Some(view) = view
+            && view.run == ours.run
+            && view.ring.number > ours.ring.number
+            && view.rank_of(self.me().incarnation).is_none()
+        {
+            self.end_if_finished(&view).await;
         }
     }
 

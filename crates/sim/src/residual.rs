@@ -28,6 +28,10 @@ impl ResidualFile {
         self.slots[self.current].as_ref()
     }
 
+    pub fn staged(&self) -> Option<&Residual> {
+        self.slots[1 - self.current].as_ref()
+    }
+
     pub fn settle(&mut self, settlement: Settlement) {
         match settlement {
             Settlement::Use(slot) => self.current = slot,

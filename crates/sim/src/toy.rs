@@ -191,7 +191,8 @@ impl Backend for Toy {
 
     fn measure(&self, _: u64) -> (Sums, Summary) {
         self.diverges.set(self.will_diverge.take());
-        Default::default()
+        let residual_energy = self.file.borrow().staged().map_or(0, |it| it.tokens.len()) as f64;
+        (Sums::default(), Summary { residual_energy, ..Summary::default() })
     }
 
     fn commit(&mut self, at: Position, sums: &mut Sums, result: &[Frame], is_partial: bool) {

@@ -1,8 +1,8 @@
 //! How long a ring may commit without the store, in which a new run may be taking its place.
 //!
 //! Newcomers that can reach no member leave a challenge beside the view, and replace the run only if
-//! that stands for `replace_after`. A member's read of the store takes it away, and so does the swap
-//! of a view. So no run can begin within `replace_after` of when either was asked for.
+//! that stands for seven eighths of `replace_after`. A member's read of the store takes it away, and
+//! so does the swap of a view. So no run can begin within that time of when either was asked for.
 
 use std::time::Duration;
 
@@ -24,7 +24,7 @@ impl Lease {
         self.replace_after = if time.is_zero() { SILENT_FOR } else { time };
     }
 
-    /// The rest of `replace_after` is slack, for clocks and for a step that is under way.
+    /// The eighth between them is slack, for clocks and for a step that is under way.
     pub fn term(&self) -> Duration {
         self.replace_after / 4 * 3
     }

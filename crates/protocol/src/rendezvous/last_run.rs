@@ -2,6 +2,7 @@
 //!
 //! Silence is not death, and a new process under an old name proves nothing about the old one.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -109,8 +110,8 @@ pub struct LastRun {
     silent_for: Duration,
     /// `None` unless all refused in the last round.
     refused_for: Option<Duration>,
-    /// Those times count only while this has stood in the store.
-    challenge: Option<u64>,
+    /// The one that stands in the store, when we first saw it, and when we last did.
+    challenge: Option<(u64, Range<Duration>)>,
     /// An earlier one was taken away.
     has_answered: bool,
 }
@@ -164,17 +165,15 @@ impl LastRun {
 
     /// This challenge stands in the store now.
     pub fn note_challenge(&mut self, challenge: u64, now: Duration) {
-        let earlier = self.challenge.replace(challenge);
-        if earlier != Some(challenge) {
-            (self.silent_for, self.has_answered) = (Duration::ZERO, earlier.is_some());
-            self.refused_for.iter_mut().for_each(|time| *time = Duration::ZERO);
-            self.last_round.iter_mut().for_each(|(at, _)| *at = now);
+        match &mut self.challenge {
+            Some((known, seen)) if *known == challenge => seen.end = now,
+            other => self.has_answered = other.replace((challenge, now..now)).is_some(),
         }
     }
 
     /// Whether a member that we cannot reach has lately been to the store.
     pub fn reaches_the_store(&self) -> bool {
-        self.has_answered && self.silent_for < 2 * REFUSED_FOR
+        self.has_answered && self.unanswered_for() < 2 * REFUSED_FOR
     }
 
     pub fn is_heard(&self) -> bool {
@@ -196,8 +195,19 @@ impl LastRun {
 
     /// Ask just after [`LastRun::note_challenge`].
     pub fn is_given_up(&self, orders: &Orders) -> bool {
-        self.refused_for.is_some_and(|time| time >= REFUSED_FOR)
-            || (!self.is_heard() && self.silent_for >= orders.replace_after)
+        let is_silent = !self.is_heard() && self.silent_for >= orders.replace_after;
+        let refuses = self.refused_for.is_some_and(|time| time >= REFUSED_FOR);
+        (is_silent && self.challenge_lacks(orders.replace_after).is_zero())
+            || (refuses && self.challenge_lacks(REFUSED_FOR).is_zero())
+    }
+
+    fn unanswered_for(&self) -> Duration {
+        self.challenge.as_ref().map_or(Duration::ZERO, |(_, seen)| seen.end - seen.start)
+    }
+
+    /// It must stand for seven eighths of a wait, which is more than the ring's lease.
+    fn challenge_lacks(&self, wait: Duration) -> Duration {
+        (wait - wait / 8).saturating_sub(self.unanswered_for())
     }
 
     /// Whether it leaves a checkpoint that a run from step 0 would overwrite.
@@ -211,6 +221,7 @@ impl LastRun {
     pub fn doubt(&self, orders: &Orders) -> String {
         let names = Vec::from_iter(self.note.open(&self.view).map(|member| &member.name));
         let (names, left) = (some_of(&names), orders.replace_after.saturating_sub(self.silent_for));
+        let left = left.max(self.challenge_lacks(orders.replace_after));
         match self.last_round {
             Some((_, Heard::Closing)) => format!(
                 "this process has closed the job's last run, which some of {names} have yet to; \

@@ -415,6 +415,6 @@ mod tests {
     fn newcomers_go_on_waiting_for_a_silent_run_when_the_store_forgets_it() {
         let minute = Duration::from_secs(60);
         assert_eq!(replacement(Duration::MAX), (SILENT_FOR, true));
-        assert_eq!(replacement(minute), (minute + SILENT_FOR, true));
+        assert_eq!(replacement(minute), (SILENT_FOR, true));
     }
 }

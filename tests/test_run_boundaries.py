@@ -269,7 +269,6 @@ def test_a_ring_between_two_steps_shows_an_empty_store_where_it_is(job: Job) -> 
     until(is_found)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like the next job's worker")
 def test_a_restart_that_comes_after_the_end_is_told_that_the_job_has_finished(job: Job) -> None:
     *others, lost = rings = job.found(3, SHAPES)
     step(job, rings)
@@ -278,6 +277,31 @@ def test_a_restart_that_comes_after_the_end_is_told_that_the_job_has_finished(jo
     job.each(others, ringsum.Ring.close)
     error = job.start(job.join, "w2", SHAPES, workers=3, join_timeout=3).exception()
     assert "finished" in str(error)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like the next job's worker")
+def test_a_restart_that_comes_after_the_end_does_not_wait_out_join_timeout(job: Job) -> None:
+    *others, lost = rings = job.found(3, SHAPES)
+    step(job, rings)
+    crash(lost)
+    step(job, others)
+    job.each(others, ringsum.Ring.close)
+    error = job.start(job.join, "w2", SHAPES, workers=3, join_timeout=3).exception()
+    assert "within 3 s" not in str(error)
+
+
+def test_the_next_job_starts_though_the_worker_that_the_last_one_lost_comes_first(
+    job: Job, caplog: pytest.LogCaptureFixture
+) -> None:
+    *others, lost = rings = job.found(3, SHAPES)
+    step(job, rings)
+    crash(lost)
+    step(job, others)
+    job.each(others, ringsum.Ring.close)
+    first = job.start(job.join, "w2", SHAPES, workers=3)
+    until(lambda: first.done() or "has finished without this worker" in caplog.text)
+    rest = job.each(["w0", "w1"], lambda name: job.join(name, SHAPES, workers=3))
+    step(job, [*rest, first.result()])
 
 
 @pytest.mark.xfail(strict=True, raises=ringsum.Error, reason="taking a state counts as saving it")

@@ -210,6 +210,12 @@ impl LastRun {
         (wait - wait / 8).saturating_sub(self.unanswered_for())
     }
 
+    pub fn has_finished_without(&self, name: &str) -> bool {
+        let closer =
+            self.view.find(name).filter(|(it, _)| self.note.closed.contains(&it.incarnation));
+        self.note.is_closing(&self.view) && closer.is_none()
+    }
+
     /// Whether it leaves a checkpoint that a run from step 0 would overwrite.
     pub fn must_be_resumed(&self) -> bool {
         let is_finished = self.note.is_closing(&self.view) && self.note.round > 0;

@@ -162,7 +162,7 @@ impl Rendezvous {
             (State::AskingMembers, Event::Gone) => self.hear(Heard::Refusals, now),
             (State::AskingMembers, Event::Ended) => self.hear(Heard::Ended, now),
             (State::AskingMembers, _) => self.hear(Heard::Nothing, now),
-            (State::ReadingNote, Event::Note(note)) => self.judge_last_run(note),
+            (State::ReadingNote, Event::Note(note)) => self.judge_last_run(note, now),
             (State::ReadingHost, Event::Host { version, host }) => {
                 self.is_hosting = host.as_ref() == Some(&self.me.worker);
                 match host {
@@ -250,10 +250,13 @@ impl Rendezvous {
         self.read_host()
     }
 
-    /// The roster is full.
-    fn judge_last_run(&mut self, note: RunNote) -> Action {
+    /// Bootstraps the job if the roster is full, and the last run has ended.
+    fn judge_last_run(&mut self, note: RunNote, now: Duration) -> Action {
         if let Some(last) = self.last_run.as_mut().filter(|last| last.view.run == note.run) {
             last.note = note;
+        }
+        if self.roster.len() < self.quorum.workers {
+            return self.wait_for_more(now);
         }
         let founders = self.roster.founders();
         if self.last_run.as_ref().is_none_or(|last| last.has_ended(&self.orders)) {
@@ -338,17 +341,17 @@ impl Rendezvous {
         }
     }
 
-    /// Bootstraps the job if the roster is full.
     fn host(&mut self, now: Duration) -> Action {
-        let enrol_every = enrol_every(self.quorum.workers);
-        self.roster.drop_the_gone(&self.me.worker, enrol_every, now);
+        self.roster.drop_the_gone(&self.me.worker, enrol_every(self.quorum.workers), now);
         self.roster.enrol(self.me.clone(), None, now);
-        if self.roster.len() >= self.quorum.workers {
-            return match self.last_run {
-                Some(_) => self.then(State::ReadingNote, Action::ReadNote),
-                None => self.judge_last_run(RunNote::default()),
-            };
+        match self.last_run {
+            Some(_) => self.then(State::ReadingNote, Action::ReadNote),
+            None => self.judge_last_run(RunNote::default(), now),
         }
+    }
+
+    fn wait_for_more(&mut self, now: Duration) -> Action {
+        let enrol_every = enrol_every(self.quorum.workers);
         self.roster.last_run = None;
         let names = self.roster.names();
         self.note_progress(names.len(), self.roster.conflict.clone(), &some_of(&names));
@@ -368,9 +371,15 @@ impl Rendezvous {
         (self.most_present, self.is_waiting_out) = (self.most_present.max(present), false);
         let conflict = conflict.map(|conflict| format!(", and {conflict}")).unwrap_or_default();
         let workers = self.quorum.workers;
-        let last = self.last_run.as_ref().filter(|last| last.is_heard());
-        let last = last.map(|last| format!(", and {}", last.doubt(&self.orders)));
-        let last = last.unwrap_or_default();
+        let last = match &self.last_run {
+            Some(last) if last.is_heard() => format!(", and {}", last.doubt(&self.orders)),
+            Some(last) if last.has_finished_without(&self.me.worker.name) => {
+                "; the job's last run has finished without this worker, so if this is its restart, \
+                 there is nothing left to do"
+                    .to_owned()
+            }
+            _ => String::new(),
+        };
         self.waiting_for =
             format!("only {present} of {workers} workers have arrived ({who}){conflict}{last}");
     }

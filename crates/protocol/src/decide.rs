@@ -299,10 +299,10 @@ impl Decision<'_> {
     /// and so is one that is more than a step old, as from a neighbour in an earlier ring.
     fn norm(&self, rank: usize, version: ResidualVersion, end: Position) -> f64 {
         let oldest = version.counted.map_or(0, |sum| sum.round).min(end.round);
-        let heard = self.reports.norms.range((rank, oldest)..=(rank, end.round)).next_back();
-        // Zero is taken at its word, and one from before the last sum says nothing of what that left.
-        let is_last = |round| version.counted.is_none_or(|sum| round > sum.round);
-        let heard = heard.filter(|&(&(_, round), &norm)| norm != 0.0 || is_last(round));
+        // A norm of zero is not announced, so only the one that came with its last sum is believed.
+        let is_of_last_sum = |round| version.counted.is_some_and(|sum| round == sum.round + 1);
+        let mut heard = self.reports.norms.range((rank, oldest)..=(rank, end.round));
+        let heard = heard.rfind(|&(&(_, round), &norm)| norm != 0.0 || is_of_last_sum(round));
         if version.is_zero(end.epoch) { 0.0 } else { heard.map_or(f64::NAN, |(_, &norm)| norm) }
     }
 
@@ -340,6 +340,7 @@ pub fn bootstrap(founders: &[Founder], quorum: Quorum, run: u64) -> View {
         write_offs: Vec::new(),
         restored: false,
         split: false,
+        is_put_back: false,
     };
     for Founder { worker, leftover } in founders {
         view.admit(&Candidate { worker: worker.clone(), holds: Vec::new() });
@@ -355,7 +356,14 @@ pub fn bootstrap(founders: &[Founder], quorum: Quorum, run: u64) -> View {
 impl View {
     fn emptied(&self, nonce: u32, start: Position) -> Self {
         let ring = RingId { number: self.ring.number + 1, nonce };
-        Self { ring, start, members: Vec::new(), restored: false, ..self.clone() }
+        Self {
+            ring,
+            start,
+            members: Vec::new(),
+            restored: false,
+            is_put_back: false,
+            ..self.clone()
+        }
     }
 
     fn admit(&mut self, candidate: &Candidate) {

@@ -269,6 +269,8 @@ pub struct View {
     pub restored: bool,
     /// The last ring's members were ready with different results for the first round of this one.
     pub split: bool,
+    /// One of its own members has put it back in the store, and so it has taken effect.
+    pub is_put_back: bool,
 }
 
 impl View {

@@ -137,8 +137,7 @@ impl Consensus {
             && round > seen_at
             && self.store_call.is_none()
         {
-            self.store_forgot = None;
-            self.swap_store(version, self.view.clone());
+            self.put_view_back(version);
         }
         self.stop_for_proposals(now);
     }

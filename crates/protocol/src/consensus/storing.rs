@@ -26,6 +26,11 @@ impl Consensus {
         self.outputs.push_back(Output::SwapStore { version, view });
     }
 
+    pub(super) fn put_view_back(&mut self, version: u64) {
+        self.store_forgot = None;
+        self.swap_store(version, Arc::new(View { is_put_back: true, ..(*self.view).clone() }));
+    }
+
     /// This process has stood still for `pause`. If the whole ring has, a new run may have taken its
     /// place. So after a long one it stops, since the next ring must come through the store.
     pub fn wake(&mut self, pause: Duration, now: Duration) {
@@ -78,6 +83,12 @@ impl Consensus {
         let ours = self.view.ring;
         match view {
             Some(view) if view.run != self.view.run => self.outputs.push_back(Output::Replaced),
+            // The store has lost a write in a way that nobody could see, and both sides have gone on.
+            Some(view)
+                if view.is_put_back && view.ring.number == ours.number && view.ring != ours =>
+            {
+                self.outputs.push_back(Output::Replaced);
+            }
             // The answer may be older than the view that reached us meanwhile.
             _ if asked_in != ours => {}
             Some(view) if view.ring.number > ours.number => {
@@ -97,8 +108,7 @@ impl Consensus {
                 self.restore(version, StoreState::MaybeRolledBack, now)
             }
             None if empty_for.is_some_and(|age| self.alibi.covers(age, now)) => {
-                self.store_forgot = None;
-                self.swap_store(version, self.view.clone());
+                self.put_view_back(version);
             }
             _ => self.restore(version, StoreState::Lost, now),
         }

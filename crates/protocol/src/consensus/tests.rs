@@ -182,3 +182,17 @@ fn a_member_has_the_store_vouch_for_its_view_only_once_it_has_the_next() {
     a.store_unchanged(ring, now);
     assert!(a.store_call.is_some() && a.only_watches_store(now).is_none());
 }
+
+#[test]
+fn of_two_rivals_that_have_both_taken_effect_one_ends() {
+    let [mut first, mut second] = [1, 2].map(|nonce| member_a(second_view(nonce)));
+    let ends_on_reading = |member: &mut Consensus, view| {
+        member.read_store(SECOND);
+        member.store_read(stored(view, false), SECOND);
+        member.outputs.iter().any(|output| matches!(output, Output::Replaced))
+    };
+    assert!(!ends_on_reading(&mut first, second_view(2)), "it may never have taken effect");
+    first.put_view_back(7);
+    let Some(Output::SwapStore { view, .. }) = first.outputs.pop_back() else { panic!() };
+    assert!(ends_on_reading(&mut second, (*view).clone()));
+}

@@ -122,10 +122,11 @@ impl Checker {
     }
 
     /// A caller that has been given a later model was told this of its gradient.
-    pub fn told_of(&self, gradient: Gradient, counted: bool) {
+    pub fn told_of(&self, gradient: Gradient, given_up: &[Gradient], counted: bool) {
         let outcome = self.rounds.get(&gradient.round).or(self.passed_over.get(&gradient.round));
         let sum = outcome.and_then(|outcome| outcome.sum.as_ref());
-        let is_in = sum.is_some_and(|sum| sum.contains(&Token::Bulk(gradient.id)));
+        let is_in = |it: &Gradient| sum.is_some_and(|sum| sum.contains(&Token::Bulk(it.id)));
+        let is_in = is_in(&gradient) || given_up.iter().any(is_in);
         promise!("exactly once", is_in == counted, "{gradient:?} counted: {is_in}, not {counted}");
     }
 

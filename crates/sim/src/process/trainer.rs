@@ -42,6 +42,8 @@ pub struct Trainer {
     was_bad: bool,
     /// It takes its gradient back as soon as it is told that this is safe.
     gives_up: bool,
+    /// Those that it has given up in its latest such round. One may count in place of the next.
+    given_up: Vec<Gradient>,
     wants_to_leave: bool,
     /// It is to load a checkpoint before this round.
     loads_before: Option<u64>,
@@ -175,7 +177,7 @@ impl Process {
             }
             (Purpose::Finish(gradient), Err(Error::StaleGradient { counted: Some(counted) })) => {
                 env.stats.counted_before_a_copy += u64::from(counted);
-                env.checker.told_of(gradient, counted);
+                env.checker.told_of(gradient, &self.trainer.given_up, counted);
             }
             (Purpose::Restore, Ok(_)) => {
                 self.note(env, format_args!("has loaded a checkpoint"));
@@ -421,6 +423,8 @@ impl Process {
                     self.follow_up(env);
                     return self.make_later(Move::Repeat(gradient), env);
                 }
+                self.trainer.given_up.retain(|earlier| earlier.round == gradient.round);
+                self.trainer.given_up.push(gradient);
             }
             // The next `begin` takes back what it has added.
             (None, Some((_, Move::Finish(_)))) => self.trainer.next = None,

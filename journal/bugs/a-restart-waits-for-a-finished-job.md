@@ -1,5 +1,7 @@
 # A worker that returned as the job ended waited for 300 s
 
+**Fixed**, but **given up** for a restart that has yet to join.
+
 **How it showed.** A restarted worker was still replaying when the others finished. It waited out `quorum_timeout`, and
 failed a job that had saved (`restart_as_the_job_ends`).
 
@@ -24,7 +26,14 @@ that is down. If the members are killed, or leave a `with` block by an exception
 A worker that had slept through two views was not told, since it looks nothing up while it takes itself for a member. It
 now asks the same after its read of the store
 (`test_a_worker_that_wakes_after_the_end_is_told_so_though_another_is_still_frozen`). Under load a restarted Trainer was
-still replaying at the end in 3 jobs of 12, and was told so. **Still open:** a restart that has yet to finish
-`join` when the job ends looks like the first worker of the next run, and waits out `join_timeout`.
+still replaying at the end in 3 jobs of 12, and was told so.
+
+**What is given up.** A restart that has yet to finish `join` when the job ends is now told so every 10 s, and in its error
+(`test_a_restart_that_comes_after_the_end_is_told_that_the_job_has_finished`). But it waits out `join_timeout`
+(`test_a_restart_that_comes_after_the_end_does_not_wait_out_join_timeout`, expected to fail). The next job's worker of that name has the same store, files
+and environment, and must wait for the rest (`test_the_next_job_starts_though_the_worker_that_the_last_one_lost_comes_first`). To fail at once would
+end any second job after one that lost a worker, if that worker came first. Only a launcher knows which it is, and `ringsum run` ends such a restart.
+The host of a rendezvous now reads the note once a second.
+
 The unadapted reproducer gives no verdict: an absent rank 0 leaves nobody that is told that it leads, and it looks for
 that line.

@@ -1,20 +1,24 @@
-# A run that the store cannot vouch for can still get a rival
+# A run that the store has forgotten can get a rival
 
-**How it showed.** **Open.** By reading, while the rule on replacing a run was made. (1) The coordinator restarts empty
-while the ring is silent, and `workers` newcomers arrive. (2) A ring steps on for over 600 s while it is cut off from
-both the store and the newcomers.
+**Given up**, for newcomers that have never seen the run's view and a ring that is silent. Two other cases are fixed.
 
-**Cause.** In (1) the newcomers see just what a job's first workers see. In (2) the ring cannot tell its cut from an
-outage of the store, through which it has promised to go on, and the newcomers cannot tell it from machines that are
-gone.
+**How it showed.** The coordinator restarts empty, and `workers` newcomers arrive before the ring has restored it. They begin at step 0.
 
-**Fix.** None is possible for (1) without a store that has a disk: use etcd. For (2), a lease would do, and would stop
-every job whose store is down for ten minutes. `RINGSUM_REPLACE_AFTER=inf` rules it out, at the price of unattended
-resumes. In both, the old ring ends aloud at its next read of the store, which after a pause is before its next step.
+**Cause.** They see just what a job's first workers see.
 
-**Test.** `test_newcomers_do_not_replace_a_silent_run_that_the_store_has_forgotten`, and for (2)
-`test_a_ring_that_is_cut_off_from_the_store_and_from_newcomers_gets_no_rival`. Both are expected to fail.
+**Fix.** Of the cases in which somebody knows better:
 
-**Cost.** None.
+- Newcomers that were waiting for a silent run forgot it when the store did, and began at once, with no word of its checkpoint. They now keep
+  what they have seen, and wait on.
+- A live ring told an empty store where it was only at its next steps, which may be minutes away. It now does at its first read, within 2 s.
 
-**Attack.** (2) was made to happen, with a relay to the store that is cut and a wait of 1 s: both runs committed a step.
+**Why no more is possible.** Take a job's first launch, and a launch on fresh machines while the old ring is frozen and the coordinator has an
+empty disk. The store, the newcomers' disks and every packet that they get are the same in both. The first must start, and the second must not.
+To wait `RINGSUM_REPLACE_AFTER` at every empty store would hold up every `ringsum run` for ten minutes. A disk for the coordinator, or a look at the
+residuals that old processes hold on the same machine, only moves the case to an empty disk or another machine; etcd is the store with a disk.
+The frozen ring reads the store before its next step, and ends. One that is cut off stops when [its lease](a-cut-off-ring-gets-a-rival.md) does.
+
+**Test.** `newcomers_go_on_waiting_for_a_silent_run_when_the_store_forgets_it` and `test_a_ring_between_two_steps_shows_an_empty_store_where_it_is`.
+`test_newcomers_do_not_replace_a_silent_run_that_the_store_has_forgotten` is expected to fail.
+
+**Cost.** To restart the coordinator no longer cuts the newcomers' wait short. `RINGSUM_REPLACE_AFTER=0` does.

@@ -1,17 +1,22 @@
 # A store's restart that overlaps restarts of most workers ends the job
 
-**How it showed.** **Open.** Of three workers one is down, the coordinator restarts, and a second is killed before the
-store is restored. Both come back with their files, and the third refuses to go on
-(`restarts_with_good_disks_end_the_job`).
+**Fixed** if the ring made a step after the coordinator's restart. **Given up** if it did not.
 
-**Cause.** The survivor cannot rule out that the other two made a later ring without it, which the store has forgotten,
-and committed steps in it.
+**How it showed.** Of three workers one is down, the coordinator restarts, and a step later a second is killed, before anyone has looked at the store.
+Both come back with their files, and the third refuses to go on (`restarts_with_good_disks_end_the_job`).
 
-**Fix.** None that is sound was found. Only the dead processes knew. Their residuals' stamps name the last ring in which
-they counted, but a worker may come back with an old disk, which looks like one that went no further, and the files are
-not synced. Trusting them could commit a step's number twice, with different sums. So the refusal stays: resume from a
-checkpoint, and use etcd, which does not forget at a restart of one member.
+**Cause.** The survivor cannot rule out that the other two made a later ring without it, which the store has forgotten.
 
-**Test.** `test_a_job_survives_restarts_of_most_workers_that_overlap_the_coordinators`, expected to fail.
+**Fix.** It can, if the empty store is older than the last votes (`consensus/alibi.rs`). No member votes before it has all of ours, or after it has
+stopped. So any later view was written after we last lacked part of our contribution, and would be in a store that was running by then. The embedded
+coordinator now tells its age, and the survivor puts the view back. A store that is older than our last sight of the view is another one, and counts for nothing.
 
-**Cost.** None.
+**Why no more is possible.** If the second worker never voted after the restart, it may have made a ring with the third, committed, and died with the
+coordinator. Only those two knew. They may come back with old disks, and their files are not synced, so that looks exactly like the harmless case.
+To go on could commit a step's number twice. Resume from a checkpoint, and use etcd.
+
+**Test.** `test_a_job_survives_most_workers_dying_a_step_after_the_coordinator_has_restarted`, and the script
+`a_store_that_is_older_than_the_last_votes_has_lost_nothing`. Every empty store in the simulator tells its age.
+`test_a_job_survives_restarts_of_most_workers_that_overlap_the_coordinators` is expected to fail.
+
+**Cost.** The coordinator has one more request. This trusts clocks to agree to 1 part in 500, and to run while a process is paused.

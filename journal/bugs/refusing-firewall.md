@@ -15,7 +15,7 @@ A member that finds itself among the gone raises its count of denials, which voi
 After the first denial, the others have `heartbeat_timeout` to be heard. A blocked member probes the gone, even those that have reported: without that, one schedule in 40,000 never healed.
 History is kept for a worker that was evicted as dead, and the root of a collective goes on calling it.
 
-Still not promised: refusals while the store forgets. Nothing then tells a dead majority from one that has gone on.
+Still not promised: [refusals while the store forgets](refusals-while-the-store-forgets.md). Nothing then tells a dead majority from one that has gone on.
 
 **Test.** `collectives_have_one_answer_and_jobs_heal_though_firewalls_refuse` runs collectives in the real `Worker`, with every check on. Such schedules have seeds from 2^32, so the others keep theirs. The script `two_halves_that_refuse_each_other_go_on_after_the_heal` has the cut itself. Both halves of the bug are in `scripts/plant-bugs`.
 

@@ -98,7 +98,7 @@ impl Consensus {
                 } else {
                     Standing::MaybeRolledBack
                 };
-                self.follow(Successor { view, standing }, now);
+                self.follow(&view, standing, now);
             }
             Some(view) if view.ring == ours && !may_be_rolled_back => {
                 self.store_forgot = None;
@@ -144,7 +144,10 @@ impl Consensus {
     }
 
     /// The store holds a later view than ours.
-    fn follow(&mut self, later: Successor, now: Duration) {
+    fn follow(&mut self, view: &View, standing: Standing, now: Duration) {
+        // That mark is the store's copy's, and no part of the view.
+        let later =
+            Successor { view: Arc::new(View { is_put_back: false, ..view.clone() }), standing };
         self.stop(now);
         let is_next = later.view.ring.number - 1 == self.view.ring.number;
         // It may have taken effect among workers that we have never met.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use ringsum_protocol::encoding::encode;
 use ringsum_protocol::rendezvous::RunNote;
-use ringsum_protocol::{Incarnation, Peer, RingId, Stored, View};
+use ringsum_protocol::{Incarnation, Peer, Stored, View};
 use ringsum_secure::Secret;
 use ringsum_store::{Reading, Store, StoreError};
 use serde::de::DeserializeOwned;
@@ -62,11 +62,10 @@ impl Registry {
         decode(key, self.store.guarded(key).peek().await?)
     }
 
-    /// Whether that finds this ring's view, and no challenge.
-    pub async fn holds_just(&self, ring: RingId) -> Result<bool, StoreError> {
+    /// The same, but `None` while a challenge stands.
+    pub async fn peek_unchallenged(&self) -> Result<Option<View>, StoreError> {
         let key = &self.keys().await?.ring;
-        let view = decode::<View>(key, self.store.guarded(key).peek_unchallenged().await?)?;
-        Ok(view.is_some_and(|view| view.ring == ring))
+        decode(key, self.store.guarded(key).peek_unchallenged().await?)
     }
 
     /// The view and whether it is possibly rolled back, for one who must write nothing.

@@ -9,7 +9,7 @@ use crate::decide::{Decision, StoreState};
 use crate::rendezvous::{REFUSED_FOR, SILENT_FOR};
 use crate::set::MemberSet;
 use crate::succession::{Standing, Successor};
-use crate::view::{RingId, View, fingerprint};
+use crate::view::{View, fingerprint};
 
 impl Consensus {
     pub(super) fn read_store(&mut self, now: Duration) {
@@ -114,23 +114,37 @@ impl Consensus {
         }
     }
 
-    /// Our ring, if it is stopped and we have no view to write. The driver may then answer a read
-    /// with [`Consensus::store_unchanged`], which costs etcd far less than to vouch for the view.
-    pub fn only_watches_store(&self, now: Duration) -> Option<RingId> {
-        let has_no_view = !matches!(self.next_view(StoreState::Current, now), Some(Ok(_)));
-        (self.is_stopped() && has_no_view).then_some(self.view.ring)
+    /// Whether our ring has stopped, and we have no view to write. The driver may
+    /// then answer a read with [`Consensus::store_peeked`], which costs etcd far less.
+    pub fn may_peek(&self, now: Duration) -> bool {
+        let has_view = matches!(self.next_view(StoreState::Current, now), Some(Ok(_)));
+        self.is_stopped() && !has_view
     }
 
-    /// The store holds that ring's view, rolled back or not, and no challenge.
-    pub fn store_unchanged(&mut self, ring: RingId, now: Duration) {
-        let Some(StoreCall::Read { held_proposals, .. }) = self.store_call.take() else { return };
-        self.store_is_up = held_proposals;
-        self.lease.renew(self.store_watched);
-        match self.next_view(StoreState::Current, now).filter(|_| ring == self.view.ring) {
-            Some(Ok(_)) => self.read_store(now),
-            Some(Err(blocked)) => self.block(blocked),
-            None => {}
+    /// The store holds this view, rolled back or not, and no challenge. Returns false if that is not
+    /// enough, and the read is still to be answered.
+    pub fn store_peeked(&mut self, view: &View, now: Duration) -> bool {
+        let Some(StoreCall::Read { held_proposals, .. }) = self.store_call else { return false };
+        let ours = self.view.ring;
+        // Its writer has the store vouch for it, and most rings have acknowledgements enough anyway.
+        let is_news = view.ring.number == ours.number + 1
+            && self.successor().is_none()
+            && view.rank_of(self.me.incarnation).is_some();
+        if view.run != self.view.run || !(view.ring == ours || is_news) {
+            return false;
         }
+        if is_news {
+            self.follow(view, Standing::MaybeRolledBack, now);
+        } else {
+            match self.next_view(StoreState::Current, now) {
+                Some(Ok(_)) => return false,
+                Some(Err(blocked)) => self.block(blocked),
+                None => {}
+            }
+        }
+        (self.store_call, self.store_is_up) = (None, held_proposals);
+        self.lease.renew(self.store_watched);
+        true
     }
 
     /// Won or lost, we read what came of it. The store may have come back old since our last read.

@@ -20,7 +20,7 @@ use crate::refusal::{Grounds, Refusal};
 use crate::reports::Fault;
 use crate::skipping::Role;
 use crate::transfer::{Manifest, Request, Response, Transfer, Unreachable};
-use crate::view::{Incarnation, Peer, Position, Reason, RingId, View, WriteOff};
+use crate::view::{Incarnation, Peer, Position, Reason, View, WriteOff};
 
 /// The links and the store.
 impl<B: Backend> Worker<B> {
@@ -58,8 +58,8 @@ impl<B: Backend> Worker<B> {
         self.consensus.store_read(result, now);
     }
 
-    pub fn store_unchanged(&mut self, ring: RingId, now: Duration) {
-        self.consensus.store_unchanged(ring, now);
+    pub fn store_peeked(&mut self, view: &View, now: Duration) -> bool {
+        self.consensus.store_peeked(view, now)
     }
 
     pub fn store_swapped(&mut self, result: Result<(), String>, now: Duration) {

@@ -4,9 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use ringsum_protocol::{
-    Fault, Frame, Incarnation, Message, Milestone, Output, Pool, Probe, RingId,
-};
+use ringsum_protocol::{Fault, Frame, Incarnation, Message, Milestone, Output, Pool, Probe};
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
@@ -73,8 +71,8 @@ impl Node {
             }
 
             Output::ReadStore => {
-                let watched = consensus.only_watches_store(self.now());
-                self.spawn(|node| async move { node.read_store(watched).await });
+                let may_peek = consensus.may_peek(self.now());
+                self.spawn(|node| async move { node.read_store(may_peek).await });
             }
             Output::SwapStore { version, view } => self.spawn(|node| async move {
                 let swapped = node.registry.swap_view(version, &view).await;
@@ -166,13 +164,12 @@ impl Node {
         }
     }
 
-    /// It is enough to find that the store holds the `watched` ring.
-    async fn read_store(&self, watched: Option<RingId>) {
+    async fn read_store(&self, may_peek: bool) {
         let stored = async {
-            if let Some(ring) = watched
-                && self.registry.holds_just(ring).await?
+            if may_peek
+                && let Some(view) = self.registry.peek_unchallenged().await?
+                && self.update(|state, now| state.worker.store_peeked(&view, now))
             {
-                self.update(|state, now| state.worker.store_unchanged(ring, now));
                 return Ok(None);
             }
             self.registry.view_as_member(self.me().incarnation).await.map(Some)

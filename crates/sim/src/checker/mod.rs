@@ -9,6 +9,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use ringsum_protocol::collective::{self, Key};
+use ringsum_protocol::encoding::encode;
 use ringsum_protocol::{Attempt, Founder, Incarnation, Position, RingId, View};
 
 use crate::tokens::{Contribution, Gradient, Name, Outcome, Token};
@@ -233,7 +234,7 @@ impl Checker {
         if let Some(known) = self.views.get(&ring) {
             promise!(
                 "one side",
-                known == view || Arc::ptr_eq(known, view),
+                Arc::ptr_eq(known, view) || encode(&**known) == encode(&**view),
                 "two views are called {ring:?}"
             );
         } else {

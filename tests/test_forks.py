@@ -104,7 +104,10 @@ def test_a_child_has_no_connection_that_was_being_accepted() -> None:
     with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as parent:
         port = int(parent.stdout.readline().rpartition(":")[2])
         while parent.poll() is None:
-            with contextlib.suppress(OSError), socket.create_connection(("127.0.0.1", port)) as line:
+            with (
+                contextlib.suppress(OSError),
+                socket.create_connection(("127.0.0.1", port)) as line,
+            ):
                 line.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
                 time.sleep(0.0002)
     assert parent.returncode == 0

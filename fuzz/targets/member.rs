@@ -57,10 +57,10 @@ fuzz_target!(|bytes: &[u8]| {
             }
             Event::StoreHoldsOurs { may_be_rolled_back } => {
                 member
-                    .store_read(Ok(Stored { version, view: Some(ours), may_be_rolled_back }), now);
+                    .store_read(Ok(Stored { version, view: Some(ours), may_be_rolled_back, empty_for: None }), now);
             }
             Event::StoreHolds { view, may_be_rolled_back } => {
-                member.store_read(Ok(Stored { version, view, may_be_rolled_back }), now);
+                member.store_read(Ok(Stored { version, view, may_be_rolled_back, empty_for: None }), now);
             }
             Event::Swapped => member.store_swapped(Ok(()), now),
             Event::Ready(vote) if held.is_none() && member.attempt().is_some() => {

@@ -98,6 +98,7 @@ fn view(number: usize, round: usize, members: Vec<Peer>, absent: Vec<Peer>) -> A
         write_offs: Vec::new(),
         restored: false,
         split: false,
+        is_put_back: false,
     })
 }
 

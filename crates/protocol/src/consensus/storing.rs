@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use super::stepping::STORE_WATCHERS;
 use super::{Consensus, Output, Phase, StoreCall, Stored};
 use crate::blocked::Blocked;
 use crate::decide::{Decision, StoreState};
@@ -114,11 +115,15 @@ impl Consensus {
         }
     }
 
-    /// Whether our ring has stopped, and we have no view to write. The driver may
+    /// Whether we have no view to write, and are not watching for a store in doubt. The driver may
     /// then answer a read with [`Consensus::store_peeked`], which costs etcd far less.
     pub fn may_peek(&self, now: Duration) -> bool {
         let has_view = matches!(self.next_view(StoreState::Current, now), Some(Ok(_)));
-        self.is_stopped() && !has_view
+        match self.phase {
+            Phase::Stepping(_) => self.rank >= STORE_WATCHERS,
+            Phase::Stopped(_) => !has_view,
+            Phase::Outside => false,
+        }
     }
 
     /// The store holds this view, rolled back or not, and no challenge. Returns false if that is not
@@ -144,6 +149,7 @@ impl Consensus {
         }
         (self.store_call, self.store_is_up) = (None, held_proposals);
         self.lease.renew(self.store_watched);
+        self.bypass_the_overdue(now);
         true
     }
 

@@ -35,5 +35,5 @@ and environment, and must wait for the rest (`test_the_next_job_starts_though_th
 end any second job after one that lost a worker, if that worker came first. Only a launcher knows which it is, and `ringsum run` ends such a restart.
 The host of a rendezvous now reads the note once a second.
 
-The unadapted reproducer gives no verdict: an absent rank 0 leaves nobody that is told that it leads, and it looks for
-that line.
+The unadapted reproducer ends within 4 s, but says BAD: it saves under `is_leader` and its rank 0 does not finish, so the
+others exit 70, as they must.

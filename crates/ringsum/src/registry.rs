@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use ringsum_protocol::encoding::encode;
 use ringsum_protocol::rendezvous::RunNote;
-use ringsum_protocol::{Peer, Stored, View};
+use ringsum_protocol::{Incarnation, Peer, Stored, View};
 use ringsum_secure::Secret;
 use ringsum_store::{Reading, Store, StoreError};
 use serde::de::DeserializeOwned;
@@ -62,6 +62,12 @@ impl Registry {
         decode(key, self.store.guarded(key).peek().await?)
     }
 
+    /// The same, but `None` while a challenge stands.
+    pub async fn peek_unchallenged(&self) -> Result<Option<View>, StoreError> {
+        let key = &self.keys().await?.ring;
+        decode(key, self.store.guarded(key).peek_unchallenged().await?)
+    }
+
     /// The view and whether it is possibly rolled back, for one who must write nothing.
     pub async fn inspect_view(&self) -> Result<Stored, StoreError> {
         let key = &self.keys().await?.ring;
@@ -72,6 +78,24 @@ impl Registry {
     pub async fn view(&self) -> Result<Stored, StoreError> {
         let key = &self.keys().await?.ring;
         stored(key, self.store.guarded(key).read().await?)
+    }
+
+    /// The same for a member, which thereby shows newcomers that its run is alive.
+    pub async fn view_as_member(&self, me: Incarnation) -> Result<Stored, StoreError> {
+        let key = &self.keys().await?.ring;
+        let lists_us = |value: &[u8]| {
+            postcard::from_bytes::<View>(value).is_ok_and(|view| view.rank_of(me).is_some())
+        };
+        let guarded = self.store.guarded(key);
+        let reading = guarded.read_as_owner(|it| it.is_none_or(lists_us)).await?;
+        Ok(Stored { empty_for: guarded.empty_for(&reading).await, ..stored(key, reading)? })
+    }
+
+    /// The same for one who would replace the run, with the challenge that stands against it.
+    pub async fn challenge(&self) -> Result<(Stored, u64), StoreError> {
+        let key = &self.keys().await?.ring;
+        let (reading, challenge) = self.store.guarded(key).challenge().await?;
+        Ok((stored(key, reading)?, challenge))
     }
 
     pub async fn swap_view(&self, version: u64, view: &View) -> Result<bool, StoreError> {
@@ -114,7 +138,7 @@ impl Registry {
 
 fn stored(key: &str, reading: Reading) -> Result<Stored, StoreError> {
     let Reading { version, value, may_be_rolled_back } = reading;
-    Ok(Stored { version, view: decode(key, value)?, may_be_rolled_back })
+    Ok(Stored { version, view: decode(key, value)?, may_be_rolled_back, empty_for: None })
 }
 
 fn decode<T: DeserializeOwned>(key: &str, value: Option<Vec<u8>>) -> Result<Option<T>, StoreError> {

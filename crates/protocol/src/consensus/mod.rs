@@ -8,8 +8,10 @@
 //! must come to `suspect` the recipient, who may still be in an earlier ring and so not care.
 
 mod abstaining;
+mod alibi;
 mod changing;
 mod detecting;
+mod lease;
 mod leaving;
 mod stepping;
 mod storing;
@@ -21,6 +23,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use self::abstaining::Skipping;
+use self::alibi::Alibi;
+use self::lease::Lease;
 use self::leaving::{Farewell, Leaving};
 use crate::backoff::Backoff;
 use crate::blocked::Blocked;
@@ -65,6 +69,8 @@ pub struct Stored {
     pub view: Option<Arc<View>>,
     /// The store has restarted since `view` was written, and may have lost a later one.
     pub may_be_rolled_back: bool,
+    /// The store has held no view since it started, which was this long ago.
+    pub empty_for: Option<Duration>,
 }
 
 #[derive(Clone, Debug)]
@@ -84,7 +90,8 @@ pub enum Output {
     Silent(Incarnation),
     /// Close the connections to this peer, and report nothing.
     Disconnect(Incarnation),
-    /// Answer with [`Consensus::store_read`]. One call to the store is outstanding at a time.
+    /// Answer with [`Consensus::store_read`]. One call to the store is outstanding at a time. The
+    /// read must take away any challenge, unless the store holds a view without us.
     ReadStore,
     /// Answer with [`Consensus::store_swapped`].
     SwapStore {
@@ -172,7 +179,10 @@ pub struct Consensus {
     has_stale_copy: bool,
     norms: Norms,
     store_call: Option<StoreCall>,
+    /// When we last asked to read it.
     store_watched: Duration,
+    lease: Lease,
+    alibi: Alibi,
     /// The store has answered since we took on our first proposal, so a change would not stall.
     store_is_up: bool,
     /// The version at which the store was found to have lost our view, and our round at the time.
@@ -215,6 +225,8 @@ impl Consensus {
             norms: Norms::default(),
             store_call: None,
             store_watched: now,
+            lease: Lease::new(now),
+            alibi: Alibi::new(now),
             store_is_up: false,
             store_forgot: None,
             asked_for_view: None,

@@ -30,7 +30,7 @@ fn member_a(view: View) -> Consensus {
 }
 
 fn stored(view: View, may_be_rolled_back: bool) -> Result<Stored, String> {
-    Ok(Stored { version: 7, view: Some(Arc::new(view)), may_be_rolled_back })
+    Ok(Stored { version: 7, view: Some(Arc::new(view)), may_be_rolled_back, empty_for: None })
 }
 
 /// Takes the outputs, and returns the messages among them.
@@ -146,4 +146,62 @@ fn a_member_that_has_stood_still_for_long_goes_through_the_store() {
     assert!(a.attempt().is_some());
     a.wake(20 * SECOND, 22 * SECOND);
     assert!(a.attempt().is_none());
+}
+
+#[test]
+fn a_ring_stops_before_newcomers_may_replace_it_unless_it_reaches_the_store() {
+    let stops_at = |store_is_lost_at| {
+        let mut a = member_a(first_view());
+        (0..2000).find(|&seconds| {
+            let now = seconds * SECOND;
+            a.wake(SECOND, now);
+            a.tick(now);
+            let is_up = seconds < store_is_lost_at;
+            a.store_read(if is_up { stored(first_view(), false) } else { Err(String::new()) }, now);
+            a.is_stopped()
+        })
+    };
+    assert_eq!([1, 1001, 2000].map(stops_at), [Some(451), Some(1451), None]);
+}
+
+#[test]
+fn a_member_has_the_store_vouch_for_its_view_only_once_it_has_the_next() {
+    let mut a = member_a(View { quorum: Quorum { workers: 4, min_workers: 2 }, ..first_view() });
+    let (view, ring) = (a.view.clone(), a.view.ring);
+    (1..4).for_each(|id| a.suspect(Incarnation(id), Fault::Gone, Duration::ZERO));
+    for now in (0..60).map(|seconds| seconds * SECOND) {
+        a.tick(now);
+        assert!(a.may_peek(now));
+        assert!(a.store_call.is_none() || a.store_peeked(&view, now));
+    }
+    assert!(matches!(a.blocked(), Some(Blocked::TooFew { .. })));
+
+    let now = 60 * SECOND;
+    a.tick(now);
+    a.propose(Proposal::Admit { candidate: candidate("e", 4, &[]), ring });
+    assert!(!a.store_peeked(&view, now) && a.store_call.is_some() && !a.may_peek(now));
+}
+
+#[test]
+fn a_minority_enters_no_view_that_it_has_only_peeked_at() {
+    let mut a = member_a(first_view());
+    a.stop(SECOND);
+    a.read_store(SECOND);
+    assert!(a.store_peeked(&second_view(1), SECOND) && a.successor().is_some());
+    a.read_store(SECOND);
+    assert!(!a.store_peeked(&second_view(1), SECOND) && a.view.ring.number == 1);
+}
+
+#[test]
+fn of_two_rivals_that_have_both_taken_effect_one_ends() {
+    let [mut first, mut second] = [1, 2].map(|nonce| member_a(second_view(nonce)));
+    let ends_on_reading = |member: &mut Consensus, view| {
+        member.read_store(SECOND);
+        member.store_read(stored(view, false), SECOND);
+        member.outputs.iter().any(|output| matches!(output, Output::Replaced))
+    };
+    assert!(!ends_on_reading(&mut first, second_view(2)), "it may never have taken effect");
+    first.put_view_back(7);
+    let Some(Output::SwapStore { view, .. }) = first.outputs.pop_back() else { panic!() };
+    assert!(ends_on_reading(&mut second, (*view).clone()));
 }

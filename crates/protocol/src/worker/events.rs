@@ -49,8 +49,17 @@ impl<B: Backend> Worker<B> {
         self.inquiry.retested(rates, &mut self.outbox, now);
     }
 
+    /// See [`Consensus::set_replace_after`].
+    pub fn set_replace_after(&mut self, time: Duration) {
+        self.consensus.set_replace_after(time);
+    }
+
     pub fn store_read(&mut self, result: Result<Stored, String>, now: Duration) {
         self.consensus.store_read(result, now);
+    }
+
+    pub fn store_peeked(&mut self, view: &View, now: Duration) -> bool {
+        self.consensus.store_peeked(view, now)
     }
 
     pub fn store_swapped(&mut self, result: Result<(), String>, now: Duration) {
@@ -65,6 +74,11 @@ impl<B: Backend> Worker<B> {
 /// Other workers' questions, and their answers to ours.
 impl<B: Backend> Worker<B> {
     pub fn answer(&mut self, from: &Peer, query: Query, now: Duration) -> Reply<Shard> {
+        if let (Query::Returning, Some(absentee)) =
+            (&query, self.consensus.view().absentee(&from.name))
+        {
+            self.watch.note_return(absentee.worker.incarnation, now);
+        }
         self.catch_up.answer(&self.consensus, from, query, now)
     }
 

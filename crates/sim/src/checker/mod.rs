@@ -9,6 +9,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use ringsum_protocol::collective::{self, Key};
+use ringsum_protocol::encoding::encode;
 use ringsum_protocol::{Attempt, Founder, Incarnation, Position, RingId, View};
 
 use crate::tokens::{Contribution, Gradient, Name, Outcome, Token};
@@ -122,10 +123,11 @@ impl Checker {
     }
 
     /// A caller that has been given a later model was told this of its gradient.
-    pub fn told_of(&self, gradient: Gradient, counted: bool) {
+    pub fn told_of(&self, gradient: Gradient, given_up: &[Gradient], counted: bool) {
         let outcome = self.rounds.get(&gradient.round).or(self.passed_over.get(&gradient.round));
         let sum = outcome.and_then(|outcome| outcome.sum.as_ref());
-        let is_in = sum.is_some_and(|sum| sum.contains(&Token::Bulk(gradient.id)));
+        let is_in = |it: &Gradient| sum.is_some_and(|sum| sum.contains(&Token::Bulk(it.id)));
+        let is_in = is_in(&gradient) || given_up.iter().any(is_in);
         promise!("exactly once", is_in == counted, "{gradient:?} counted: {is_in}, not {counted}");
     }
 
@@ -232,7 +234,7 @@ impl Checker {
         if let Some(known) = self.views.get(&ring) {
             promise!(
                 "one side",
-                known == view || Arc::ptr_eq(known, view),
+                Arc::ptr_eq(known, view) || encode(&**known) == encode(&**view),
                 "two views are called {ring:?}"
             );
         } else {

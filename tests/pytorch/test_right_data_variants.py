@@ -121,7 +121,6 @@ def test_an_epochs_end_is_not_run_again_if_the_script_saved_there_with_its_itera
     assert [*run(run()[0])] == [1]
 
 
-@is_open("a loop that was left looks like one whose epoch's end has been run")
 def test_an_epochs_end_is_run_if_the_script_left_both_loops_in_its_last_step_to_save(start):
     def run(state=None):
         with start(1) as (model,):

@@ -28,6 +28,21 @@ _Turn = tuple[int, float, Callable[[int], tuple[list[Any], Any] | None]]
 """A worker's part in a step: its number of batches, its weight, and what loads a batch with its
 samples, unless that is not worth waiting for."""
 
+_UNCLEAR = (
+    "the checkpoint was saved in the last step of epoch {0}, before the lines at that epoch's end, "
+    "and the script's own count of epochs may resume at {0} or at {1}. Write `for epoch in "
+    "loader.epochs(n)` in place of the loop over epochs, or give the sampler's set_epoch() that count"
+)
+_LEFT_OPEN = (
+    "the script took the loader's state after an epoch's last batch, and then left its iterator "
+    "unfinished, so a resume from that state would run the epoch's last lines again. Write `for "
+    "batch in loader` with no break at the last batch, or close() the iterator before saving"
+)
+
+
+class _Untold(int):
+    """A sampler's epoch of 0 that the script has not set, unlike one that it has."""
+
 
 class Loader:
     """Yields this worker's batches, such that every sample counts exactly once in an epoch.
@@ -72,11 +87,17 @@ class Loader:
     """Between epochs: what the sampler's `set_epoch` was given for the last."""
     _resumes_at_an_end = False
     _is_ending = False
-    """The epoch's last step has been made, and the script is still in its loop over batches."""
+    """The epoch's last step has been made, and the script has not gone on to that epoch's end."""
+    _was_left = False
+    """The script has broken out of its loop over batches at such a moment."""
+    _is_saved_open = False
+    """It has taken the state at such a moment, and that loop has not gone on or ended since."""
     _owes_an_end = False
     """It has loaded a state of such a moment, and so has yet to run that epoch's last lines."""
-    _is_asked = _is_iterating = False
-    """The script has been told its epoch since that load, and it is in the loop over batches."""
+    _owed_order: int | None = None
+    """What its `set_epoch` was given for that epoch."""
+    _is_asked = _is_measured = _sees_zero = _is_iterating = False
+    """Since that load: it has read `epoch`, it has taken `len()`, and `set_epoch(0)` would show."""
     _rate_hold: RateHold | None = None
     _loaded_hold: str | None = None
     _ends_in: tuple[object, int] | None = None
@@ -138,10 +159,16 @@ class Loader:
         self._dealer.last_epoch, set_up = total - 1, self._model.collectives._set_up
         self._dealer.is_open_ended = False
         while self.epoch < total:
+            self._check_iterator()
             before = self.epoch, self._loads
-            set_up.epoch = self.epoch
+            set_up.epoch, self._is_ending, self._was_left = self.epoch, False, False
             try:
                 yield self.epoch
+            except GeneratorExit:
+                # It has left both loops, and so resumes in this epoch, as from any other step.
+                self._is_ending |= self._was_left
+                self._was_left = self._is_ending
+                raise
             finally:
                 set_up.epoch = None
             self._is_ending = False
@@ -193,11 +220,17 @@ class Loader:
     def __len__(self) -> int:
         if (batches := self._dealer.batches_per_epoch) is None:
             raise TypeError("the loader's sampler or stream has no len()")
+        self._is_measured = True
         return batches if self._sharding else self.steps_per_epoch * self.accumulation
 
     def __iter__(self) -> Iterator[Any]:
         """What is left of the job's current epoch."""
+        self._check_iterator()
+        return self._rest_of_the_epoch()
+
+    def _rest_of_the_epoch(self) -> Iterator[Any]:
         self._end_look()
+        self._is_ending = self._was_left = False
         last_epoch = self._dealer.last_epoch
         self._dealer.is_open_ended = (
             last_epoch is None or self._dealer.epoch - self._owes_an_end > last_epoch
@@ -206,9 +239,10 @@ class Loader:
         is_told = (
             is_resumed and self._reader is not None and self._reader.order == self._ended_order
         )
-        is_asked = self._is_asked and not self._is_told_the_next_epoch()
-        if is_told or (self._owes_an_end and (is_asked or self._is_told_the_ended_epoch())):
+        if is_told or (is_back := self._owes_an_end and self._is_back_in_the_ended_epoch()):
             return self._end_again()
+        if is_back is None:  # Not until a step, since this may be only a look.
+            self._model._refusal = _UNCLEAR.format(self._dealer.epoch - 1, self._dealer.epoch)
         self._ended_order = None
         self._epoch_has_ended, self._is_look = False, not self._model._replica.started
         self._epoch_of_step = epoch = self._dealer.epoch
@@ -224,9 +258,17 @@ class Loader:
                     self._owes_an_end = False
                     return
                 if self._epoch_of_step > epoch:
+                    self._is_ending = False
                     return self._leave_old_epoch(epoch)
+        except GeneratorExit:
+            # If `epochs()` was closed first, the script has left both loops.
+            self._is_ending, self._was_left = self._was_left, self._is_ending
+            raise
+        else:
+            self._is_ending = False
         finally:
-            self._is_iterating = self._is_ending = False
+            self._is_iterating = self._is_saved_open = False
+            self._model._refusal = None
             if self._reader is not None and self._epoch_has_ended:
                 self._reader.close()
             self._end_look()
@@ -235,7 +277,10 @@ class Loader:
         """The same on every worker. It can be loaded by any number of workers."""
         hold = self._loaded_hold or (self._rate_hold and self._rate_hold.checkpoint()) or ""
         ending = self._is_ending or self._owes_an_end
-        return self._dealer.state_dict() | {"is_ending": ending, "rate_hold": hold}
+        self._is_saved_open |= self._is_ending and self._is_iterating
+        order = self._owed_order if self._owes_an_end else self._ended_order
+        end = {"is_ending": ending, "ending_order": order if ending else None}
+        return self._dealer.state_dict() | end | {"rate_hold": hold}
 
     def load_state_dict(self, state: Mapping[str, Any]) -> None:
         """The batch size may differ. A worker that is joining a running job loads nothing."""
@@ -252,8 +297,13 @@ class Loader:
         else:
             self._dealer.resume(state)
         self._owes_an_end, self._loaded_hold = state.get("is_ending", False), state.get("rate_hold")
-        self._is_asked = self._is_ending = False
+        self._owed_order = state.get("ending_order", state.get("last_order"))
+        self._is_asked = self._is_measured = self._is_ending = self._was_left = False
         self._count_on()
+        held = getattr(self._seeded, "__dict__", {})
+        self._sees_zero = self._owes_an_end and isinstance(held.get("epoch"), int)
+        if self._sees_zero and not held["epoch"]:
+            held["epoch"] = _Untold()
 
     def resume_at(self, steps: int) -> None:
         """For a checkpoint that may lack this loader's state, such as one of DDP's."""
@@ -365,30 +415,33 @@ class Loader:
                 "end before loader.epoch, or save with model.save()"
             )
 
-    def _is_told_the_ended_epoch(self) -> bool:
-        """By the sampler's `set_epoch`, in a script that counts its epochs itself. A sampler that
-        is never told has 0."""
-        dealer = self._dealer
-        if isinstance(dealer, Dealer):
-            told, ended = getattr(self._distributed, "epoch", 0), dealer.epoch - 1 + dealer._shift
-            return bool(told) and told == ended
-        return self._reader is not None and self._reader.order == dealer.last_order not in (0, None)
+    @property
+    def _seeded(self) -> Any:
+        """That whose `set_epoch` the script may call."""
+        return self._distributed if self._reader is None else self._reader._seeded
 
-    def _is_told_the_next_epoch(self) -> bool:
-        """Then the script counts for itself, and may have read `epoch` only to log it."""
+    def _is_back_in_the_ended_epoch(self) -> bool | None:
+        """Or in the next. None if the script counts its epochs itself, and does not say which."""
         dealer, reader = self._dealer, self._reader
-        if (
-            self._tells_its_sampler
-            or self._has_dealt
-            or self._model.collectives._set_up.epoch is not None
-        ):
-            return False
-        if isinstance(dealer, Dealer):
-            told = getattr(self._distributed, "epoch", 0)
-            return bool(told) and told == dealer.epoch + dealer._shift
-        if reader is None or reader.counts or dealer.last_order is None:
-            return False
-        return reader.order == dealer.last_order + 1
+        if self._model.collectives._set_up.epoch is not None:
+            return True
+        told = getattr(self._seeded, "epoch", None) if reader is None else reader.order
+        ended = dealer.epoch - 1 + dealer._shift if isinstance(dealer, Dealer) else self._owed_order
+        is_told = type(told) is not _Untold and (told or self._sees_zero)
+        if is_told and ended is not None and not self._tells_its_sampler:
+            if told == ended:
+                return True
+            if told == ended + 1 and not (reader and reader.counts):
+                return False
+        # With `len()` it may have worked out a count of its own, and read ours only to log it.
+        counts_by_ours = self._is_asked and not self._is_measured
+        return counts_by_ours or self._model._progress.passes is not None or None
+
+    def _check_iterator(self) -> None:
+        """Only now can a save in an epoch's last step be told from one after its last lines."""
+        is_saved_open, self._is_saved_open = self._is_saved_open, False
+        if is_saved_open:
+            raise Unsupported(_LEFT_OPEN)
 
     def _end_again(self) -> None:
         """The script is back in an epoch that has had all its batches. What follows is training."""
@@ -430,6 +483,7 @@ class Loader:
     def _end_look(self) -> None:
         if self._is_look:
             self._is_look = self._has_dealt = self._has_dealt_this_step = False
+            self._model._refusal = None
             if self._reader is not None:
                 self._reader.close()
             self._model._resume_set_up()

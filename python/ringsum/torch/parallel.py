@@ -151,6 +151,8 @@ class DataParallel(nn.Module):
         """A Loader's, which is told of each outcome."""
         self._on_refusal: Callable[[BadInput], None] | None = None
         """It is told of a refusal here instead, where it may make a collective."""
+        self._refusal: str | None = None
+        """Why a Loader's batch may be looked at, and not trained on."""
         self._is_idle = False
         """The gradient must not count: its graph was cut, or its batch is not the Loader's."""
         self._notes, self._is_empty = _NO_NOTES, False
@@ -571,6 +573,8 @@ class DataParallel(nn.Module):
             self._exchange.add(leaf, leaf.grad)
 
     def _before_pass(self) -> None:
+        if self._refusal is not None:
+            raise Unsupported(self._refusal)
         if self._listener is not None and self._progress.passes:
             raise Unsupported(
                 "a turn of model.steps() has room for one step of a Loader; sum all its losses in "

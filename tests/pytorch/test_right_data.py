@@ -204,17 +204,7 @@ def test_a_sampler_that_counts_its_own_epochs_has_the_jobs_count_or_is_refused(j
 
 
 @pytest.mark.parametrize("has_sampler", [False, True])
-@pytest.mark.parametrize(
-    "loop",
-    [
-        "epochs",
-        "range",
-        pytest.param(
-            "own",
-            marks=pytest.mark.xfail(strict=True, reason="it cannot tell which epoch is meant"),
-        ),
-    ],
-)
+@pytest.mark.parametrize("loop", ["epochs", "range", "own"])
 def test_a_resume_from_an_epochs_last_step_runs_that_epochs_end_once(start, loop, has_sampler):
     def run(saved=None):
         with start(1) as (model,):
@@ -233,7 +223,11 @@ def test_a_resume_from_an_epochs_last_step_runs_that_epochs_end_once(start, loop
 
     whole, checkpoints = run()
     for done, checkpoint in enumerate(checkpoints, 1):
-        assert next(iter(run(checkpoint))) == whole[done:]
+        if loop == "own" and done in (2, 5):
+            with pytest.raises(Unsupported, match=r"loader\.epochs"):
+                run(checkpoint)
+        else:
+            assert next(iter(run(checkpoint))) == whole[done:]
 
 
 def test_a_resume_on_many_more_workers_puts_off_no_sample():

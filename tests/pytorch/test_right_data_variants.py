@@ -1,7 +1,7 @@
 """Other loops, samplers and batches than those of `test_right_data`, with the same promises."""
 
 import random
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 
 import pytest
 import test_right_data
@@ -81,10 +81,7 @@ def test_with_drop_last_and_accumulation_every_batch_is_full():
     assert {len(batch) for batch in plan.batches(plan.shares(3)[0], 3)} == {8}
 
 
-@pytest.mark.parametrize(
-    "sampler",
-    ["plain", "own", pytest.param("untold", marks=is_open("reading it is taken for using it"))],
-)
+@pytest.mark.parametrize("sampler", ["plain", "own", "untold"])
 def test_a_script_that_only_logs_the_loaders_epoch_loses_no_epoch(start, sampler):
     def run(step=0, state=None):
         with start(1) as (model,):
@@ -94,18 +91,20 @@ def test_a_script_that_only_logs_the_loaders_epoch_loses_no_epoch(start, sampler
                 loader.load_state_dict(state)
                 print("resumed in epoch", loader.epoch)
             for epoch in range(step // len(loader), 2):
-                order.set_epoch(0 if sampler == "untold" else epoch)
+                if sampler != "untold":
+                    order.set_epoch(epoch)
                 for batch in loader:
                     train(model, batch)
                     checkpoints.append((step := step + 1, loader.state_dict()))
         return checkpoints
 
-    assert [step for step, _ in run(*run()[1])] == [3, 4]
+    checkpoint = run()[1]
+    with pytest.raises(Unsupported, match="own count") if sampler == "untold" else nullcontext():
+        assert [step for step, _ in run(*checkpoint)] == [3, 4]
 
 
-@is_open("an unfinished iterator looks like a loop that the script is still in")
 def test_an_epochs_end_is_not_run_again_if_the_script_saved_there_with_its_iterator_open(start):
-    def run(state=None):
+    def run(state=None, closes=True):
         with start(1) as (model,):
             loader, ends = Loader(model, DataLoader(range(2))), {}
             if state:
@@ -115,9 +114,13 @@ def test_an_epochs_end_is_not_run_again_if_the_script_saved_there_with_its_itera
                 with suppress(StopIteration):
                     for _ in range(len(loader)):
                         train(model, next(batches))
+                if closes:
+                    batches.close()
                 ends[epoch] = loader.state_dict()
         return ends
 
+    with pytest.raises(Unsupported, match=r"close\(\) the iterator"):
+        run(closes=False)
     assert [*run(run()[0])] == [1]
 
 

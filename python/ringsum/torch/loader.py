@@ -1,5 +1,6 @@
 """`Loader`: an ordinary DataLoader's batches, dealt out so that they follow the job."""
 
+import inspect
 import logging
 import zlib
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
@@ -300,10 +301,10 @@ class Loader:
         self._owed_order = state.get("ending_order", state.get("last_order"))
         self._is_asked = self._is_measured = self._is_ending = self._was_left = False
         self._count_on()
-        held = getattr(self._seeded, "__dict__", {})
-        self._sees_zero = self._owes_an_end and isinstance(held.get("epoch"), int)
-        if self._sees_zero and not held["epoch"]:
-            held["epoch"] = _Untold()
+        order = inspect.getattr_static(self._seeded, "epoch", None)
+        self._sees_zero = self._owes_an_end and isinstance(order, int)
+        if self._sees_zero and not order:
+            self._seeded.epoch = _Untold()
 
     def resume_at(self, steps: int) -> None:
         """For a checkpoint that may lack this loader's state, such as one of DDP's."""

@@ -58,6 +58,13 @@ class Buffers:
         """The count of senders, a digest, a byte for each buffer if it is there, and the rest."""
         self._last_counted: Sequence[str] = ()
         self._at_forward: list[torch.Tensor] | None = None
+        self._before_spare: Array | None = None
+        """The buffers of the last step, if this one's forward passes are on a spare batch."""
+
+    def note_batch(self, *, is_spare: bool) -> None:
+        """A step's first. A worker with a spare one may be a member, to send a Loader's note."""
+        is_kept = is_spare and self._shared
+        self._before_spare = self._encode() if is_kept else None
 
     def note_forward(self) -> None:
         """DDP broadcasts them before a step's first forward pass. They must be alike already."""
@@ -100,7 +107,8 @@ class Buffers:
         """The first member sends, unless it has just been skipped and so may be again."""
         members = ring.members
         sender = next((name for name in self._last_counted if name in members), members[0])
-        return {"(buffers)": self._encode()} if sender == ring.name else {}
+        sends = sender == ring.name and self._before_spare is None
+        return {"(buffers)": self._encode()} if sends else {}
 
     def _encode(self) -> Array:
         tensors = self.shared()
@@ -126,6 +134,7 @@ class Buffers:
         if not self._shared:
             return
         digest, self._at_forward = self._digest(), None
+        kept, self._before_spare = self._before_spare, None
         if isinstance(outcome, Step) and outcome.sums["(buffers)"][0] == 1:
             sums = outcome.sums["(buffers)"]
             if collectives._worker in members and digest and sums[1] not in (0, digest):
@@ -137,13 +146,16 @@ class Buffers:
                 )
         else:
             # A copy has the buffers of after a forward pass, which its worker may have made again.
-            is_fit = collectives._worker in members if members else not is_stale
+            has_counted = collectives._worker in members if isinstance(outcome, Step) else True
+            fitness = (not is_stale, has_counted and kept is None, kept is not None)
+
+            def own() -> bytes:
+                return (self._encode() if kept is None or is_stale else kept).tobytes()
+
             with collectives.over_present():
-                fit = collectives.gather_bytes(bytes(is_fit), BUFFERS)
+                fit = collectives.gather_bytes(bytes(fitness), BUFFERS)
                 is_sender = collectives.name == max(fit, key=fit.__getitem__)
-                sent = collectives.broadcast_bytes(
-                    lambda: self._encode().tobytes(), is_sender, None, BUFFERS
-                )
+                sent = collectives.broadcast_bytes(own, is_sender, None, BUFFERS)
             sums = np.frombuffer(sent, np.float32)
         if not (tensors := self.shared()):
             return

@@ -485,6 +485,7 @@ class Loader:
         if self._is_look:
             self._is_look = self._has_dealt = self._has_dealt_this_step = False
             self._model._refusal = None
+            self._model._buffer_sync.note_batch(is_spare=False)
             if self._reader is not None:
                 self._reader.close()
             self._model._resume_set_up()
@@ -516,6 +517,8 @@ class Loader:
             self.samples, batch = loaded or ([], self._spare())
             is_real, self._batches_left = loaded is not None, count - 1 - index
             model._is_idle = not (is_real or model._is_empty)
+            if not index:
+                model._buffer_sync.note_batch(is_spare=not is_real)
             yield batch if self._transform is None else self._transform(batch)
         if self._has_dealt_this_step:
             raise self._out_of_step(f"made no step after {count}")

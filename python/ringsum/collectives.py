@@ -49,6 +49,10 @@ _OVERTAKEN = (
     "lost its place in the ring while it led, so a file that it wrote then may have replaced a "
     "later step's. Look at the step in that file"
 )
+_COMBINING = ("sum", "mean", "max", "min", "product", "gather")
+"""The first words of the calls that may carry a metric."""
+ROLL_CALL = "shares read"
+"""What a validation's workers gather, to learn who is there."""
 
 P = ParamSpec("P")
 T = TypeVar("T")
@@ -71,6 +75,10 @@ class _Place:
     """After a copy, its script may yet be this many rounds before that one."""
     listens: bool = False
     """Others have done its part of this round's work, so it adds nothing to its calls."""
+    holders: frozenset[str] = frozenset()
+    """Workers that each hold a part of a metric, without which its sums would be wrong."""
+    is_summed: bool = False
+    """One of those sums has been made."""
 
 
 def _repeatable(
@@ -226,6 +234,15 @@ class Collectives:
         """For wrappers: until the next step, this worker hears the answers, and is in none."""
         self._place = replace(self._locate(), listens=True)
 
+    def expect_parts(self, holders: Iterable[str]) -> None:
+        """For wrappers: until a save or the top of the loop, a sum that lacks one of them raises.
+
+        So does one that lacks an earlier call's, unless a sum has been made since.
+        """
+        place = self._locate()
+        earlier = frozenset() if place.is_summed else place.holders
+        self._place = replace(place, holders=earlier.union(holders), is_summed=False)
+
     def note_forward(self) -> None:
         """For wrappers: stands for `begin_step`, in a script that never calls that."""
         if not self._set_up.has_top:
@@ -340,6 +357,7 @@ class Collectives:
             SaveFailed: On every worker, if `write` or the disk failed. Nothing has been removed.
         """
         self._saved_in = self._place.round
+        self._place = replace(self._place, holders=frozenset())
         if is_result:
             self._has_result, self._has_lost_result = False, True
         saved = saving.save(self, write, path, remove, merge, is_doubtful)
@@ -458,7 +476,21 @@ class Collectives:
                 late,
             )
         self.members = tuple(answer.parts)
+        if self._place.holders and kind.startswith(_COMBINING) and not kind.endswith(ROLL_CALL):
+            self._check_holders(kind, answer)
         return answer.parts
+
+    def _check_holders(self, kind: str, answer: Answer) -> None:
+        gone = tuple(sorted(self._place.holders.difference(answer.parts), key=by_number))
+        self._place = replace(self._place, is_summed=True)
+        if gone:
+            self._place = replace(self._place, holders=frozenset())
+            raise WorkerMissing(
+                f"{self.name}: a {kind} lacks {some_of(gone)}, which went with a share of the "
+                "validation that had been read. To survive that, catch ringsum.WorkerMissing "
+                "around the loop over the EvalLoader and its sums, and validate again",
+                gone,
+            )
 
     def _call(
         self,
@@ -566,7 +598,7 @@ class Collectives:
     def _mark_top(self) -> None:
         if (place := self._locate()).since_top is None:
             self._set_up.check_turns()
-            self._place = replace(place, since_top=0)
+            self._place = replace(place, since_top=0, holders=frozenset())
 
     def _is_setting_up_again(self, ring: Ring) -> bool:
         has_stepped = self._set_up.has_ended or not (self._is_pinned or ring.last_outcome is None)

@@ -6,6 +6,7 @@ from contextlib import nullcontext, suppress
 import pytest
 import test_right_data
 import torch
+from ringsum import WorkerMissing
 from ringsum.torch import EvalLoader, Loader, Unsupported
 from ringsum.torch.dealing import Dealer, Rules
 from ringsum.torch.reading import _are_in_step, _sketch
@@ -55,6 +56,49 @@ def test_a_validation_sampler_that_counts_its_passes_is_put_back_or_refused(job,
 
     with start(2, min_workers=1) as models:
         assert joined(job.each(range(2), run)) == [[*range(48)]]
+
+
+def test_a_validation_is_read_again_for_a_worker_that_dies_waiting_for_the_others(job, start):
+    def run(rank):
+        model, sampler = models[rank], DistributedSampler(range(24), 3, rank)
+        validation = EvalLoader(model, DataLoader(range(24), sampler=sampler))
+        roll_call = validation._roll_call
+
+        def answers_and_dies(read):
+            answer = roll_call(read)
+            if read:
+                vanish(model)
+                raise SystemExit
+            return answer
+
+        validation._roll_call = answers_and_dies if rank == 2 else roll_call
+        train(model, torch.tensor([0]))
+        with suppress(SystemExit):
+            return int(model.collectives.sum(sum(map(len, validation))))
+
+    with start(3, min_workers=2) as models:
+        assert job.each(range(3), run) == [24, 24, None]
+
+
+@pytest.mark.parametrize("then", ["barrier", "validation", "summed validation", "step"])
+def test_only_a_sum_that_may_be_a_validations_needs_its_readers(job, start, then):
+    def run(rank):
+        model, sampler = models[rank], DistributedSampler(range(6), 3, rank)
+        validation = EvalLoader(model, DataLoader(range(6), sampler=sampler))
+        train(model, torch.tensor([0]))
+        count = sum(map(len, validation))
+        if then == "summed validation":
+            model.collectives.sum(count)
+        if rank == 2:
+            return vanish(model)
+        model.collectives.begin_step() if then == "step" else model.collectives.barrier()
+        count = sum(map(len, validation)) if "validation" in then else count
+        with suppress(WorkerMissing):
+            return int(model.collectives.sum(count))
+
+    with start(3, min_workers=2) as models:
+        total = {"summed validation": 6, "step": 4}.get(then)
+        assert job.each(range(3), run) == [total, total, None]
 
 
 def test_a_validation_set_may_have_fewer_samples_than_there_are_workers(job, start):

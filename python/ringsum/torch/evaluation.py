@@ -7,6 +7,7 @@ from typing import Any
 
 from torch.utils.data import DataLoader
 
+from ringsum.collectives import ROLL_CALL
 from ringsum.settings import rank_in
 from ringsum.torch import shards
 from ringsum.torch.parallel import DataParallel
@@ -21,8 +22,9 @@ class EvalLoader:
     """The workers that are there read their own batches, and then those of ranks that are not.
 
     Every worker iterates it, at the same place, since they tell each other what they have read.
-    Sum the metric and its count once, after the loop. The sampler must look at its `rank` in each
-    pass, as DistributedSampler and lhotse's do.
+    Sum the metric and its count once, after the loop. If a worker is lost between the two, that sum
+    raises `WorkerMissing` on all, and they can validate again. The sampler must look at its `rank`
+    in each pass, as DistributedSampler and lhotse's do.
     """
 
     def __init__(self, model: DataParallel, loader: "DataLoader[Any]") -> None:
@@ -47,15 +49,16 @@ class EvalLoader:
 
     def __iter__(self) -> Iterator[Any]:
         """A share has been read only as long as its reader is there, since that has its metric."""
-        name, read = self._model.ring.name, list[int]()
+        name, read, was_whole = self._model.ring.name, list[int](), False
         while True:
             done, size = self._roll_call(read)
             if name not in done and read:
                 self._model.collectives.only_listen()  # Others read its shares again.
             unread = {*range(size)}.difference(*done.values())
-            if not (unread and done):
-                return
-            if name not in done:
+            if not done or (was_whole and not unread):
+                return self._model.collectives.expect_parts(name for name in done if done[name])
+            # One that answered early may have died while it waited, so all are called once more.
+            if (was_whole := not unread) or name not in done:
                 continue
             own = unread.intersection(map(rank_in, done))
             others = sorted(unread - own)[[*done].index(name) :: len(done)]
@@ -66,7 +69,7 @@ class EvalLoader:
 
     def _roll_call(self, read: list[int]) -> tuple[dict[str, list[int]], int]:
         """Who has read which shares, and how many there are. A newcomer may have cut more."""
-        said = self._model.collectives.gather_objects((self._size, read), what="shares read")
+        said = self._model.collectives.gather_objects((self._size, read), what=ROLL_CALL)
         size = next(iter(said.values()))[0]
         return {name: ranks for name, (of, ranks) in said.items() if of == size}, size
 

@@ -12,7 +12,7 @@ from dataclasses import replace
 
 import pytest
 import torch
-from ringsum import BadInput
+from ringsum import BadInput, WorkerMissing
 from ringsum.torch import DataParallel, EvalLoader, Loader, Unsupported
 from ringsum.torch.dealing import Dealer, Rules
 from ringsum.torch.lanes import LAST, RESTARTED, Lanes, Layout
@@ -487,14 +487,17 @@ def test_a_worker_that_misses_a_call_of_a_validation_adds_nothing_to_its_sum(job
         assert job.each(range(3), run) == [24] * 3
 
 
-@pytest.mark.xfail(strict=True, reason="the script's sum goes on without a worker that is gone")
 def test_a_validation_is_whole_if_a_worker_is_lost_between_its_loop_and_its_sum(job, start):
     def run(rank):
         model, sampler = models[rank], DistributedSampler(range(24), 3, rank)
         validation = EvalLoader(model, DataLoader(range(24), sampler=sampler))
         train(model, torch.tensor([0]))
         count = sum(map(len, validation))
-        return vanish(model) if rank == 2 else int(model.collectives.sum(count))
+        if rank == 2:
+            return vanish(model)
+        with pytest.raises(WorkerMissing, match="validate again"):
+            model.collectives.sum(count)
+        return int(model.collectives.sum(sum(map(len, validation))))
 
     with start(3, min_workers=2) as models:
         assert job.each(range(3), run) == [24, 24, None]

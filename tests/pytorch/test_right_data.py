@@ -348,10 +348,36 @@ def test_a_stream_that_begins_again_counts_what_it_owed_as_lost(start):
     assert lost >= 4
 
 
-@pytest.mark.xfail(strict=True, reason="a shuffled stream with no len() is read whole again")
 def test_a_shuffled_stream_that_resumes_in_its_first_epoch_ends_when_it_would_have(start):
     seen, _ = resumed_at_8(start, Shuffled(range(48)))
     assert len(seen) == 16
+
+
+def test_a_shuffled_stream_resumes_with_the_samples_that_it_owed(start):
+    assert resumed_at_8(start, Shuffled(range(48))) == ([*Shuffled(range(48))][32:], 0)
+
+
+class Unrepeatable(Stream):
+    def __iter__(self):
+        self.samples = [*self.samples][::-1]
+        return iter(self.samples)
+
+
+def test_a_stream_that_never_has_the_same_order_ends_in_time_and_counts_the_rest_as_lost(start):
+    seen, lost = resumed_at_8(start, Unrepeatable(range(48)))
+    assert (len(seen), lost) == (16, 4)
+
+
+def test_a_stream_that_resumes_with_other_batches_counts_the_rest_as_lost(start):
+    def run(batch_size, state=None):
+        with start(1) as (model,):
+            loader = Loader(model, DataLoader(Shuffled(range(12)), batch_size))
+            if state:
+                loader.load_state_dict(state)
+            return [train(model, batch) or loader.state_dict() for batch in loader], loader.lost
+
+    state = run(2)[0][1]
+    assert [run(batch_size, state)[1] for batch_size in (2, 3)] == [0, 2]
 
 
 @pytest.mark.parametrize(

@@ -189,7 +189,6 @@ class Augmented(Stream):
         return ((sample, random.random()) for sample in self.samples)
 
 
-@is_open("random augmentation looks like another order")
 def test_an_augmented_stream_that_does_not_shuffle_resumes_at_its_place(start):
     with start(1) as (model,):
         loader, seen = Loader(model, DataLoader(Augmented(range(48)), 4)), []

@@ -27,7 +27,7 @@ logger = logging.getLogger("ringsum")
 
 LAST, RESTARTED, ANEW = 1, 2, 3
 """A worker's note in a step: it has no batch after these, it is a new process and gives none, or
-these are of a stream that has begun again."""
+these are of a stream that may have another order than it had."""
 NOTE_FLOATS = 96
 _NOTES_IN_A_FLOAT = 12
 """Sums of float32 are exact to 24 bits."""
@@ -48,7 +48,7 @@ class Layout:
     sizes: dict[str, int]
     """The attributes in which a ranked sampler keeps the number of workers, and what follows."""
     digest: int
-    """Of rank 0's first batches."""
+    """Of rank 0's first batches, or of how a stream is cut into them."""
 
     @property
     def is_named(self) -> bool:
@@ -75,6 +75,8 @@ class Task:
     """Its stream has begun again, and must not make the epoch longer."""
     failed: Sequence[str] = ()
     """The workers of those `tries`."""
+    is_recut: bool = False
+    """Its stream was cut otherwise when the epoch began, so its place in it is only an estimate."""
 
 
 class Lanes:
@@ -189,7 +191,7 @@ class Lanes:
             elif task.worker in counted:
                 task.next, task.waited = task.next + count * task.stride, 0
                 task.tries, task.failed = 0, ()
-                self._lost += count * (note == ANEW)
+                self._lost += count * (note == ANEW or task.is_recut)
                 if members is not None:
                     task.is_reseeded = note == ANEW
                 if note == LAST:
@@ -248,6 +250,8 @@ class Lanes:
             self.length = ours.batches or scaled
             self._start_epoch(self._front * len(theirs.ranks))
             self.position = position
+            for task in self.plan:
+                task.is_recut = ours.kind == "stream"
         self._note_reseeds()
 
     def fingerprint(self) -> bytes:

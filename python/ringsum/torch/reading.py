@@ -61,9 +61,10 @@ class Reader:
         """The epoch for which those stages are as the other workers'."""
         self.reads_through: bool | None = None
         """Whether the stream is next opened by reading up to its place, and not with another seed.
-        By default it is, if another seed would only repeat it."""
+        By default it is, unless it says that it may begin again."""
         self.is_anew = False
-        """The stream has begun again in mid-epoch, so its batches stand in for those it owed."""
+        """The stream was opened in mid-epoch in another order, so its batches only stand in for
+        those that it owed."""
         self._spare: list[Any] = []
         self._place: tuple[int, str, int] | None = None
         self._next = 0
@@ -93,7 +94,10 @@ class Reader:
         """A restarted worker is given the first workers' answers, and need not look itself."""
         ours: dict[str, Any] = {"accumulation": accumulation, "batches": self.length}
         ours |= {"own": self._own, "rows": 0, "ignores": None, **_NOT_SEEN}
-        if self.sampler is not None and not collectives._set_up.is_complete:
+        if self.sampler is None:
+            cut = [getattr(self._loader, name, None) for name in ("batch_size", "num_workers")]
+            ours["first"] = zlib.crc32(repr(cut).encode())
+        elif not collectives._set_up.is_complete:
             ours |= shards.in_a_child(self._try_out)
             is_sized = is_whole is None and hasattr(self._loader.dataset, "__len__")
             ours["rows"] = shards.digest(self._loader.dataset) if is_sized else 0
@@ -208,47 +212,48 @@ class Reader:
     def _stream(self, lanes: Lanes, task: Task) -> Iterator[Any]:
         """Ranks that shuffle their shards alike must be in the same epoch, or they overlap."""
         epoch, reads_through, self.reads_through = lanes.epoch, self.reads_through, None
+        if is_unsure := reads_through is None:
+            reads_through = not any(map(_may_begin_again, self._layers))
         if task.next and not reads_through:
-            seed = zlib.crc32(f"{task.worker} {lanes.steps}".encode()) >> 2
-            first, rest = self._reseeded(seed)
-            if reads_through is False or not self._begins_with(first, seed + 1):
-                logger.warning(
-                    "a stream cannot seek, so this worker's begins again in another order. It may "
-                    "repeat samples of this epoch, and loader.lost counts the batches it owed%s",
-                    "" if lanes.length else ". It is read to its end, which is not yet known",
-                )
-                if reads_through is None:
-                    first, rest = self._reseeded(seed)  # The two may have shared their processes.
-                self.is_anew = True
-                yield from chain(first, rest)
-                return
-            del first, rest
             logger.warning(
-                "a stream cannot seek, and this one would only repeat itself, so its first %d "
-                "batches are read and passed over. One that set_epoch() shuffles is spared that",
+                "this worker's stream begins again in another order. It may repeat samples of this "
+                "epoch, and loader.lost counts the batches it owed%s",
+                "" if lanes.length else ". It is read to its end, which is not yet known",
+            )
+            self.is_anew = True
+            yield from self._reseeded(zlib.crc32(f"{task.worker} {lanes.steps}".encode()) >> 2)
+            return
+        if task.next:
+            logger.warning(
+                "a stream cannot seek, so its first %d batches are read and passed over. If it may "
+                "repeat samples instead, as an endless one may, give it may_begin_again = True",
                 task.next,
             )
         if self._counted_to != epoch:
             self._set_counters(epoch)
         # Some count an epoch only at its end, which a worker that lags may never reach.
         self._counted_to = None if self._counters and not lanes._limit else epoch + 1
-        yield from islice(self._loader, task.next, None)
+        if task.next and is_unsure:
+            yield from self._again(epoch, task.next)
+        else:
+            yield from islice(self._loader, task.next, None)
         self._counted_to = epoch + 1
 
-    def _reseeded(self, seed: int) -> tuple[list[Any], Iterator[Any]]:
-        """The stream's first batch, if any, and the rest."""
+    def _again(self, epoch: int, place: int) -> Iterator[Any]:
+        """One that begins otherwise each time may not have the order that it had."""
+        first = shards.checksum([*islice(self._loader, 1)])
+        self._set_counters(epoch)
+        self.is_anew = first != shards.checksum([*islice(rest := iter(self._loader), 1)])
+        return islice(rest, place - 1, None)
+
+    def _reseeded(self, seed: int) -> Iterator[Any]:
         order = self.order
         self._set_counters(seed, is_seed=True)
         self.set_epoch(seed)
         first = [*islice(rest := iter(self._loader), 1)]
         self.set_epoch(order or 0)  # The script may never set another.
         self._counted_to = None
-        return first, rest
-
-    def _begins_with(self, first: list[Any], seed: int) -> bool:
-        if self._seeded is not None and self.order is None:
-            return False  # The script's own seed is lost, so its order cannot be had again.
-        return shards.checksum(first) == shards.checksum(self._reseeded(seed)[0])
+        return chain(first, rest)
 
     def _set_counters(self, epoch: int, *, is_seed: bool = False) -> None:
         """Processes that are forked for each epoch count only in their own copies."""
@@ -378,6 +383,11 @@ def _spelled(name: Any) -> bytes:
     return pickle.dumps(name)
 
 
+def _may_begin_again(stage: object) -> bool:
+    """WebDataset's resampled shards are drawn with replacement, and so have no place to find."""
+    return getattr(stage, "may_begin_again", type(stage).__name__ == "ResampledShards")
+
+
 def _counts_epochs(stage: object) -> bool:
     """WebDataset's stages do so by themselves, and lhotse's stream may."""
     is_webdatasets = any(kind.__module__.startswith("webdataset") for kind in type(stage).__mro__)
@@ -410,7 +420,7 @@ def _layout(
     first, again = ([each[key] for each in said] for key in ("first", "again"))
     ranks = {name: rank for rank, name in enumerate(workers)}
     if is_stream:
-        return Layout("stream", ranks, batches, {}, 0)
+        return Layout("stream", ranks, batches, {}, first[0])
     if any(first) and not any(again):
         raise Unsupported("the sampler can be read only once; give one that each epoch can read")
     if any(each["remembers"] for each in said) and size > 1:

@@ -149,6 +149,8 @@ def test_shards_of_unequal_length_end_together_and_a_late_batch_comes_again(job,
 
 
 class Seeded(Stream):
+    may_begin_again = True
+
     def __iter__(self):
         return (sample + self.seed for sample in super().__iter__())
 
@@ -163,7 +165,7 @@ def test_a_stream_that_resumes_is_reseeded_and_not_read_up_to_its_place(job, mod
     streams = job.each(range(2), look)
     assert len({0, *(stream.seed for stream in streams)}) == 3
     assert [stream.epoch for stream in streams] == [0, 0]
-    assert [stream.reads for stream in streams] == [4, 4]  # Two were to compare two seeds.
+    assert [stream.reads for stream in streams] == [2, 2]
 
 
 def test_a_sampler_that_is_the_same_everywhere_and_never_twice_is_refused(job, models):

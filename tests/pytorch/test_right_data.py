@@ -344,7 +344,8 @@ def test_a_stream_that_would_only_repeat_itself_resumes_at_its_place(start):
 
 
 def test_a_stream_that_begins_again_counts_what_it_owed_as_lost(start):
-    _, lost = resumed_at_8(start, Shuffled(range(48)))
+    (stream := Shuffled(range(48))).may_begin_again = True
+    _, lost = resumed_at_8(start, stream)
     assert lost >= 4
 
 

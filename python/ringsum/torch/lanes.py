@@ -75,8 +75,8 @@ class Task:
     """Its stream has begun again, and must not make the epoch longer."""
     failed: Sequence[str] = ()
     """The workers of those `tries`."""
-    is_recut: bool = False
-    """Its stream was cut otherwise when the epoch began, so its place in it is only an estimate."""
+    is_inexact: bool = False
+    """Its stream has had another order in this epoch, or was cut otherwise, and so may repeat."""
 
 
 class Lanes:
@@ -191,7 +191,8 @@ class Lanes:
             elif task.worker in counted:
                 task.next, task.waited = task.next + count * task.stride, 0
                 task.tries, task.failed = 0, ()
-                self._lost += count * (note == ANEW or task.is_recut)
+                task.is_inexact |= note == ANEW
+                self._lost += count * task.is_inexact
                 if members is not None:
                     task.is_reseeded = note == ANEW
                 if note == LAST:
@@ -251,7 +252,7 @@ class Lanes:
             self._start_epoch(self._front * len(theirs.ranks))
             self.position = position
             for task in self.plan:
-                task.is_recut = ours.kind == "stream"
+                task.is_inexact = ours.kind == "stream"
         self._note_reseeds()
 
     def fingerprint(self) -> bytes:

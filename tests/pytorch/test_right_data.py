@@ -381,15 +381,7 @@ def test_a_stream_that_resumes_with_other_batches_counts_the_rest_as_lost(start)
     assert [run(batch_size, state)[1] for batch_size in (2, 3)] == [0, 2]
 
 
-@pytest.mark.parametrize(
-    "takes_all_first",
-    [
-        False,
-        pytest.param(
-            True, marks=pytest.mark.xfail(strict=True, reason="a repeat cannot be taken back")
-        ),
-    ],
-)
+@pytest.mark.parametrize("takes_all_first", [False, True])
 def test_a_last_step_that_is_short_of_batches_counts_each_once(start, takes_all_first):
     with start(1) as (model,):
         batches = iter(Loader(model, DataLoader(Stream(range(5))), accumulation=3))

@@ -119,7 +119,6 @@ def test_one_kill_in_a_small_job_makes_no_batch_of_one(samples, accumulation, ki
         dealer.advance(names(2 if dealer.steps < killed_at else 1))
 
 
-@is_open("the last step's samples are spread over all of its micro-batches")
 def test_with_drop_last_and_accumulation_every_batch_is_full():
     plan = Dealer(Rules(88, 8, 3, drop_last=True), names(1)).plan
     assert {len(batch) for batch in plan.batches(plan.shares(3)[0], 3)} == {8}

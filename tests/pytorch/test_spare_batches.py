@@ -1,6 +1,6 @@
 """Batches that only fill a step leave no trace in the model."""
 
-from contextlib import nullcontext
+from itertools import islice
 
 import pytest
 import test_right_data
@@ -35,3 +35,39 @@ def test_buffers_never_come_from_a_member_that_only_says_that_it_has_restarted(
     monkeypatch.setattr(test_right_data, "Marks", Remembers)
     with start(2) as models:
         assert job.each(range(2), run) == [1 if restarted == [0] else -1] * 2
+
+
+@pytest.mark.parametrize("ahead", [0, 1, 3], ids=["each in turn", "one ahead", "all first"])
+@pytest.mark.parametrize("samples", [81, 65])
+def test_with_drop_last_a_short_last_step_has_full_batches_and_counts_each_once(
+    job, start, samples, ahead
+):
+    def run(rank):
+        model, plain = models[rank], DataLoader(range(samples), 4, drop_last=True)
+        loader, counts = Loader(model, plain, accumulation=4), torch.zeros(200)
+        batches = iter(loader)
+        for _ in range(loader.steps_per_epoch):
+            held = [*islice(batches, ahead)]
+            for index in range(4):
+                held += islice(batches, len(held) < 4)
+                assert len(held[index]) == 4
+                model.require_backward_grad_sync = index == 3
+                model(held[index]).backward()
+            gradient = model.module.weight.grad
+            counts += gradient / gradient.max()
+            model._replica.optimizers[0].step()
+            model.zero_grad()
+        return counts.tolist()
+
+    with start(3) as models:
+        kept = samples // 12 * 12
+        assert job.each(range(3), run) == [[1] * kept + [0] * (200 - kept)] * 3
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one pass cannot be half taken back")
+def test_a_short_last_step_counts_each_batch_once_if_the_script_makes_one_pass_of_them_all(start):
+    with start(1) as (model,):
+        batches = iter(Loader(model, DataLoader(test_right_data.Stream(range(5))), accumulation=3))
+        for _ in range(2):
+            train(model, torch.cat([*islice(batches, 3)]))
+        assert model.module.weight[:5].tolist() == [-1] * 5

@@ -109,7 +109,10 @@ class Pass:
         self._rules, self._workers, self._deal = rules, workers, deal
         self._is_usual = workers == rules.workers and deal == _Deal(0, deal.workers)
         is_dealt_again = bool(deal.number or rules.sharding) and not self._is_usual
-        self._is_full = rules.drop_last and rules.lengths is None and is_dealt_again
+        ends_short = rules.accumulation > 1 and not (
+            self._is_usual or len(samples) % rules.batch_size
+        )
+        self._is_full = rules.drop_last and rules.lengths is None and (is_dealt_again or ends_short)
         """The script relies on full batches, which would not come about by themselves."""
         self._counts = np.full(len(samples) // (workers * rules.batch_size) + 1, rules.accumulation)
         if rules.sharding and (self._is_usual or rules.tail == "fixed"):
@@ -151,6 +154,12 @@ class Pass:
         busy = min(self._workers, max(apart, -(-len(row) // share)))
         busy = self._workers if self._is_usual else busy
         return [row[place::busy] if place < busy else row[:0] for place in range(self._workers)]
+
+    def repeats(self, share: Indices) -> int:
+        """How many of a share's batches only fill its step. They come first, and are taken back."""
+        batches, rest = divmod(len(share), self._rules.batch_size)
+        is_filled = self._is_full and batches and not (rest or self._rules.sharding)
+        return max(0, self._rules.accumulation - batches) if is_filled else 0
 
     def batches(self, share: Indices, step: int = 0) -> list[list[int]]:
         """A share as micro-batches."""

@@ -5,6 +5,7 @@ import logging
 import zlib
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from dataclasses import replace
+from functools import partial
 from typing import Any
 
 import numpy as np
@@ -25,9 +26,9 @@ from ringsum.torch.support import Unsupported
 
 logger = logging.getLogger("ringsum")
 
-_Turn = tuple[int, float, Callable[[int], tuple[list[Any], Any] | None]]
-"""A worker's part in a step: its number of batches, its weight, and what loads a batch with its
-samples, unless that is not worth waiting for."""
+_Turn = tuple[int, int, float, Callable[[int], tuple[list[Any], Any] | None]]
+"""A worker's part in a step: its number of batches, how many of those are repeats that come first,
+its weight, and what loads a batch with its samples, unless that is not worth waiting for."""
 
 _UNCLEAR = (
     "the checkpoint was saved in the last step of epoch {0}, before the lines at that epoch's end, "
@@ -503,11 +504,13 @@ class Loader:
             self._rate_hold.hold()
         self._has_dealt = self._has_dealt_this_step = True
         turn = self._read(dealer) if isinstance(dealer, Lanes) else self._deal(dealer)
-        count, model._weight, load = turn
+        count, repeats, model._weight, load = turn
         steps, plan, model._is_weighed, self._offered = dealer.steps, dealer.plan, False, []
         if self.flush_epochs and dealer.has_steps_left(2):
             model.flush_at(model.step + 2)
         is_real = model._weight > 0
+        model._repeats.begin_step(count)
+        unused = [p for p in model._summed if p.grad is None] if repeats else []
         for index in range(count):
             if dealer.plan is plan and dealer.steps != steps:
                 raise self._out_of_step(f"made a step after {index}")
@@ -515,6 +518,10 @@ class Loader:
             is_real = is_real and dealer.plan is plan and not model._is_behind()
             loaded = load(index) if is_real else None
             self.samples, batch = loaded or ([], self._spare())
+            if index < repeats:
+                self.samples = []
+            elif loaded and 0 < index == repeats:
+                model._repeats.take_back(repeats, partial(model._forget_passes, unused))
             is_real, self._batches_left = loaded is not None, count - 1 - index
             model._is_idle = not (is_real or model._is_empty)
             if not index:
@@ -541,7 +548,7 @@ class Loader:
             self._offered = share.tolist()
             return (own[index], loaded.pop()) if loaded else None
 
-        return dealer.batch_count, len(share) / dealer.rules.share, load
+        return dealer.batch_count, plan.repeats(share), len(share) / dealer.rules.share, load
 
     def _read(self, lanes: Lanes) -> _Turn:
         """A last step that is short of batches repeats some, and weighs less."""
@@ -567,19 +574,14 @@ class Loader:
                 "so be larger than under DDP. Have the batches of an epoch fill whole steps"
             )
 
-        # The repeats come first, so that their gradient can be taken back before the others' comes.
         repeats = count - real if real and self._tail == "short" else 0
-        unused = [p for p in model._summed if p.grad is None] if repeats else []
 
         def load(index: int) -> tuple[list[Any], Any]:
-            if repeats and index == repeats:
-                model._forget_passes(unused)
             samples, batch = reader.take((index - repeats) % real)
-            is_first = 0 <= index - repeats < real
-            self._offered += samples * is_first
-            return samples if is_first or not repeats else [], batch
+            self._offered += samples * (0 <= index - repeats < real)
+            return samples, batch
 
-        return count, real / count, load
+        return count, repeats, real / count, load
 
     def _spare(self) -> Any:
         """Before any has counted, another worker's: ours may be what killed our last process."""

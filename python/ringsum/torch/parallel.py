@@ -38,6 +38,7 @@ from ringsum.torch.flushes import Flushes
 from ringsum.torch.guard import DRY_RUN, NOT_SUMMED, NOT_SYNCHRONIZED, Guard
 from ringsum.torch.lanes import NOTE_FLOATS
 from ringsum.torch.overflows import Bystanders, note_overflow
+from ringsum.torch.repeats import Repeats
 from ringsum.torch.replica import Diverged, Replica, Stateful, Tracked
 from ringsum.torch.signals import SignalHold
 from ringsum.torch.support import (
@@ -151,6 +152,7 @@ class DataParallel(nn.Module):
         """A Loader's, which is told of each outcome."""
         self._on_refusal: Callable[[BadInput], None] | None = None
         """It is told of a refusal here instead, where it may make a collective."""
+        self._repeats = Repeats()
         self._refusal: str | None = None
         """Why a Loader's batch may be looked at, and not trained on."""
         self._is_idle = False
@@ -450,7 +452,7 @@ class DataParallel(nn.Module):
     def _forget_passes(self, unused: Iterable[Tensor]) -> None:
         """Those of this step so far were on a Loader's repeats. The rest count as under DDP."""
         if self._guard.objection is not NOT_SYNCHRONIZED:
-            return  # The script takes all of a step's batches before its first backward pass.
+            return  # The script has made none, and may make one of all of a step's batches.
         for parameter in unused:
             parameter.grad = None
         for parameter in self._summed:
@@ -532,6 +534,7 @@ class DataParallel(nn.Module):
                 self._buffer_sync.note_forward()
         if torch.is_grad_enabled() and not private.is_running():
             self._pass = None
+            self._repeats.note_forward()
             self._forward_syncs, self._is_called = self.require_backward_grad_sync, True
             if not self._replica.is_dry_run:
                 self.collectives.note_forward()
@@ -564,6 +567,7 @@ class DataParallel(nn.Module):
     def _on_gradient(self, leaf: Tensor) -> None:
         if not (self._forward_syncs and self.require_backward_grad_sync):
             self._guard.objection = NOT_SYNCHRONIZED
+            self._repeats.note_gradient()
             return
         # The last backward pass may have raised half way.
         if not (self._pass and self._pass.is_current()):

@@ -213,6 +213,11 @@ def test_no_batch_counts_twice_and_only_reported_ones_never(kind, seed):
     assert missing == 0 if kind != "own" else missing <= lanes.lost < missing + size * accumulation
 
 
+@pytest.mark.parametrize(("kind", "seed"), [("ranked", 502), ("whole", 854), ("ranked", 1318)])
+def test_no_good_batch_is_let_go_when_several_workers_return_at_an_epochs_end(kind, seed):
+    test_no_batch_counts_twice_and_only_reported_ones_never(kind, seed)
+
+
 class Sampler:
     """It has a rank, which it looks at only in `set_epoch`."""
 

@@ -303,6 +303,18 @@ def test_a_batch_is_let_go_only_if_it_kills_several_workers(is_batch_bad):
     assert (len(counted), lanes.lost) == (80 - is_batch_bad, is_batch_bad)
 
 
+def test_a_batch_is_not_blamed_for_restarts_from_before_it_was_given_to_those_workers():
+    lanes = Lanes(Layout("whole", {"w0": 0}, 1, {}, 0), 1, False)
+    lanes.advance([], names(5)[1:], {})
+    unannounced = {*names(5)[1:]}
+    while not lanes.plan[0].next:
+        notes = {task.worker: RESTARTED for task in lanes.plan if task.worker in unannounced}
+        unannounced -= notes.keys()
+        members = [task.worker for task in lanes.plan]
+        lanes.advance(members, {*names(5)[1:]}.difference(members), notes)
+    assert lanes.lost == 0
+
+
 def test_a_lane_that_is_longer_than_all_others_is_read_to_its_end():
     lanes = Lanes(Layout("stream", dict.fromkeys(names(9), 0), None, {}, 0), 1, False)
     while not lanes.epoch:

@@ -102,6 +102,8 @@ class Lanes:
         """The `order` of the epoch before."""
         self._ends: dict[str, int] = {}
         """For some lanes, a batch that they do not have."""
+        self._arrivals: set[str] = set()
+        """Workers that came with no task, and have not counted since. No batch made them restart."""
         self._start_epoch()
 
     @property
@@ -201,6 +203,8 @@ class Lanes:
                 task.waited, self._has_waited = task.waited + 1, True
         for task in restarted:
             self._restart(task)
+        arrived = {*self.workers} - before - {task.worker for task in self.plan}
+        self._arrivals = (self._arrivals | arrived).intersection(self.workers) - counted
         made = self.position if self.batches_per_epoch is None else self.steps
         if self._limit and made % self._limit == 0:
             self.cut_epoch_short()
@@ -268,13 +272,14 @@ class Lanes:
             "ends": dict(self._ends),
             "last_order": self.last_order,
             "workers": [*self.workers],
+            "arrivals": sorted(self._arrivals),
         }
 
     def load_state_dict(self, state: Mapping[str, Any]) -> None:
         vars(self).update({name: state[name] for name in _SAVED})
         self.layout, self.plan = Layout(**state["layout"]), [Task(*each) for each in state["plan"]]
         self._ends, self.workers = dict(state["ends"]), [*state["workers"]]
-        self.last_order = state.get("last_order")
+        self.last_order, self._arrivals = state.get("last_order"), {*state.get("arrivals", ())}
 
     def _start_epoch(self, done: int = 0) -> None:
         """`done` batches are left out, as if they had been handed round by rank."""
@@ -315,6 +320,8 @@ class Lanes:
     def _restart(self, task: Task) -> None:
         self._has_waited, task.waited = True, 0
         if self.layout.is_named:
+            if task.worker in self._arrivals:
+                return
             is_again = bool(task.failed)
             self._blame(task)
             if is_again and task.failed:

@@ -508,6 +508,8 @@ class Collectives:
         wait = Wait(for_behind, timeout, self.quorum_timeout, give_up_after)
         answer = self._ask(ring, kind, site, data, wait)
         self._check_kind(kind, answer, wait)
+        if self._set_up.has_top:
+            self._set_up.note_call(kind, site)
         if self._place.round == 0 or self._is_pinned:
             self._set_up.record(replace(answer, is_in_loop=self._place.since_top is not None))
         return answer

@@ -11,7 +11,7 @@ import logging
 import pickle
 import queue
 import time
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 from typing import Any
 
 from ringsum import _core
@@ -59,6 +59,8 @@ class SetUp:
         """Inside `Loader.epochs()`, whose first turn is set-up until its first batch."""
         self.allows_for_restarts = False
         """The script has asked whether it joined late."""
+        self.repeated: set[int] = set()
+        """Entries whose lines the script has come to again, so that they were a loop's first turn."""
         self._own_ring: Ring | None = None
         self._observers: list[_core.Observer] = []
         self._log = b""
@@ -119,6 +121,19 @@ class SetUp:
         if self.is_complete and epoch:
             raise CallMismatch(f"{self.name} cannot restart in epoch {epoch}, {_AT_TOP}{_IF_ONCE}")
         logger.warning("%s: no worker can restart after epoch 0, %s", self.name, _AT_TOP + _IF_ONCE)
+
+    def note_call(self, kind: str, site: int) -> None:
+        """For a call that comes once training has begun."""
+        for at, entry in enumerate(self._entries):
+            if entry.kind == _TOP:
+                break
+            if entry.kind == kind != BARRIER and site in entry.sites:
+                self.repeated.add(at)
+
+    def check_repeated(self, entries: Collection[int], epoch: int) -> None:
+        """Given the others' `repeated`, in a script that counts its epochs itself."""
+        if self.is_complete and not self._recalled.isdisjoint(entries):
+            raise CallMismatch(f"{self.name} cannot restart in epoch {epoch}, {_AT_TOP}")
 
     def check_turns(self) -> None:
         """A line that made fewer calls than it first did may have got other turns' answers."""

@@ -24,7 +24,9 @@ class Samples:
     reads = 0
 
     def __len__(self):
-        return {"unreadable": 200, "first": 16, "stages": 12, "top": 12}.get(FAULT, 3600)
+        return {"unreadable": 200, "first": 16, "stages": 12, "top": 12, "own-top": 12}.get(
+            FAULT, 3600
+        )
 
     def __getitem__(self, index):
         if (FAULT, index) in [("unreadable", 77), ("first", 0)]:
@@ -98,6 +100,18 @@ def top(model, loader, _):
             time.sleep(0.1)
 
 
+def own_top(model, loader, _):
+    for epoch in range(sys.maxsize):
+        model.collectives.max(epoch)
+        for samples in loader:
+            assert not model.ring.joined_late, "it trains on the first epoch's answer"
+            model(samples).backward()
+            model._replica.optimizers[0].step()
+            if NAME == "w2" and epoch > 1:
+                os.kill(os.getpid(), signal.SIGKILL)
+            time.sleep(0.1)
+
+
 def late(model, loader, trained):
     """w2 is away for some steps, and the others wait at their end until it has replayed them."""
     for _ in trained:
@@ -155,7 +169,7 @@ def main():
     plain = DataLoader(Samples(), 4, num_workers=2 * (FAULT == "data-bound"))
     loader = ringsum.torch.Loader(model, plain)
     scenarios = {"unreadable": unreadable, "old-state": old_state, "data-bound": data_bound}
-    scenarios |= {"first": first, "look": look, "stages": stages, "top": top}
+    scenarios |= {"first": first, "look": look, "stages": stages, "top": top, "own-top": own_top}
     try:
         scenarios.get(FAULT, late)(model, loader, steps(model, loader, optimizer))
     except (AssertionError, ringsum.Error):

@@ -573,6 +573,16 @@ def test_a_restart_is_not_given_an_earlier_epochs_answer_in_a_loop_over_range(tm
     assert "w2 cannot restart in epoch" in str(lines)
 
 
+def test_a_restart_is_not_given_an_earlier_epochs_answer_under_a_count_of_its_own(tmp_path):
+    lines, script = [], command("loader_faults.py", "own-top", tmp_path)
+    with Fleet(script, 3, output=lambda _, line, __: lines.append(line)) as fleet:
+        fleet.start()
+        (w2 := fleet.workers["w2"]).wait()
+        w2.start()
+        assert w2.wait() != 0
+    assert "w2 cannot restart in epoch" in str(lines)
+
+
 def test_a_dataset_that_grows_is_refused(model):
     loader = Loader(model, DataLoader(samples := [torch.ones(1)]))
     with pytest.raises(Unsupported, match="now has 2"):

@@ -231,6 +231,8 @@ class Dealer:
         """It has no other to leave samples to."""
         self.is_open_ended = False
         """The script has not said which epoch is its last, so any may be."""
+        self.repeated_calls: list[int] = []
+        """For a restarted worker: the set-up's calls that have come again at an epoch's top."""
 
     @property
     def workers(self) -> list[str]:
@@ -353,6 +355,7 @@ class Dealer:
             "last_seen": dict(self._last_seen),
             "first_miss": dict(self._first_miss),
             "unproven": sorted(self._unproven),
+            "repeated_calls": list(self.repeated_calls),
             "tries": [list(each) for each in self._tries.items()],
             "misses": [list(each) for each in self._misses.items()],
         }
@@ -379,6 +382,7 @@ class Dealer:
         self._first_miss, self._tries = dict(state["first_miss"]), dict(state["tries"])
         self._misses, self.surplus = dict(state["misses"]), state["surplus"]
         self._unproven = set(state.get("unproven", ()))
+        self.repeated_calls = list(state.get("repeated_calls", ()))
 
     def _next_workers(self) -> list[str]:
         latest = max(self._last_seen.values())

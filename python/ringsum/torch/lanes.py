@@ -97,6 +97,8 @@ class Lanes:
         """This worker's `len()`, which some samplers change with the epoch."""
         self.last_epoch: int | None = None
         self.is_open_ended = False
+        self.repeated_calls: list[int] = []
+        """For a restarted worker: the set-up's calls that have come again at an epoch's top."""
         self._has_waited = False
         self.last_order: int | None = None
         """The `order` of the epoch before."""
@@ -272,6 +274,7 @@ class Lanes:
             "ends": dict(self._ends),
             "last_order": self.last_order,
             "workers": [*self.workers],
+            "repeated_calls": [*self.repeated_calls],
             "arrivals": sorted(self._arrivals),
         }
 
@@ -280,6 +283,7 @@ class Lanes:
         self.layout, self.plan = Layout(**state["layout"]), [Task(*each) for each in state["plan"]]
         self._ends, self.workers = dict(state["ends"]), [*state["workers"]]
         self.last_order, self._arrivals = state.get("last_order"), {*state.get("arrivals", ())}
+        self.repeated_calls = [*state.get("repeated_calls", ())]
 
     def _start_epoch(self, done: int = 0) -> None:
         """`done` batches are left out, as if they had been handed round by rank."""

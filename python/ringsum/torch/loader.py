@@ -14,6 +14,7 @@ from torch.utils import data
 
 from ringsum.collectives import Collectives
 from ringsum.errors import BadInput
+from ringsum.set_up import _AT_TOP
 from ringsum.step import Step
 from ringsum.torch import shards
 from ringsum.torch.dealing import Dealer, Pass, Rules
@@ -292,6 +293,7 @@ class Loader:
             return
         if ("layout" in state) != (self._reader is not None):
             raise ValueError("the state is of another kind of loader; call resume_at() instead")
+        state = {**state, "repeated_calls": self._dealer.repeated_calls}  # They are this run's.
         if isinstance(self._dealer, Lanes):
             assert self._reader is not None
             self._reader.close()
@@ -462,7 +464,12 @@ class Loader:
 
     def _check_top(self, epoch: int) -> None:
         """`range(loader.epoch, n)` is the top of the loop over epochs, as `epochs()` is."""
-        set_up = self._model.collectives._set_up
+        set_up, dealer = self._model.collectives._set_up, self._dealer
+        if not self._has_dealt:
+            set_up.check_repeated(dealer.repeated_calls, epoch)
+        elif not set_up.repeated.issubset(dealer.repeated_calls):
+            dealer.repeated_calls = sorted(set_up.repeated.union(dealer.repeated_calls))
+            logger.warning("%s: no worker can restart from now on, %s", self._name, _AT_TOP)
         if self._asked_at is not None and set_up.epoch is None and not self._has_dealt:
             set_up.check_calls_since(self._asked_at, epoch)
 

@@ -1,10 +1,13 @@
 """Batches that only fill a step leave no trace in the model."""
 
+import sys
 from itertools import islice
 
 import pytest
 import test_right_data
 import torch
+from launching import HERE
+from ringsum.lab import Fleet
 from ringsum.torch import Loader
 from test_right_data import train
 from torch.utils.data import DataLoader, DistributedSampler
@@ -71,3 +74,30 @@ def test_a_short_last_step_counts_each_batch_once_if_the_script_makes_one_pass_o
         for _ in range(2):
             train(model, torch.cat([*islice(batches, 3)]))
         assert model.module.weight[:5].tolist() == [-1] * 5
+
+
+LIGHTNING = """
+import lightning, torch
+from ringsum.integrations.lightning import RingsumStrategy
+from test_right_data import Marks, Stream
+
+class Module(lightning.LightningModule):
+    def training_step(self, batch):
+        return self.net(batch)
+
+    def configure_optimizers(self):
+        return torch.optim.SGD(self.parameters(), 3.0)
+
+(module := Module()).net = Marks()
+options = {"logger": False, "enable_checkpointing": False, "accumulate_grad_batches": 3}
+trainer = lightning.Trainer(strategy=RingsumStrategy(), accelerator="cpu", max_epochs=2, **options)
+trainer.fit(module, torch.utils.data.DataLoader(Stream(range(5))))
+assert module.net.weight[:5].tolist() == [-2] * 5, module.net.weight[:5]
+"""
+
+
+def test_lightning_counts_each_batch_once_when_a_stream_ends_inside_a_step():
+    env = {"PYTHONPATH": str(HERE), "RINGSUM_BITS": "32"}
+    with Fleet([sys.executable, "-c", LIGHTNING], 1, env=env) as fleet:
+        fleet.start()
+        assert fleet.wait() == 0

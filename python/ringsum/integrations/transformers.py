@@ -184,6 +184,7 @@ class Trainer(transformers.Trainer):
             lengths=lengths,
             **settings,
         )
+        ours._keeps_repeats = True
         if args.ignore_data_skip and not is_stream(loader):
             raise Unsupported(
                 "leave ignore_data_skip off: ringsum's loader resumes at its place, and reads "

@@ -81,6 +81,8 @@ class Loader:
     """An integration's loader cuts its epochs as its framework does. See `Rules`."""
     _tells_its_sampler = False
     """An integration's loader may call `set_epoch` itself, which says nothing of the script."""
+    _keeps_repeats = False
+    """Trainer is given a short step's repeats last, and cuts them off itself if it can."""
     flush_epochs = False
     _asked_at: int | None = None
     """The place in the set-up's log at which the script first asked for the epoch."""
@@ -575,13 +577,14 @@ class Loader:
             self._ends_in = (lanes.plan, lanes.steps) if note == LAST else None
         if self._sharding and self._tail == "short":
             count = max(real, min(count, lanes.batches_left or count))
-        if self._sharding and 0 < real < count and not self.has_length:
+        if self._keeps_repeats and 0 < real < count and not self.has_length:
             model._progress.warn_once(
                 "the data has no len(), and ends inside a step. That step may repeat batches, and "
                 "so be larger than under DDP. Have the batches of an epoch fill whole steps"
             )
 
-        repeats = count - real if real and self._tail == "short" else 0
+        is_short = self._tail == "short" or (self._tail == "fixed" and not self.has_length)
+        repeats = count - real if real and is_short and not self._keeps_repeats else 0
 
         def load(index: int) -> tuple[list[Any], Any]:
             samples, batch = reader.take((index - repeats) % real)

@@ -60,7 +60,7 @@ class SetUp:
         self.allows_for_restarts = False
         """The script has asked whether it joined late."""
         self.repeated: set[int] = set()
-        """Entries whose lines the script has come to again, so that they were a loop's first turn."""
+        """Entries whose lines the script has come to again: they were a loop's first turn."""
         self._own_ring: Ring | None = None
         self._observers: list[_core.Observer] = []
         self._log = b""

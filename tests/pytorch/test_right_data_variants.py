@@ -220,3 +220,18 @@ def test_an_epochs_end_is_run_after_a_resume_though_an_integration_sets_the_samp
         return checkpoints
 
     assert [epoch for epoch, _ in run(run()[1][1])] == [1, 1]
+
+
+def test_a_sampler_that_splits_by_the_global_generator_is_refused(job, start):
+    class Drawn:
+        def __init__(self, rank):
+            self.part = slice(rank, None, 2)
+
+        def __iter__(self):
+            return iter(torch.randperm(400)[self.part].tolist())
+
+    def make(rank):
+        Loader(models[rank], DataLoader(range(400), 4, sampler=Drawn(rank)))
+
+    with start(2) as models:
+        assert all("would overlap" in str(error) for error in job.errors(range(2), make))

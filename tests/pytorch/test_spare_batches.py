@@ -33,7 +33,8 @@ def test_buffers_never_come_from_a_member_that_only_says_that_it_has_restarted(
         sampler = DistributedSampler(range(8), 2, rank, shuffle=False, drop_last=True)
         loader = Loader(model := models[rank], DataLoader(range(8), sampler=sampler))
         loader._is_unannounced = rank in restarted
-        return [train(model, batch) or int(model.module.last) for batch in loader][0]
+        seen = [train(model, batch) or int(model.module.last) for batch in loader]
+        return seen[0]
 
     monkeypatch.setattr(test_right_data, "Marks", Remembers)
     with start(2) as models:

@@ -105,7 +105,7 @@ class Lanes:
         self._ends: dict[str, int] = {}
         """For some lanes, a batch that they do not have."""
         self._arrivals: set[str] = set()
-        """Workers that came with no task, and have not counted since. No batch made them restart."""
+        """Workers that came with no task, and have yet to count. No batch made them restart."""
         self._start_epoch()
 
     @property

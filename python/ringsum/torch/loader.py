@@ -34,7 +34,7 @@ its weight, and what loads a batch with its samples, unless that is not worth wa
 _UNCLEAR = (
     "the checkpoint was saved in the last step of epoch {0}, before the lines at that epoch's end, "
     "and the script's own count of epochs may resume at {0} or at {1}. Write `for epoch in "
-    "loader.epochs(n)` in place of the loop over epochs, or give the sampler's set_epoch() that count"
+    "loader.epochs(n)` in place of the loop over epochs, or give set_epoch() that count"
 )
 _LEFT_OPEN = (
     "the script took the loader's state after an epoch's last batch, and then left its iterator "

@@ -70,6 +70,10 @@ def test_a_rank_gets_the_batches_of_ddp_and_other_workers_resume_with_the_rest(k
     assert counted(after[0], 1) == samples_of(second)
     if kind != "webdataset":
         assert counted(before[0] + after[0], 0) == samples_of(first)
+    else:  # Other ranks have other shards, so only the epoch's length is kept.
+        samples = counted(before[0] + after[0], 0)
+        assert len(samples) == SAMPLES
+        assert SAMPLES - len(set(samples)) <= 4 * after[0][-1]["lost"] == SAMPLES - 4 * 3 * 11
 
 
 @pytest.mark.parametrize("kind", KINDS)

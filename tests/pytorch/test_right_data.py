@@ -381,6 +381,12 @@ def test_a_stream_that_never_has_the_same_order_ends_in_time_and_counts_the_rest
     assert (len(seen), lost) == (16, 4)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing says what it had given")
+def test_a_stream_that_never_has_the_same_order_resumes_with_the_samples_that_it_owed(start):
+    (stream := Unrepeatable(range(48))).samples = [*range(48)][::-1]  # Its first run began at 0.
+    assert sorted(resumed_at_8(start, stream)[0]) == [*range(32, 48)]
+
+
 def test_a_stream_that_resumes_with_other_batches_counts_the_rest_as_lost(start):
     def run(batch_size, state=None):
         with start(1) as (model,):

@@ -1,13 +1,15 @@
 """Other loops, samplers and batches than those of `test_right_data`, with the same promises."""
 
 import random
+import threading
 from contextlib import nullcontext, suppress
+from types import SimpleNamespace
 
 import pytest
 import test_right_data
 import torch
 from ringsum import WorkerMissing
-from ringsum.torch import EvalLoader, Loader, Unsupported
+from ringsum.torch import EvalLoader, Loader, Unsupported, reading
 from ringsum.torch.dealing import Dealer, Rules
 from ringsum.torch.reading import _are_in_step, _sketch
 from test_right_data import Counting, Stream, joined, names, train, vanish
@@ -234,4 +236,35 @@ def test_a_sampler_that_splits_by_the_global_generator_is_refused(job, start):
         Loader(models[rank], DataLoader(range(400), 4, sampler=Drawn(rank)))
 
     with start(2) as models:
-        assert all("would overlap" in str(error) for error in job.errors(range(2), make))
+        errors = job.errors(range(2), make)
+    assert all("would overlap" in str(error) for error in errors), errors
+
+
+def test_a_seek_that_is_longer_than_a_step_may_take_goes_on_in_the_next(job, start, monkeypatch):
+    class Lazy:
+        def __iter__(self):
+            for sample in range(12):
+                clock.now = getattr(clock, "now", 0) + 100
+                yield sample
+
+    def run(rank):
+        model, counted, longest = models[rank], [], 0
+        loader = Loader(model, DataLoader(range(12), sampler=Lazy()))
+        loader.load_state_dict(state)
+        clock.now = 0
+        for batch in loader:
+            longest, clock.now = max(longest, clock.now), 0
+            train(model, batch)
+            counted += loader.counted
+        return counted, longest < 600, loader.lost
+
+    def save(rank):
+        loader = Loader(models[rank], DataLoader(range(12), sampler=Lazy()))
+        return [train(models[rank], batch) or loader.state_dict() for batch in loader][4]
+
+    clock = threading.local()
+    monkeypatch.setattr(reading, "time", SimpleNamespace(monotonic=lambda: clock.now), False)
+    with start(2) as models:
+        state = job.each(range(2), save)[0]
+    with start(2) as models:
+        assert job.each(range(2), run) == [([10], True, 0), ([11], True, 0)]

@@ -28,6 +28,8 @@ logger = logging.getLogger("ringsum")
 LAST, RESTARTED, ANEW = 1, 2, 3
 """A worker's note in a step: it has no batch after these, it is a new process and gives none, or
 these are of a stream that may have another order than it had."""
+SEEKING = 3
+"""Of a named sampler, which is never `ANEW`: it gives none, and is on its way to the next."""
 NOTE_FLOATS = 96
 _NOTES_IN_A_FLOAT = 12
 """Sums of float32 are exact to 24 bits."""
@@ -173,6 +175,10 @@ class Lanes:
         digits = sums[:, None].astype(np.float64) * 4.0 ** np.arange(1, _NOTES_IN_A_FLOAT + 1)
         return dict(zip(self.workers, (digits.astype(np.int64) % 4).ravel().tolist(), strict=False))
 
+    def says_only(self, note: int) -> bool:
+        """Whether a worker with that note has no batch."""
+        return note == RESTARTED or (note == SEEKING and self.layout.is_named)
+
     def limit(self, steps: int) -> None:
         """Ends every epoch after so many steps, if it has more."""
         if self.batches_per_epoch is None or steps < self.steps_per_epoch:
@@ -192,6 +198,8 @@ class Lanes:
         for task in [*self.plan]:
             if (note := notes.get(task.worker)) == RESTARTED:
                 restarted.append(task)
+            elif note == SEEKING and self.layout.is_named:
+                task.waited, self._has_waited = 0, True
             elif task.worker in counted:
                 task.next, task.waited = task.next + count * task.stride, 0
                 task.tries, task.failed = 0, ()

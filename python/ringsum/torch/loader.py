@@ -18,7 +18,7 @@ from ringsum.set_up import _AT_TOP
 from ringsum.step import Step
 from ringsum.torch import shards
 from ringsum.torch.dealing import Dealer, Pass, Rules
-from ringsum.torch.lanes import ANEW, LAST, RESTARTED, Lanes
+from ringsum.torch.lanes import ANEW, LAST, RESTARTED, SEEKING, Lanes
 from ringsum.torch.parallel import DataParallel
 from ringsum.torch.prefetch import Prefetcher
 from ringsum.torch.reading import Reader, are_ranks, compare, has_rank, is_stream
@@ -571,8 +571,11 @@ class Loader:
         if task is not None and self._name in lanes.workers and not model._is_behind():
             note = RESTARTED
             if not self._is_unannounced:
-                real, is_last = reader.look(lanes, task, count)
-                note = LAST if is_last else ANEW * reader.is_anew
+                note = SEEKING
+                # Or it would be evicted, and its batch blamed for that.
+                if reader.seek(lanes, task, model.ring._step_timeout / 2):
+                    real, is_last = reader.look(lanes, task, count)
+                    note = LAST if is_last else ANEW * reader.is_anew
             model._notes, model._is_empty = lanes.write(self._name, note), not real
             self._ends_in = (lanes.plan, lanes.steps) if note == LAST else None
         if self._sharding and self._tail == "short":
@@ -651,7 +654,7 @@ class Loader:
             notes = (
                 dealer.read(step.sums["(notes)"]) if step else dict.fromkeys(self._last_ones, LAST)
             )
-            self._model._announced = {name for name, note in notes.items() if note == RESTARTED}
+            self._model._announced = {name for name in notes if dealer.says_only(notes[name])}
             dealer.advance(members, skipped, notes)
         else:
             dealer.advance(members, skipped)

@@ -6,6 +6,7 @@ import json
 import logging
 import pickle
 import random
+import time
 import zlib
 from collections import Counter
 from collections.abc import Iterable, Iterator, Mapping, Sequence
@@ -33,6 +34,7 @@ _COMPARED, _COMPARED_IF_LAZY = 100_000, 4
 """Batches. Some samplers shuffle themselves only once they have been through them all."""
 _SKETCHED = 64
 """Samples that stand for all those of a pass."""
+_END = object()
 _NOT_SEEN = {"first": 0, "again": 1, "other": 2, "remembers": False, "counts": 0, "sketches": []}
 
 
@@ -120,15 +122,32 @@ class Reader:
             return False  # What its `set_epoch` works out from them could not be worked out again.
         return bool(shards.in_a_child(lambda: self._digest(1, layout.sizes, 0)) == layout.digest)
 
+    def seek(self, lanes: Lanes, task: Task, seconds: float) -> bool:
+        """Runs a named sampler towards the task's next batch. False if it needs another call."""
+        is_first = task.next < task.stride
+        if not lanes.layout.is_named or is_first or self._passed(lanes, task) is not None:
+            return True
+        lane, sought, self._sought = (lanes.epoch, task.lane), self._sought, None
+        if sought is None or sought[0] != lane or sought[1] > task.next:
+            self._prepare(lanes, task)
+            # A sampler may be its own iterator, as lhotse's are, and begin again at each `iter()`.
+            sought = lane, 0, (name for name in self.sampler)
+        (_, at, names), deadline = sought, time.monotonic() + seconds
+        while at < task.next:
+            at = task.next if next(names, _END) is _END else at + 1
+            if time.monotonic() > deadline:
+                break
+        self._sought = lane, at, names
+        return at == task.next
+
     def look(self, lanes: Lanes, task: Task, count: int) -> tuple[int, bool]:
         """How many of the task's next `count` batches there are, and whether they are its last."""
-        place, done = (lanes.epoch, task.lane, task.stride), (task.next - self._next) / task.stride
-        if place == self._place and done in range(_MOST_PASSED * lanes.accumulation):
-            self._fill(int(done), int(done))
-            del self._names[: int(done)], self._batches[: int(done)]
+        if (done := self._passed(lanes, task)) is not None:
+            self._fill(done, done)
+            del self._names[:done], self._batches[:done]
         else:
             self._open(lanes, task)
-        self._place, self._next = place, task.next
+        self._place, self._next = (lanes.epoch, task.lane, task.stride), task.next
         self._fill(count + 1, 0)
         return min(count, len(self._names)), len(self._names) <= count
 
@@ -157,6 +176,8 @@ class Reader:
 
     def close(self) -> None:
         self._place = None
+        self._sought: tuple[tuple[int, str], int, Iterator[Any]] | None = None
+        """The epoch and lane in which `seek` has passed so many batches, and the rest of them."""
         self._unnamed: Iterator[Any] = iter(())
         self._unloaded: Iterator[Any] = iter(())
         self._names: list[Any] = []
@@ -174,7 +195,13 @@ class Reader:
         self._batches += islice(self._unloaded, max(0, batches - len(self._batches)))
         self._place = place
 
-    def _open(self, lanes: Lanes, task: Task) -> None:
+    def _passed(self, lanes: Lanes, task: Task) -> int | None:
+        """The task's batches since the last look, unless it has to be opened again."""
+        done = (task.next - self._next) / task.stride
+        is_open = self._place == (lanes.epoch, task.lane, task.stride)
+        return int(done) if is_open and done in range(_MOST_PASSED * lanes.accumulation) else None
+
+    def _prepare(self, lanes: Lanes, task: Task) -> None:
         self.close()
         if getattr(self.sampler, "_just_restored_state", False):
             raise Unsupported("load the loader's state_dict() in place of its sampler's")
@@ -182,6 +209,13 @@ class Reader:
             self._set(lanes.layout.sizes, lanes.layout.ranks[task.lane])
         if lanes.order is not None:
             self.set_epoch(lanes.order)
+
+    def _open(self, lanes: Lanes, task: Task) -> None:
+        sought, self._sought, at, source = self._sought, None, 0, self.sampler
+        if sought is not None and sought[:2] == ((lanes.epoch, task.lane), task.next):
+            _, at, source = sought
+        else:
+            self._prepare(lanes, task)
         if self.sampler is None:
             rest = self._stream(lanes, task)
             self._unnamed = chain.from_iterable(zip(*[rest] * self._unit, strict=False))
@@ -191,8 +225,9 @@ class Reader:
 
         def names() -> Iterator[Any]:
             """A DataLoader draws its own seed before its sampler draws any."""
-            stop = self.length if self._unit > 1 else None
-            yield from islice(self.sampler, task.next, stop, task.stride)
+            length = self.length if self._unit > 1 else None
+            stop = None if length is None else max(0, length - at)
+            yield from islice(source, task.next - at, stop, task.stride)
 
         self._unnamed, to_load = tee(names())
         self._unloaded = self._load(to_load)

@@ -11,7 +11,7 @@ import zlib
 from collections import Counter
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from functools import cached_property
-from itertools import chain, islice, tee
+from itertools import chain, islice, takewhile, tee
 from typing import Any
 
 from torch.utils import data
@@ -32,6 +32,7 @@ _MOST_PASSED = 16
 """Steps whose batches are read and dropped, if those steps were refused while we were away."""
 _COMPARED, _COMPARED_IF_LAZY = 100_000, 4
 """Batches. Some samplers shuffle themselves only once they have been through them all."""
+_LONG_PASS_SECONDS = 10
 _SKETCHED = 64
 """Samples that stand for all those of a pass."""
 _END = object()
@@ -334,6 +335,10 @@ class Reader:
     def _pass(self) -> list[Any]:
         return [*islice(self.sampler, _COMPARED if self.length else _COMPARED_IF_LAZY)]
 
+    def _long_pass(self) -> list[Any]:
+        deadline = time.monotonic() + _LONG_PASS_SECONDS
+        return [*takewhile(lambda _: time.monotonic() < deadline, islice(self.sampler, _COMPARED))]
+
     def _try_out(self) -> dict[str, Any]:
         """Digests of this rank's batches, of those again and of another rank's, as `_open` would
         get them. Some samplers do not shuffle epoch 0."""
@@ -347,6 +352,8 @@ class Reader:
         reset, (rank, size) = self._digest(1), _place_in(self._own)
         other = self._digest(epoch, {}, int(rank == 0)) if size > 1 else first
         again, batch = reset if epoch else repeated, passes[0] and passes[0][0]
+        if first != again and not self.length:
+            passes = [self._long_pass(), self._long_pass()]  # A few batches show no overlap.
         is_indices = isinstance(batch, list | tuple) and all(type(x) in (int, str) for x in batch)
         return {
             **{"first": first, "again": again, "other": other, "counts": counts},

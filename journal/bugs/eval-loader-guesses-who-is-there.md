@@ -1,5 +1,7 @@
 # EvalLoader left out the share of a worker that was gone
 
+**Fixed.** A loss after the last gather is [another bug](a-validation-loses-a-reader-before-its-sum.md).
+
 **How it showed.** It read 300 of 400 samples after a refused step, and 200 when a second worker died after the last
 step.
 
@@ -12,10 +14,6 @@ there.
 
 **Cost.** Iterating it is a collective: two small gathers, and one more for each loss. A worker that returns while
 others read its share again only listens to collectives until the next step, since its sum would count twice.
-
-**Open.** A worker that is lost between the last gather and the script's own sum still takes its share with it. The
-Loader does not hold the metric. `test_a_validation_is_whole_if_a_worker_is_lost_between_its_loop_and_its_sum` is
-expected to fail.
 
 **Attack.** Tried: a validation before the first step, two of them zipped, persistent loader processes, a sum after each
 batch, a look at the first batch on all workers and on rank 0 alone, and two losses in one validation, the second while

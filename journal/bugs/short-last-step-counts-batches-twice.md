@@ -1,17 +1,23 @@
 # A last step that was short of batches counted some twice
 
-**How it showed.** With accumulation 3 and 5 batches on each worker, the fourth counted twice.
+**Fixed**, and **given up** for a script that makes one pass of all of a step's batches.
+
+**How it showed.** With accumulation 3 and 5 batches on each worker, the fourth counted twice. After the first fix it
+still did if the script took its batches ahead, and under Lightning with a stream of no length.
 
 **Cause.** The step was filled with repeats. Its lower weight cancelled out, since every worker's was as low.
 
-**Fix.** The repeats come first, and `.grad` is cleared before the first real batch. The step is then DDP's.
+**Fix.** The repeats come first, and `.grad` is cleared before the first real batch. The step is then DDP's. If the
+script takes batches ahead, and has made a step with a pass for each, `.grad` is cleared after as many passes as there
+were repeats. Lightning gets the same.
 
-**Test.** `test_a_last_step_that_is_short_of_batches_counts_each_once`, in `tests/pytorch/test_right_data.py`.
+**Test.** `test_a_last_step_that_is_short_of_batches_counts_each_once` in `tests/pytorch/test_right_data.py`, and
+`test_lightning_counts_each_batch_once_when_a_stream_ends_inside_a_step` in `test_spare_batches.py`.
 
-**Cost.** None. The repeats still pass through BatchNorm's statistics.
+**Cost.** The repeats still pass through BatchNorm's statistics. A script that sorts a step's batches may have another
+one taken back than the repeat.
 
-**Open.** A script that takes all of a step's batches before its first backward pass keeps the repeats, as do Trainer
-and Lightning with a stream of no length. The test's other case is expected to fail.
-
-**Attack.** Read, and no way round it was found. No variant was run for it alone, only random scripts under random
-faults.
+**Given up.** A part of one pass cannot be taken back. The loop cannot end early for that worker, since others may have
+batches left. An error would come only at an epoch's end, or after a fault, and end a job for one batch. Trainer before
+5.27 counts its own batches, and keeps the repeats with a warning. Test:
+`test_a_short_last_step_counts_each_batch_once_if_the_script_makes_one_pass_of_them_all`.

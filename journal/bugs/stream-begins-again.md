@@ -1,26 +1,28 @@
-# A stream that began again missed its end, and lost did not say so
+# A stream that began again repeated samples, and missed its end
 
-**How it showed.** A stream that does not shuffle never had its second half read after a restart. Preempted every 20
-steps of 30, its epoch never ended.
+**Fixed** for a stream whose order can be had again, and **given up** for others.
 
-**Cause.** A stream cannot seek, so it was opened with another seed, whether or not that changed it. Only the batches of
-the steps away were counted as lost.
+**How it showed.** A stream that does not shuffle never had its second half read after a restart. After the first fix, a
+shuffled one still repeated samples in place of others, and with no `len()` its first epoch never ended under
+preemptions. One that augments at random was taken for a shuffled one.
 
-**Fix.** If two seeds give the same first batch, it is read up to its place. Otherwise its worker says in each step that
-it has begun again, and those batches are counted in `lost`.
+**Cause.** A stream cannot seek, so it was opened with another seed, unless two seeds gave the same first batch. That
+was a guess at whether it may repeat.
 
-**Test.** `test_a_stream_that_would_only_repeat_itself_resumes_at_its_place`,
-`test_a_stream_that_begins_again_counts_what_it_owed_as_lost`, in `tests/pytorch/test_right_data.py`.
+**Fix.** Every stream is read up to its place, unless it says `may_begin_again = True` or is WebDataset's resampled one.
+If it begins otherwise when it is opened twice, or the resume has other workers or batches, the rest of its epoch is
+counted in `lost`.
 
-**Cost.** Reading up to a place takes as long as loading those batches, and an unreadable one among them ends that
-worker again. A stream that begins again is opened three times. For a shuffled stream `lost` is an upper bound. A step's
-note has a fourth value.
+**Test.** The tests of streams in `tests/pytorch/test_right_data.py`, from
+`test_a_stream_that_would_only_repeat_itself_resumes_at_its_place` on, and
+`test_an_augmented_stream_that_does_not_shuffle_resumes_at_its_place` in `test_right_data_variants.py`.
 
-**Open.** A shuffled stream with no `len()` that resumes in its first epoch is read whole again, since nobody knows its
-length yet. Reading up to its place would never end for an endless one, which looks the same.
-`test_a_shuffled_stream_that_resumes_in_its_first_epoch_ends_when_it_would_have` is expected to fail.
+**Cost.** A restart or resume takes as long as loading the epoch's batches so far, which for an endless stream may be
+days, until it is given that attribute. A warning says so. An unreadable batch among them ends that worker again. For an
+augmented stream `lost` counts batches that were not lost. An old state of a stream loads as one of other batches.
 
-**Attack.** **Open:** a stream that does not shuffle, but augments at random, is taken for a shuffled one. It begins
-again at its start, and `lost` counts that. Seeding both looks alike would instead have an endless stream that shuffles
-by the global generator read up to its place. `test_an_augmented_stream_that_does_not_shuffle_resumes_at_its_place`, in
-`tests/pytorch/test_right_data_variants.py`, is expected to fail.
+**Given up.** A stream that shuffles by no seed, or that other ranks had, cannot give the samples that it owed. Its
+batches have no names, so nothing says which were given, and nothing makes it give them. Refusing it would refuse
+WebDataset's default shuffle and every augmented stream, which look the same. Test:
+`test_a_stream_that_never_has_the_same_order_resumes_with_the_samples_that_it_owed`. A stream that draws its seed once
+in each process is not even counted in `lost`.

@@ -1,5 +1,6 @@
 """A checkpoint from an epoch's last step resumes where its script was, or is refused."""
 
+import pickle
 from itertools import count
 
 import pytest
@@ -39,6 +40,18 @@ def test_a_script_that_gives_its_own_count_to_set_epoch_resumes_where_it_was(sta
     whole, states = run()
     assert run(first, states[1])[0] == whole[2:]
     assert run(first + 1, states[1])[0] == whole[3:]
+
+
+def test_a_sampler_that_is_never_told_its_epoch_leaves_plain_numbers_to_save(start):
+    def run(state=None):
+        with start(1) as (model,):
+            loader, sampler = make(model, "own")
+            if state:
+                loader.load_state_dict(state)
+            steps = (train(model, batch) for _ in loader.epochs(2) for batch in loader)
+            return [(loader.state_dict(), sampler.epoch) for _ in steps]
+
+    assert b"ringsum" not in pickle.dumps(run(run()[1][0]))
 
 
 def last_steps_state(start):

@@ -180,7 +180,7 @@ class Loader:
             if (self.epoch, self._loads) != before:
                 continue
             if self._owes_an_end:
-                self._owes_an_end = False
+                self._settle_end()
             else:
                 self._dealer.cut_epoch_short()
                 self._count_on()
@@ -260,8 +260,7 @@ class Loader:
             while not self._epoch_has_ended:
                 yield from self._next_step()
                 if self._owes_an_end:  # The script has gone back to a checkpoint.
-                    self._owes_an_end = False
-                    return
+                    return self._settle_end()
                 if self._epoch_of_step > epoch:
                     self._is_ending = False
                     return self._leave_old_epoch(epoch)
@@ -290,6 +289,7 @@ class Loader:
     def load_state_dict(self, state: Mapping[str, Any]) -> None:
         """The batch size may differ. A worker that is joining a running job loads nothing."""
         self._end_look()
+        self._settle_end()
         self._loads += 1
         if self._joined_late and not self._has_dealt:
             return
@@ -317,7 +317,8 @@ class Loader:
         self._loads += 1
         if not (self._has_dealt or self._joined_late) and self._dealer.steps != steps:
             self._dealer.skip(steps)
-            self._owes_an_end, self._loaded_hold = False, None
+            self._settle_end()
+            self._loaded_hold = None
             if self._reader is not None and self._reader.counts:
                 self._reader.set_epoch(self._first_order + self._dealer.epoch * self._reader.counts)
 
@@ -426,6 +427,16 @@ class Loader:
         """That whose `set_epoch` the script may call."""
         return self._distributed if self._reader is None else self._reader._seeded
 
+    @property
+    def _is_untold(self) -> bool:
+        return type(inspect.getattr_static(self._seeded, "epoch", None)) is _Untold
+
+    def _settle_end(self) -> None:
+        """The script may save its sampler's epoch, which must then be a plain number."""
+        if self._owes_an_end and self._is_untold:
+            self._seeded.epoch = 0
+        self._owes_an_end = False
+
     def _is_back_in_the_ended_epoch(self) -> bool | None:
         """Or in the next. None if the script counts its epochs itself, and does not say which."""
         dealer, reader = self._dealer, self._reader
@@ -433,7 +444,7 @@ class Loader:
             return True
         told = getattr(self._seeded, "epoch", None) if reader is None else reader.order
         ended = dealer.epoch - 1 + dealer._shift if isinstance(dealer, Dealer) else self._owed_order
-        is_told = type(told) is not _Untold and (told or self._sees_zero)
+        is_told = not self._is_untold and (told or self._sees_zero)
         if is_told and ended is not None and not self._tells_its_sampler:
             if told == ended:
                 return True
@@ -453,7 +464,8 @@ class Loader:
         """The script is back in an epoch that has had all its batches. What follows is training."""
         self._model._enter_loop()
         self._model.collectives.begin_step()
-        self._owes_an_end, self._epoch_has_ended = False, True
+        self._settle_end()
+        self._epoch_has_ended = True
 
     def _count_on(self) -> None:
         """A sampler that counts its own passes has not made the job's, after a fault or a load."""
@@ -642,7 +654,8 @@ class Loader:
         if outcome is self._last_outcome or not (self._has_dealt or self._joined_late):
             return
         self._last_outcome, dealer = outcome, self._dealer
-        self._owes_an_end, self._loaded_hold = False, None  # Not before: it may have been a look.
+        self._settle_end()  # Not before: it may have been a look.
+        self._loaded_hold = None
         step = outcome if isinstance(outcome, Step) else None
         members, skipped = (step.members, step.skipped) if step else (None, ())
         has_counted = self._name in (members or ())

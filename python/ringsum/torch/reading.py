@@ -85,7 +85,7 @@ class Reader:
     def order(self) -> int | None:
         """What the sampler's `set_epoch` was last given."""
         values = (getattr(self._seeded, name, None) for name in ("epoch", "_epoch"))
-        return next((value for value in values if isinstance(value, int)), None)
+        return next((int(value) for value in values if isinstance(value, int)), None)
 
     def set_epoch(self, epoch: int) -> None:
         if hasattr(self._seeded, "set_epoch"):

@@ -18,7 +18,8 @@ counted in `lost`.
 `test_an_augmented_stream_that_does_not_shuffle_resumes_at_its_place` in `test_right_data_variants.py`.
 
 **Cost.** A restart or resume takes as long as loading the epoch's batches so far, which for an endless stream may be
-days, until it is given that attribute. A warning says so. An unreadable batch among them ends that worker again. For an
+days, until it is given that attribute. A warning says so. An unreadable batch among them ends that worker again,
+until the fourth restart reseeds the stream. For an
 augmented stream `lost` counts batches that were not lost. An old state of a stream loads as one of other batches.
 
 **Given up.** A stream that shuffles by no seed, or that other ranks had, cannot give the samples that it owed. Its

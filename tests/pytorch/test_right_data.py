@@ -16,6 +16,7 @@ from ringsum import BadInput, WorkerMissing
 from ringsum.torch import DataParallel, EvalLoader, Loader, Unsupported
 from ringsum.torch.dealing import Dealer, Rules
 from ringsum.torch.lanes import LAST, RESTARTED, Lanes, Layout
+from ringsum.torch.reading import Reader
 from torch.optim import lr_scheduler
 from torch.utils.data import BatchSampler, DataLoader, DistributedSampler, IterableDataset
 
@@ -368,6 +369,16 @@ def test_a_shuffled_stream_that_resumes_in_its_first_epoch_ends_when_it_would_ha
 
 def test_a_shuffled_stream_resumes_with_the_samples_that_it_owed(start):
     assert resumed_at_8(start, Shuffled(range(48))) == ([*Shuffled(range(48))][32:], 0)
+
+
+def test_a_stream_begins_again_if_its_worker_keeps_dying_on_the_way_to_its_place():
+    lanes, anew = Lanes(Layout("stream", {"w0": 0}, None, {}, 0), 1, False), []
+    lanes.advance(["w0"], [], {})
+    for _ in range(4):
+        lanes.advance(["w0"], [], {"w0": RESTARTED})
+        (reader := Reader(DataLoader(Shuffled(range(48))), 1)).look(lanes, lanes.plan[0], 1)
+        anew.append(reader.is_anew)
+    assert anew == [False, False, False, True]
 
 
 class Unrepeatable(Stream):

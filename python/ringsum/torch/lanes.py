@@ -342,7 +342,7 @@ class Lanes:
             self._blame(task)
         else:
             self._let_go(lag := self._lag(task), f"{task.worker} restarted, and cannot seek")
-            task.next, task.is_reseeded = task.next + lag, True
+            task.next, task.is_reseeded, task.tries = task.next + lag, True, task.tries + 1
 
     def _trade(self, task: Task) -> None:
         """With another worker, which shows whether it is the batch or the machine that is bad."""

@@ -20,6 +20,7 @@ from ringsum.collectives import Collectives
 from ringsum.exchanges import by_number
 from ringsum.settings import rank_in
 from ringsum.torch import shards
+from ringsum.torch.dealing import TRIES
 from ringsum.torch.lanes import Lanes, Layout, Task
 from ringsum.torch.prefetch import Feed, loading_settings
 from ringsum.torch.support import Unsupported
@@ -249,7 +250,8 @@ class Reader:
         """Ranks that shuffle their shards alike must be in the same epoch, or they overlap."""
         epoch, reads_through, self.reads_through = lanes.epoch, self.reads_through, None
         if is_unsure := reads_through is None:
-            reads_through = not any(map(_may_begin_again, self._layers))
+            # A batch that it must pass over may be what keeps killing this worker.
+            reads_through = task.tries < TRIES and not any(map(_may_begin_again, self._layers))
         if task.next and not reads_through:
             logger.warning(
                 "this worker's stream begins again in another order. It may repeat samples of this "

@@ -63,7 +63,7 @@ def test_with_drop_last_a_short_last_step_has_full_batches_and_counts_each_once(
             model.zero_grad()
         return counts.tolist()
 
-    with start(3) as models:
+    with start(3, min_workers=3) as models:
         kept = samples // 12 * 12
         assert job.each(range(3), run) == [[1] * kept + [0] * (200 - kept)] * 3
 

@@ -50,6 +50,10 @@ _OVERTAKEN = (
     "lost its place in the ring while it led, so a file that it wrote then may have replaced a "
     "later step's. Look at the step in that file"
 )
+_COMBINING = ("sum", "mean", "max", "min", "product", "gather")
+"""The first words of the calls that may carry a metric."""
+ROLL_CALL = "shares read"
+"""What a validation's workers gather, to learn who is there."""
 
 P = ParamSpec("P")
 T = TypeVar("T")
@@ -72,6 +76,10 @@ class _Place:
     """After a copy, its script may yet be this many rounds before that one."""
     listens: bool = False
     """Others have done its part of this round's work, so it adds nothing to its calls."""
+    holders: frozenset[str] = frozenset()
+    """Workers that each hold a part of a metric, without which its sums would be wrong."""
+    is_summed: bool = False
+    """One of those sums has been made."""
 
 
 def _repeatable(
@@ -233,6 +241,15 @@ class Collectives:
         """For wrappers: until the next step, this worker hears the answers, and is in none."""
         self._place = replace(self._locate(), listens=True)
 
+    def expect_parts(self, holders: Iterable[str]) -> None:
+        """For wrappers: until a save or the top of the loop, a sum that lacks one of them raises.
+
+        So does one that lacks an earlier call's, unless a sum has been made since.
+        """
+        place = self._locate()
+        earlier = frozenset() if place.is_summed else place.holders
+        self._place = replace(place, holders=earlier.union(holders), is_summed=False)
+
     def note_forward(self) -> None:
         """For wrappers: stands for `begin_step`, in a script that never calls that."""
         if not self._set_up.has_top:
@@ -356,6 +373,7 @@ class Collectives:
             SaveFailed: On every worker, if `write` or the disk failed. Nothing has been removed.
         """
         self._saved_in = self._place.round
+        self._place = replace(self._place, holders=frozenset())
         if is_result:
             self._has_result, self._has_lost_result = False, True
 
@@ -461,6 +479,8 @@ class Collectives:
                 late,
             )
         self.members = tuple(answer.parts)
+        if self._place.holders and kind.startswith(_COMBINING) and not kind.endswith(ROLL_CALL):
+            self._check_holders(kind, answer)
         return answer.parts
 
     def _note_values(self, data: bytes, kind: str) -> None:
@@ -475,6 +495,18 @@ class Collectives:
             raise CallMismatch(
                 f"{self.name} called a {kind} in place of one that an exception ended, and would "
                 "be given that one's answer. Make the same call again, with the same values"
+            )
+
+    def _check_holders(self, kind: str, answer: Answer) -> None:
+        gone = tuple(sorted(self._place.holders.difference(answer.parts), key=by_number))
+        self._place = replace(self._place, is_summed=True)
+        if gone:
+            self._place = replace(self._place, holders=frozenset())
+            raise WorkerMissing(
+                f"{self.name}: a {kind} lacks {some_of(gone)}, which went with a share of the "
+                "validation that had been read. To survive that, catch ringsum.WorkerMissing "
+                "around the loop over the EvalLoader and its sums, and validate again",
+                gone,
             )
 
     def _call(
@@ -496,6 +528,8 @@ class Collectives:
             answer = self._ask(ring, kind, site, data, wait._replace(for_behind=True))
         if not (_is_premature(answer) and give_up_after):  # One that polls asks again itself.
             self._check_kind(kind, answer, wait)
+        if self._set_up.has_top:
+            self._set_up.note_call(kind, site)
         if self._place.round == 0 or self._is_pinned:
             self._set_up.record(replace(answer, is_in_loop=self._place.since_top is not None))
         return answer
@@ -610,7 +644,7 @@ class Collectives:
     def _mark_top(self) -> None:
         if (place := self._locate()).since_top is None:
             self._set_up.check_turns()
-            self._place = replace(place, since_top=0)
+            self._place = replace(place, since_top=0, holders=frozenset())
 
     def _is_setting_up_again(self, ring: Ring) -> bool:
         has_stepped = self._set_up.has_ended or not (self._is_pinned or ring.last_outcome is None)

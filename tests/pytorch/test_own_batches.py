@@ -70,6 +70,10 @@ def test_a_rank_gets_the_batches_of_ddp_and_other_workers_resume_with_the_rest(k
     assert counted(after[0], 1) == samples_of(second)
     if kind != "webdataset":
         assert counted(before[0] + after[0], 0) == samples_of(first)
+    else:  # Other ranks have other shards, so only the epoch's length is kept.
+        samples = counted(before[0] + after[0], 0)
+        assert len(samples) == SAMPLES
+        assert SAMPLES - len(set(samples)) <= 4 * after[0][-1]["lost"] == SAMPLES - 4 * 3 * 11
 
 
 @pytest.mark.parametrize("kind", KINDS)
@@ -149,6 +153,8 @@ def test_shards_of_unequal_length_end_together_and_a_late_batch_comes_again(job,
 
 
 class Seeded(Stream):
+    may_begin_again = True
+
     def __iter__(self):
         return (sample + self.seed for sample in super().__iter__())
 
@@ -163,7 +169,7 @@ def test_a_stream_that_resumes_is_reseeded_and_not_read_up_to_its_place(job, mod
     streams = job.each(range(2), look)
     assert len({0, *(stream.seed for stream in streams)}) == 3
     assert [stream.epoch for stream in streams] == [0, 0]
-    assert [stream.reads for stream in streams] == [4, 4]  # Two were to compare two seeds.
+    assert [stream.reads for stream in streams] == [2, 2]
 
 
 def test_a_sampler_that_is_the_same_everywhere_and_never_twice_is_refused(job, models):
@@ -209,6 +215,11 @@ def test_no_batch_counts_twice_and_only_reported_ones_never(kind, seed):
     missing = sum(lengths.values()) - len(counts)
     assert set(counts.values()) == {1}
     assert missing == 0 if kind != "own" else missing <= lanes.lost < missing + size * accumulation
+
+
+@pytest.mark.parametrize(("kind", "seed"), [("ranked", 502), ("whole", 854), ("ranked", 1318)])
+def test_no_good_batch_is_let_go_when_several_workers_return_at_an_epochs_end(kind, seed):
+    test_no_batch_counts_twice_and_only_reported_ones_never(kind, seed)
 
 
 class Sampler:

@@ -12,10 +12,11 @@ from dataclasses import replace
 
 import pytest
 import torch
-from ringsum import BadInput
+from ringsum import BadInput, WorkerMissing
 from ringsum.torch import DataParallel, EvalLoader, Loader, Unsupported
 from ringsum.torch.dealing import Dealer, Rules
 from ringsum.torch.lanes import LAST, RESTARTED, Lanes, Layout
+from ringsum.torch.reading import Reader
 from torch.optim import lr_scheduler
 from torch.utils.data import BatchSampler, DataLoader, DistributedSampler, IterableDataset
 
@@ -204,17 +205,7 @@ def test_a_sampler_that_counts_its_own_epochs_has_the_jobs_count_or_is_refused(j
 
 
 @pytest.mark.parametrize("has_sampler", [False, True])
-@pytest.mark.parametrize(
-    "loop",
-    [
-        "epochs",
-        "range",
-        pytest.param(
-            "own",
-            marks=pytest.mark.xfail(strict=True, reason="it cannot tell which epoch is meant"),
-        ),
-    ],
-)
+@pytest.mark.parametrize("loop", ["epochs", "range", "own"])
 def test_a_resume_from_an_epochs_last_step_runs_that_epochs_end_once(start, loop, has_sampler):
     def run(saved=None):
         with start(1) as (model,):
@@ -233,7 +224,11 @@ def test_a_resume_from_an_epochs_last_step_runs_that_epochs_end_once(start, loop
 
     whole, checkpoints = run()
     for done, checkpoint in enumerate(checkpoints, 1):
-        assert next(iter(run(checkpoint))) == whole[done:]
+        if loop == "own" and done in (2, 5):
+            with pytest.raises(Unsupported, match=r"loader\.epochs"):
+                run(checkpoint)
+        else:
+            assert next(iter(run(checkpoint))) == whole[done:]
 
 
 def test_a_resume_on_many_more_workers_puts_off_no_sample():
@@ -309,6 +304,18 @@ def test_a_batch_is_let_go_only_if_it_kills_several_workers(is_batch_bad):
     assert (len(counted), lanes.lost) == (80 - is_batch_bad, is_batch_bad)
 
 
+def test_a_batch_is_not_blamed_for_restarts_from_before_it_was_given_to_those_workers():
+    lanes = Lanes(Layout("whole", {"w0": 0}, 1, {}, 0), 1, False)
+    lanes.advance([], names(5)[1:], {})
+    unannounced = {*names(5)[1:]}
+    while not lanes.plan[0].next:
+        notes = {task.worker: RESTARTED for task in lanes.plan if task.worker in unannounced}
+        unannounced -= notes.keys()
+        members = [task.worker for task in lanes.plan]
+        lanes.advance(members, {*names(5)[1:]}.difference(members), notes)
+    assert lanes.lost == 0
+
+
 def test_a_lane_that_is_longer_than_all_others_is_read_to_its_end():
     lanes = Lanes(Layout("stream", dict.fromkeys(names(9), 0), None, {}, 0), 1, False)
     while not lanes.epoch:
@@ -350,25 +357,60 @@ def test_a_stream_that_would_only_repeat_itself_resumes_at_its_place(start):
 
 
 def test_a_stream_that_begins_again_counts_what_it_owed_as_lost(start):
-    _, lost = resumed_at_8(start, Shuffled(range(48)))
+    (stream := Shuffled(range(48))).may_begin_again = True
+    _, lost = resumed_at_8(start, stream)
     assert lost >= 4
 
 
-@pytest.mark.xfail(strict=True, reason="a shuffled stream with no len() is read whole again")
 def test_a_shuffled_stream_that_resumes_in_its_first_epoch_ends_when_it_would_have(start):
     seen, _ = resumed_at_8(start, Shuffled(range(48)))
     assert len(seen) == 16
 
 
-@pytest.mark.parametrize(
-    "takes_all_first",
-    [
-        False,
-        pytest.param(
-            True, marks=pytest.mark.xfail(strict=True, reason="a repeat cannot be taken back")
-        ),
-    ],
-)
+def test_a_shuffled_stream_resumes_with_the_samples_that_it_owed(start):
+    assert resumed_at_8(start, Shuffled(range(48))) == ([*Shuffled(range(48))][32:], 0)
+
+
+def test_a_stream_begins_again_if_its_worker_keeps_dying_on_the_way_to_its_place():
+    lanes, anew = Lanes(Layout("stream", {"w0": 0}, None, {}, 0), 1, False), []
+    lanes.advance(["w0"], [], {})
+    for _ in range(4):
+        lanes.advance(["w0"], [], {"w0": RESTARTED})
+        (reader := Reader(DataLoader(Shuffled(range(48))), 1)).look(lanes, lanes.plan[0], 1)
+        anew.append(reader.is_anew)
+    assert anew == [False, False, False, True]
+
+
+class Unrepeatable(Stream):
+    def __iter__(self):
+        self.samples = [*self.samples][::-1]
+        return iter(self.samples)
+
+
+def test_a_stream_that_never_has_the_same_order_ends_in_time_and_counts_the_rest_as_lost(start):
+    seen, lost = resumed_at_8(start, Unrepeatable(range(48)))
+    assert (len(seen), lost) == (16, 4)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing says what it had given")
+def test_a_stream_that_never_has_the_same_order_resumes_with_the_samples_that_it_owed(start):
+    (stream := Unrepeatable(range(48))).samples = [*range(48)][::-1]  # Its first run began at 0.
+    assert sorted(resumed_at_8(start, stream)[0]) == [*range(32, 48)]
+
+
+def test_a_stream_that_resumes_with_other_batches_counts_the_rest_as_lost(start):
+    def run(batch_size, state=None):
+        with start(1) as (model,):
+            loader = Loader(model, DataLoader(Shuffled(range(12)), batch_size))
+            if state:
+                loader.load_state_dict(state)
+            return [train(model, batch) or loader.state_dict() for batch in loader], loader.lost
+
+    state = run(2)[0][1]
+    assert [run(batch_size, state)[1] for batch_size in (2, 3)] == [0, 2]
+
+
+@pytest.mark.parametrize("takes_all_first", [False, True])
 def test_a_last_step_that_is_short_of_batches_counts_each_once(start, takes_all_first):
     with start(1) as (model,):
         batches = iter(Loader(model, DataLoader(Stream(range(5))), accumulation=3))
@@ -493,14 +535,17 @@ def test_a_worker_that_misses_a_call_of_a_validation_adds_nothing_to_its_sum(job
         assert job.each(range(3), run) == [24] * 3
 
 
-@pytest.mark.xfail(strict=True, reason="the script's sum goes on without a worker that is gone")
 def test_a_validation_is_whole_if_a_worker_is_lost_between_its_loop_and_its_sum(job, start):
     def run(rank):
         model, sampler = models[rank], DistributedSampler(range(24), 3, rank)
         validation = EvalLoader(model, DataLoader(range(24), sampler=sampler))
         train(model, torch.tensor([0]))
         count = sum(map(len, validation))
-        return vanish(model) if rank == 2 else int(model.collectives.sum(count))
+        if rank == 2:
+            return vanish(model)
+        with pytest.raises(WorkerMissing, match="validate again"):
+            model.collectives.sum(count)
+        return int(model.collectives.sum(sum(map(len, validation))))
 
     with start(3, min_workers=2) as models:
         assert job.each(range(3), run) == [24, 24, None]

@@ -27,7 +27,9 @@ logger = logging.getLogger("ringsum")
 
 LAST, RESTARTED, ANEW = 1, 2, 3
 """A worker's note in a step: it has no batch after these, it is a new process and gives none, or
-these are of a stream that has begun again."""
+these are of a stream that may have another order than it had."""
+SEEKING = 3
+"""Of a named sampler, which is never `ANEW`: it gives none, and is on its way to the next."""
 NOTE_FLOATS = 96
 _NOTES_IN_A_FLOAT = 12
 """Sums of float32 are exact to 24 bits."""
@@ -48,7 +50,7 @@ class Layout:
     sizes: dict[str, int]
     """The attributes in which a ranked sampler keeps the number of workers, and what follows."""
     digest: int
-    """Of rank 0's first batches."""
+    """Of rank 0's first batches, or of how a stream is cut into them."""
 
     @property
     def is_named(self) -> bool:
@@ -75,6 +77,8 @@ class Task:
     """Its stream has begun again, and must not make the epoch longer."""
     failed: Sequence[str] = ()
     """The workers of those `tries`."""
+    is_inexact: bool = False
+    """Its stream has had another order in this epoch, or was cut otherwise, and so may repeat."""
 
 
 class Lanes:
@@ -95,11 +99,15 @@ class Lanes:
         """This worker's `len()`, which some samplers change with the epoch."""
         self.last_epoch: int | None = None
         self.is_open_ended = False
+        self.repeated_calls: list[int] = []
+        """For a restarted worker: the set-up's calls that have come again at an epoch's top."""
         self._has_waited = False
         self.last_order: int | None = None
         """The `order` of the epoch before."""
         self._ends: dict[str, int] = {}
         """For some lanes, a batch that they do not have."""
+        self._arrivals: set[str] = set()
+        """Workers that came with no task, and have yet to count. No batch made them restart."""
         self._start_epoch()
 
     @property
@@ -167,6 +175,10 @@ class Lanes:
         digits = sums[:, None].astype(np.float64) * 4.0 ** np.arange(1, _NOTES_IN_A_FLOAT + 1)
         return dict(zip(self.workers, (digits.astype(np.int64) % 4).ravel().tolist(), strict=False))
 
+    def says_only(self, note: int) -> bool:
+        """Whether a worker with that note has no batch."""
+        return note == RESTARTED or (note == SEEKING and self.layout.is_named)
+
     def limit(self, steps: int) -> None:
         """Ends every epoch after so many steps, if it has more."""
         if self.batches_per_epoch is None or steps < self.steps_per_epoch:
@@ -186,10 +198,13 @@ class Lanes:
         for task in [*self.plan]:
             if (note := notes.get(task.worker)) == RESTARTED:
                 restarted.append(task)
+            elif note == SEEKING and self.layout.is_named:
+                task.waited, self._has_waited = 0, True
             elif task.worker in counted:
                 task.next, task.waited = task.next + count * task.stride, 0
                 task.tries, task.failed = 0, ()
-                self._lost += count * (note == ANEW)
+                task.is_inexact |= note == ANEW
+                self._lost += count * task.is_inexact
                 if members is not None:
                     task.is_reseeded = note == ANEW
                 if note == LAST:
@@ -198,6 +213,8 @@ class Lanes:
                 task.waited, self._has_waited = task.waited + 1, True
         for task in restarted:
             self._restart(task)
+        arrived = {*self.workers} - before - {task.worker for task in self.plan}
+        self._arrivals = (self._arrivals | arrived).intersection(self.workers) - counted
         made = self.position if self.batches_per_epoch is None else self.steps
         if self._limit and made % self._limit == 0:
             self.cut_epoch_short()
@@ -248,6 +265,8 @@ class Lanes:
             self.length = ours.batches or scaled
             self._start_epoch(self._front * len(theirs.ranks))
             self.position = position
+            for task in self.plan:
+                task.is_inexact = ours.kind == "stream"
         self._note_reseeds()
 
     def fingerprint(self) -> bytes:
@@ -263,13 +282,16 @@ class Lanes:
             "ends": dict(self._ends),
             "last_order": self.last_order,
             "workers": [*self.workers],
+            "repeated_calls": [*self.repeated_calls],
+            "arrivals": sorted(self._arrivals),
         }
 
     def load_state_dict(self, state: Mapping[str, Any]) -> None:
         vars(self).update({name: state[name] for name in _SAVED})
         self.layout, self.plan = Layout(**state["layout"]), [Task(*each) for each in state["plan"]]
         self._ends, self.workers = dict(state["ends"]), [*state["workers"]]
-        self.last_order = state.get("last_order")
+        self.last_order, self._arrivals = state.get("last_order"), {*state.get("arrivals", ())}
+        self.repeated_calls = [*state.get("repeated_calls", ())]
 
     def _start_epoch(self, done: int = 0) -> None:
         """`done` batches are left out, as if they had been handed round by rank."""
@@ -310,6 +332,8 @@ class Lanes:
     def _restart(self, task: Task) -> None:
         self._has_waited, task.waited = True, 0
         if self.layout.is_named:
+            if task.worker in self._arrivals:
+                return
             is_again = bool(task.failed)
             self._blame(task)
             if is_again and task.failed:
@@ -318,7 +342,7 @@ class Lanes:
             self._blame(task)
         else:
             self._let_go(lag := self._lag(task), f"{task.worker} restarted, and cannot seek")
-            task.next, task.is_reseeded = task.next + lag, True
+            task.next, task.is_reseeded, task.tries = task.next + lag, True, task.tries + 1
 
     def _trade(self, task: Task) -> None:
         """With another worker, which shows whether it is the batch or the machine that is bad."""

@@ -1,9 +1,11 @@
 """`Loader`: an ordinary DataLoader's batches, dealt out so that they follow the job."""
 
+import inspect
 import logging
 import zlib
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from dataclasses import replace
+from functools import partial
 from typing import Any
 
 import numpy as np
@@ -12,10 +14,11 @@ from torch.utils import data
 
 from ringsum.collectives import Collectives
 from ringsum.errors import BadInput
+from ringsum.set_up import _AT_TOP
 from ringsum.step import Step
 from ringsum.torch import shards
 from ringsum.torch.dealing import Dealer, Pass, Rules
-from ringsum.torch.lanes import ANEW, LAST, RESTARTED, Lanes
+from ringsum.torch.lanes import ANEW, LAST, RESTARTED, SEEKING, Lanes
 from ringsum.torch.parallel import DataParallel
 from ringsum.torch.prefetch import Prefetcher
 from ringsum.torch.reading import Reader, are_ranks, compare, has_rank, is_stream
@@ -24,9 +27,24 @@ from ringsum.torch.support import Unsupported
 
 logger = logging.getLogger("ringsum")
 
-_Turn = tuple[int, float, Callable[[int], tuple[list[Any], Any] | None]]
-"""A worker's part in a step: its number of batches, its weight, and what loads a batch with its
-samples, unless that is not worth waiting for."""
+_Turn = tuple[int, int, float, Callable[[int], tuple[list[Any], Any] | None]]
+"""A worker's part in a step: its number of batches, how many of those are repeats that come first,
+its weight, and what loads a batch with its samples, unless that is not worth waiting for."""
+
+_UNCLEAR = (
+    "the checkpoint was saved in the last step of epoch {0}, before the lines at that epoch's end, "
+    "and the script's own count of epochs may resume at {0} or at {1}. Write `for epoch in "
+    "loader.epochs(n)` in place of the loop over epochs, or give set_epoch() that count"
+)
+_LEFT_OPEN = (
+    "the script took the loader's state after an epoch's last batch, and then left its iterator "
+    "unfinished, so a resume from that state would run the epoch's last lines again. Write `for "
+    "batch in loader` with no break at the last batch, or close() the iterator before saving"
+)
+
+
+class _Untold(int):
+    """A sampler's epoch of 0 that the script has not set, unlike one that it has."""
 
 
 class Loader:
@@ -63,6 +81,8 @@ class Loader:
     """An integration's loader cuts its epochs as its framework does. See `Rules`."""
     _tells_its_sampler = False
     """An integration's loader may call `set_epoch` itself, which says nothing of the script."""
+    _keeps_repeats = False
+    """Trainer is given a short step's repeats last, and cuts them off itself if it can."""
     flush_epochs = False
     _asked_at: int | None = None
     """The place in the set-up's log at which the script first asked for the epoch."""
@@ -72,11 +92,17 @@ class Loader:
     """Between epochs: what the sampler's `set_epoch` was given for the last."""
     _resumes_at_an_end = False
     _is_ending = False
-    """The epoch's last step has been made, and the script is still in its loop over batches."""
+    """The epoch's last step has been made, and the script has not gone on to that epoch's end."""
+    _was_left = False
+    """The script has broken out of its loop over batches at such a moment."""
+    _is_saved_open = False
+    """It has taken the state at such a moment, and that loop has not gone on or ended since."""
     _owes_an_end = False
     """It has loaded a state of such a moment, and so has yet to run that epoch's last lines."""
-    _is_asked = _is_iterating = False
-    """The script has been told its epoch since that load, and it is in the loop over batches."""
+    _owed_order: int | None = None
+    """What its `set_epoch` was given for that epoch."""
+    _is_asked = _is_measured = _sees_zero = _is_iterating = False
+    """Since that load: it has read `epoch`, it has taken `len()`, and `set_epoch(0)` would show."""
     _rate_hold: RateHold | None = None
     _loaded_hold: str | None = None
     _ends_in: tuple[object, int] | None = None
@@ -138,17 +164,23 @@ class Loader:
         self._dealer.last_epoch, set_up = total - 1, self._model.collectives._set_up
         self._dealer.is_open_ended = False
         while self.epoch < total:
+            self._check_iterator()
             before = self.epoch, self._loads
-            set_up.epoch = self.epoch
+            set_up.epoch, self._is_ending, self._was_left = self.epoch, False, False
             try:
                 yield self.epoch
+            except GeneratorExit:
+                # It has left both loops, and so resumes in this epoch, as from any other step.
+                self._is_ending |= self._was_left
+                self._was_left = self._is_ending
+                raise
             finally:
                 set_up.epoch = None
             self._is_ending = False
             if (self.epoch, self._loads) != before:
                 continue
             if self._owes_an_end:
-                self._owes_an_end = False
+                self._settle_end()
             else:
                 self._dealer.cut_epoch_short()
                 self._count_on()
@@ -193,11 +225,17 @@ class Loader:
     def __len__(self) -> int:
         if (batches := self._dealer.batches_per_epoch) is None:
             raise TypeError("the loader's sampler or stream has no len()")
+        self._is_measured = True
         return batches if self._sharding else self.steps_per_epoch * self.accumulation
 
     def __iter__(self) -> Iterator[Any]:
         """What is left of the job's current epoch."""
+        self._check_iterator()
+        return self._rest_of_the_epoch()
+
+    def _rest_of_the_epoch(self) -> Iterator[Any]:
         self._end_look()
+        self._is_ending = self._was_left = False
         last_epoch = self._dealer.last_epoch
         self._dealer.is_open_ended = (
             last_epoch is None or self._dealer.epoch - self._owes_an_end > last_epoch
@@ -206,9 +244,10 @@ class Loader:
         is_told = (
             is_resumed and self._reader is not None and self._reader.order == self._ended_order
         )
-        is_asked = self._is_asked and not self._is_told_the_next_epoch()
-        if is_told or (self._owes_an_end and (is_asked or self._is_told_the_ended_epoch())):
+        if is_told or (is_back := self._owes_an_end and self._is_back_in_the_ended_epoch()):
             return self._end_again()
+        if is_back is None:  # Not until a step, since this may be only a look.
+            self._model._refusal = _UNCLEAR.format(self._dealer.epoch - 1, self._dealer.epoch)
         self._ended_order = None
         self._epoch_has_ended, self._is_look = False, not self._model._replica.started
         self._epoch_of_step = epoch = self._dealer.epoch
@@ -221,12 +260,19 @@ class Loader:
             while not self._epoch_has_ended:
                 yield from self._next_step()
                 if self._owes_an_end:  # The script has gone back to a checkpoint.
-                    self._owes_an_end = False
-                    return
+                    return self._settle_end()
                 if self._epoch_of_step > epoch:
+                    self._is_ending = False
                     return self._leave_old_epoch(epoch)
+        except GeneratorExit:
+            # If `epochs()` was closed first, the script has left both loops.
+            self._is_ending, self._was_left = self._was_left, self._is_ending
+            raise
+        else:
+            self._is_ending = False
         finally:
-            self._is_iterating = self._is_ending = False
+            self._is_iterating = self._is_saved_open = False
+            self._model._refusal = None
             if self._reader is not None and self._epoch_has_ended:
                 self._reader.close()
             self._end_look()
@@ -235,16 +281,21 @@ class Loader:
         """The same on every worker. It can be loaded by any number of workers."""
         hold = self._loaded_hold or (self._rate_hold and self._rate_hold.checkpoint()) or ""
         ending = self._is_ending or self._owes_an_end
-        return self._dealer.state_dict() | {"is_ending": ending, "rate_hold": hold}
+        self._is_saved_open |= self._is_ending and self._is_iterating
+        order = self._owed_order if self._owes_an_end else self._ended_order
+        end = {"is_ending": ending, "ending_order": order if ending else None}
+        return self._dealer.state_dict() | end | {"rate_hold": hold}
 
     def load_state_dict(self, state: Mapping[str, Any]) -> None:
         """The batch size may differ. A worker that is joining a running job loads nothing."""
         self._end_look()
+        self._settle_end()
         self._loads += 1
         if self._joined_late and not self._has_dealt:
             return
         if ("layout" in state) != (self._reader is not None):
             raise ValueError("the state is of another kind of loader; call resume_at() instead")
+        state = {**state, "repeated_calls": self._dealer.repeated_calls}  # They are this run's.
         if isinstance(self._dealer, Lanes):
             assert self._reader is not None
             self._reader.close()
@@ -252,8 +303,13 @@ class Loader:
         else:
             self._dealer.resume(state)
         self._owes_an_end, self._loaded_hold = state.get("is_ending", False), state.get("rate_hold")
-        self._is_asked = self._is_ending = False
+        self._owed_order = state.get("ending_order", state.get("last_order"))
+        self._is_asked = self._is_measured = self._is_ending = self._was_left = False
         self._count_on()
+        order = inspect.getattr_static(self._seeded, "epoch", None)
+        self._sees_zero = self._owes_an_end and isinstance(order, int)
+        if self._sees_zero and not order:
+            self._seeded.epoch = _Untold()
 
     def resume_at(self, steps: int) -> None:
         """For a checkpoint that may lack this loader's state, such as one of DDP's."""
@@ -261,7 +317,8 @@ class Loader:
         self._loads += 1
         if not (self._has_dealt or self._joined_late) and self._dealer.steps != steps:
             self._dealer.skip(steps)
-            self._owes_an_end, self._loaded_hold = False, None
+            self._settle_end()
+            self._loaded_hold = None
             if self._reader is not None and self._reader.counts:
                 self._reader.set_epoch(self._first_order + self._dealer.epoch * self._reader.counts)
 
@@ -365,36 +422,50 @@ class Loader:
                 "end before loader.epoch, or save with model.save()"
             )
 
-    def _is_told_the_ended_epoch(self) -> bool:
-        """By the sampler's `set_epoch`, in a script that counts its epochs itself. A sampler that
-        is never told has 0."""
-        dealer = self._dealer
-        if isinstance(dealer, Dealer):
-            told, ended = getattr(self._distributed, "epoch", 0), dealer.epoch - 1 + dealer._shift
-            return bool(told) and told == ended
-        return self._reader is not None and self._reader.order == dealer.last_order not in (0, None)
+    @property
+    def _seeded(self) -> Any:
+        """That whose `set_epoch` the script may call."""
+        return self._distributed if self._reader is None else self._reader._seeded
 
-    def _is_told_the_next_epoch(self) -> bool:
-        """Then the script counts for itself, and may have read `epoch` only to log it."""
+    @property
+    def _is_untold(self) -> bool:
+        return type(inspect.getattr_static(self._seeded, "epoch", None)) is _Untold
+
+    def _settle_end(self) -> None:
+        """The script may save its sampler's epoch, which must then be a plain number."""
+        if self._owes_an_end and self._is_untold:
+            self._seeded.epoch = 0
+        self._owes_an_end = False
+
+    def _is_back_in_the_ended_epoch(self) -> bool | None:
+        """Or in the next. None if the script counts its epochs itself, and does not say which."""
         dealer, reader = self._dealer, self._reader
-        if (
-            self._tells_its_sampler
-            or self._has_dealt
-            or self._model.collectives._set_up.epoch is not None
-        ):
-            return False
-        if isinstance(dealer, Dealer):
-            told = getattr(self._distributed, "epoch", 0)
-            return bool(told) and told == dealer.epoch + dealer._shift
-        if reader is None or reader.counts or dealer.last_order is None:
-            return False
-        return reader.order == dealer.last_order + 1
+        if self._model.collectives._set_up.epoch is not None:
+            return True
+        told = getattr(self._seeded, "epoch", None) if reader is None else reader.order
+        ended = dealer.epoch - 1 + dealer._shift if isinstance(dealer, Dealer) else self._owed_order
+        is_told = not self._is_untold and (told or self._sees_zero)
+        if is_told and ended is not None and not self._tells_its_sampler:
+            if told == ended:
+                return True
+            if told == ended + 1 and not (reader and reader.counts):
+                return False
+        # With `len()` it may have worked out a count of its own, and read ours only to log it.
+        counts_by_ours = self._is_asked and not self._is_measured
+        return counts_by_ours or self._model._progress.passes is not None or None
+
+    def _check_iterator(self) -> None:
+        """Only now can a save in an epoch's last step be told from one after its last lines."""
+        is_saved_open, self._is_saved_open = self._is_saved_open, False
+        if is_saved_open:
+            raise Unsupported(_LEFT_OPEN)
 
     def _end_again(self) -> None:
         """The script is back in an epoch that has had all its batches. What follows is training."""
         self._model._enter_loop()
         self._model.collectives.begin_step()
-        self._owes_an_end, self._epoch_has_ended = False, True
+        self._settle_end()
+        self._epoch_has_ended = True
 
     def _count_on(self) -> None:
         """A sampler that counts its own passes has not made the job's, after a fault or a load."""
@@ -407,7 +478,12 @@ class Loader:
 
     def _check_top(self, epoch: int) -> None:
         """`range(loader.epoch, n)` is the top of the loop over epochs, as `epochs()` is."""
-        set_up = self._model.collectives._set_up
+        set_up, dealer = self._model.collectives._set_up, self._dealer
+        if not self._has_dealt:
+            set_up.check_repeated(dealer.repeated_calls, epoch)
+        elif not set_up.repeated.issubset(dealer.repeated_calls):
+            dealer.repeated_calls = sorted(set_up.repeated.union(dealer.repeated_calls))
+            logger.warning("%s: no worker can restart from now on, %s", self._name, _AT_TOP)
         if self._asked_at is not None and set_up.epoch is None and not self._has_dealt:
             set_up.check_calls_since(self._asked_at, epoch)
 
@@ -430,6 +506,8 @@ class Loader:
     def _end_look(self) -> None:
         if self._is_look:
             self._is_look = self._has_dealt = self._has_dealt_this_step = False
+            self._model._refusal = None
+            self._model._buffer_sync.note_batch(is_spare=False)
             if self._reader is not None:
                 self._reader.close()
             self._model._resume_set_up()
@@ -447,11 +525,13 @@ class Loader:
             self._rate_hold.hold()
         self._has_dealt = self._has_dealt_this_step = True
         turn = self._read(dealer) if isinstance(dealer, Lanes) else self._deal(dealer)
-        count, model._weight, load = turn
+        count, repeats, model._weight, load = turn
         steps, plan, model._is_weighed, self._offered = dealer.steps, dealer.plan, False, []
         if self.flush_epochs and dealer.has_steps_left(2):
             model.flush_at(model.step + 2)
         is_real = model._weight > 0
+        model._repeats.begin_step(count)
+        unused = [p for p in model._summed if p.grad is None] if repeats else []
         for index in range(count):
             if dealer.plan is plan and dealer.steps != steps:
                 raise self._out_of_step(f"made a step after {index}")
@@ -459,8 +539,14 @@ class Loader:
             is_real = is_real and dealer.plan is plan and not model._is_behind()
             loaded = load(index) if is_real else None
             self.samples, batch = loaded or ([], self._spare())
+            if index < repeats:
+                self.samples = []
+            elif loaded and 0 < index == repeats:
+                model._repeats.take_back(repeats, partial(model._forget_passes, unused))
             is_real, self._batches_left = loaded is not None, count - 1 - index
             model._is_idle = not (is_real or model._is_empty)
+            if not index:
+                model._buffer_sync.note_batch(is_spare=not is_real)
             yield batch if self._transform is None else self._transform(batch)
         if self._has_dealt_this_step:
             raise self._out_of_step(f"made no step after {count}")
@@ -483,7 +569,7 @@ class Loader:
             self._offered = share.tolist()
             return (own[index], loaded.pop()) if loaded else None
 
-        return dealer.batch_count, len(share) / dealer.rules.share, load
+        return dealer.batch_count, plan.repeats(share), len(share) / dealer.rules.share, load
 
     def _read(self, lanes: Lanes) -> _Turn:
         """A last step that is short of batches repeats some, and weighs less."""
@@ -497,31 +583,30 @@ class Loader:
         if task is not None and self._name in lanes.workers and not model._is_behind():
             note = RESTARTED
             if not self._is_unannounced:
-                real, is_last = reader.look(lanes, task, count)
-                note = LAST if is_last else ANEW * reader.is_anew
+                note = SEEKING
+                # Or it would be evicted, and its batch blamed for that.
+                if reader.seek(lanes, task, model.ring._step_timeout / 2):
+                    real, is_last = reader.look(lanes, task, count)
+                    note = LAST if is_last else ANEW * reader.is_anew
             model._notes, model._is_empty = lanes.write(self._name, note), not real
             self._ends_in = (lanes.plan, lanes.steps) if note == LAST else None
         if self._sharding and self._tail == "short":
             count = max(real, min(count, lanes.batches_left or count))
-        if self._sharding and 0 < real < count and not self.has_length:
+        if self._keeps_repeats and 0 < real < count and not self.has_length:
             model._progress.warn_once(
                 "the data has no len(), and ends inside a step. That step may repeat batches, and "
                 "so be larger than under DDP. Have the batches of an epoch fill whole steps"
             )
 
-        # The repeats come first, so that their gradient can be taken back before the others' comes.
-        repeats = count - real if real and self._tail == "short" else 0
-        unused = [p for p in model._summed if p.grad is None] if repeats else []
+        is_short = self._tail == "short" or (self._tail == "fixed" and not self.has_length)
+        repeats = count - real if real and is_short and not self._keeps_repeats else 0
 
         def load(index: int) -> tuple[list[Any], Any]:
-            if repeats and index == repeats:
-                model._forget_passes(unused)
             samples, batch = reader.take((index - repeats) % real)
-            is_first = 0 <= index - repeats < real
-            self._offered += samples * is_first
-            return samples if is_first or not repeats else [], batch
+            self._offered += samples * (0 <= index - repeats < real)
+            return samples, batch
 
-        return count, real / count, load
+        return count, repeats, real / count, load
 
     def _spare(self) -> Any:
         """Before any has counted, another worker's: ours may be what killed our last process."""
@@ -569,7 +654,8 @@ class Loader:
         if outcome is self._last_outcome or not (self._has_dealt or self._joined_late):
             return
         self._last_outcome, dealer = outcome, self._dealer
-        self._owes_an_end, self._loaded_hold = False, None  # Not before: it may have been a look.
+        self._settle_end()  # Not before: it may have been a look.
+        self._loaded_hold = None
         step = outcome if isinstance(outcome, Step) else None
         members, skipped = (step.members, step.skipped) if step else (None, ())
         has_counted = self._name in (members or ())
@@ -581,7 +667,7 @@ class Loader:
             notes = (
                 dealer.read(step.sums["(notes)"]) if step else dict.fromkeys(self._last_ones, LAST)
             )
-            self._model._announced = {name for name, note in notes.items() if note == RESTARTED}
+            self._model._announced = {name for name in notes if dealer.says_only(notes[name])}
             dealer.advance(members, skipped, notes)
         else:
             dealer.advance(members, skipped)

@@ -6,11 +6,12 @@ import json
 import logging
 import pickle
 import random
+import time
 import zlib
 from collections import Counter
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from functools import cached_property
-from itertools import chain, islice, tee
+from itertools import chain, islice, takewhile, tee
 from typing import Any
 
 from torch.utils import data
@@ -19,6 +20,7 @@ from ringsum.collectives import Collectives
 from ringsum.exchanges import by_number
 from ringsum.settings import rank_in
 from ringsum.torch import shards
+from ringsum.torch.dealing import TRIES
 from ringsum.torch.lanes import Lanes, Layout, Task
 from ringsum.torch.prefetch import Feed, loading_settings
 from ringsum.torch.support import Unsupported
@@ -31,8 +33,10 @@ _MOST_PASSED = 16
 """Steps whose batches are read and dropped, if those steps were refused while we were away."""
 _COMPARED, _COMPARED_IF_LAZY = 100_000, 4
 """Batches. Some samplers shuffle themselves only once they have been through them all."""
+_LONG_PASS_SECONDS = 10
 _SKETCHED = 64
 """Samples that stand for all those of a pass."""
+_END = object()
 _NOT_SEEN = {"first": 0, "again": 1, "other": 2, "remembers": False, "counts": 0, "sketches": []}
 
 
@@ -61,9 +65,10 @@ class Reader:
         """The epoch for which those stages are as the other workers'."""
         self.reads_through: bool | None = None
         """Whether the stream is next opened by reading up to its place, and not with another seed.
-        By default it is, if another seed would only repeat it."""
+        By default it is, unless it says that it may begin again."""
         self.is_anew = False
-        """The stream has begun again in mid-epoch, so its batches stand in for those it owed."""
+        """The stream was opened in mid-epoch in another order, so its batches only stand in for
+        those that it owed."""
         self._spare: list[Any] = []
         self._place: tuple[int, str, int] | None = None
         self._next = 0
@@ -81,7 +86,7 @@ class Reader:
     def order(self) -> int | None:
         """What the sampler's `set_epoch` was last given."""
         values = (getattr(self._seeded, name, None) for name in ("epoch", "_epoch"))
-        return next((value for value in values if isinstance(value, int)), None)
+        return next((int(value) for value in values if isinstance(value, int)), None)
 
     def set_epoch(self, epoch: int) -> None:
         if hasattr(self._seeded, "set_epoch"):
@@ -93,7 +98,10 @@ class Reader:
         """A restarted worker is given the first workers' answers, and need not look itself."""
         ours: dict[str, Any] = {"accumulation": accumulation, "batches": self.length}
         ours |= {"own": self._own, "rows": 0, "ignores": None, **_NOT_SEEN}
-        if self.sampler is not None and not collectives._set_up.is_complete:
+        if self.sampler is None:
+            cut = [getattr(self._loader, name, None) for name in ("batch_size", "num_workers")]
+            ours["first"] = zlib.crc32(repr(cut).encode())
+        elif not collectives._set_up.is_complete:
             ours |= shards.in_a_child(self._try_out)
             is_sized = is_whole is None and hasattr(self._loader.dataset, "__len__")
             ours["rows"] = shards.digest(self._loader.dataset) if is_sized else 0
@@ -116,15 +124,32 @@ class Reader:
             return False  # What its `set_epoch` works out from them could not be worked out again.
         return bool(shards.in_a_child(lambda: self._digest(1, layout.sizes, 0)) == layout.digest)
 
+    def seek(self, lanes: Lanes, task: Task, seconds: float) -> bool:
+        """Runs a named sampler towards the task's next batch. False if it needs another call."""
+        is_first = task.next < task.stride
+        if not lanes.layout.is_named or is_first or self._passed(lanes, task) is not None:
+            return True
+        lane, sought, self._sought = (lanes.epoch, task.lane), self._sought, None
+        if sought is None or sought[0] != lane or sought[1] > task.next:
+            self._prepare(lanes, task)
+            # A sampler may be its own iterator, as lhotse's are, and begin again at each `iter()`.
+            sought = lane, 0, (name for name in self.sampler)
+        (_, at, names), deadline = sought, time.monotonic() + seconds
+        while at < task.next:
+            at = task.next if next(names, _END) is _END else at + 1
+            if time.monotonic() > deadline:
+                break
+        self._sought = lane, at, names
+        return at == task.next
+
     def look(self, lanes: Lanes, task: Task, count: int) -> tuple[int, bool]:
         """How many of the task's next `count` batches there are, and whether they are its last."""
-        place, done = (lanes.epoch, task.lane, task.stride), (task.next - self._next) / task.stride
-        if place == self._place and done in range(_MOST_PASSED * lanes.accumulation):
-            self._fill(int(done), int(done))
-            del self._names[: int(done)], self._batches[: int(done)]
+        if (done := self._passed(lanes, task)) is not None:
+            self._fill(done, done)
+            del self._names[:done], self._batches[:done]
         else:
             self._open(lanes, task)
-        self._place, self._next = place, task.next
+        self._place, self._next = (lanes.epoch, task.lane, task.stride), task.next
         self._fill(count + 1, 0)
         return min(count, len(self._names)), len(self._names) <= count
 
@@ -153,6 +178,8 @@ class Reader:
 
     def close(self) -> None:
         self._place = None
+        self._sought: tuple[tuple[int, str], int, Iterator[Any]] | None = None
+        """The epoch and lane in which `seek` has passed so many batches, and the rest of them."""
         self._unnamed: Iterator[Any] = iter(())
         self._unloaded: Iterator[Any] = iter(())
         self._names: list[Any] = []
@@ -170,7 +197,13 @@ class Reader:
         self._batches += islice(self._unloaded, max(0, batches - len(self._batches)))
         self._place = place
 
-    def _open(self, lanes: Lanes, task: Task) -> None:
+    def _passed(self, lanes: Lanes, task: Task) -> int | None:
+        """The task's batches since the last look, unless it has to be opened again."""
+        done = (task.next - self._next) / task.stride
+        is_open = self._place == (lanes.epoch, task.lane, task.stride)
+        return int(done) if is_open and done in range(_MOST_PASSED * lanes.accumulation) else None
+
+    def _prepare(self, lanes: Lanes, task: Task) -> None:
         self.close()
         if getattr(self.sampler, "_just_restored_state", False):
             raise Unsupported("load the loader's state_dict() in place of its sampler's")
@@ -178,6 +211,13 @@ class Reader:
             self._set(lanes.layout.sizes, lanes.layout.ranks[task.lane])
         if lanes.order is not None:
             self.set_epoch(lanes.order)
+
+    def _open(self, lanes: Lanes, task: Task) -> None:
+        sought, self._sought, at, source = self._sought, None, 0, self.sampler
+        if sought is not None and sought[:2] == ((lanes.epoch, task.lane), task.next):
+            _, at, source = sought
+        else:
+            self._prepare(lanes, task)
         if self.sampler is None:
             rest = self._stream(lanes, task)
             self._unnamed = chain.from_iterable(zip(*[rest] * self._unit, strict=False))
@@ -187,8 +227,9 @@ class Reader:
 
         def names() -> Iterator[Any]:
             """A DataLoader draws its own seed before its sampler draws any."""
-            stop = self.length if self._unit > 1 else None
-            yield from islice(self.sampler, task.next, stop, task.stride)
+            length = self.length if self._unit > 1 else None
+            stop = None if length is None else max(0, length - at)
+            yield from islice(source, task.next - at, stop, task.stride)
 
         self._unnamed, to_load = tee(names())
         self._unloaded = self._load(to_load)
@@ -208,47 +249,49 @@ class Reader:
     def _stream(self, lanes: Lanes, task: Task) -> Iterator[Any]:
         """Ranks that shuffle their shards alike must be in the same epoch, or they overlap."""
         epoch, reads_through, self.reads_through = lanes.epoch, self.reads_through, None
+        if is_unsure := reads_through is None:
+            # A batch that it must pass over may be what keeps killing this worker.
+            reads_through = task.tries < TRIES and not any(map(_may_begin_again, self._layers))
         if task.next and not reads_through:
-            seed = zlib.crc32(f"{task.worker} {lanes.steps}".encode()) >> 2
-            first, rest = self._reseeded(seed)
-            if reads_through is False or not self._begins_with(first, seed + 1):
-                logger.warning(
-                    "a stream cannot seek, so this worker's begins again in another order. It may "
-                    "repeat samples of this epoch, and loader.lost counts the batches it owed%s",
-                    "" if lanes.length else ". It is read to its end, which is not yet known",
-                )
-                if reads_through is None:
-                    first, rest = self._reseeded(seed)  # The two may have shared their processes.
-                self.is_anew = True
-                yield from chain(first, rest)
-                return
-            del first, rest
             logger.warning(
-                "a stream cannot seek, and this one would only repeat itself, so its first %d "
-                "batches are read and passed over. One that set_epoch() shuffles is spared that",
+                "this worker's stream begins again in another order. It may repeat samples of this "
+                "epoch, and loader.lost counts the batches it owed%s",
+                "" if lanes.length else ". It is read to its end, which is not yet known",
+            )
+            self.is_anew = True
+            yield from self._reseeded(zlib.crc32(f"{task.worker} {lanes.steps}".encode()) >> 2)
+            return
+        if task.next:
+            logger.warning(
+                "a stream cannot seek, so its first %d batches are read and passed over. If it may "
+                "repeat samples instead, as an endless one may, give it may_begin_again = True",
                 task.next,
             )
         if self._counted_to != epoch:
             self._set_counters(epoch)
         # Some count an epoch only at its end, which a worker that lags may never reach.
         self._counted_to = None if self._counters and not lanes._limit else epoch + 1
-        yield from islice(self._loader, task.next, None)
+        if task.next and is_unsure:
+            yield from self._again(epoch, task.next)
+        else:
+            yield from islice(self._loader, task.next, None)
         self._counted_to = epoch + 1
 
-    def _reseeded(self, seed: int) -> tuple[list[Any], Iterator[Any]]:
-        """The stream's first batch, if any, and the rest."""
+    def _again(self, epoch: int, place: int) -> Iterator[Any]:
+        """One that begins otherwise each time may not have the order that it had."""
+        first = shards.checksum([*islice(self._loader, 1)])
+        self._set_counters(epoch)
+        self.is_anew = first != shards.checksum([*islice(rest := iter(self._loader), 1)])
+        return islice(rest, place - 1, None)
+
+    def _reseeded(self, seed: int) -> Iterator[Any]:
         order = self.order
         self._set_counters(seed, is_seed=True)
         self.set_epoch(seed)
         first = [*islice(rest := iter(self._loader), 1)]
         self.set_epoch(order or 0)  # The script may never set another.
         self._counted_to = None
-        return first, rest
-
-    def _begins_with(self, first: list[Any], seed: int) -> bool:
-        if self._seeded is not None and self.order is None:
-            return False  # The script's own seed is lost, so its order cannot be had again.
-        return shards.checksum(first) == shards.checksum(self._reseeded(seed)[0])
+        return chain(first, rest)
 
     def _set_counters(self, epoch: int, *, is_seed: bool = False) -> None:
         """Processes that are forked for each epoch count only in their own copies."""
@@ -294,6 +337,10 @@ class Reader:
     def _pass(self) -> list[Any]:
         return [*islice(self.sampler, _COMPARED if self.length else _COMPARED_IF_LAZY)]
 
+    def _long_pass(self) -> list[Any]:
+        deadline = time.monotonic() + _LONG_PASS_SECONDS
+        return [*takewhile(lambda _: time.monotonic() < deadline, islice(self.sampler, _COMPARED))]
+
     def _try_out(self) -> dict[str, Any]:
         """Digests of this rank's batches, of those again and of another rank's, as `_open` would
         get them. Some samplers do not shuffle epoch 0."""
@@ -307,6 +354,8 @@ class Reader:
         reset, (rank, size) = self._digest(1), _place_in(self._own)
         other = self._digest(epoch, {}, int(rank == 0)) if size > 1 else first
         again, batch = reset if epoch else repeated, passes[0] and passes[0][0]
+        if first != again and not self.length:
+            passes = [self._long_pass(), self._long_pass()]  # A few batches show no overlap.
         is_indices = isinstance(batch, list | tuple) and all(type(x) in (int, str) for x in batch)
         return {
             **{"first": first, "again": again, "other": other, "counts": counts},
@@ -378,6 +427,11 @@ def _spelled(name: Any) -> bytes:
     return pickle.dumps(name)
 
 
+def _may_begin_again(stage: object) -> bool:
+    """WebDataset's resampled shards are drawn with replacement, and so have no place to find."""
+    return getattr(stage, "may_begin_again", type(stage).__name__ == "ResampledShards")
+
+
 def _counts_epochs(stage: object) -> bool:
     """WebDataset's stages do so by themselves, and lhotse's stream may."""
     is_webdatasets = any(kind.__module__.startswith("webdataset") for kind in type(stage).__mro__)
@@ -410,7 +464,7 @@ def _layout(
     first, again = ([each[key] for each in said] for key in ("first", "again"))
     ranks = {name: rank for rank, name in enumerate(workers)}
     if is_stream:
-        return Layout("stream", ranks, batches, {}, 0)
+        return Layout("stream", ranks, batches, {}, first[0])
     if any(first) and not any(again):
         raise Unsupported("the sampler can be read only once; give one that each epoch can read")
     if any(each["remembers"] for each in said) and size > 1:

@@ -9,6 +9,7 @@ Every member gets the same bits, or none gets any. Start at `join`.
 
 import os
 
+from ringsum import keeping
 from ringsum._core import VERSION, simd_level
 from ringsum.collectives import Collectives
 from ringsum.coordinator import Coordinator
@@ -60,6 +61,9 @@ __all__ = [
     "join",
     "simd_level",
 ]
+
+if keeping.is_worker():
+    keeping.keeper.watch()
 
 if "RINGSUM_DRILL" in os.environ:
     from ringsum.drill import probe

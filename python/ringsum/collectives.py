@@ -30,6 +30,7 @@ from ringsum.errors import (
     WorkerMissing,
 )
 from ringsum.exchanges import Answer, Call, Wait, by_number, some_of
+from ringsum.keeping import keeper
 from ringsum.ring import Ring
 from ringsum.saving import PathLike, Saved
 from ringsum.set_up import BARRIER, SetUp
@@ -342,6 +343,7 @@ class Collectives:
         self._saved_in = self._place.round
         if is_result:
             self._has_result, self._has_lost_result = False, True
+        self._set_up.note_save(os.fspath(path), merge)
         saved = saving.save(self, write, path, remove, merge, is_doubtful)
         if is_result:
             self._has_result, self._has_lost_result = bool(saved.writer), False
@@ -350,6 +352,7 @@ class Collectives:
         except SaveFailed as error:
             logger.warning("%s. %s is saved all the same", error, saved.path)
             removed = ()
+        self._set_up.note_removal(removed)
         return replace(saved, removed=removed)
 
     @_repeatable
@@ -566,6 +569,7 @@ class Collectives:
     def _mark_top(self) -> None:
         if (place := self._locate()).since_top is None:
             self._set_up.check_turns()
+            keeper.stop(is_training=True)
             self._place = replace(place, since_top=0)
 
     def _is_setting_up_again(self, ring: Ring) -> bool:

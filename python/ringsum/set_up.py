@@ -8,16 +8,18 @@ when the others are long past them, so it is answered from a log that every work
 import _thread
 import io
 import logging
+import os
 import pickle
 import queue
 import time
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from typing import Any
 
 from ringsum import _core
 from ringsum.errors import CallMismatch, CollectiveTimeout, JoinError
 from ringsum.exchanges import Answer
 from ringsum.joining import join
+from ringsum.keeping import Notes, is_worker, keeper
 from ringsum.ring import Ring
 from ringsum.settings import Settings, resolve
 
@@ -59,6 +61,7 @@ class SetUp:
         """Inside `Loader.epochs()`, whose first turn is set-up until its first batch."""
         self.allows_for_restarts = False
         """The script has asked whether it joined late."""
+        self.notes = Notes()
         self._own_ring: Ring | None = None
         self._observers: list[_core.Observer] = []
         self._log = b""
@@ -73,6 +76,7 @@ class SetUp:
             self._patience = min(self._patience, settings.join_timeout / 4)
             self.name = settings.name
             self.ring = self._own_ring = self._find_job(settings)
+            self._keep_saves()
         else:
             self.name = ring.name
             self.attach(ring)
@@ -86,6 +90,27 @@ class SetUp:
             self._fetch()
         self._publish()
         self.close()
+        self._keep_saves()
+
+    def note_save(self, path: str, is_merged: bool) -> None:
+        """Before it is written, so that no restart finds the file and not its name."""
+        if (path := os.path.abspath(path)) not in self.notes.saves:
+            self.notes.saves[path] = is_merged
+            self._publish()
+
+    def note_removal(self, paths: Iterable[str]) -> None:
+        for path in paths:
+            self.notes.saves.pop(os.path.abspath(path), None)
+
+    def note_foreign_group(self) -> None:
+        self.notes.has_foreign_group = True
+        self._publish()
+
+    def _keep_saves(self) -> None:
+        if self._is_founder():
+            keeper.stop(is_training=False)
+        elif self.is_complete and is_worker():
+            keeper.watch(self.notes)
 
     def close(self) -> None:
         if self._own_ring is not None:
@@ -155,6 +180,7 @@ class SetUp:
         """This worker has made a step, so none of its later calls is part of setting up."""
         if not self.has_ended:
             self.has_ended = True
+            keeper.stop(is_training=True)
             self._publish()  # One that restarted before the first step may be the last to have it.
         checkpoint, self.checkpoint = self.checkpoint, None
         if checkpoint is not None and not self.allows_for_restarts:
@@ -268,7 +294,9 @@ class SetUp:
                 break
         if found is None:
             return False
-        log, is_complete = found
+        (notes, log), is_complete = Notes.unpack(found[0]), found[1]
+        self.notes.saves |= notes.saves
+        self.notes.has_foreign_group |= notes.has_foreign_group
         self.is_complete |= is_complete
         self._heard_at = time.monotonic()
         if not log.startswith(self._log) or log == self._log:
@@ -285,7 +313,7 @@ class SetUp:
     def _publish(self) -> None:
         """A latecomer publishes no log until it has the whole, or others would take it for that."""
         if self.ring is not None and (self.is_complete or self.has_ended or self._is_founder()):
-            self.ring._core.publish_set_up_log(self._log)
+            self.ring._core.publish_set_up_log(self.notes.pack(self._log))
 
 
 def _join(job: str, settings: Settings) -> Ring:

@@ -55,7 +55,6 @@ def open_bug(reason):
     return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
 
 
-@open_bug("a restarted worker runs the script's set-up again")
 def test_a_restarted_rank_0_does_not_delete_what_the_job_has_saved(folder):
     assert (folder / "best.pt").exists()
 

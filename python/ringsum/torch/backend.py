@@ -14,7 +14,7 @@ import torch
 import torch.distributed as dist
 from torch import Tensor
 
-from ringsum import ending
+from ringsum import ending, keeping
 from ringsum.collectives import Collectives
 from ringsum.errors import WorkerMissing
 from ringsum.exchanges import some_of
@@ -282,3 +282,4 @@ def _unpack(data: bytes) -> list[bytes]:
 
 dist.Backend.register_backend(NAME, _create, devices=["cpu", "cuda"])
 private.skip_rendezvous_for(NAME)
+private.before_torch_save(keeping.keeper.before_writing)

@@ -473,8 +473,10 @@ class ObjectBroadcast:
 
     def load(self, parts: Sequence[bytes]) -> None:
         if parts != self.dump():
-            load = self._load_weights if self.weights_only else pickle.loads
-            self.objects[:] = map(load, parts)
+            self.objects[:] = map(self.load_one, parts)
+
+    def load_one(self, part: bytes) -> Any:
+        return self._load_weights(part) if self.weights_only else pickle.loads(part)
 
     @staticmethod
     def _load_weights(data: bytes) -> Any:
@@ -485,6 +487,17 @@ def enclosing_object_broadcast() -> ObjectBroadcast | None:
     if (frame := _enclosing("broadcast_object_list")) is None:
         return None
     return ObjectBroadcast(frame.f_locals["object_list"], frame.f_locals.get("weights_only", False))
+
+
+def before_torch_save(hook: Callable[[Any], None]) -> None:
+    """It opens its file natively, which no audit hook hears of."""
+    usual = torch.serialization._open_zipfile_writer
+
+    def open_writer(file: Any) -> Any:
+        hook(file)
+        return usual(file)
+
+    torch.serialization._open_zipfile_writer = open_writer  # type: ignore[assignment]
 
 
 def file_being_saved() -> str | None:

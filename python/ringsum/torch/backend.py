@@ -7,6 +7,7 @@ import os
 import weakref
 from collections.abc import Callable, Mapping, Sequence
 from contextlib import nullcontext
+from dataclasses import replace
 from datetime import timedelta
 from typing import Any, NoReturn
 
@@ -20,7 +21,7 @@ from ringsum.errors import WorkerMissing
 from ringsum.exchanges import some_of
 from ringsum.ring import Ring
 from ringsum.settings import launcher_rank
-from ringsum.torch import private
+from ringsum.torch import foreign, private, rotation
 from ringsum.torch.support import Unsupported
 
 logger = logging.getLogger("ringsum")
@@ -97,7 +98,10 @@ class Group(dist.ProcessGroup):
                 what = f"{tensor.dtype}{list(tensor.shape)}"
                 _fill(tensor, _like(tensor, send(functools.partial(_bytes, tensor), what=what)))
         elif tensors[0].dtype != torch.uint8:
-            parts = _unpack(send(lambda: _pack(call.dump()), what="objects"))
+            *parts, latest = _unpack(send(lambda: self._pack_objects(call), what="objects"))
+            if self.collectives._is_recalling():
+                for at in json.loads(latest):
+                    parts[at] = self._in_rotation(call, parts[at])
             if self.rank() == opts.rootRank:
                 call.load(parts)
                 self._note_checkpoint(call.objects)
@@ -168,11 +172,23 @@ class Group(dist.ProcessGroup):
         for rank, output in enumerate(outputs):
             _fill(output, _like(output, found[rank]))
 
+    def _pack_objects(self, call: private.ObjectBroadcast) -> bytes:
+        """After them come the places of those that are the path of a latest checkpoint."""
+        paths = () if self.collectives._set_up.is_closed else call.objects[:16]
+        latest = [at for at, each in enumerate(paths) if rotation.is_latest_checkpoint(each)]
+        return _pack([*call.dump(), json.dumps(latest).encode()])
+
+    def _in_rotation(self, call: private.ObjectBroadcast, part: bytes) -> bytes:
+        if (now := rotation.successor(was := call.load_one(part))) == was:
+            return part
+        logger.warning("%s: %s is gone, so its set-up is given %s", self.collectives.name, was, now)
+        return replace(call, objects=[now]).dump()[0]
+
     def _note_checkpoint(self, objects: Sequence[object]) -> None:
         """A path that set-up broadcasts may be rotated away, unlike a run's folder."""
         set_up = self.collectives._set_up
         for each in () if set_up.has_ended or set_up.has_top else objects[:16]:
-            if isinstance(each, str | os.PathLike):
+            if isinstance(each, str | os.PathLike) and not rotation.is_latest_checkpoint(each):
                 name = os.path.basename(path := os.fspath(each))
                 is_numbered = "checkpoint" in name and name[-1].isdigit()
                 if os.path.isfile(path) or (is_numbered and os.path.isdir(path)):
@@ -213,10 +229,11 @@ def collectives_for(ring: Ring, quorum_timeout: float) -> Collectives:
     else:
         collectives = Collectives(ring)
     if group is not None and not isinstance(group, Group):
+        collectives._set_up.note_foreign_group()
         logger.warning(
-            "%s: no worker will be able to restart, since it would wait for ever to join the %s "
-            'group, whose calls also fail once one is dead. Call init_process_group("%s") instead',
-            *(ring.name, dist.get_backend(), NAME),
+            "%s: the calls of the default group fail once a worker has died, and a worker that "
+            'restarts cannot make them. Call init_process_group("%s") instead',
+            *(ring.name, NAME),
         )
     collectives.quorum_timeout = quorum_timeout
     collectives.pin()
@@ -283,3 +300,5 @@ def _unpack(data: bytes) -> list[bytes]:
 dist.Backend.register_backend(NAME, _create, devices=["cpu", "cuda"])
 private.skip_rendezvous_for(NAME)
 private.before_torch_save(keeping.keeper.before_writing)
+if keeping.is_worker() and "RINGSUM_REPLICA" not in os.environ:
+    foreign.install(NAME)

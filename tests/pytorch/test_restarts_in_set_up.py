@@ -3,40 +3,125 @@
 import sys
 
 import pytest
+import torch
 from ringsum.lab import Fleet
+from ringsum.torch import rotation
 
 START = """
-import os, pathlib, sys, time, torch, torch.distributed as dist, ringsum.torch
+import os, pathlib, shutil, sys, time, torch, torch.distributed as dist, ringsum.torch
 os.chdir(sys.argv[1])
+rank, is_restart = int(os.environ["RANK"]), os.path.exists("died")
+def after_step(step): pass
 """
 TRAIN = """
 net = torch.nn.Linear(4, 4)
 optimizer = torch.optim.SGD(net.parameters(), 0.1)
-model = ringsum.torch.DataParallel(net, optimizer)
-for step in model.steps(2):
+model = ringsum.torch.DataParallel(net, optimizer, min_workers=2)
+for step in model.steps(6):
+    if step == 3 and rank == 0 and not is_restart:
+        pathlib.Path("died").touch()
+        os._exit(9)
     model(torch.ones(4)).sum().backward()
     optimizer.step()
+    after_step(step)
+model.save(net.state_dict(), "final.pt", is_result=True)
+if dist.is_initialized():
+    dist.destroy_process_group()
 """
 
 
 def run(program, folder):
-    command = [sys.executable, "-c", START + program, str(folder)]
-    with Fleet(command, 1, env={"OMP_NUM_THREADS": "1"}) as fleet:
+    """Rank 0 dies once, and the job cannot end without it."""
+    command = [sys.executable, "-c", START + program + TRAIN, str(folder)]
+    with Fleet(command, 2, env={"OMP_NUM_THREADS": "1", "GLOO_SOCKET_IFNAME": "lo"}) as fleet:
         fleet.start()
-        return fleet.wait()
+        return fleet.wait(restarts=1)
 
 
-@pytest.mark.xfail(strict=True, reason="it only warns that no restart can succeed")
-def test_a_script_that_broadcasts_a_checkpoint_to_restarted_workers_is_refused(tmp_path):
+def test_a_worker_restarts_though_the_checkpoint_that_was_broadcast_is_gone(tmp_path):
     program = """
 dist.init_process_group("ringsum")
-torch.save({}, "step-0.pt")
-dist.broadcast_object_list(box := ["step-0.pt"])
-torch.load(box[0])
+if rank == 0 and not is_restart:
+    torch.save(0, "step-9.pt")
+dist.broadcast_object_list(box := ["step-9.pt" if rank == 0 else None, "log-1.pt"])
+assert torch.load(box[0]) == is_restart and box[1] == "log-1.pt"
+def after_step(step):
+    if step == 1:
+        model.save(1, "step-10.pt", remove=["step-9.pt"])
+        model.save(1, "log-2.pt")
 """
-    assert run(program + TRAIN, tmp_path) != 0
+    assert run(program, tmp_path) == 0
 
 
-@pytest.mark.xfail(strict=True, reason="it only warns that a restarted worker would hang")
-def test_a_script_whose_default_group_is_gloo_is_refused(tmp_path):
-    assert run('dist.init_process_group("gloo")' + TRAIN, tmp_path) != 0
+def test_only_the_latest_of_a_series_of_checkpoints_has_a_successor(tmp_path):
+    for name in ("epoch-1.pt", "epoch-2.pt", "shard-1.tar", "teacher.pt"):
+        (tmp_path / name).touch()
+    latest = [each.name for each in tmp_path.iterdir() if rotation.is_latest_checkpoint(each)]
+    assert latest == ["epoch-2.pt"]
+    assert rotation.successor(tmp_path / "epoch-1.pt").name == "epoch-1.pt"
+    assert rotation.successor(tmp_path / "epoch-3.pt").name == "epoch-3.pt"
+
+
+def test_a_worker_restarts_in_a_script_whose_default_group_is_gloo(tmp_path):
+    program = """
+import datetime
+dist.init_process_group("gloo", timeout=datetime.timedelta(seconds=60))
+dist.barrier()
+assert (dist.get_rank(), dist.get_world_size()) == (rank, 2)
+try:
+    dist.all_reduce(total := torch.ones(()))
+    assert total == 2 and not is_restart
+except ringsum.torch.Unsupported as error:
+    assert is_restart and 'init_process_group("ringsum")' in str(error)
+"""
+    assert run(program, tmp_path) == 0
+
+
+CLEARS = """
+def after_step(step):
+    if step == 1:
+        model.save(1, "out/best.pt")
+        model.save(lambda to: os.mkdir(to) or torch.save(1, f"{to}/part"), "out/folder")
+        if rank == 0:
+            torch.save(1, "own.pt")
+        model.save(1, "shell.pt")
+def clear():
+    shutil.rmtree("out", ignore_errors=True)
+    os.makedirs("out", exist_ok=True)
+    pathlib.Path("out/log").write_text("begun")
+    pathlib.Path("own.pt").unlink(missing_ok=True)
+    os.system("rm -f shell.pt")
+    for harm in is_restart * [
+        lambda: os.remove("out/best.pt"),
+        lambda: os.rename("out", "old"),
+        lambda: os.replace("out/log", "out/best.pt"),
+        lambda: open("out/folder/part", "w"),
+        lambda: torch.save(0, "out/best.pt"),
+    ]:
+        try:
+            harm()
+        except (ringsum.Error, FileNotFoundError) as error:
+            assert "joined_late()" in str(error)
+if rank == 0:
+    clear()  # Before it has looked for the job.
+dist.init_process_group("ringsum")
+if rank == 0:
+    clear()
+"""
+
+
+@pytest.fixture(scope="module")
+def cleared(tmp_path_factory):
+    if run(CLEARS, folder := tmp_path_factory.mktemp("job")):
+        raise RuntimeError("the job failed")
+    return folder
+
+
+def test_a_restarts_set_up_destroys_no_save_by_any_of_pythons_calls(cleared):
+    assert [torch.load(cleared / "out" / name) for name in ("best.pt", "folder/part")] == [1, 1]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="ringsum does not see it")
+@pytest.mark.parametrize("name", ["shell.pt", "own.pt"])
+def test_a_restart_deletes_nothing_through_another_program_and_no_own_file(cleared, name):
+    assert (cleared / name).exists()

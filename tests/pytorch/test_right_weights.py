@@ -337,7 +337,6 @@ def test_a_job_that_died_after_its_last_steps_checkpoint_ends_from_its_optimizer
     model.collectives.finish()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a scaler cannot do without .grad")
 def test_a_step_without_members_moves_nothing_under_a_scaler(wrap):
     model, optimizer = wrap(scaler=(scaler := torch.amp.GradScaler("cpu", 2.0)))
     before = copy.deepcopy(model.state_dict())
@@ -345,3 +344,34 @@ def test_a_step_without_members_moves_nothing_under_a_scaler(wrap):
     scaler.scale(model(torch.randn(8, WIDTH)).sum()).backward()
     scaler.step(optimizer)
     torch.testing.assert_close(model.state_dict(), before, rtol=0, atol=0)
+
+
+class Foreign(torch.optim.AdamW):
+    """It needs every `.grad`, and moves the weights before and after its parent's update."""
+
+    @torch.no_grad()
+    def step(self):
+        (group,) = self.param_groups
+        group["calls"] = group.get("calls", 0) + 1
+        group["params"][0].mul_(0.99).sub_(group["params"][0].grad, alpha=0.01)
+        super().step()
+        group["params"][1].mul_(0.99)
+
+
+@pytest.mark.parametrize("steps_before", [0, 2])
+def test_a_step_without_members_moves_nothing_under_any_optimizer(job, steps_before):
+    module = copy.deepcopy(START)
+    torch.optim.AdamW(module.parameters())  # From now on, the parent's `step` calls hooks too.
+    optimizer = Foreign(module.parameters())
+    place = {"coordinator": job.coordinator.url, "state_dir": job.state_dir}
+    with contextlib.closing(DataParallel(module, optimizer, name="w0", workers=1, **place)) as model:
+        for _ in range(steps_before):
+            train(model, optimizer)
+        before = copy.deepcopy([module.state_dict(), optimizer.state_dict()["state"]])
+        model._is_idle = True
+        train(model, optimizer)
+        after = [module.state_dict(), optimizer.state_dict()["state"]]
+        torch.testing.assert_close(after, before, rtol=0, atol=0)
+        train(model, optimizer)
+        assert optimizer.param_groups[0]["calls"] == steps_before + 1
+        assert not torch.equal(module.bias, before[0]["bias"])

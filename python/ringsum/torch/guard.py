@@ -19,6 +19,31 @@ NOT_SYNCHRONIZED = (
 DRY_RUN = "the model has had this update already"
 
 
+class _Snapshot:
+    """An optimizer's weights, settings and state, with the tensors' values in the host's memory."""
+
+    def __init__(self, optimizer: Optimizer) -> None:
+        self._optimizer = optimizer
+        self._groups = [dict(group) for group in optimizer.param_groups]
+        self._state = {key: private.in_new_containers(x) for key, x in optimizer.state.items()}
+        held = private.leaves([self._groups, [*self._state.values()]])
+        self._values = {
+            each: private.local(each).detach().to("cpu", copy=True)
+            for each in held
+            if torch.is_tensor(each)
+        }
+
+    @torch.no_grad()
+    def restore(self) -> None:
+        for tensor, values in self._values.items():
+            private.local(tensor).copy_(values)
+        for group, was in zip(self._optimizer.param_groups, self._groups, strict=False):
+            group.clear()
+            group.update(was)
+        self._optimizer.state.clear()
+        self._optimizer.state.update(self._state)
+
+
 class Guard:
     def __init__(self, summed: Sequence[nn.Parameter]) -> None:
         self.objection: str | BadInput | None = None
@@ -27,6 +52,9 @@ class Guard:
         """The last step had no member, so `.grad` holds zeros that must not move the weights."""
         self._summed = set(summed)
         self._hidden: dict[torch.Tensor, torch.Tensor | None] = {}
+        self._undo: _Snapshot | None = None
+        self._depth = 0
+        """Calls of `step()` under way, since a subclass's may call that of its parent."""
 
     @torch.compiler.disable
     def before_update(self, optimizer: Optimizer, args: Any, kwargs: Any) -> Any:
@@ -53,15 +81,31 @@ class Guard:
         hidden, self._hidden = self._hidden, {}
         for parameter, gradient in hidden.items():
             parameter.grad = gradient
+        self._depth -= 1
+        if self._depth <= 0 and self._undo is not None:
+            self._undo.restore()
+            self._undo = None
 
-    def _check(self, optimizer: Optimizer) -> None:
-        # PyTorch's own optimizers pass over a `.grad` that is None. Any other may crash on it.
-        is_empty = self.is_empty and not self.objection
-        if is_empty and type(optimizer).step.__module__.startswith("torch.optim."):
+    def note_step(self, is_empty: bool) -> None:
+        """An update that raised has left its traces here."""
+        self.is_empty, self._hidden, self._undo, self._depth = is_empty, {}, None, 0
+
+    def _hold(self, optimizer: Optimizer) -> None:
+        """PyTorch's own optimizers pass over a `.grad` that is None. Any other may crash on it, so
+        it makes its update, and that is taken back."""
+        if type(optimizer).step.__module__.startswith("torch.optim."):
             groups = optimizer.param_groups
-            self._hidden = {p: p.grad for group in groups for p in group["params"]}
+            held = (p for group in groups for p in group["params"] if p not in self._hidden)
+            self._hidden |= {parameter: parameter.grad for parameter in held}
             for parameter in self._hidden:
                 parameter.grad = None
+        elif self._undo is None:
+            self._undo = _Snapshot(optimizer)
+
+    def _check(self, optimizer: Optimizer) -> None:
+        self._depth += 1
+        if self.is_empty and not self.objection:
+            self._hold(optimizer)
         if (objection := self.objection) is DRY_RUN:
             return optimizer.zero_grad()
         # A scaler calls a fused optimizer even after an overflow, and tells it so.

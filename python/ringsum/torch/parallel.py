@@ -686,7 +686,7 @@ class DataParallel(nn.Module):
         if self._listener is not None and self._progress.in_loop and not is_told_later:
             self._listener(outcome)
         self.last_step = _without(outcome, self._announced) if isinstance(outcome, Step) else None
-        self._guard.is_empty = self.last_step is not None and not (self.last_step.members or scaler)
+        self._guard.note_step(self.last_step is not None and not self.last_step.members)
         if isinstance(outcome, Step):
             self._note_own_files(outcome)
             if self.ring.name not in (*outcome.members, *outcome.skipped):

@@ -115,7 +115,6 @@ def test_a_scripts_own_change_of_the_weights_is_not_taken_for_a_rollback(job, wr
     assert job.errors(range(3), worker) == [None] * 3
 
 
-@pytest.mark.xfail(strict=True, reason="no digest is taken between the update and the overwriting")
 def test_a_rollback_through_a_state_dict_of_an_earlier_step_gets_no_residual(wrap):
     model, optimizer = wrap()
     old = copy.deepcopy(state := model.state_dict())

@@ -3,6 +3,7 @@
 import base64
 import logging
 import os
+import weakref
 import zlib
 from collections.abc import Callable, Iterable, Mapping
 from pathlib import Path
@@ -50,12 +51,17 @@ class RingsumState:
         """The other way round."""
         self._as_read: int | None = None
         """This process's weights when the script first took them since the last update."""
+        self._lent: weakref.WeakValueDictionary[int, torch.Tensor] = weakref.WeakValueDictionary()
+        """The tensors of each `state_dict()` that the script still holds."""
+        self._as_updated: int | None = None
+        """If there were any at the last update, the weights as that left them."""
         self._is_overwritten = False
         """They were changed through that `state_dict()`, as `torch.distributed.checkpoint` does."""
         self.hooks = [
             private.before_loading(module, WeakHook(self._before_loading)),
             module.register_state_dict_pre_hook(WeakHook(self._before_reading)),
             module.register_state_dict_pre_hook(WeakHook(self._before_saving)),
+            module.register_state_dict_post_hook(WeakHook(self._after_reading)),
         ]
 
     def state_dict(self) -> dict[str, Any]:
@@ -133,13 +139,20 @@ class RingsumState:
         if self._as_read is None and not private.is_running():
             self._as_read = digest(map(private.local, self._parameters))
 
+    def _after_reading(self, _: nn.Module, state: Mapping[str, Any], *__: object) -> None:
+        lent = (each for each in state.values() if type(each) is not nn.Parameter)
+        self._lent.update((id(each), each) for each in lent if torch.is_tensor(each))
+
     def _has_changed_since_read(self) -> bool:
-        was = self._as_read
+        was = self._as_updated if self._as_read is None else self._as_read
         return was is not None and was != digest(map(private.local, self._parameters))
 
     def note_update(self) -> None:
+        """A `state_dict()` that the script has kept may be written through after this."""
         if not self._is_overwritten:
-            self._as_read = None
+            self._as_read = self._as_updated = None
+            if self._lent:
+                self._as_updated = digest(map(private.local, self._parameters))
 
     def _before_saving(self, *_: object) -> None:
         """Only where ringsum counts the steps could it tell that a later run has not resumed."""
@@ -149,7 +162,7 @@ class RingsumState:
     def note_copy(self) -> None:
         """The weights are now the job's."""
         self._owner, self._awaits_weights, self._awaits_state = None, False, False
-        self._as_read, self._is_overwritten = None, False
+        self._as_read, self._as_updated, self._is_overwritten = None, None, False
 
     def has_other_weights(self) -> bool:
         """Whether the script has loaded weights, and has neither put these back nor trained on."""

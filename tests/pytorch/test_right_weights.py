@@ -202,7 +202,6 @@ def test_a_second_model_may_equal_the_job_in_what_no_optimizer_updates(job):
     assert error is None
 
 
-@pytest.mark.xfail(strict=True, reason="plain clones of the weights are not looked for")
 def test_a_restart_that_clones_the_weights_of_now_is_refused(job, wrap):
     with running(job, wrap):
         model, optimizer = wrap(2, 2)
@@ -210,6 +209,19 @@ def test_a_restart_that_clones_the_weights_of_now_is_refused(job, wrap):
         with contextlib.closing(model), contextlib.suppress(Unsupported):
             next(train(model, optimizer) for _ in model.steps(10**9))
             assert torch.equal(anchor[0], START.weight)
+
+
+def test_a_restart_may_hold_the_weights_of_now_in_a_checkpoint_or_in_its_loop(job, wrap, tmp_path):
+    with running(job, wrap):
+        model, optimizer = wrap(2, 2)
+        torch.save(model.state_dict(), tmp_path / "now.pt")
+        held = [torch.load(tmp_path / "now.pt"), copy.deepcopy(model.state_dict())]
+        model.load_state_dict(held[1])
+        with contextlib.closing(model):
+            for _ in model.steps(10**9):
+                held.append(model.module.weight.detach().clone())
+                train(model, optimizer)
+                break
 
 
 def test_a_restart_that_leaves_out_a_turn_of_a_set_up_loop_is_refused(job, wrap):

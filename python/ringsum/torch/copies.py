@@ -1,4 +1,4 @@
-"""Finds a second model that a restarted worker's set-up has filled with the job's weights of now.
+"""Finds a second model, or clones, that a restart's set-up has filled with the job's weights of now.
 
 The first workers gave theirs the weights of the start, so the two would give other gradients.
 """
@@ -16,7 +16,9 @@ from ringsum.torch.support import Unsupported
 
 _VALUES_SAMPLED = 64
 
-_wrapped: "weakref.WeakValueDictionary[int, Tensor]" = weakref.WeakValueDictionary()
+_Tensors = weakref.WeakValueDictionary[int, Tensor]
+
+_wrapped: _Tensors = weakref.WeakValueDictionary()
 """Any wrapper's parameters, which are the job's by right."""
 
 
@@ -29,23 +31,47 @@ class Copies:
         self._parameters = {name: p for name, p in parameters.items() if p in moving} or parameters
         self._own = {name: _sample(parameter) for name, parameter in parameters.items()}
         self._given: dict[torch.Size, list[tuple[str, Tensor]]] = {}
+        self._earlier: _Tensors = weakref.WeakValueDictionary()
+        """Plain tensors that the script had when it wrapped the model."""
+        self._made: _Tensors | None = None
+        """Those that it made between that and its loop."""
         _wrapped.update((id(parameter), parameter) for parameter in parameters.values())
 
     def note_start(self, joined_late: bool) -> None:
         for name, parameter in self._parameters.items() if joined_late else ():
             self._given.setdefault(parameter.shape, []).append((name, _sample(parameter)))
+        self._earlier.update(self._find(Tensor))
 
-    def check(self, worker: str, tracked: Iterable[Any]) -> None:
-        """Once the set-up is over. It takes a search of the process, which only a restart pays."""
-        given, self._given = self._given, {}
-        if not given:
+    def note_loop(self) -> None:
+        """A clone that is made inside the loop is meant to have the weights of now."""
+        if self._made is None:
+            found = self._find(Tensor).items()
+            self._made = weakref.WeakValueDictionary(
+                # The memory that `torch.load` reads into cannot be resized.
+                (key, each)
+                for key, each in found
+                if key not in self._earlier and each.untyped_storage().resizable()
+            )
+
+    def _find(self, kind: type) -> dict[int, Tensor]:
+        """It takes a search of the process, which only a restart pays."""
+        # Unlike `isinstance`, this asks nothing of a proxy.
+        alike = (x for x in (gc.get_objects() if self._given else ()) if type(x) is kind)
+        plain = (each for each in alike if private.is_plain(each) and each.is_floating_point())
+        return {id(each): each for each in plain if each.shape in self._given}
+
+    def check(self, worker: str, tracked: Iterable[Any], innocent: Iterable[Any]) -> None:
+        """Once the set-up is over. A checkpoint or a master copy may be equal, and `innocent`."""
+        if not self._given:
             return
-        kept = private.leaves([part.state_dict() for part in tracked])
-        places = {_place(x) for x in (*kept, *_wrapped.values()) if isinstance(x, Tensor)}
-        for other in gc.get_objects():
-            # Unlike `isinstance`, this asks nothing of a proxy.
-            if type(other) is not nn.Parameter or not private.is_plain(other):
-                continue
+        if self._made:
+            gc.collect()
+        others = [*self._find(nn.Parameter).values(), *(self._made or {}).values()]
+        given, self._given = self._given, {}
+        kept = [*private.leaves([part.state_dict() for part in tracked]), *innocent]
+        held = (x for x in (*kept, *_wrapped.values()) if isinstance(x, Tensor))
+        places = {_place(each) for each in held if each.layout == torch.strided}
+        for other in others:
             if other.shape not in given or _place(other) in places:
                 continue
             # FSDP keeps its unsharded parameters, and frees their memory.
@@ -57,9 +83,9 @@ class Copies:
                 if found.any() and not is_own and torch.equal(found, now.to(found.dtype)):
                     raise Unsupported(
                         f"{worker} cannot restart, since its set-up has copied {name} into another "
-                        "model after wrapping, and so has the weights of now where the others have "
-                        "those of the start. Make the copy before wrapping, or give it to "
-                        "model.track()"
+                        "model or tensor after wrapping, and so has the weights of now where the "
+                        "others have those of the start. Make the copy before wrapping, or give it "
+                        "to model.track()"
                     )
 
 

@@ -386,6 +386,7 @@ class DataParallel(nn.Module):
         self._has_looped = True
         if not self._progress.in_loop:
             self.ringsum_state.check_step()
+            self._copies.note_loop()
             self._replica.enter_loop(self.ring._reload)
 
     def _check_empty_loop(self, stop: int) -> None:
@@ -586,7 +587,10 @@ class DataParallel(nn.Module):
         is_first = not self._replica.has_made_a_pass
         self._replica.before_pass(self.ring._reload)
         if is_first:
-            self._copies.check(self.ring.name, self._replica._others)
+            replica = self._replica
+            states = [[*each.state.values(), each.param_groups] for each in replica.optimizers]
+            innocent = [*replica.ignored.values(), *private.leaves(states)]
+            self._copies.check(self.ring.name, replica._others, innocent)
         if is_first and self._uses.has_copy_outside(self._replica._others):
             if self._progress.is_new:
                 raise Unsupported(f"{self.ring.name} cannot restart, {_COPIED}")

@@ -5,6 +5,7 @@ that is where a joiner applies it for the last time, over whatever its script ha
 """
 
 import logging
+import weakref
 from collections import Counter, deque
 from collections.abc import Callable, Sequence
 from typing import Any, Protocol
@@ -115,6 +116,8 @@ class Replica:
         self._incoming: Unpacking | None = None
         self._copy: _Copy | None = None
         """Kept until the first backward pass."""
+        self.ignored: weakref.WeakValueDictionary[int, torch.Tensor] = weakref.WeakValueDictionary()
+        """The weights of a checkpoint that a restarted script has loaded, to no effect."""
         before_saving = WeakHook(self._before_saving)
         self.hooks = [
             module.register_state_dict_pre_hook(before_saving),
@@ -269,6 +272,7 @@ class Replica:
         """A restarted script loads its old checkpoint, which would cost it a second transfer."""
         if self.joined_late and not self.started:
             ours = self._module.state_dict(prefix=prefix)
+            self.ignored.update((id(x), x) for x in loading.values() if torch.is_tensor(x))
             loading.update((key, ours[key]) for key in ours.keys() & loading.keys())
 
     def _intact_state(self, reload: Callable[[], None]) -> dict[str, Any]:

@@ -2,6 +2,7 @@
 
 import contextlib
 import copy
+import sys
 import threading
 
 import pytest
@@ -386,3 +387,22 @@ def test_a_step_without_members_moves_nothing_under_any_optimizer(job, steps_bef
         train(model, optimizer)
         assert optimizer.param_groups[0]["calls"] == steps_before + 1
         assert not torch.equal(module.bias, before[0]["bias"])
+
+
+def test_an_interrupt_at_any_call_in_no_sync_leaves_syncing_on(wrap):
+    model, _ = wrap()
+    for calls in range(12):
+        left = iter(range(calls))
+
+        def interrupt(_frame, event, _argument, left=left):
+            if event == "call" and next(left, None) is None:
+                raise KeyboardInterrupt  # Which also ends the tracing.
+
+        with contextlib.suppress(KeyboardInterrupt):
+            try:
+                sys.settrace(interrupt)
+                with model.no_sync():
+                    pass
+            finally:
+                sys.settrace(None)
+        assert model.require_backward_grad_sync, calls

@@ -314,11 +314,13 @@ class DataParallel(nn.Module):
     @contextmanager
     def no_sync(self) -> Iterator[None]:
         """Backward passes in here only accumulate. The first one outside sums it all."""
-        before, self.require_backward_grad_sync = self.require_backward_grad_sync, False
+        # Ctrl-C could land in a module's `__setattr__`, which is written in Python.
+        before, attributes = self.require_backward_grad_sync, vars(self)
         try:
+            attributes["require_backward_grad_sync"] = False
             yield
         finally:
-            self.require_backward_grad_sync = before
+            attributes["require_backward_grad_sync"] = before
 
     def weigh(self, weight: float) -> None:
         """Gives this worker's next gradient that much weight in the average, instead of 1.

@@ -26,8 +26,9 @@ USE_SAVE = (
 VERDICT_FILE = "RINGSUM_VERDICT_FILE"
 """Set by `ringsum run`. Workers write there how they ended, and `find_finishers` reads it."""
 _STILL_TRAINING = (
-    "It is still training. If it has restarted and counts from 0, loop over model.steps(). If "
-    "this worker was meant to end early, call leave()"
+    "It had gone on to another step. If it has failed there, its own log says why. If it has "
+    "restarted and counts from 0, loop over model.steps(). If this worker was meant to end early, "
+    "call leave()"
 )
 
 _unfinished: dict[Ring, Callable[[], None]] = {}

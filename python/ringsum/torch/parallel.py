@@ -9,6 +9,7 @@ import atexit
 import logging
 import math
 import operator
+import os
 import sys
 import weakref
 from collections.abc import Callable, Iterable, Iterator, Sequence
@@ -129,6 +130,7 @@ class DataParallel(nn.Module):
             module, self._buffer_sync, optimizers, schedulers, scaler, also, check_replicas
         )
         self._replica.on_load, self._progress = self._on_load, self._replica.progress
+        self._progress.job = settings.get("job") or os.environ.get("RINGSUM_JOB", "")
         self._graph_splitter = private.GraphSplitter(self._summed)
         self._graph_cutter = private.GraphCutter()
         self._guard, self._flushes, self._bystanders = Guard(self._summed), Flushes(), Bystanders()
@@ -411,6 +413,14 @@ class DataParallel(nn.Module):
         """A later loop may train, and a job that died after its last save must be able to end."""
         progress = self._progress
         is_stated = progress.source != "counting" or progress.is_new
+        is_unfinished = getattr(self.ring, "_must_resume", False)
+        if not is_stated and progress.is_own_checkpoint(stop, is_unfinished):
+            is_stated = True
+            if self.step == progress.saved_step and stop != progress.saved_stop:
+                progress.warn_once(
+                    f"the optimizer is from this command's own checkpoint, so the job goes on at "
+                    f"step {self.step}. To count afresh, give model.steps() a start"
+                )
         if not is_stated and self.step == progress.saved_step:
             progress.is_resumed |= stop == progress.saved_stop
             if 0 < self.step < stop and not progress.is_resumed:

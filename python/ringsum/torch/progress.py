@@ -1,7 +1,10 @@
 """`model.step`: how it is counted, and how a run that resumes is told it."""
 
 import logging
+import re
+import sys
 import weakref
+import zlib
 from collections.abc import Iterator, Sequence
 from typing import Any, Literal
 
@@ -25,10 +28,12 @@ STEP_KEY = "ringsum_step"
 so this reaches us even if the script loads its checkpoint before it wraps the model."""
 _STOP_KEY = "ringsum_stop"
 """Beside it, that of the last `model.steps()`. It tells a resume from another job's warm start."""
+_ORIGIN_KEY = "ringsum_origin"
+"""And a checksum of the command that saved it. It is negative if that run's only loop was over."""
 
 _COPIED = (
     *("step", "first_step", "saved_step", "source", "in_loop", "passes", "top"),
-    *("uses_leader", "uses_save", "has_own_files"),
+    *("uses_leader", "uses_save", "has_own_files", "_is_first_loop"),
 )
 
 Source = Literal["counting", "script", "ringsum_state", "nowhere"]
@@ -47,6 +52,11 @@ class Progress:
         self.stop = 0
         """That of the latest `model.steps()`."""
         self.saved_stop: int | None = None
+        self.saved_origin = 0
+        self.job = ""
+        """Its name, unless the launcher made one up."""
+        self._is_first_loop = False
+        """The latest `model.steps()` began at step 0."""
         self.is_resumed = False
         """The script has come to the loop that the loaded optimizer was saved in."""
         self.source: Source = "counting"
@@ -69,6 +79,7 @@ class Progress:
         """This worker has joined a running job, and its optimizer has yet to apply a step."""
         self.yet_to_update: set[Optimizer] = set()
         """Those that have not been called since a step filled `.grad`."""
+        self._rates = [str(getattr(each, "defaults", {}).get("lr")) for each in optimizers]
         self._optimizers, self._warnings = optimizers, set[str]()
         for optimizer in sorted(optimizers, key=lambda each: STEP_KEY in each.param_groups[0]):
             if STEP_KEY in optimizer.param_groups[0] or _has_history(optimizer):
@@ -174,6 +185,7 @@ class Progress:
 
     def begin_turns(self, stop: int) -> None:
         self.passes, self.top, self.stop = 0, self.step, stop
+        self._is_first_loop = self.step == 0
         if self.source == "nowhere":
             raise Unsupported(_NO_STEP)
 
@@ -209,6 +221,7 @@ class Progress:
     def _read(self, optimizer: Optimizer) -> None:
         self.saved_step = saved = optimizer.param_groups[0].get(STEP_KEY)
         self.saved_stop = optimizer.param_groups[0].get(_STOP_KEY)
+        self.saved_origin = optimizer.param_groups[0].get(_ORIGIN_KEY, 0)
         self.stop = self.stop or self.saved_stop or 0
         # Inside the loop, loading a checkpoint no more moves the step than it would move `range`.
         if not self.in_loop and self.source not in ("script", "ringsum_state"):
@@ -222,7 +235,22 @@ class Progress:
     def _after_saving(self, _: Optimizer, state: dict[str, Any]) -> None:
         """Not at step 0: `torch.distributed.checkpoint` would then demand it of DDP's files."""
         if self.source != "nowhere" and (step := self.steps_applied):
-            state["param_groups"][0] |= {STEP_KEY: step, _STOP_KEY: self.stop}
+            is_over = self._is_first_loop and not self.in_loop
+            origin = self._origin(self.stop) * (-1 if is_over else 1) if self.stop else 0
+            state["param_groups"][0] |= {STEP_KEY: step, _STOP_KEY: self.stop, _ORIGIN_KEY: origin}
+
+    def is_own_checkpoint(self, stop: int, is_unfinished: bool) -> bool:
+        """Whether this same command saved the loaded optimizer, on its way to later steps.
+
+        What a run saves after its only loop is a result, unless that run `is_unfinished`.
+        """
+        saved = abs(self.saved_origin) if is_unfinished else self.saved_origin
+        return saved in map(self._origin, (stop, self.saved_stop or 0))
+
+    def _origin(self, stop: int) -> int:
+        """Of the job's name, its first rates, and its command line less the stop and the rank."""
+        line = re.sub(rf"--local[-_]rank[= ]\d+ ?|(?<=[= ]){stop}(?= |$)", "", " ".join(sys.argv))
+        return 1 + zlib.crc32(repr((self.job, line.strip(), self._rates)).encode())
 
     def note_any_update(self, optimizer: Optimizer) -> None:
         if not self.has_gradients or unwrap(optimizer) in self._optimizers:
@@ -257,6 +285,7 @@ def _after_any_update(optimizer: Optimizer, *_: object) -> None:
 def forget_step(group: dict[str, Any]) -> None:
     group.pop(STEP_KEY, None)
     group.pop(_STOP_KEY, None)
+    group.pop(_ORIGIN_KEY, None)
 
 
 def has_gradient(parameter: Tensor) -> bool:

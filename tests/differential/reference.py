@@ -46,7 +46,6 @@ class Job:
         self._turn = threading.Condition()
         self._waiting = self._meetings = 0
         self._error: BaseException | None = None
-        self._has_scaler = "GradScaler" in script
         body = re.sub(r"^import (probe|ringsum|torch\.distributed).*", "", script, flags=re.M)
         self._code = compile(body, "train.py", "exec")
 
@@ -107,8 +106,8 @@ class Job:
             self._count_samples(event)
         for model in models:
             for name, parameter in model.module.named_parameters():
-                # The zeros of a step without members move nothing, unless a scaler needs them.
-                if gradients[name] is None or (event.members == [] and not self._has_scaler):
+                # The zeros of a step without members move nothing.
+                if gradients[name] is None or event.members == []:
                     parameter.grad = None
                     continue
                 if parameter.grad is None:

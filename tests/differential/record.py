@@ -12,7 +12,7 @@ import torch
 
 Event = SimpleNamespace
 
-_RINGSUMS = ("ringsum", "ringsum_step", "ringsum_stop", "loader")
+_RINGSUMS = ("ringsum", "ringsum_step", "ringsum_stop", "ringsum_origin", "loader")
 """Parts of a checkpoint that are ringsum's own. They are judged by how a job resumes."""
 
 

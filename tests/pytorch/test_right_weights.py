@@ -134,6 +134,17 @@ def trained_optimizer(wrap, *stops):
     return copy.deepcopy(optimizer.state_dict())
 
 
+def own_optimizer(wrap, *stops, is_in_loop=True):
+    """From an earlier run of the same job, by the same command."""
+    model, optimizer = wrap()
+    with contextlib.closing(model):
+        for stop in stops:
+            for _ in model.steps(stop):
+                train(model, optimizer)
+                inside = copy.deepcopy(optimizer.state_dict())
+        return inside if is_in_loop else copy.deepcopy(optimizer.state_dict())
+
+
 @pytest.mark.parametrize("way", ["flush", "log"])
 def test_a_warm_start_is_noticed_whatever_else_the_set_up_does(wrap, way):
     model, _ = wrap(saved=trained_optimizer(wrap, 2))
@@ -142,9 +153,8 @@ def test_a_warm_start_is_noticed_whatever_else_the_set_up_does(wrap, way):
         next(model.steps(5))
 
 
-@pytest.mark.xfail(strict=True, raises=Unsupported, reason="it looks like a warm start")
 def test_a_script_with_a_loop_for_each_epoch_resumes_from_its_optimizer(wrap):
-    model, _ = wrap(saved=trained_optimizer(wrap, 2, 4))
+    model, _ = wrap(saved=own_optimizer(wrap, 2, 4, is_in_loop=False))
     assert next(model.steps(6)) == 4
 
 
@@ -342,9 +352,8 @@ def test_the_call_at_an_old_epochs_end_enters_none_of_a_later_epochs(job, wrap):
     [each.exception() for each in others]
 
 
-@pytest.mark.xfail(strict=True, raises=ringsum.Unfinished, reason="it looks like a warm start")
 def test_a_job_that_died_after_its_last_steps_checkpoint_ends_from_its_optimizer(wrap):
-    model, _ = wrap(saved=trained_optimizer(wrap, 2))
+    model, _ = wrap(saved=own_optimizer(wrap, 2))
     assert not [*model.steps(2)]
     model.collectives.finish()
 

@@ -415,3 +415,47 @@ def test_an_interrupt_at_any_call_in_no_sync_leaves_syncing_on(wrap):
             finally:
                 sys.settrace(None)
         assert model.require_backward_grad_sync, calls
+
+
+@pytest.mark.parametrize(
+    ("line", "is_in_loop", "is_resume"),
+    [
+        ("train.py --steps 5 --local-rank=1", True, True),
+        ("train.py --steps 5 --local-rank=0", False, False),
+        ("tune.py --steps 5 --local-rank=0", True, False),
+    ],
+    ids=["a longer run", "from its result", "another command"],
+)
+def test_only_a_commands_own_checkpoint_resumes_under_another_stop(
+    wrap, monkeypatch, line, is_in_loop, is_resume
+):
+    monkeypatch.setattr(sys, "argv", ["train.py", "--steps", "2", "--local-rank=0"])
+    saved = own_optimizer(wrap, 2, is_in_loop=is_in_loop)
+    monkeypatch.setattr(sys, "argv", line.split())
+    model, _ = wrap(saved=saved)
+    with contextlib.nullcontext() if is_resume else pytest.raises(Unsupported, match="may mean"):
+        assert next(model.steps(5)) == 2
+
+
+def test_a_job_that_died_after_its_first_epochs_loop_resumes_from_its_optimizer(wrap):
+    model, optimizer = wrap()
+    with contextlib.suppress(MemoryError), contextlib.closing(model):
+        for _ in model.steps(2):
+            train(model, optimizer)
+        model.ringsum_state.state_dict()  # From now on, the job has a checkpoint.
+        saved = copy.deepcopy(optimizer.state_dict())
+        raise MemoryError
+    assert next(wrap(saved=saved)[0].steps(4)) == 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is the very same as a resume")
+@pytest.mark.parametrize(("name", "stop"), [("other", 4), ("own", 9)])
+def test_a_warm_start_under_the_same_stop_or_command_makes_all_its_steps(wrap, name, stop):
+    model, optimizer = wrap(job="own")
+    with contextlib.closing(model):
+        for step in model.steps(4):
+            train(model, optimizer)
+            if step == 1:
+                saved = copy.deepcopy(optimizer.state_dict())
+    with contextlib.suppress(Unsupported):
+        assert next(wrap(saved=saved, job=name)[0].steps(stop)) == 0

@@ -103,6 +103,17 @@ def test_a_ring_that_was_not_told_of_muon_warns_when_it_first_steps(caplog):
     assert caplog.text.count("Muon updates matrices that travel at 2 bits") == 1
 
 
+@pytest.mark.parametrize(
+    ("momentum", "settings", "is_told"),
+    [(0.9, {}, False), (0.99, {}, True), (0.99, {"tuning": {"shrink": 0}}, False)],
+)
+def test_a_longer_momentum_than_was_measured_is_told_of_the_holdback(
+    errors, caplog, momentum, settings, is_told
+):
+    errors(lambda module: torch.optim.SGD(module.parameters(), momentum=momentum), **settings)
+    assert ("only with a momentum of 0.9" in caplog.text) == is_told
+
+
 @pytest.mark.parametrize(("name", "holds_back"), [("Lion", False), ("SGD", True)])
 def test_lion_gets_no_holdback(job, name, holds_back):
     def delivered_share(rank):

@@ -20,6 +20,7 @@ logger = logging.getLogger("ringsum")
 _CHECKED = {"adam", "adamw", "fusedadam", "fusedadamw", "sparseadam", "sgd", "fusedsgd", "lion"}
 _RELATIVE_STEP = {"adafactor", "scaledadam"}
 _LIKE_MUON = ("shampoo", "soap", "dion", "scion", "kron", "psgd", "kfac")
+_MEASURED_MOMENTUM = 0.9
 _HOW_TO_CHECK = "Measure what compression costs this job with `ringsum compare` (docs/accuracy.md)"
 
 
@@ -61,7 +62,23 @@ def choose_bits(
 def choose_tuning(optimizers: Sequence[Optimizer], settings: Mapping[str, Any]) -> dict[str, Any]:
     """`tuning` for `join`. The caller's own keys come first."""
     has_lion = any("lion" in type(each).__name__.lower() for each in optimizers)
-    return {**(LION_TUNING if has_lion else {}), **(settings.get("tuning") or {})}
+    tuning = {**(LION_TUNING if has_lion else {}), **(settings.get("tuning") or {})}
+    momentum = max(map(_momentum, optimizers), default=0.0)
+    is_held_back = "shrink" not in tuning and not is_compression_off()
+    if momentum > _MEASURED_MOMENTUM and is_held_back and resolve_width(settings)[0] < MUON_BITS:
+        logger.warning(
+            "ringsum holds back a part of each sum, which was measured only with a momentum of "
+            "%g, and this job has %g. tuning=%s turns that off. %s",
+            *(_MEASURED_MOMENTUM, momentum, LION_TUNING, _HOW_TO_CHECK),
+        )
+    return tuning
+
+
+def _momentum(optimizer: Optimizer) -> float:
+    """Of AdamW or SGD. The others have their own measurements, or their own warning."""
+    groups = optimizer.param_groups if _kind(optimizer) == _Kind.CHECKED else ()
+    found = (group.get("momentum") or group.get("betas", [0])[0] for group in groups)
+    return round(max(map(float, found), default=0.0), 6)
 
 
 def widths_of(

@@ -13,6 +13,7 @@ from launching import DEVICES, assert_identical
 from ringsum.torch import DataParallel, Diverged, Unsupported
 from support import until
 from torch import nn
+from torch.nn.utils import prune
 from torch.optim.lr_scheduler import CyclicLR, LambdaLR, ReduceLROnPlateau
 from torch.optim.optimizer import register_optimizer_step_post_hook
 
@@ -175,6 +176,23 @@ class AdaptiveLossWeight(Script):
         (loss / last.norm()).backward()
 
 
+class NestedStages(Script):
+    def loop(self, total):
+        for stop in (2, 4, CHANGE_STEP, total):
+            yield from self.model.steps(stop)
+
+
+class Pruning(Script):
+    def make_module(self):
+        module = super().make_module()
+        prune.identity(module[0], "weight")
+        return module
+
+    def before(self, step):
+        if step == CHANGE_STEP:
+            prune.l1_unstructured(self.module[0], "weight", 0.5)
+
+
 class SecondOptimizer(Script):
     def before(self, step):
         if step >= CHANGE_STEP:
@@ -314,6 +332,8 @@ def wrap(job):
         LoopThatAJoinerSkips,
         ForwardPassBeforeTheUpdate,
         AdaptiveLossWeight,
+        NestedStages,
+        Pruning,
         SecondOptimizer,
         Cyclic,
         SchedulerOfItsOwn,

@@ -11,6 +11,7 @@ import torch
 from ringsum.torch import DataParallel, Diverged, Loader, Unsupported
 from support import until
 from torch import nn
+from torch.nn.utils import prune
 from torch.utils.data import DataLoader
 
 WIDTH = 64
@@ -385,7 +386,9 @@ def test_a_step_without_members_moves_nothing_under_any_optimizer(job, steps_bef
     torch.optim.AdamW(module.parameters())  # From now on, the parent's `step` calls hooks too.
     optimizer = Foreign(module.parameters())
     place = {"coordinator": job.coordinator.url, "state_dir": job.state_dir}
-    with contextlib.closing(DataParallel(module, optimizer, name="w0", workers=1, **place)) as model:
+    with contextlib.closing(
+        DataParallel(module, optimizer, name="w0", workers=1, **place)
+    ) as model:
         for _ in range(steps_before):
             train(model, optimizer)
         before = copy.deepcopy([module.state_dict(), optimizer.state_dict()["state"]])
@@ -459,3 +462,45 @@ def test_a_warm_start_under_the_same_stop_or_command_makes_all_its_steps(wrap, n
                 saved = copy.deepcopy(optimizer.state_dict())
     with contextlib.suppress(Unsupported):
         assert next(wrap(saved=saved, job=name)[0].steps(stop)) == 0
+
+
+UNFORESEEN = pytest.mark.xfail(strict=True, raises=RuntimeError, reason="its graph has been cut")
+
+
+@pytest.mark.parametrize("is_known", [True, pytest.param(False, marks=UNFORESEEN)])
+def test_a_workers_first_autograd_grad_may_come_in_a_replay(job, wrap, is_known):
+    def adapt(model):
+        torch.autograd.grad(model(torch.randn(8, WIDTH)).sum(), model.module.weight)
+
+    pairs = job.each(range(3), lambda rank: wrap(rank, 3, straggler_wait=1, min_workers=2))
+    job.each(pairs, lambda pair: train(*pair))
+    (first, _), _, (late, _) = pairs
+    if is_known:
+        adapt(first)
+    job.each(pairs[:2], lambda pair: train(*pair))
+    # What a copy of the model would have told it of the job.
+    told = {
+        **late._progress.state_dict(),
+        "needs_graph": first._progress.state_dict()["needs_graph"],
+    }
+    late._progress.load_state_dict(told, is_final=True)
+    until(lambda: late.ring.behind)
+    adapt(late)
+
+
+def test_a_copy_of_a_model_that_was_pruned_after_wrapping_says_what_to_change(wrap):
+    (pruned, _), (restarted, _) = wrap(job="one"), wrap(job="other")
+    prune.identity(pruned.module, "weight")
+    with pytest.raises(Unsupported, match="before it wraps"):
+        restarted._replica._apply(pruned._replica._state(), [], is_final=False)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="schedulers are looked for once")
+def test_a_copy_has_the_scheduler_of_the_present_stage(wrap):
+    model, optimizer = wrap()
+    for stop in (2, 5):
+        scheduler = torch.optim.lr_scheduler.StepLR(optimizer, 1)
+        for _ in model.steps(stop):
+            train(model, optimizer)
+            scheduler.step()
+    assert [*model._replica._state()["parts"].values()] == [scheduler.state_dict()]

@@ -555,7 +555,8 @@ class DataParallel(nn.Module):
     @torch.compiler.disable
     def _after_forward(self, outputs: Any, inputs: Any, marks: dict[str, tuple[int, int]]) -> Any:
         self._buffer_sync.check_unchanged(marks)
-        if self._takes_part:
+        self._progress.needs_graph |= self._graph_cutter.is_graph_needed
+        if self._takes_part or self._progress.needs_graph:
             return self._graph_cutter.watch(outputs)
         return self._graph_cutter.cut(outputs, inputs, self._on_cut)
 

@@ -83,11 +83,11 @@ class GraphCutter:
     """Saves a worker that is behind its backward pass, unless the script has other uses for it."""
 
     def __init__(self) -> None:
-        self._is_graph_needed = False
+        self.is_graph_needed = False
 
     def watch(self, outputs: Any) -> Any:
         """Notes whether `torch.autograd.grad` goes through them, as for an adaptive loss weight."""
-        for output in () if self._is_graph_needed else tree_leaves(outputs):
+        for output in () if self.is_graph_needed else tree_leaves(outputs):
             if isinstance(output, Tensor) and output.grad_fn is not None:
                 output.register_hook(self._note)
         return outputs
@@ -96,7 +96,7 @@ class GraphCutter:
         """The same outputs, but a backward pass ends at them and calls `reached`."""
         # The script may ask for the gradients of such inputs.
         leaves = tree_leaves(inputs)
-        if self._is_graph_needed or any(isinstance(x, Tensor) and x.requires_grad for x in leaves):
+        if self.is_graph_needed or any(isinstance(x, Tensor) and x.requires_grad for x in leaves):
             return outputs
 
         def cut(output: Tensor) -> Tensor:
@@ -109,7 +109,7 @@ class GraphCutter:
         return tree_map_only(Tensor, cut, outputs)
 
     def _note(self, _: Tensor) -> None:
-        self._is_graph_needed |= not torch.autograd._is_checkpoint_valid()
+        self.is_graph_needed |= not torch.autograd._is_checkpoint_valid()
 
 
 def set_gradients(

@@ -33,7 +33,7 @@ _ORIGIN_KEY = "ringsum_origin"
 
 _COPIED = (
     *("step", "first_step", "saved_step", "source", "in_loop", "passes", "top"),
-    *("uses_leader", "uses_save", "has_own_files", "_is_first_loop"),
+    *("uses_leader", "uses_save", "has_own_files", "needs_graph", "_is_first_loop"),
 )
 
 Source = Literal["counting", "script", "ringsum_state", "nowhere"]
@@ -75,6 +75,8 @@ class Progress:
         self.uses_leader = self.uses_save = False
         self.has_own_files = False
         """Rank 0 has taken the model's state between two steps, and not for `save`."""
+        self.needs_graph = False
+        """`torch.autograd.grad` has gone through the model's outputs, on a worker of the job."""
         self.is_new = False
         """This worker has joined a running job, and its optimizer has yet to apply a step."""
         self.yet_to_update: set[Optimizer] = set()

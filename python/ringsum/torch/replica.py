@@ -330,6 +330,11 @@ class Replica:
             kinds = [[kind for kind, _ in each] for each in (ours, theirs)]
             raise Unsupported("this worker trains with {}, and the job with {}".format(*kinds))
         weights = self._module.state_dict()  # For the layers' versions, which it carries unseen.
+        if unknown := sorted(state["module"].keys() - weights.keys()):
+            raise Unsupported(
+                f"the job's model has {unknown[0]}, and this worker's has not. A script that adds "
+                "to its model, as pruning does, must do so before it wraps it"
+            )
         weights.update(state["module"])
         # The script may yet run backward through an earlier forward pass. It will not count.
         with private.unnoticed([*self._module.parameters(), *self._module.buffers()]):

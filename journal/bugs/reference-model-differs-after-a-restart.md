@@ -1,5 +1,7 @@
 # A second model that was loaded after wrapping differed after a restart
 
+**Fixed** for a second model and for plain clones. **Open** for copies of another shape.
+
 ## How it showed
 
 `reference_model_differs_after_a_restart`: the restarted worker's frozen reference held the weights of step 10, so every later
@@ -12,17 +14,20 @@ A restarted worker has the job's weights of now as soon as it is wrapped. Only a
 ## Fix
 
 At its first backward pass a restarted worker looks for untracked parameters that hold the weights that it was given, and raises.
-**Open:** plain clones, and a sharded second model. Searching all tensors was rejected, since a checkpoint that the script has
-read may rightly equal the job's weights.
+It also looks at plain tensors that the script made between wrapping and its loop. A checkpoint may rightly equal the job's weights, so
+those that `torch.load` read or the model was asked to load are passed over, as is an optimizer's state.
+
+Left: a sharded, flattened or NumPy copy, and a loop whose top ringsum does not see. Left to try: watch reads of the parameters in a restart's set-up.
 
 ## Test
 
-`tests/pytorch/test_right_weights.py`: `test_a_restart_that_copies_the_weights_of_now_into_a_second_model_is_refused`. Expected to
-fail: `test_a_restart_that_clones_the_weights_of_now_is_refused`.
+`tests/pytorch/test_right_weights.py`: `test_a_restart_that_copies_the_weights_of_now_into_a_second_model_is_refused`. Also
+`test_a_restart_that_clones_the_weights_of_now_is_refused` and `test_a_restart_may_hold_the_weights_of_now_in_a_checkpoint_or_in_its_loop`.
+Expected to fail: `test_a_restart_that_flattens_the_weights_of_now_is_refused`.
 
 ## Cost
 
-Such a script cannot restart a worker until it tracks the copy. A restart searches the process's objects once.
+Such a script cannot restart a worker until it tracks the copy. A restart searches the process's objects three times.
 
 ## Attack
 

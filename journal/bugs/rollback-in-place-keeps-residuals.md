@@ -1,5 +1,7 @@
 # A rollback through `torch.distributed.checkpoint` kept the old weights' residuals
 
+**Fixed.**
+
 ## How it showed
 
 `sharded_rollback_keeps_residuals`: after the rollback a gradient of zero arrived as the spike's residual, with no write-off.
@@ -32,6 +34,6 @@ swapped others in and out lost its residuals. If one worker alone had taken it, 
 A load now counts as made in place only if it is given the parameters' own memory:
 `test_a_scripts_own_change_of_the_weights_is_not_taken_for_a_rollback`.
 
-**Open:** a rollback through a `state_dict()` that was taken before the last update keeps the
-residuals. Seeing it would take a digest after every update. Expected to fail:
+**Also fixed:** a rollback through a `state_dict()` that was taken before the last update kept the residuals. While the script holds the
+tensors of any `state_dict()`, the weights are now digested after each update, which costs such a script that digest in every step:
 `test_a_rollback_through_a_state_dict_of_an_earlier_step_gets_no_residual`.

@@ -1,5 +1,7 @@
 # A step without members, or a replayed micro-batch, left `.grad` None
 
+**Fixed.**
+
 ## How it showed
 
 `step_without_gradient_crashes_all`: after one kill every survivor crashed on a gradient's norm. The recipe's optimizer had been
@@ -11,16 +13,19 @@ None was chosen so that the weights would not move. Under DDP it is never None.
 
 ## Fix
 
-`.grad` holds zeros in both cases. They are hidden from PyTorch's own optimizers, which so still do nothing.
+`.grad` holds zeros in both cases. They are hidden from PyTorch's own optimizers, which so still do nothing, also under a `GradScaler`. Any other
+optimizer may crash on a `.grad` that is None, so it makes its update, and its weights, state and settings are then put back.
 
 ## Test
 
 `tests/pytorch/test_right_weights.py`: `test_a_step_without_members_gives_zeros_that_move_nothing` and
-`test_a_micro_batch_that_is_replayed_leaves_a_gradient_to_read`.
+`test_a_micro_batch_that_is_replayed_leaves_a_gradient_to_read`. Also `test_a_step_without_members_moves_nothing_under_a_scaler`
+and `test_a_step_without_members_moves_nothing_under_any_optimizer`.
 
 ## Cost
 
-Any other optimizer makes one update with a gradient of zero, the same on all, where it may have skipped one.
+In such a step, an optimizer that is not PyTorch's own takes a copy of the weights and its state in the host's memory: 14 GB in the
+reference job. What it keeps outside `state` and `param_groups` is not put back.
 
 ## Attack
 

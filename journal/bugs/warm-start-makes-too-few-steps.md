@@ -1,5 +1,7 @@
 # A warm start from another job's optimizer made too few steps, or none
 
+**Fixed**, and so are the refusals of a command's own checkpoint that the fix caused. **Given up** where a warm start equals a resume.
+
 ## How it showed
 
 `warm_start_makes_no_step`: `model.steps(30)` made 10 updates, and `model.steps(20)` none, with exit 0.
@@ -20,20 +22,24 @@ end. A warm start from the middle of a loop with the very same stop is still a r
 
 ## Cost
 
-A script that extends a run from its optimizer alone must write `model.steps(model.step, stop)`. So must one that resumes from an
-older checkpoint, which lacks the new key `ringsum_stop`, and one that died after the checkpoint of its last step, or it exits 70.
-The differential test's seeds 18 and 82 met the first and the last of these, and its script now gives a start there.
+A script that extends a run from its optimizer alone, by another command, must write `model.steps(model.step, stop)`. So must one that
+resumes from an older checkpoint, which lacks the keys `ringsum_stop` and `ringsum_origin`.
 
 ## Attack
 
 Making a `Loader` first does not get round the check. **Found and fixed:** `model.flush_at()` did,
 since it read `model.step`: `test_a_warm_start_is_noticed_whatever_else_the_set_up_does`.
 
-So did a script that only printed `model.step`, and so reading it no longer counts. **Open:** a
-script with one `model.steps(stop)` for each epoch is now refused when it resumes at an epoch's end
-from its optimizer alone. Expected to fail:
-`test_a_script_with_a_loop_for_each_epoch_resumes_from_its_optimizer`.
+So did a script that only printed `model.step`, and so reading it no longer counts.
 
-**Open,** from the review of the differential test's change: a job that died after the checkpoint of its last step, and resumes from its
-optimizer alone, exits 70 on every try until its script gives a start. It cannot be told from a warm start with the same stop. The README's
-known issues lack it, and I found no test of a stop that equals the saved step: `test_a_job_fails_if_a_warm_start_leaves_it_no_step` has a smaller one.
+**New bugs, fixed:** the check refused honest resumes: with a longer stop, with a loop for each epoch, and after the last step's checkpoint.
+The state now carries a checksum of the command that saved it: its line less the stop, the job's name and the first learning rates. The same
+command resumes under any stop. What was saved after a run's only loop is a result, from which the same command may well mean to train as
+many steps again, so that counts only if the store shows the run unfinished. Tests: `test_a_script_with_a_loop_for_each_epoch_resumes_from_its_optimizer`,
+`test_a_job_that_died_after_its_last_steps_checkpoint_ends_from_its_optimizer`, `test_a_job_that_died_after_its_first_epochs_loop_resumes_from_its_optimizer`,
+`test_only_a_commands_own_checkpoint_resumes_under_another_stop`, and the differential test's seeds 18 and 82, whose script is as it was again.
+
+**Given up:** a warm start from a checkpoint under the very same stop shows ringsum what `train.py --resume` shows it. One by the very
+same command, changed only in a file of settings, shows what a longer run shows. The last fix made that second one a warning, where it was an error.
+Each pair needs opposite answers, and an error would meet the ordinary one. Expected to fail:
+`test_a_warm_start_under_the_same_stop_or_command_makes_all_its_steps`.

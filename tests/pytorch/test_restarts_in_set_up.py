@@ -62,6 +62,12 @@ def test_only_the_latest_of_a_series_of_checkpoints_has_a_successor(tmp_path):
     assert rotation.successor(tmp_path / "epoch-3.pt").name == "epoch-3.pt"
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a series is known by rising numbers")
+def test_a_checkpoint_that_is_named_by_its_loss_has_a_successor(tmp_path):
+    (tmp_path / "loss-0.4.pt").touch()
+    assert rotation.successor(tmp_path / "loss-0.5.pt").exists()
+
+
 def test_a_worker_restarts_in_a_script_whose_default_group_is_gloo(tmp_path):
     program = """
 import datetime

@@ -223,6 +223,16 @@ def test_a_restart_that_clones_the_weights_of_now_is_refused(job, wrap):
             assert torch.equal(anchor[0], START.weight)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a like shape is looked for")
+def test_a_restart_that_flattens_the_weights_of_now_is_refused(job, wrap):
+    with running(job, wrap):
+        model, optimizer = wrap(2, 2)
+        anchor = model.module.weight.detach().flatten().clone()
+        with contextlib.closing(model), contextlib.suppress(Unsupported):
+            next(train(model, optimizer) for _ in model.steps(10**9))
+            assert torch.equal(anchor, START.weight.flatten())
+
+
 def test_a_restart_may_hold_the_weights_of_now_in_a_checkpoint_or_in_its_loop(job, wrap, tmp_path):
     with running(job, wrap):
         model, optimizer = wrap(2, 2)

@@ -1,4 +1,4 @@
-"""Finds a second model, or clones, that a restart's set-up has filled with the job's weights of now.
+"""Finds a second model, or clones, that a restart's set-up filled with the job's weights of now.
 
 The first workers gave theirs the weights of the start, so the two would give other gradients.
 """

@@ -20,7 +20,7 @@ def is_latest_checkpoint(value: object) -> bool:
 
 
 def successor(path: Any) -> Any:
-    """As a `str` or a `Path`, like `path`. It is `path` itself unless a later one has replaced it."""
+    """`path` itself, unless it is gone and a later one of its series is there."""
     if os.path.lexists(path) or (name := _latest(Path(path))) is None:
         return path
     return type(path)(os.path.join(os.path.dirname(path), name))

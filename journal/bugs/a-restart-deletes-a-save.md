@@ -1,0 +1,32 @@
+# A restarted rank 0 deleted what the job had saved
+
+**Fixed** for saves and Python's own calls. **Open** for the script's own files, and for other programs.
+
+## How it showed
+
+A script cleared its folder when it started. Rank 0 was restarted, ran that line again, and deleted a confirmed `best.pt`. The job exited 0.
+
+## Cause
+
+A restarted worker runs the whole set-up, and nothing knew which files were the job's.
+
+## Fix
+
+Each worker publishes the names of the job's saves, ahead of the log of its set-up. From `import ringsum` to the top of its loop, an audit
+hook (`keeping.py`) stops a restarted worker at those names. Before it has joined, it asks the job only when a file is about to be lost. A
+deletion raises `FileNotFoundError`, as it would have in the first set-up, so a script that allows for that gets in. A move or an
+overwrite raises an error that says which guard to add.
+
+Left: `rm` through a shell, native code, and lines before the import, which no audit hook hears of; Landlock cannot be lifted once the
+set-up is over. So is a store that does not answer before the worker has joined. Files that the script wrote itself are known only to the
+process that died. Left to try: have rank 0 tell the others the name of each `torch.save` that it makes in the loop.
+
+## Test
+
+`test_a_restarted_rank_0_does_not_delete_what_the_job_has_saved` and `test_a_restarts_set_up_destroys_no_save_by_any_of_pythons_calls`.
+Expected to fail: `test_a_restart_deletes_nothing_through_another_program_and_no_own_file`.
+
+## Cost
+
+A restart whose set-up insists on deleting a save fails until the line is guarded. Every worker has an audit hook, which returns at once
+after its set-up, and asks the store once if its set-up replaces a file before it joins. The published log begins with a line of JSON.

@@ -1,6 +1,6 @@
 # A restarted rank 0 deleted what the job had saved
 
-**Fixed** for saves and Python's own calls. **Open** for the script's own files, and for other programs.
+**Fixed** for Python's own calls. **Open** for other programs.
 
 ## How it showed
 
@@ -15,16 +15,17 @@ A restarted worker runs the whole set-up, and nothing knew which files were the 
 Each worker publishes the names of the job's saves, ahead of the log of its set-up. From `import ringsum` to the top of its loop, an audit
 hook (`keeping.py`) stops a restarted worker at those names. Before it has joined, it asks the job only when a file is about to be lost. A
 deletion raises `FileNotFoundError`, as it would have in the first set-up, so a script that allows for that gets in. A move or an
-overwrite raises an error that says which guard to add.
+overwrite raises an error that says which guard to add. A checkpoint that the script wrote itself is known by its format, and by
+being later than the job's first step. It is kept only from deletion, since a set-up may rightly write its own files again.
 
 Left: `rm` through a shell, native code, and lines before the import, which no audit hook hears of; Landlock cannot be lifted once the
-set-up is over. So is a store that does not answer before the worker has joined. Files that the script wrote itself are known only to the
-process that died. Left to try: have rank 0 tell the others the name of each `torch.save` that it makes in the loop.
+set-up is over. So is a store that does not answer before the worker has joined. Left to try: hold a hard link to each save
+until the set-up is over, and put back what has gone.
 
 ## Test
 
 `test_a_restarted_rank_0_does_not_delete_what_the_job_has_saved` and `test_a_restarts_set_up_destroys_no_save_by_any_of_pythons_calls`.
-Expected to fail: `test_a_restart_deletes_nothing_through_another_program_and_no_own_file`.
+Also `test_a_restart_deletes_no_checkpoint_that_the_script_wrote_itself`. Expected to fail: `test_a_restart_deletes_no_save_through_another_program`.
 
 ## Cost
 

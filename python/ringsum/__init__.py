@@ -8,6 +8,7 @@ Every member gets the same bits, or none gets any. Start at `join`.
 """
 
 import os
+import sys
 
 from ringsum import keeping
 from ringsum._core import VERSION, simd_level
@@ -62,7 +63,8 @@ __all__ = [
     "simd_level",
 ]
 
-if keeping.is_worker():
+# A data loader's process has its worker's environment, and never comes to a loop.
+if keeping.is_worker() and "--multiprocessing-fork" not in sys.orig_argv:
     keeping.keeper.watch()
 
 if "RINGSUM_DRILL" in os.environ:

@@ -181,6 +181,7 @@ class SetUp:
         if not self.has_ended:
             self.has_ended = True
             keeper.stop(is_training=True)
+            self.notes.began = self.notes.began or time.time()
             self._publish()  # One that restarted before the first step may be the last to have it.
         checkpoint, self.checkpoint = self.checkpoint, None
         if checkpoint is not None and not self.allows_for_restarts:
@@ -296,6 +297,7 @@ class SetUp:
             return False
         (notes, log), is_complete = Notes.unpack(found[0]), found[1]
         self.notes.saves |= notes.saves
+        self.notes.began = self.notes.began or notes.began
         self.notes.has_foreign_group |= notes.has_foreign_group
         self.is_complete |= is_complete
         self._heard_at = time.monotonic()

@@ -96,6 +96,8 @@ def clear():
     os.makedirs("out", exist_ok=True)
     pathlib.Path("out/log").write_text("begun")
     pathlib.Path("own.pt").unlink(missing_ok=True)
+    torch.save(0, "scratch.pt")
+    os.remove("scratch.pt")
     os.system("rm -f shell.pt")
     for harm in is_restart * [
         lambda: os.remove("out/best.pt"),
@@ -127,7 +129,10 @@ def test_a_restarts_set_up_destroys_no_save_by_any_of_pythons_calls(cleared):
     assert [torch.load(cleared / "out" / name) for name in ("best.pt", "folder/part")] == [1, 1]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="ringsum does not see it")
-@pytest.mark.parametrize("name", ["shell.pt", "own.pt"])
-def test_a_restart_deletes_nothing_through_another_program_and_no_own_file(cleared, name):
-    assert (cleared / name).exists()
+def test_a_restart_deletes_no_checkpoint_that_the_script_wrote_itself(cleared):
+    assert (cleared / "own.pt").exists()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no audit hook hears of it")
+def test_a_restart_deletes_no_save_through_another_program(cleared):
+    assert (cleared / "shell.pt").exists()

@@ -56,7 +56,7 @@ class Copies:
     def _find(self, kind: type) -> dict[int, Tensor]:
         """It takes a search of the process, which only a restart pays."""
         # Unlike `isinstance`, this asks nothing of a proxy.
-        alike = (x for x in (gc.get_objects() if self._given else ()) if type(x) is kind)
+        alike: list[Any] = [x for x in (gc.get_objects() if self._given else ()) if type(x) is kind]
         plain = (each for each in alike if private.is_plain(each) and each.is_floating_point())
         return {id(each): each for each in plain if each.shape in self._given}
 

@@ -20,6 +20,9 @@ _SILENCE = 0.7 * HEARTBEAT_TIMEOUT
 """The others last heard from a worker a little before it stalled."""
 _MOST_RESTARTS = 3 + 13
 """Those that are planned, and the most that docs/data.md lets a bad file cost."""
+TOLD_OF_THE_END = "told that the job is over"
+MISSED_THE_END = "restart after the end"
+"""One of the README's known issues: it takes itself for a new job's worker, and cannot join."""
 _REDUCTIONS = {"SUM": torch.sum, "AVG": torch.mean, "MAX": torch.amax}
 
 
@@ -243,7 +246,10 @@ class Oracle:
         ended = [o for o in others if (o.finish or o.error) and (o.finish or o.error).t < life.end]
         is_over = ended and all(step.t < life.end for step in self.steps.values())
         if is_over and life.is_away(life.end):
-            return "too late", set()
+            if re.search(r"has (finished|failed) without this worker", text):
+                return TOLD_OF_THE_END, set()
+            if life.is_restart and text.startswith("JoinError"):
+                return MISSED_THE_END, set()
         if life.error and life.seen and (call := life.seen[-1]).kind == "call":
             calls = self._calls(call.step, call.line)
             gone = self._gone(calls[0].t, max(calls[0].t, life.end - 1e-6))

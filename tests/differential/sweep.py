@@ -22,7 +22,7 @@ from pathlib import Path
 
 import runner
 from generator import Case, generate
-from oracle import Oracle
+from oracle import MISSED_THE_END, Oracle
 from reference import Wrong
 
 
@@ -40,8 +40,10 @@ def try_case(case: Case, folder: Path) -> None:
     try:
         for number, launch in enumerate(case.launches):
             ends |= Oracle(case, launch, folder / f"launch-{number}").judge()
-        refusals = sorted(ends - {"too late"})
-        verdict = f"refused {', '.join(refusals)}" if refusals else f"passed {', '.join(ends)}"
+        if refusals := sorted(ends - {MISSED_THE_END}):
+            verdict = f"refused {', '.join(refusals)}"
+        else:
+            verdict = f"known issue, {MISSED_THE_END}" if ends else "passed"
     except Wrong as wrong:
         verdict = f"FAILED {wrong} (launch {number})"
     (folder / "verdict.txt").write_text(verdict.strip())

@@ -32,8 +32,8 @@ def train(kind, folder, what, workers=3, restarts=0, **env):
     env |= {"OMP_NUM_THREADS": "1", "RINGSUM_BITS": "32"}
     with Fleet(command("own_batches.py", kind, folder, what), workers, env=env) as fleet:
         fleet.start()
-        # One that dies in the last steps comes back to a finished job, and fails.
-        assert fleet.wait(restarts) == 0 or ("UNREADABLE" in env and (folder / "model.pt").exists())
+        # One that dies in the last steps comes back to a finished job. `ringsum run` excuses it.
+        assert fleet.wait(restarts) == 0 or ("UNREADABLE" in env and fleet.has_succeeded())
     paths = (folder / f"{what}-{rank}.jsonl" for rank in range(workers))
     return [[*map(json.loads, path.read_text().splitlines())] for path in paths]
 

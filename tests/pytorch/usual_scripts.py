@@ -271,6 +271,7 @@ def set_up_keeps_who_leads():
             die_once()
         if model.collectives.mean(len(step(model)) == int(os.environ["STAY"]) and number > 3):
             break
+    model.state_dict()  # That all take it shows nothing of a file.
     if is_master:
         FINAL.touch()
 

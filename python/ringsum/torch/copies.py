@@ -6,6 +6,7 @@ The first workers gave theirs the weights of the start, so the two would give ot
 import gc
 import weakref
 from collections.abc import Iterable, Mapping
+from contextlib import suppress
 from typing import Any
 
 import torch
@@ -45,20 +46,12 @@ class Copies:
     def note_loop(self) -> None:
         """A clone that is made inside the loop is meant to have the weights of now."""
         if self._made is None:
-            found = self._find(Tensor).items()
+            # The memory that `torch.load` reads into cannot be resized.
             self._made = weakref.WeakValueDictionary(
-                # The memory that `torch.load` reads into cannot be resized.
                 (key, each)
-                for key, each in found
+                for key, each in self._find(Tensor).items()
                 if key not in self._earlier and each.untyped_storage().resizable()
             )
-
-    def _find(self, kind: type) -> dict[int, Tensor]:
-        """It takes a search of the process, which only a restart pays."""
-        # Unlike `isinstance`, this asks nothing of a proxy.
-        alike: list[Any] = [x for x in (gc.get_objects() if self._given else ()) if type(x) is kind]
-        plain = (each for each in alike if private.is_plain(each) and each.is_floating_point())
-        return {id(each): each for each in plain if each.shape in self._given}
 
     def check(self, worker: str, tracked: Iterable[Any], innocent: Iterable[Any]) -> None:
         """Once the set-up is over. A checkpoint or a master copy may be equal, and `innocent`."""
@@ -67,26 +60,46 @@ class Copies:
         if self._made:
             gc.collect()
         others = [*self._find(nn.Parameter).values(), *(self._made or {}).values()]
-        given, self._given = self._given, {}
         kept = [*private.leaves([part.state_dict() for part in tracked]), *innocent]
-        held = (x for x in (*kept, *_wrapped.values()) if isinstance(x, Tensor))
-        places = {_place(each) for each in held if each.layout == torch.strided}
-        for other in others:
-            if other.shape not in given or _place(other) in places:
-                continue
-            # FSDP keeps its unsharded parameters, and frees their memory.
-            if not other.untyped_storage().nbytes():
-                continue
-            found = _sample(other)
-            for name, now in given[other.shape]:
-                is_own = torch.equal(found, self._own[name].to(found.dtype))
-                if found.any() and not is_own and torch.equal(found, now.to(found.dtype)):
-                    raise Unsupported(
-                        f"{worker} cannot restart, since its set-up has copied {name} into another "
-                        "model or tensor after wrapping, and so has the weights of now where the "
-                        "others have those of the start. Make the copy before wrapping, or give it "
-                        "to model.track()"
-                    )
+        held = (each for each in kept if isinstance(each, Tensor) and each.layout == torch.strided)
+        places = {*map(_place, held)}
+        copied = [self._copied_into(each) for each in others if _place(each) not in places]
+        self._given = {}
+        if name := next(filter(None, copied), None):
+            raise Unsupported(
+                f"{worker} cannot restart, since its set-up has copied {name} into another model "
+                "or tensor after wrapping, and so has the weights of now where the others have "
+                "those of the start. Make the copy before wrapping, or give it to model.track()"
+            )
+
+    def _find(self, kind: type) -> dict[int, Tensor]:
+        """The copies of that type. It takes a search of the process, which only a restart pays."""
+        if not self._given:
+            return {}
+        # Unlike `isinstance`, this asks nothing of a proxy.
+        alike: list[Any] = [each for each in gc.get_referrers(kind) if type(each) is kind]
+        plain = (each for each in alike if _is_readable(each) and each.shape in self._given)
+        ours = {*map(_place, _wrapped.values())}
+        return {id(x): x for x in plain if _place(x) not in ours and self._copied_into(x)}
+
+    def _copied_into(self, other: Tensor) -> str | None:
+        """The name of the parameter whose values of now it has."""
+        # FSDP keeps its unsharded parameters, and frees their memory.
+        if not (other.is_floating_point() and other.untyped_storage().nbytes()):
+            return None
+        found = _sample(other)
+        for name, now in self._given.get(other.shape, ()):
+            is_own = torch.equal(found, self._own[name].to(found.dtype))
+            if found.any() and not is_own and torch.equal(found, now.to(found.dtype)):
+                return name
+        return None
+
+
+def _is_readable(tensor: Tensor) -> bool:
+    """Not what `vmap` or autograd has left behind, which may have no shape or no memory."""
+    with suppress(RuntimeError):
+        return private.is_plain(tensor) and not tensor.is_nested and bool(tensor.data_ptr())
+    return False
 
 
 def _place(tensor: Tensor) -> int:

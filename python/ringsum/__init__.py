@@ -8,7 +8,9 @@ Every member gets the same bits, or none gets any. Start at `join`.
 """
 
 import os
+import sys
 
+from ringsum import keeping
 from ringsum._core import VERSION, simd_level
 from ringsum.collectives import Collectives
 from ringsum.coordinator import Coordinator
@@ -60,6 +62,10 @@ __all__ = [
     "join",
     "simd_level",
 ]
+
+# A data loader's process has its worker's environment, and never comes to a loop.
+if keeping.is_worker() and "--multiprocessing-fork" not in sys.orig_argv:
+    keeping.keeper.watch()
 
 if "RINGSUM_DRILL" in os.environ:
     from ringsum.drill import probe

@@ -31,6 +31,7 @@ from ringsum.errors import (
     WorkerMissing,
 )
 from ringsum.exchanges import Answer, Call, Wait, by_number, some_of
+from ringsum.keeping import keeper
 from ringsum.ring import Ring
 from ringsum.saving import PathLike, Saved
 from ringsum.set_up import BARRIER, SetUp
@@ -381,7 +382,10 @@ class Collectives:
             if is_result:
                 self._has_result, self._has_lost_result = bool(saved.writer), False
 
-        return saving.save(self, write, path, remove, merge, is_doubtful, on_saved)
+        self._set_up.note_save(os.fspath(path), merge)
+        saved = saving.save(self, write, path, remove, merge, is_doubtful, on_saved)
+        self._set_up.note_removal(saved.removed)
+        return saved
 
     @_repeatable
     def remove(self, paths: Iterable[PathLike]) -> tuple[str, ...]:
@@ -644,6 +648,7 @@ class Collectives:
     def _mark_top(self) -> None:
         if (place := self._locate()).since_top is None:
             self._set_up.check_turns()
+            keeper.stop(is_training=True)
             self._place = replace(place, since_top=0, holders=frozenset())
 
     def _is_setting_up_again(self, ring: Ring) -> bool:

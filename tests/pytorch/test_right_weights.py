@@ -2,6 +2,7 @@
 
 import contextlib
 import copy
+import sys
 import threading
 
 import pytest
@@ -10,6 +11,7 @@ import torch
 from ringsum.torch import DataParallel, Diverged, Loader, Unsupported
 from support import until
 from torch import nn
+from torch.nn.utils import prune
 from torch.utils.data import DataLoader
 
 WIDTH = 64
@@ -115,7 +117,6 @@ def test_a_scripts_own_change_of_the_weights_is_not_taken_for_a_rollback(job, wr
     assert job.errors(range(3), worker) == [None] * 3
 
 
-@pytest.mark.xfail(strict=True, reason="no digest is taken between the update and the overwriting")
 def test_a_rollback_through_a_state_dict_of_an_earlier_step_gets_no_residual(wrap):
     model, optimizer = wrap()
     old = copy.deepcopy(state := model.state_dict())
@@ -134,6 +135,17 @@ def trained_optimizer(wrap, *stops):
     return copy.deepcopy(optimizer.state_dict())
 
 
+def own_optimizer(wrap, *stops, is_in_loop=True):
+    """From an earlier run of the same job, by the same command."""
+    model, optimizer = wrap()
+    with contextlib.closing(model):
+        for stop in stops:
+            for _ in model.steps(stop):
+                train(model, optimizer)
+                inside = copy.deepcopy(optimizer.state_dict())
+        return inside if is_in_loop else copy.deepcopy(optimizer.state_dict())
+
+
 @pytest.mark.parametrize("way", ["flush", "log"])
 def test_a_warm_start_is_noticed_whatever_else_the_set_up_does(wrap, way):
     model, _ = wrap(saved=trained_optimizer(wrap, 2))
@@ -142,9 +154,8 @@ def test_a_warm_start_is_noticed_whatever_else_the_set_up_does(wrap, way):
         next(model.steps(5))
 
 
-@pytest.mark.xfail(strict=True, raises=Unsupported, reason="it looks like a warm start")
 def test_a_script_with_a_loop_for_each_epoch_resumes_from_its_optimizer(wrap):
-    model, _ = wrap(saved=trained_optimizer(wrap, 2, 4))
+    model, _ = wrap(saved=own_optimizer(wrap, 2, 4, is_in_loop=False))
     assert next(model.steps(6)) == 4
 
 
@@ -203,7 +214,6 @@ def test_a_second_model_may_equal_the_job_in_what_no_optimizer_updates(job):
     assert error is None
 
 
-@pytest.mark.xfail(strict=True, reason="plain clones of the weights are not looked for")
 def test_a_restart_that_clones_the_weights_of_now_is_refused(job, wrap):
     with running(job, wrap):
         model, optimizer = wrap(2, 2)
@@ -211,6 +221,29 @@ def test_a_restart_that_clones_the_weights_of_now_is_refused(job, wrap):
         with contextlib.closing(model), contextlib.suppress(Unsupported):
             next(train(model, optimizer) for _ in model.steps(10**9))
             assert torch.equal(anchor[0], START.weight)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a like shape is looked for")
+def test_a_restart_that_flattens_the_weights_of_now_is_refused(job, wrap):
+    with running(job, wrap):
+        model, optimizer = wrap(2, 2)
+        anchor = model.module.weight.detach().flatten().clone()
+        with contextlib.closing(model), contextlib.suppress(Unsupported):
+            next(train(model, optimizer) for _ in model.steps(10**9))
+            assert torch.equal(anchor, START.weight.flatten())
+
+
+def test_a_restart_may_hold_the_weights_of_now_in_a_checkpoint_or_in_its_loop(job, wrap, tmp_path):
+    with running(job, wrap):
+        model, optimizer = wrap(2, 2)
+        torch.save(model.state_dict(), tmp_path / "now.pt")
+        held = [torch.load(tmp_path / "now.pt"), copy.deepcopy(model.state_dict())]
+        model.load_state_dict(held[1])
+        with contextlib.closing(model):
+            for _ in model.steps(10**9):
+                held.append(model.module.weight.detach().clone())
+                train(model, optimizer)
+                break
 
 
 def test_a_restart_that_leaves_out_a_turn_of_a_set_up_loop_is_refused(job, wrap):
@@ -330,14 +363,12 @@ def test_the_call_at_an_old_epochs_end_enters_none_of_a_later_epochs(job, wrap):
     [each.exception() for each in others]
 
 
-@pytest.mark.xfail(strict=True, raises=ringsum.Unfinished, reason="it looks like a warm start")
 def test_a_job_that_died_after_its_last_steps_checkpoint_ends_from_its_optimizer(wrap):
-    model, _ = wrap(saved=trained_optimizer(wrap, 2))
+    model, _ = wrap(saved=own_optimizer(wrap, 2))
     assert not [*model.steps(2)]
     model.collectives.finish()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a scaler cannot do without .grad")
 def test_a_step_without_members_moves_nothing_under_a_scaler(wrap):
     model, optimizer = wrap(scaler=(scaler := torch.amp.GradScaler("cpu", 2.0)))
     before = copy.deepcopy(model.state_dict())
@@ -345,3 +376,141 @@ def test_a_step_without_members_moves_nothing_under_a_scaler(wrap):
     scaler.scale(model(torch.randn(8, WIDTH)).sum()).backward()
     scaler.step(optimizer)
     torch.testing.assert_close(model.state_dict(), before, rtol=0, atol=0)
+
+
+class Foreign(torch.optim.AdamW):
+    """It needs every `.grad`, and moves the weights before and after its parent's update."""
+
+    @torch.no_grad()
+    def step(self):
+        (group,) = self.param_groups
+        group["calls"] = group.get("calls", 0) + 1
+        group["params"][0].mul_(0.99).sub_(group["params"][0].grad, alpha=0.01)
+        super().step()
+        group["params"][1].mul_(0.99)
+
+
+@pytest.mark.parametrize("steps_before", [0, 2])
+def test_a_step_without_members_moves_nothing_under_any_optimizer(job, steps_before):
+    module = copy.deepcopy(START)
+    torch.optim.AdamW(module.parameters())  # From now on, the parent's `step` calls hooks too.
+    optimizer = Foreign(module.parameters())
+    place = {"coordinator": job.coordinator.url, "state_dir": job.state_dir}
+    with contextlib.closing(
+        DataParallel(module, optimizer, name="w0", workers=1, **place)
+    ) as model:
+        for _ in range(steps_before):
+            train(model, optimizer)
+        before = copy.deepcopy([module.state_dict(), optimizer.state_dict()["state"]])
+        model._is_idle = True
+        train(model, optimizer)
+        after = [module.state_dict(), optimizer.state_dict()["state"]]
+        torch.testing.assert_close(after, before, rtol=0, atol=0)
+        train(model, optimizer)
+        assert optimizer.param_groups[0]["calls"] == steps_before + 1
+        assert not torch.equal(module.bias, before[0]["bias"])
+
+
+def test_an_interrupt_at_any_call_in_no_sync_leaves_syncing_on(wrap):
+    model, _ = wrap()
+    for calls in range(12):
+        left = iter(range(calls))
+
+        def interrupt(_frame, event, _argument, left=left):
+            if event == "call" and next(left, None) is None:
+                raise KeyboardInterrupt  # Which also ends the tracing.
+
+        with contextlib.suppress(KeyboardInterrupt):
+            try:
+                sys.settrace(interrupt)
+                with model.no_sync():
+                    pass
+            finally:
+                sys.settrace(None)
+        assert model.require_backward_grad_sync, calls
+
+
+@pytest.mark.parametrize(
+    ("line", "is_in_loop", "is_resume"),
+    [
+        ("train.py --steps 5 --local-rank=1", True, True),
+        ("train.py --steps 5 --local-rank=0", False, False),
+        ("tune.py --steps 5 --local-rank=0", True, False),
+    ],
+    ids=["a longer run", "from its result", "another command"],
+)
+def test_only_a_commands_own_checkpoint_resumes_under_another_stop(
+    wrap, monkeypatch, line, is_in_loop, is_resume
+):
+    monkeypatch.setattr(sys, "argv", ["train.py", "--steps", "2", "--local-rank=0"])
+    saved = own_optimizer(wrap, 2, is_in_loop=is_in_loop)
+    monkeypatch.setattr(sys, "argv", line.split())
+    model, _ = wrap(saved=saved)
+    with contextlib.nullcontext() if is_resume else pytest.raises(Unsupported, match="may mean"):
+        assert next(model.steps(5)) == 2
+
+
+def test_a_job_that_died_after_its_first_epochs_loop_resumes_from_its_optimizer(wrap):
+    model, optimizer = wrap()
+    with contextlib.suppress(MemoryError), contextlib.closing(model):
+        for _ in model.steps(2):
+            train(model, optimizer)
+        model.ringsum_state.state_dict()  # From now on, the job has a checkpoint.
+        saved = copy.deepcopy(optimizer.state_dict())
+        raise MemoryError
+    assert next(wrap(saved=saved)[0].steps(4)) == 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is the very same as a resume")
+@pytest.mark.parametrize(("name", "stop"), [("other", 4), ("own", 9)])
+def test_a_warm_start_under_the_same_stop_or_command_makes_all_its_steps(wrap, name, stop):
+    model, optimizer = wrap(job="own")
+    with contextlib.closing(model):
+        for step in model.steps(4):
+            train(model, optimizer)
+            if step == 1:
+                saved = copy.deepcopy(optimizer.state_dict())
+    with contextlib.suppress(Unsupported):
+        assert next(wrap(saved=saved, job=name)[0].steps(stop)) == 0
+
+
+UNFORESEEN = pytest.mark.xfail(strict=True, raises=RuntimeError, reason="its graph has been cut")
+
+
+@pytest.mark.parametrize("is_known", [True, pytest.param(False, marks=UNFORESEEN)])
+def test_a_workers_first_autograd_grad_may_come_in_a_replay(job, wrap, is_known):
+    def adapt(model):
+        torch.autograd.grad(model(torch.randn(8, WIDTH)).sum(), model.module.weight)
+
+    pairs = job.each(range(3), lambda rank: wrap(rank, 3, straggler_wait=1, min_workers=2))
+    job.each(pairs, lambda pair: train(*pair))
+    (first, _), _, (late, _) = pairs
+    if is_known:
+        adapt(first)
+    job.each(pairs[:2], lambda pair: train(*pair))
+    # What a copy of the model would have told it of the job.
+    told = {
+        **late._progress.state_dict(),
+        "needs_graph": first._progress.state_dict()["needs_graph"],
+    }
+    late._progress.load_state_dict(told, is_final=True)
+    until(lambda: late.ring.behind)
+    adapt(late)
+
+
+def test_a_copy_of_a_model_that_was_pruned_after_wrapping_says_what_to_change(wrap):
+    (pruned, _), (restarted, _) = wrap(job="one"), wrap(job="other")
+    prune.identity(pruned.module, "weight")
+    with pytest.raises(Unsupported, match="before it wraps"):
+        restarted._replica._apply(pruned._replica._state(), [], is_final=False)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="schedulers are looked for once")
+def test_a_copy_has_the_scheduler_of_the_present_stage(wrap):
+    model, optimizer = wrap()
+    for stop in (2, 5):
+        scheduler = torch.optim.lr_scheduler.StepLR(optimizer, 1)
+        for _ in model.steps(stop):
+            train(model, optimizer)
+            scheduler.step()
+    assert [*model._replica._state()["parts"].values()] == [scheduler.state_dict()]

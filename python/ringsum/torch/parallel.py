@@ -9,6 +9,7 @@ import atexit
 import logging
 import math
 import operator
+import os
 import sys
 import weakref
 from collections.abc import Callable, Iterable, Iterator, Sequence
@@ -130,6 +131,7 @@ class DataParallel(nn.Module):
             module, self._buffer_sync, optimizers, schedulers, scaler, also, check_replicas
         )
         self._replica.on_load, self._progress = self._on_load, self._replica.progress
+        self._progress.job = settings.get("job") or os.environ.get("RINGSUM_JOB", "")
         self._graph_splitter = private.GraphSplitter(self._summed)
         self._graph_cutter = private.GraphCutter()
         self._guard, self._flushes, self._bystanders = Guard(self._summed), Flushes(), Bystanders()
@@ -318,11 +320,13 @@ class DataParallel(nn.Module):
     @contextmanager
     def no_sync(self) -> Iterator[None]:
         """Backward passes in here only accumulate. The first one outside sums it all."""
-        before, self.require_backward_grad_sync = self.require_backward_grad_sync, False
+        # Ctrl-C could land in a module's `__setattr__`, which is written in Python.
+        before, attributes = self.require_backward_grad_sync, vars(self)
         try:
+            attributes["require_backward_grad_sync"] = False
             yield
         finally:
-            self.require_backward_grad_sync = before
+            attributes["require_backward_grad_sync"] = before
 
     def weigh(self, weight: float) -> None:
         """Gives this worker's next gradient that much weight in the average, instead of 1.
@@ -390,6 +394,7 @@ class DataParallel(nn.Module):
         self._has_looped = True
         if not self._progress.in_loop:
             self.ringsum_state.check_step()
+            self._copies.note_loop()
             self._replica.enter_loop(self.ring._reload)
 
     def _check_empty_loop(self, stop: int) -> None:
@@ -412,6 +417,14 @@ class DataParallel(nn.Module):
         """A later loop may train, and a job that died after its last save must be able to end."""
         progress = self._progress
         is_stated = progress.source != "counting" or progress.is_new
+        is_unfinished = getattr(self.ring, "_must_resume", False)
+        if not is_stated and progress.is_own_checkpoint(stop, is_unfinished):
+            is_stated = True
+            if self.step == progress.saved_step and stop != progress.saved_stop:
+                progress.warn_once(
+                    f"the optimizer is from this command's own checkpoint, so the job goes on at "
+                    f"step {self.step}. To count afresh, give model.steps() a start"
+                )
         if not is_stated and self.step == progress.saved_step:
             progress.is_resumed |= stop == progress.saved_stop
             if 0 < self.step < stop and not progress.is_resumed:
@@ -557,7 +570,8 @@ class DataParallel(nn.Module):
     @torch.compiler.disable
     def _after_forward(self, outputs: Any, inputs: Any, marks: dict[str, tuple[int, int]]) -> Any:
         self._buffer_sync.check_unchanged(marks)
-        if self._takes_part:
+        self._progress.needs_graph |= self._graph_cutter.is_graph_needed
+        if self._takes_part or self._progress.needs_graph:
             return self._graph_cutter.watch(outputs)
         return self._graph_cutter.cut(outputs, inputs, self._on_cut)
 
@@ -604,7 +618,10 @@ class DataParallel(nn.Module):
         is_first = not self._replica.has_made_a_pass
         self._replica.before_pass(self.ring._reload)
         if is_first:
-            self._copies.check(self.ring.name, self._replica._others)
+            replica = self._replica
+            states = [[*each.state.values(), each.param_groups] for each in replica.optimizers]
+            innocent = [*replica.ignored.values(), *private.leaves(states)]
+            self._copies.check(self.ring.name, replica._others, innocent)
         if is_first and self._uses.has_copy_outside(self._replica._others):
             if self._progress.is_new:
                 raise Unsupported(f"{self.ring.name} cannot restart, {_COPIED}")
@@ -704,7 +721,7 @@ class DataParallel(nn.Module):
         if self._listener is not None and self._progress.in_loop and not is_told_later:
             self._listener(outcome)
         self.last_step = _without(outcome, self._announced) if isinstance(outcome, Step) else None
-        self._guard.is_empty = self.last_step is not None and not (self.last_step.members or scaler)
+        self._guard.note_step(self.last_step is not None and not self.last_step.members)
         if isinstance(outcome, Step):
             self._note_own_files(outcome)
             if self.ring.name not in (*outcome.members, *outcome.skipped):

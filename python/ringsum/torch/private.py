@@ -83,11 +83,11 @@ class GraphCutter:
     """Saves a worker that is behind its backward pass, unless the script has other uses for it."""
 
     def __init__(self) -> None:
-        self._is_graph_needed = False
+        self.is_graph_needed = False
 
     def watch(self, outputs: Any) -> Any:
         """Notes whether `torch.autograd.grad` goes through them, as for an adaptive loss weight."""
-        for output in () if self._is_graph_needed else tree_leaves(outputs):
+        for output in () if self.is_graph_needed else tree_leaves(outputs):
             if isinstance(output, Tensor) and output.grad_fn is not None:
                 output.register_hook(self._note)
         return outputs
@@ -96,7 +96,7 @@ class GraphCutter:
         """The same outputs, but a backward pass ends at them and calls `reached`."""
         # The script may ask for the gradients of such inputs.
         leaves = tree_leaves(inputs)
-        if self._is_graph_needed or any(isinstance(x, Tensor) and x.requires_grad for x in leaves):
+        if self.is_graph_needed or any(isinstance(x, Tensor) and x.requires_grad for x in leaves):
             return outputs
 
         def cut(output: Tensor) -> Tensor:
@@ -109,7 +109,7 @@ class GraphCutter:
         return tree_map_only(Tensor, cut, outputs)
 
     def _note(self, _: Tensor) -> None:
-        self._is_graph_needed |= not torch.autograd._is_checkpoint_valid()
+        self.is_graph_needed |= not torch.autograd._is_checkpoint_valid()
 
 
 def set_gradients(
@@ -473,8 +473,10 @@ class ObjectBroadcast:
 
     def load(self, parts: Sequence[bytes]) -> None:
         if parts != self.dump():
-            load = self._load_weights if self.weights_only else pickle.loads
-            self.objects[:] = map(load, parts)
+            self.objects[:] = map(self.load_one, parts)
+
+    def load_one(self, part: bytes) -> Any:
+        return self._load_weights(part) if self.weights_only else pickle.loads(part)
 
     @staticmethod
     def _load_weights(data: bytes) -> Any:
@@ -485,6 +487,17 @@ def enclosing_object_broadcast() -> ObjectBroadcast | None:
     if (frame := _enclosing("broadcast_object_list")) is None:
         return None
     return ObjectBroadcast(frame.f_locals["object_list"], frame.f_locals.get("weights_only", False))
+
+
+def before_torch_save(hook: Callable[[Any], None]) -> None:
+    """It opens its file natively, which no audit hook hears of."""
+    usual = torch.serialization._open_zipfile_writer
+
+    def open_writer(file: Any) -> Any:
+        hook(file)
+        return usual(file)
+
+    torch.serialization._open_zipfile_writer = open_writer  # type: ignore[assignment]
 
 
 def file_being_saved() -> str | None:

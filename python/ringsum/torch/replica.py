@@ -5,6 +5,7 @@ that is where a joiner applies it for the last time, over whatever its script ha
 """
 
 import logging
+import weakref
 from collections import Counter, deque
 from collections.abc import Callable, Sequence
 from typing import Any, Protocol
@@ -115,6 +116,8 @@ class Replica:
         self._incoming: Unpacking | None = None
         self._copy: _Copy | None = None
         """Kept until the first backward pass."""
+        self.ignored: weakref.WeakValueDictionary[int, torch.Tensor] = weakref.WeakValueDictionary()
+        """The weights of a checkpoint that a restarted script has loaded, to no effect."""
         before_saving = WeakHook(self._before_saving)
         self.hooks = [
             module.register_state_dict_pre_hook(before_saving),
@@ -269,6 +272,7 @@ class Replica:
         """A restarted script loads its old checkpoint, which would cost it a second transfer."""
         if self.joined_late and not self.started:
             ours = self._module.state_dict(prefix=prefix)
+            self.ignored.update((id(x), x) for x in loading.values() if torch.is_tensor(x))
             loading.update((key, ours[key]) for key in ours.keys() & loading.keys())
 
     def _intact_state(self, reload: Callable[[], None]) -> dict[str, Any]:
@@ -326,6 +330,11 @@ class Replica:
             kinds = [[kind for kind, _ in each] for each in (ours, theirs)]
             raise Unsupported("this worker trains with {}, and the job with {}".format(*kinds))
         weights = self._module.state_dict()  # For the layers' versions, which it carries unseen.
+        if unknown := sorted(state["module"].keys() - weights.keys()):
+            raise Unsupported(
+                f"the job's model has {unknown[0]}, and this worker's has not. A script that adds "
+                "to its model, as pruning does, must do so before it wraps it"
+            )
         weights.update(state["module"])
         # The script may yet run backward through an earlier forward pass. It will not count.
         with private.unnoticed([*self._module.parameters(), *self._module.buffers()]):

@@ -107,7 +107,7 @@ def test_it_survives_a_kill_of_rank_0_a_freeze_and_a_resume_on_fewer_workers(dat
         with Fleet(words, 2, env=ONE_THREAD) as fleet:
             fleet.start()
             assert fleet.wait() == 0
-        return check_files(exp_dir, epochs)
+        return check_files(exp_dir, epochs, is_short=True)
 
     cut = (ends[5]["batches"] - 1) // 10 * 10
     for path in exp_dir.iterdir():
@@ -119,7 +119,7 @@ def test_it_survives_a_kill_of_rank_0_a_freeze_and_a_resume_on_fewer_workers(dat
     assert resume(epochs=7)[:6] == from_the_middle, "an epoch that has ended is not made again"
 
 
-def check_files(exp_dir, epochs):
+def check_files(exp_dir, epochs, *, is_short=False):
     """Against what the script's text says, since faults change the weights."""
     ends = [load(exp_dir / f"epoch-{epoch}.pt")["counters"] for epoch in range(epochs)]
     assert [counters["epoch"] for counters in ends] == [*range(epochs)]
@@ -133,7 +133,8 @@ def check_files(exp_dir, epochs):
         torch.testing.assert_close(saved["model_avg"], mean)
 
     logs = "".join(path.read_text() for path in exp_dir.glob("log-*.txt"))
-    losses = map(float, re.findall(r"\d validation: loss (\S+),", logs))
+    losses = [*map(float, re.findall(r"\d validation: loss (\S+),", logs))]
+    assert losses or is_short, "only a short resume may have none"
     assert all(ends[-1]["best_valid_loss"] <= loss + 1e-5 for loss in losses)
     for epoch, batch, rate in re.findall(r"epoch (\d+), batch (\d+): .* lr (\S+)", logs):
         epoch, batch = int(epoch), int(batch)

@@ -19,7 +19,11 @@ _LIMIT_SECONDS = 400
 
 
 def run(work, workers, *, restarts=False, **settings):
-    """Runs `work(rank)` as a job, and returns the exit codes. Settings go in the environment."""
+    """Runs `work(rank)` as a job, and returns the exit codes. Settings go in the environment.
+
+    `restarts` may be the exit codes after which a worker restarts. Otherwise that is a kill's.
+    """
+    lost = {-signal.SIGKILL} if restarts is True else restarts or set()
     ours, theirs = _FORK.Pipe()
     (store := _FORK.Process(target=_serve, args=(theirs,))).start()
     settings |= {"coordinator": ours.recv(), "workers": workers, "threads": 1}
@@ -35,10 +39,10 @@ def run(work, workers, *, restarts=False, **settings):
     try:
         while True:
             for rank, process in enumerate(processes):
-                if restarts and process.exitcode == -signal.SIGKILL:
+                if process.exitcode in lost:
                     processes[rank] = start(rank)
             codes = [each.exitcode for each in processes]
-            if 1 in codes or not (None in codes or (restarts and -signal.SIGKILL in codes)):
+            if 1 in codes or not (None in codes or lost.intersection(codes)):
                 return codes
             assert time.monotonic() < deadline, codes
             wait([each.sentinel for each in processes if each.exitcode is None], 0.5)

@@ -416,6 +416,50 @@ def rank_0_alone_was_to_save():
     run(work, 2)
 
 
+def a_worker_is_lost_after_the_count_of_tokens():
+    """In the first of three steps. A token's gradient is 1."""
+
+    class Counting(Model):
+        def forward(self, x, labels, **kwargs):
+            if RANK:
+                fail_once("forward")
+            with open("samples", "a") as file:
+                file.write("." * len(x))
+            return {"loss": -self.weight.sum() * labels.numel() / kwargs["num_items_in_batch"]}
+
+    def collate(samples):
+        return {"x": torch.ones(len(samples)), "labels": torch.ones(1, 100 + 200 * RANK).long()}
+
+    def work():
+        from ringsum.integrations.transformers import Trainer
+
+        options = {"optim": "sgd", "learning_rate": 1.0, "lr_scheduler_type": "constant"}
+        options |= {"max_grad_norm": 0, "num_train_epochs": 1, "use_cpu": True}
+        arguments = transformers.TrainingArguments("out", save_strategy="no", **options)
+        (trainer := Trainer(Counting(), arguments, collate, SAMPLES[:48])).train()
+        Path("weight").write_text(str(trainer.model.weight[0].item() / trainer.state.global_step))
+
+    run(work, 2)
+
+
+def accelerate_validates_without_a_worker(when):
+    def work():
+        accelerator, _, steps = accelerated()
+        validation = accelerator.prepare(DataLoader(range(23), 2))
+        for count in steps:
+            if RANK == 1 and when == "before":
+                fail_once("step")
+            if count == 2:
+                break
+        if RANK == 1:
+            fail_once("validation")
+        with torch.no_grad():
+            seen = torch.cat([*map(accelerator.gather_for_metrics, validation)])
+        Path(f"seen-{RANK}").write_text(json.dumps([seen.tolist(), len(validation)]))
+
+    run(work, 3)
+
+
 class Restart(TrainerCallback):
     """Rank 0 is killed at a step. Once it is back, the job goes on to a multiple of 4."""
 

@@ -11,7 +11,7 @@ import pytest
 import torch
 from forked_jobs import die, freeze, note, notes, once, run, wait_until, wake
 from lightning.pytorch.callbacks import BasePredictionWriter, EarlyStopping, ModelCheckpoint
-from ringsum import WorkerMissing
+from ringsum import Unfinished, WorkerMissing
 from ringsum.integrations.job import overriding
 from ringsum.integrations.lightning import RingsumStrategy
 from torch.utils.data import DataLoader, IterableDataset
@@ -142,6 +142,59 @@ def validation_of_a_stream():
         note("mean", trainer.callback_metrics["mean"].item())
 
     assert run(work, 3, min_workers=2) == [0, 0, -9]
+
+
+def validations_of_streams():
+    """Rank 2 has the hard samples. Only the stream that keeps its rank can be read for it."""
+
+    class Stream(IterableDataset):
+        def __init__(self):
+            self.rank = int(os.environ["RANK"])
+
+        def __iter__(self):
+            return iter(range(self.rank, 9, 3))
+
+    class Fixed(IterableDataset):
+        def __init__(self):
+            self.samples = [*Stream()]
+
+        def __iter__(self):
+            return iter(self.samples)
+
+    class Scoring(Module):
+        def validation_step(self, ids, _, dataloader_idx):
+            if (self.global_rank, self.current_epoch) == (2, 1):
+                die()
+            name = ["fixed", "whole", "gathered"][dataloader_idx]
+            ids = self.all_gather(ids) if name == "gathered" else ids
+            error = (ids % 3 == 2).float().mean() * 3 - (name == "whole") * self.current_epoch
+            self.log(name, error, sync_dist=True, batch_size=1, add_dataloader_idx=False)
+
+        def configure_optimizers(self):
+            optimizer = super().configure_optimizers()
+            self.plateau = torch.optim.lr_scheduler.ReduceLROnPlateau(optimizer)
+            schedule = {"scheduler": self.plateau, "monitor": "fixed"}
+            return {"optimizer": optimizer, "lr_scheduler": schedule}
+
+    def work(_):
+        kept = [ModelCheckpoint(x, "{epoch}", monitor=x) for x in ("fixed", "whole", "gathered")]
+        every = {"save_top_k": -1, "every_n_epochs": 3, "save_on_train_epoch_end": False}
+        kept.append(ModelCheckpoint("all", "{fixed}", monitor="fixed", **every))
+        stopping = EarlyStopping("fixed", patience=1)
+        trainer = trainer_of(*kept, stopping, max_epochs=3, num_sanity_val_steps=0)
+        loaders = [*map(DataLoader, (Fixed(), Stream(), Stream()))]
+        trainer.fit(module := Scoring(), rows(6), loaders)
+        scores = [each.best_model_score.item() for each in kept]
+        note("best", [*scores, stopping.best_score.item(), module.plateau.best])
+        with pytest.raises(Unfinished, match="this validation is partial"):
+            trainer.strategy._job.model.close()
+
+    assert run(work, 3, min_workers=2) == [0, 0, -9]
+    assert notes("best") == [[1, -1, 1, float("inf"), 1, 1]] * 2
+    assert os.listdir("whole") == ["epoch=2.ckpt"] and os.listdir("all") == ["fixed=0.0.ckpt"]
+    for folder in "fixed", "gathered":
+        assert sorted(os.listdir(folder)) == ["epoch=0.ckpt", "unranked.ckpt"]
+        assert torch.load(f"{folder}/unranked.ckpt", weights_only=False)["epoch"] == 2
 
 
 def validation_in_fabric():

@@ -1,15 +1,20 @@
 """Scripts for frameworks that leave a file to rank 0, and lose that rank."""
 
+import json
 import os
 from pathlib import Path
 
 import forked_jobs
 import torch
+import torch.distributed as dist
 from forked_jobs import die, note, notes, run
+from framework_resumes import job as job_in
 from lightning.pytorch.callbacks import ModelCheckpoint
+from lightning.pytorch.utilities import rank_zero_only
 from lightning_faults import Module, rows, trainer_of
 from lost_writers import keep_best, speechbrain_job, speechbrains_epochs
 from ringsum import Unfinished
+from ringsum.integrations.job import overriding
 
 
 def export(way):
@@ -32,6 +37,93 @@ def export(way):
 
     note("codes", run(work, 3, min_workers=2))
     assert [*Path("saved").glob("*.ckpt")] and not Path("export.pt").exists()
+
+
+def left_to_rank_0(framework):
+    """Rank 0 is lost. A survivor vouches for the job until its script passes it over."""
+
+    def after_step(rank, model, module):
+        if rank == 0:
+            die()
+        models.append(model)
+        return model.step >= 2
+
+    def check(last):
+        job, calls = last._job if framework != "lightning" else last.strategy._job, models[0]
+        ordinary, *exports = globals()[f"{framework}s_ends"](last)
+        calls.collectives.finish = lambda: None
+        for end in ordinary, *exports:
+            watch.is_passed_over = calls.collectives._has_result = False
+            end()
+            job._finish()
+            assert calls.collectives._has_result == (end is ordinary), exports.index(end)
+        os._exit(0)
+
+    from ringsum.integrations.left_to_rank_0 import watch
+
+    models = []
+    assert job_in(framework, after_step, 2, check) == [-9, 0]
+
+
+def accelerates_ends(accelerator):
+    def ordinary():
+        accelerator.wait_for_everyone()
+        accelerator.print(f"{accelerator.process_index} has finished")
+        accelerator.save_state("again")
+
+    yield ordinary
+    yield lambda: accelerator.is_main_process
+    yield lambda: accelerator.is_local_main_process
+    yield lambda: accelerator.save({}, "export.pt")
+
+
+def lightnings_ends(trainer):
+    def ordinary():
+        trainer.lightning_module.test_step = lambda _: None
+        trainer.test(trainer.lightning_module, rows(2))
+        trainer.save_checkpoint(f"{dist.get_rank()}.ckpt")
+
+    yield ordinary
+    yield rank_zero_only(lambda: None)
+    yield lambda: trainer.local_rank == 0
+    yield lambda: not dist.get_rank()
+
+
+def speechbrains_ends(recipe):
+    from speechbrain.utils.distributed import if_main_process
+
+    def evaluate(on_stage_end):
+        recipe.on_stage_end = on_stage_end
+        recipe.evaluate(rows(2), progressbar=True)
+
+    yield lambda: evaluate(lambda *_: recipe.checkpointer.save_and_keep_only())
+    yield lambda: evaluate(lambda *_: if_main_process())
+    yield if_main_process
+
+
+def transformerss_ends(trainer):
+    def ordinary():
+        trainer.log_metrics("test", trainer.evaluate(trainer.train_dataset))
+        trainer.predict(trainer.train_dataset)
+        trainer.save_model("final")
+        trainer.save_state()
+        for split in "train", "test":
+            trainer.save_metrics(split, {split: 1})
+        assert json.loads(Path("saved/all_results.json").read_text()) == {"train": 1, "test": 1}
+        assert Path("saved/trainer_state.json").exists()
+        if trainer.is_world_process_zero():
+            torch.save(trainer.args.local_rank, "rank.pt")
+        assert torch.load("rank.pt", weights_only=False).__class__ is int
+
+    def unless_writer(end):
+        with overriding(trainer._job, writes_unasked=lambda: False):
+            end()
+
+    yield ordinary
+    yield lambda: trainer.args.should_save
+    yield lambda: trainer.accelerator.is_main_process
+    yield lambda: unless_writer(trainer.is_world_process_zero)
+    yield lambda: unless_writer(trainer.save_state)
 
 
 def speechbrain_saves_on_main():

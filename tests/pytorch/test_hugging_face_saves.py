@@ -100,11 +100,6 @@ def test_the_model_is_saved_if_rank_0_dies_after_the_last_step(run, saver):
     run("rank_0_dies_in_the_last_evaluation", saver)
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.fail.Exception,
-    reason="the checkpoint of the last step counts as the result",
-)
 def test_a_trainer_script_whose_last_save_is_rank_0s_alone_fails_without_it(run, tmp_path):
     run("rank_0_alone_was_to_save")
     if (tmp_path / "succeeded").exists():
@@ -115,6 +110,33 @@ def test_a_trainer_script_whose_last_save_is_rank_0s_alone_fails_without_it(run,
 @pytest.mark.parametrize("framework", ["accelerate", "trainer"])
 def test_a_worker_restarts_in_a_job_that_was_resumed(run, framework, workers):
     run(f"{framework}_restarts_after_a_resume", workers)
+
+
+UNDER_WAY = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it was cut before")
+
+
+@pytest.mark.parametrize("when", ["before", pytest.param("in", marks=UNDER_WAY)])
+def test_a_scripts_own_validation_has_the_samples_of_a_worker_that_is_lost(run, tmp_path, when):
+    run("accelerate_validates_without_a_worker", when)
+    for rank in 0, 2:
+        seen, batches = json.loads((tmp_path / f"seen-{rank}").read_text())
+        if seen != [*range(23)]:
+            pytest.fail(f"it had only {seen}")
+        assert batches == 6
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="its tokens were counted")
+def test_trainer_divides_by_the_tokens_of_the_workers_whose_gradients_count(run, tmp_path):
+    run("a_worker_is_lost_after_the_count_of_tokens")
+    if float((tmp_path / "weight").read_text()) != pytest.approx(1):
+        pytest.fail("a step's gradient has the wrong scale")
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="its steps are fixed")
+def test_trainers_last_epoch_has_every_sample_after_a_fault(run, tmp_path):
+    run("a_worker_is_lost_after_the_count_of_tokens")
+    if len((tmp_path / "samples").read_text()) < 48:
+        pytest.fail("the run ended before its data did")
 
 
 def test_a_restarted_worker_knows_which_folder_is_the_best(run):

@@ -14,6 +14,7 @@ from test_lost_writers import check
         "resume_from_inside_a_step",
         "slurms_signal",
         "sigterm",
+        "validations_of_streams",
     ],
 )
 def test_a_job_of_lightnings_has_the_right_outcome(tmp_path, case):
@@ -24,7 +25,6 @@ class Partial(Exception):
     pass
 
 
-@pytest.mark.xfail(strict=True, raises=Partial, reason="a dead rank's samples are left out")
 @pytest.mark.parametrize("case", ["validation_of_a_stream", "validation_in_fabric"])
 def test_a_validation_that_ringsum_cannot_cut_anew_still_covers_every_sample(tmp_path, case):
     check("lightning_faults.py", tmp_path, case)

@@ -22,5 +22,10 @@ def test_a_job_fails_without_rank_0s_export(tmp_path, way):
     assert codes[1:] == [0 if way == "none" else 70] * 2
 
 
+@pytest.mark.parametrize("framework", ["accelerate", "lightning", "speechbrain", "transformers"])
+def test_a_worker_that_the_script_passes_over_at_its_end_cannot_vouch(tmp_path, framework):
+    check("own_exports.py", tmp_path, "left_to_rank_0", framework)
+
+
 def test_speechbrain_lists_no_half_of_a_checkpoint_that_was_saved_on_main(tmp_path):
     check("own_exports.py", tmp_path, "speechbrain_saves_on_main")

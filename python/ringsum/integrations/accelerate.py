@@ -14,15 +14,23 @@ check_version("accelerate")
 # ruff: noqa: E402
 import accelerate
 import torch
-from accelerate.data_loader import BatchSamplerShard, DataLoaderDispatcher, IterableDatasetShard
+from accelerate.data_loader import (
+    BatchSamplerShard,
+    DataLoaderDispatcher,
+    DataLoaderShard,
+    IterableDatasetShard,
+)
 from accelerate.state import GradientState, PartialState
 from accelerate.utils import DistributedType, concatenate, recursively_apply, send_to_device
 from torch.optim import Optimizer
 from torch.utils.data import BatchSampler, DataLoader
 
+from ringsum import drafts
 from ringsum.integrations import folders
 from ringsum.integrations.job import Job, Registered, overriding, portable
+from ringsum.integrations.left_to_rank_0 import watch, watched
 from ringsum.integrations.lone_saves import LoneSaves
+from ringsum.integrations.shares import Recut, recut_in_each_pass
 from ringsum.torch import DataParallel, Loader, Unsupported
 from ringsum.torch.loader import is_plain
 from ringsum.torch.prefetch import loading_settings
@@ -31,6 +39,8 @@ from ringsum.torch.reading import is_stream
 logger = logging.getLogger("ringsum")
 
 _PLAIN = (DistributedType.NO, DistributedType.MULTI_CPU, DistributedType.MULTI_GPU)
+
+recut_in_each_pass(DataLoaderShard)
 
 
 class Gathering(accelerate.Accelerator):
@@ -57,6 +67,8 @@ class Gathering(accelerate.Accelerator):
         parts = self._parts(input_data, "samples") if are_objects else self._gather(input_data)
         state = self.gradient_state
         if state.end_of_dataloader and (left := state.remainder) > 0:
+            if (recut := vars(state.active_dataloader).get("_recut")) and recut.ranks:
+                parts = {at: parts[rank] for at, rank in enumerate(recut.ranks) if rank in parts}
 
             def real(values: Any, place: int) -> Any:
                 return values[: max(0, left - place * len(values))]
@@ -167,6 +179,10 @@ class Accelerator(Gathering):
         self._lengths = lengths
         super().register_load_state_pre_hook(self._load)
 
+    print = watch.excusing()(accelerate.Accelerator.print)
+    log = watch.excusing()(accelerate.Accelerator.log)
+    end_training = watch.excusing()(accelerate.Accelerator.end_training)
+
     def prepare(self, *args: Any, device_placement: Any = None) -> Any:
         optimizers = [each for each in args if isinstance(each, Optimizer)]
         trained = [each for each in args if _is_trained(each)]
@@ -212,6 +228,9 @@ class Accelerator(Gathering):
                 "leave out shuffle=, and give a stream DataLoaderConfiguration(dispatch_batches="
                 "False). Prepare the training loader in one call with the model"
             )
+        for shard in getattr(prepared, "batch_sampler", None), getattr(prepared, "sampler", None):
+            if isinstance(shard, BatchSamplerShard) and shard.num_processes == self.num_processes:
+                prepared._recut = Recut(self._job, shard)
         return prepared
 
     def register_load_state_pre_hook(self, hook: Any) -> Any:
@@ -231,12 +250,17 @@ class Accelerator(Gathering):
             self._job.reduce, tensor, "mean", is_training, error_on_other_type=True
         )
 
+    def wait_for_everyone(self) -> None:
+        if not self._job.ends_an_old_epoch:
+            super().wait_for_everyone()
+
     def skip_first_batches(self, dataloader: Any, num_batches: int = 0) -> Any:
         """`load_state` has already put the training loader where it was."""
         if dataloader is self._job.loader:
             return dataloader
         return super().skip_first_batches(dataloader, num_batches)
 
+    @watch.excusing()
     def save_state(self, output_dir: Any = None, *args: Any, **kwargs: Any) -> Any:
         """Every worker calls it, and one writes. When it returns, the checkpoint is whole."""
         usual, config = super().save_state, self.project_configuration
@@ -265,7 +289,20 @@ class Accelerator(Gathering):
                 usual(model, draft, *args, **kwargs)
 
         self._lone_saves.save(write, save_directory)
+        watch.begin()
+        watch_ranks(self)
 
+    def save(self, obj: Any, f: Any, *args: Any, **kwargs: Any) -> None:
+        """Rank 0 writes it, whole or not at all, and the job then needs that rank to finish."""
+        write = partial(super().save, obj)
+        self._job.can_vouch &= (is_main := self.is_main_process)
+        is_path = isinstance(f, str | os.PathLike) and (os.path.isfile(f) or not os.path.exists(f))
+        if not (is_main and is_path):
+            write(f, *args, **kwargs)
+        elif not self._job.skips_an_old_save(f):
+            drafts.save_alone(lambda draft: write(draft, *args, **kwargs), os.path.realpath(f))
+
+    @watch.excusing()
     def load_state(self, *args: Any, **kwargs: Any) -> None:
         if self._job.awaits_copy:
             return
@@ -350,6 +387,12 @@ def check_accelerator(accelerator: accelerate.Accelerator) -> None:
         )
 
 
+def watch_ranks(accelerator: accelerate.Accelerator) -> None:
+    for state in PartialState._shared_state, vars(accelerator.state):
+        for name in {"process_index", "local_process_index"} & {*state}:
+            state[name] = watched(state[name])
+
+
 def let_save_pretrained(module: torch.nn.Module, was_told_to: Callable[[], bool]) -> None:
     """It writes nothing on any rank but 0, even for a script that calls it on the leader."""
     name = "should_save_on_this_rank"
@@ -357,7 +400,11 @@ def let_save_pretrained(module: torch.nn.Module, was_told_to: Callable[[], bool]
         if usual := vars(kind).get(name):
 
             def should_save(self: Any, is_main_process: bool, usual: Any = usual) -> bool:
-                return usual(self, is_main_process) or (is_main_process and was_told_to())
+                with watch.excusing():
+                    writes = usual(self, is_main_process) or (is_main_process and was_told_to())
+                if not writes:
+                    watch.note()
+                return writes
 
             setattr(kind, name, should_save)
 

@@ -14,15 +14,22 @@ import torch
 import torch.distributed as dist
 from torch import nn
 from torch.optim import Optimizer
+from torch.utils.data import BatchSampler, DistributedSampler
 
 from ringsum.collectives import Collectives
 from ringsum.integrations.job import OPERATIONS, Job, overriding
 from ringsum.integrations.lightning_names import fabric
+from ringsum.integrations.shares import Recut, recut_in_each_pass
 from ringsum.saving import Saved
 from ringsum.torch import DataParallel, Unsupported, backend
 from ringsum.torch.private import rank_and_size
 
 STATE_KEY = "ringsum"
+KNOWN_ORDERS = (
+    DistributedSampler.__iter__,
+    fabric.utilities.distributed.DistributedSamplerWrapper.__iter__,
+)
+"""These look at the sampler's rank and size in each pass."""
 _PREPARATION_SECONDS = 7 * 24 * 3600.0
 
 
@@ -75,6 +82,10 @@ class Following:
 
         fabric.utilities.distributed._InfiniteBarrier.__enter__ = enter
         super().setup_environment()  # type: ignore[misc]
+
+    def barrier(self, *args: Any, **kwargs: Any) -> None:
+        if not (dist.is_initialized() and self._job.ends_an_old_epoch):
+            super().barrier(*args, **kwargs)  # type: ignore[misc]
 
     def reduce_boolean_decision(self, decision: bool, all: bool = True) -> bool:
         """Lightning's own compares a sum with `world_size`, so says no while a worker is away."""
@@ -153,6 +164,15 @@ class RingsumStrategy(Following, fabric.strategies.DDPStrategy):
             raise Unsupported("set up a model that is trained with fabric.setup(model, optimizer)")
         return module
 
+    def process_dataloader(self, dataloader: Any) -> Any:
+        batches = dataloader.batch_sampler
+        sampler: Any = dataloader.sampler if batches is None else None
+        sampler = batches.sampler if type(batches) is BatchSampler else sampler
+        is_known = getattr(type(sampler), "__iter__", None) in KNOWN_ORDERS
+        if is_known and sampler.num_replicas == self.world_size:
+            dataloader._recut = Recut(self._job, sampler)  # Fabric's wrapper copies it.
+        return dataloader
+
     def get_module_state_dict(self, module: nn.Module) -> Any:
         return super().get_module_state_dict(_bare(module))
 
@@ -202,6 +222,7 @@ def _reach_our_wrapper(usual: Callable[[Any, str], Any]) -> Callable[[Any, str],
 
 _Wrapper: Any = fabric.wrappers._FabricModule
 _Wrapper.__getattr__ = _reach_our_wrapper(_Wrapper.__getattr__)
+recut_in_each_pass(fabric.wrappers._FabricDataLoader)
 
 
 def _local(path: Any) -> str | None:

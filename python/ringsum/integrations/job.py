@@ -20,6 +20,8 @@ from torch.optim import Optimizer
 
 from ringsum import ending
 from ringsum.errors import CallMismatch
+from ringsum.integrations.left_to_rank_0 import watch
+from ringsum.settings import rank_in
 from ringsum.torch import DataParallel, Loader, Unsupported, backend, private
 
 logger = logging.getLogger("ringsum")
@@ -56,6 +58,10 @@ class Job:
         self.loader: Loader | None = None
         self.before_finishing: Callable[[], None] = lambda: None
         self._result_round: int | None = None
+        self.can_vouch = True
+        """Not once the script has left a file to another worker, which must then finish."""
+        self.partial_scores: set[str] = set()
+        """The names of those that the last validation took over only some of its samples."""
         self._wrote_at: int | None = None
         """The last round in which this worker was chosen to write."""
         self._missing: tuple[int, set[int]] = (-1, set())
@@ -96,6 +102,8 @@ class Job:
         given a copy of the model. So the others decide. It is None if they make no save here.
         """
         ring, own = self.collectives._set_up.ring, str(path)
+        if self.skips_an_old_save(own):
+            return None
         copied_at = (ring and ring._core.collective_place()[1]) or 0
         is_repeat = bool(copied_at) and os.path.exists(own)
         try:
@@ -109,7 +117,9 @@ class Job:
                     "restarts"
                 ) from error
             calls = {}
-        is_alone = is_repeat and len(calls) < min(2, len(ring.members if ring else ()))
+        # One that replays hears a save that the others made without it, and must hear the rest.
+        is_unanswered = not calls.keys() - {self.collectives.name}
+        is_alone = is_repeat and is_unanswered and len(calls) < len(ring.members if ring else ())
         agreed = None if is_alone else most_trusted([*calls.values()])
         if agreed != own:
             logger.warning(
@@ -118,6 +128,16 @@ class Job:
                 *(self.collectives.name, path, f"save {agreed}" if agreed else "do not"),
             )
         return agreed
+
+    @property
+    def ends_an_old_epoch(self) -> bool:
+        """Whether a copy has taken this worker past the epoch that its script is now ending."""
+        return self.collectives._astray is not None
+
+    def skips_an_old_save(self, path: object) -> bool:
+        if why := self.collectives._astray:
+            logger.warning("%s. The others have saved that epoch, so it skips %s", why, path)
+        return bool(why)
 
     def writes(self) -> bool:
         """All workers call it, and it is True on one: the leader, unless that has died since the
@@ -162,7 +182,7 @@ class Job:
     def _finish(self) -> None:
         assert self.model is not None
         self.before_finishing()
-        if self._result_round == self.round:
+        if self._result_round == self.round and self.can_vouch and not watch.is_passed_over:
             self.model.collectives.declare_result()
         self.model.collectives.finish()
 
@@ -189,6 +209,19 @@ class Job:
         before = self._missing[1] if self._missing[0] == step else set()
         self._missing = (step, before | set(range(size)).difference(there))
         return [rank for rank in range(size) if rank not in self._missing[1]]
+
+    def sharers(self) -> list[int]:
+        """The ranks among which a script's own evaluation is cut. All know them with no call,
+        which a script that looks at a loader on one worker could not make."""
+        ranks, model = range(dist.get_world_size()), self.model
+        if model is None or (step := model.last_step) is None:
+            return [*ranks]
+        there = {*map(rank_in, (*step.members, *step.skipped))}
+        before = self._missing[1] if self._missing[0] == model.step else set()
+        if None not in there:  # Other names do not tell the rank.
+            before = before | {*ranks}.difference(there)
+        self._missing = (model.step, before)
+        return [rank for rank in ranks if rank not in before] or [*ranks]
 
     def gather_tensors(self, own: torch.Tensor, what: str = "tensors") -> list[torch.Tensor]:
         return [part.to(own.device) for part in self.gather(portable(own), what).values()]

@@ -22,8 +22,9 @@ from torchmetrics import Metric
 from ringsum import ending
 from ringsum.integrations.fabric import STATE_KEY, Following
 from ringsum.integrations.job import Job, overriding, received, sendable
+from ringsum.integrations.left_to_rank_0 import watch, watched
 from ringsum.integrations.lightning_checkpoints import Keeper, Requeuing
-from ringsum.integrations.lightning_evaluation import share_among_the_living
+from ringsum.integrations.lightning_evaluation import ignore_partial_scores, share_among_the_living
 from ringsum.integrations.lightning_names import fabric, pl
 from ringsum.torch import DataParallel, Unsupported
 from ringsum.torch.loader import EndlessLoader
@@ -80,7 +81,7 @@ class RingsumStrategy(Following, pl.strategies.DDPStrategy):
             return bool(self.global_rank == 0)
         if not (is_zero := self._job.writes_unasked()) and not _is_lightning_asking():
             # The job then succeeds only if the worker that was told otherwise finishes.
-            self._job.before_finishing = self._job.withdraw_result
+            self._job.can_vouch = False
         return is_zero
 
     @property
@@ -92,8 +93,12 @@ class RingsumStrategy(Following, pl.strategies.DDPStrategy):
         if self._has_trained and not _is_lightning_asking():
             state = self._trainer().state
             if state.stopped or state.fn == TrainerFn.FITTING:
-                self._job.before_finishing = self._job.withdraw_result
+                self._job.can_vouch = False
         return super().global_rank  # type: ignore[no-any-return]
+
+    @property
+    def local_rank(self) -> int:
+        return watched(super().local_rank) if self._has_trained else super().local_rank  # type: ignore[no-any-return]
 
     def setup_environment(self) -> None:
         super().setup_environment()
@@ -141,6 +146,7 @@ class RingsumStrategy(Following, pl.strategies.DDPStrategy):
                 if isinstance(each, ModelCheckpoint):
                     Keeper(each, self._job)
             Requeuing(trainer, self._job)
+            ignore_partial_scores(trainer, self._job)
             # Lightning would take a batch ahead from a loader that has no length.
             fetcher = pl.loops.fetchers._PrefetchDataFetcher(prefetch_batches=0)
             with overriding(pl.loops.fit_loop, _select_data_fetcher=lambda *_: fetcher):
@@ -269,6 +275,7 @@ class RingsumStrategy(Following, pl.strategies.DDPStrategy):
     def teardown(self) -> None:
         self.model = self.lightning_module
         super().teardown()
+        self._watch_rank_zero_only()  # An evaluation has set it afresh.
 
     def _trainer(self) -> pl.Trainer:
         assert self.lightning_module is not None
@@ -309,7 +316,17 @@ class RingsumStrategy(Following, pl.strategies.DDPStrategy):
         assert self._loader is not None
         self._loader.warn_of_samples_left()
         self._has_trained = True
+        trainer = self._trainer()
+        watch.begin()
+        watch.is_in_framework = partial(_is_in_lightning, trainer.lightning_module)
+        vars(trainer)["save_checkpoint"] = watch.excusing()(trainer.save_checkpoint)
+        self._watch_rank_zero_only()
         usual()
+
+    def _watch_rank_zero_only(self) -> None:
+        if self._has_trained:
+            decorator = pl.utilities.rank_zero_only
+            decorator.rank = watched(decorator.rank)
 
     def _advance(self, usual: Callable[[Any], None], fetcher: Any) -> None:
         """Makes one batch."""
@@ -462,6 +479,7 @@ class _Callbacks:
         return {
             "extra batches": self.extra_batches,
             "scores": sendable({key: scores[key] for key in self._monitored() if key in scores}),
+            "partial scores": sorted(self._trainer.strategy._job.partial_scores),
             "states": sendable(states),
             "added": sendable({key: each for key, each in checkpoint.items() if key not in usual}),
             "weights": sendable(
@@ -480,6 +498,7 @@ class _Callbacks:
 
     def load_state_dict(self, saved: Mapping[str, Any]) -> None:
         self.extra_batches = saved["extra batches"]
+        self._trainer.strategy._job.partial_scores = {*saved["partial scores"]}
         # Its own are of validations that the job has since repeated.
         device = self._trainer.strategy.root_device
         self._trainer._logger_connector._callback_metrics = {
@@ -549,6 +568,12 @@ def _keep_log_folders(trainer: pl.Trainer, job: Job) -> None:
 def _gather_metric(state: torch.Tensor, group: Any = None) -> list[torch.Tensor]:
     """For TorchMetrics, whose own needs every rank. A plain function, since metrics are pickled."""
     return (_jobs[0] if _jobs else Job(None)).gather_tensors(state, "a metric's states")
+
+
+def _is_in_lightning(module: pl.LightningModule) -> bool:
+    """The hooks at the end of training are the script's."""
+    is_running = module.trainer.state.status == pl.trainer.states.TrainerStatus.RUNNING
+    return is_running and module._current_fx_name not in ("on_train_end", "on_fit_end")
 
 
 def _is_lightning_asking() -> bool:

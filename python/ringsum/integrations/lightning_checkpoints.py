@@ -1,5 +1,6 @@
 """Every worker's `ModelCheckpoint` has the same record, which names only confirmed files."""
 
+import math
 import os
 import shutil
 import signal
@@ -7,6 +8,8 @@ from collections import ChainMap
 from collections.abc import Callable
 from functools import partial
 from typing import Any
+
+import torch
 
 from ringsum.integrations.job import Job, overriding, portable
 from ringsum.integrations.lightning_names import fabric, pl
@@ -61,14 +64,33 @@ class Keeper:
         with overriding(callback, best_k_models=callback.best_k_models | {worst: own_worst}):
             return usual(trainer, own)
 
-    def _save_best(self, usual: Callable[..., None], *args: Any) -> None:
+    def _save_best(self, usual: Callable[..., None], trainer: pl.Trainer, *args: Any) -> None:
+        """A partial score cannot be ranked. Its model is still saved, or a job that has lost a rank
+        for good would never save again."""
         callback = self._callback
+        if callback.monitor in self._job.partial_scores and callback.save_top_k not in (0, -1):
+            return callback._save_checkpoint(trainer, self._unranked)  # type: ignore[no-any-return]
         before = dict(callback.best_k_models)
-        self._undoing_on_failure(usual, *args)
+        if callback.monitor in self._job.partial_scores:  # All are kept, so it goes in last place.
+            worst = torch.tensor(math.inf if callback.mode == "min" else -math.inf)
+            name = partial(callback._get_metric_interpolated_filepath_name, args[0], trainer)
+            args = (args[0] | {callback.monitor: worst},)
+            with overriding(callback, _get_metric_interpolated_filepath_name=lambda *_: name()):
+                return self._undoing_on_failure(usual, trainer, *args)
+        self._undoing_on_failure(usual, trainer, *args)
+        is_ranked = any(each is not before.get(at) for at, each in callback.best_k_models.items())
+        if is_ranked and callback.file_exists(self._unranked, trainer):
+            callback._remove_checkpoint(trainer, self._unranked)  # It is now the older one.
         own = self._own.get(callback.monitor)
         for path, score in callback.best_k_models.items():
             if score is not before.get(path) and own is not None and not own.isnan():
                 self._own_bests[path] = score, own
+
+    @property
+    def _unranked(self) -> str:
+        callback = self._callback
+        name = "unranked-weights" if callback.save_weights_only else "unranked"
+        return os.path.join(str(callback.dirpath), f"{name}{callback.FILE_EXTENSION}")
 
     def _save_last(self, usual: Callable[..., None], trainer: pl.Trainer, *args: Any) -> None:
         self._undoing_on_failure(usual, trainer, *args)

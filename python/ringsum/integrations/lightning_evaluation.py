@@ -1,7 +1,6 @@
 """Lightning's validation, test and prediction cover every sample, whichever workers are gone."""
 
 import logging
-import math
 from collections.abc import Callable, Container, Iterable, Iterator, Sequence
 from contextlib import AbstractContextManager, ExitStack, contextmanager, suppress
 from functools import partial
@@ -12,6 +11,8 @@ import torch.distributed as dist
 from torch.utils import data
 
 from ringsum.errors import WorkerMissing
+from ringsum.integrations import shares
+from ringsum.integrations.fabric import KNOWN_ORDERS
 from ringsum.integrations.job import Job, overriding
 from ringsum.integrations.lightning_names import fabric, pl
 from ringsum.torch.reading import is_stream
@@ -20,19 +21,42 @@ logger = logging.getLogger("ringsum")
 
 _Unrepeated = pl.overrides.distributed.UnrepeatedDistributedSampler
 _KNOWN_ORDERS = (
-    data.DistributedSampler.__iter__,
-    fabric.utilities.distributed.DistributedSamplerWrapper.__iter__,
+    *KNOWN_ORDERS,
     _Unrepeated.__iter__,
     pl.overrides.distributed.UnrepeatedDistributedSamplerWrapper.__iter__,
 )
-"""These look at the sampler's rank and size in each pass."""
 _SIZES = ("num_replicas", "world_size")
+_UNCUT = (
+    "ranks {} are gone, and the others cannot read their samples from a stream or a sampler that "
+    "has fixed its part. Give the evaluation a plain DataLoader"
+)
 
 
 def share_among_the_living(trainer: pl.Trainer, job: Job) -> None:
     for loop in trainer.fit_loop.epoch_loop.val_loop, trainer.validate_loop, trainer.test_loop:
         vars(loop)["run"] = partial(_evaluate, job, loop)
     vars(trainer.predict_loop)["run"] = partial(_predict, job, trainer.predict_loop)
+
+
+def ignore_partial_scores(trainer: pl.Trainer, job: Job) -> None:
+    """In early stopping and in the schedulers. `Keeper` does so for checkpoints."""
+
+    def check(stopping: Any, *args: Any) -> None:
+        if stopping.monitor not in job.partial_scores:
+            type(stopping)._run_early_stopping_check(stopping, *args)
+
+    def update(usual: Callable[..., None], *args: Any, **kwargs: Any) -> None:
+        configs = trainer.lr_scheduler_configs
+        whole = [
+            x for x in configs if not (x.reduce_on_plateau and x.monitor in job.partial_scores)
+        ]
+        with overriding(trainer.strategy, lr_scheduler_configs=whole):
+            usual(*args, **kwargs)
+
+    for each in trainer.early_stopping_callbacks:
+        vars(each)["_run_early_stopping_check"] = partial(check, each)
+    loop: Any = trainer.fit_loop.epoch_loop
+    loop._update_learning_rates = partial(update, loop._update_learning_rates)
 
 
 def _evaluate(job: Job, loop: Any) -> Any:
@@ -63,6 +87,8 @@ class _Pass(ExitStack):
         self._loaders: list[Any] = []
         self._movable: dict[int, Any] = {}
         """Those that can be cut anew, by index."""
+        self._uncut: dict[int, Any] = {}
+        """Those that cannot, and lack the samples of ranks that are gone."""
         self._wrap(loop, "setup_data", self._share)
 
     def _wrap(self, owner: object, name: str, method: Callable[..., Any]) -> None:
@@ -130,17 +156,11 @@ class _Pass(ExitStack):
 
     def _check_can_cover(self, ranks: Sequence[int], covered: Container[int]) -> None:
         gone = sorted({*range(dist.get_world_size())} - {*ranks})
-        fixed = (each for at, each in enumerate(self._loaders) if at not in covered)
-        if not gone or all(map(_is_whole, fixed)):
-            return
-        why = (
-            f"ranks {gone} are gone, and the others cannot read their samples from a stream or "
-            "a sampler that has fixed its part. Give the evaluation a plain DataLoader"
-        )
-        if self._loop.trainer.state.fn != pl.trainer.states.TrainerFn.FITTING:
+        fixed = {at: each for at, each in enumerate(self._loaders) if at not in covered}
+        self._uncut = {at: each for at, each in fixed.items() if gone and not _is_whole(each)}
+        if self._uncut and self._loop.trainer.state.fn != pl.trainer.states.TrainerFn.FITTING:
             names = tuple(f"w{rank}" for rank in gone)
-            raise WorkerMissing(f"{why}, or run it as a job of its own", names)
-        logger.warning("this validation is partial: %s", why)
+            raise WorkerMissing(f"{_UNCUT.format(gone)}, or run it as a job of its own", names)
 
 
 class _Evaluation(_Pass):
@@ -152,7 +172,83 @@ class _Evaluation(_Pass):
         self.lost: list[int] = []
         self._wrap(loop, "on_run_end", self._check)
         # By then the last reduction has been made.
-        self._wrap(loop.trainer._logger_connector, "log_eval_end_metrics", self._check)
+        self._wrap(loop.trainer._logger_connector, "log_eval_end_metrics", self._judge)
+        self._wrap(loop, "_evaluation_step", self._step)
+        self._wrap(loop, "_store_dataloader_outputs", self._end_loader)
+        self._readable: set[int] = set()
+        """Those of `_uncut` from which any worker can read any rank's samples."""
+        self._covered: set[int] = set()
+        self._last: tuple[int, int] | None = None
+        """The indexes of the last batch and its loader."""
+        self._has_called = False
+
+    def _share(self, set_up: Callable[[], None]) -> None:
+        """A loader can be read for others if each worker finds the next one's first batch in it."""
+        super()._share(set_up)
+        if not self._uncut:
+            return
+        own, ranks = dist.get_rank(), self._ranks
+        others = [ranks[ranks.index(own) - 1] if own in ranks else own, self._gone()[0]]
+        firsts = {
+            index: [shares.first_batch_as(rank, loader) for rank in (own, *others)]
+            for index, loader in self._uncut.items()
+        }
+        parts = self._job.gather(firsts, "evaluators' first batches").values()
+        for index in self._uncut if parts else ():
+            owns, neighbours, lost = zip(*(part[index] for part in parts), strict=True)
+            if None in owns or owns != (*neighbours[1:], neighbours[0]):
+                continue
+            if len(owns) > 1 and len({*owns, *lost}) == 1:
+                self._covered.add(index)  # Every worker has all of it.
+            elif len({*lost}) == 1 and lost[0] not in (None, *owns):
+                self._readable.add(index)
+
+    def _gone(self) -> list[int]:
+        return sorted({*range(dist.get_world_size())} - {*self._ranks})
+
+    def _step(self, usual: Callable[..., None], batch: Any, at: int, index: int, rest: Any) -> None:
+        place = self._job.collectives._locate()
+        usual(batch, at, index, rest)
+        self._has_called |= self._job.collectives._locate() != place
+        self._last = at, index
+
+    def _end_loader(self, usual: Callable[[], None]) -> None:
+        """The workers take the batches of those that are gone in turn. Some get one fewer, which
+        a step that makes collective calls could not stand."""
+        at, index = self._last or (0, -1)
+        if index in self._readable and not self._has_called and dist.get_rank() in self._ranks:
+            limit, loader = self._limit, self._uncut[index]
+            count = (
+                None if limit == 1 and isinstance(limit, float) else self._loop.max_batches[index]
+            )
+            lost = (x for rank in self._gone() for x in islice(shares.read_as(rank, loader), count))
+            own = islice(lost, self._ranks.index(dist.get_rank()), None, len(self._ranks))
+            for number, batch in enumerate(own, at + 1):
+                self._loop._evaluation_step(batch, number, index, None)
+            self._covered.add(index)
+        self._last, self._has_called = None, False
+        usual()
+
+    def _judge(self, usual: Callable[..., None], *args: Any) -> None:
+        """Marks the scores of a validation that lacks samples, so that they decide nothing."""
+        trainer, job = self._loop.trainer, self._job
+        short = {*self._uncut} - self._covered
+        if self._uncut:
+            short = short.union(*job.gather(short, "loaders that lack samples").values())
+        self._check(usual, *args)
+        if self.lost or trainer.state.fn != pl.trainer.states.TrainerFn.FITTING:
+            return
+        logged = self._loop._results.values()
+        job.partial_scores -= _names(logged)
+        if short:
+            names = _names(each for each in logged if each.meta.dataloader_idx in (None, *short))
+            job.partial_scores |= names
+            monitored = (getattr(each, "monitor", None) for each in trainer.checkpoint_callbacks)
+            report = logger.warning if names.isdisjoint(monitored) else job.collectives.doubt
+            report(
+                "this validation is partial, so its scores choose no best checkpoint, stop nothing "
+                f"and lower no rate: {_UNCUT.format(self._gone())}"
+            )
 
     def _check(self, usual: Callable[..., Any], *args: Any) -> Any:
         if not self.lost:
@@ -222,6 +318,17 @@ class _Prediction(_Pass):
                 loop._predict_step(batch, loop.max_batches[index] - 1, index, None)
 
 
+def _names(logged: Iterable[Any]) -> set[str]:
+    """Those under which Lightning may offer the values to callbacks."""
+    return {
+        name + suffix
+        for meta in (each.meta for each in logged)
+        for name in (meta.name, meta.forked_name(on_step=False))
+        for suffix in ("", f"/dataloader_idx_{meta.dataloader_idx}")
+        if not suffix or meta.add_dataloader_idx
+    }
+
+
 def _sampler(loader: Any) -> Any:
     """The one that decides a DataLoader's samples, if that is known."""
     if not isinstance(loader, data.DataLoader) or is_stream(loader):
@@ -280,11 +387,8 @@ def _is_whole(loader: Any) -> bool:
 
 @contextmanager
 def _moved(sampler: Any, rank: int, size: int) -> Iterator[None]:
-    samples = len(sampler.dataset)
+    samples, values = len(sampler.dataset), shares.cut(sampler, rank, size)
     if isinstance(sampler, _Unrepeated):
-        own, total = len(range(rank, samples, size)), samples
-    else:
-        own = samples // size if sampler.drop_last else math.ceil(samples / size)
-        total = own * size
-    with overriding(sampler, rank=rank, num_replicas=size, num_samples=own, total_size=total):
+        values |= {"num_samples": len(range(rank, samples, size)), "total_size": samples}
+    with overriding(sampler, **values):
         yield

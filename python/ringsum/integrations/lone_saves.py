@@ -12,6 +12,7 @@ import os
 import re
 import secrets
 import shutil
+import tempfile
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
@@ -22,7 +23,7 @@ from typing import NamedTuple
 import torch
 from torch.optim import Optimizer
 
-from ringsum.drafts import _sync
+from ringsum.drafts import _sync, save_alone
 from ringsum.errors import CallMismatch, CollectiveTimeout, Error, SaveFailed, Unfinished
 from ringsum.integrations.folders import alone, link_or_copy
 from ringsum.integrations.job import Job
@@ -81,6 +82,8 @@ class LoneSaves:
     def save(self, write: Callable[[str], object], folder: str | os.PathLike[str]) -> bool:
         """`write` fills a draft, whose entries go into `folder`. It is True on a writer."""
         job, key = self._job, os.path.abspath(folder)
+        if job.skips_an_old_save(folder):
+            return False
         last = self._turns.get(key)
         call = last.call + 2 if last and last.round == job.round else 0
         turn = self._turns[key] = Turn(self._run, job.round, call)
@@ -240,6 +243,16 @@ def write_into(folder: Path, turn: Turn, write: Callable[[str], object]) -> bool
         raise
     finally:
         shutil.rmtree(attempt, ignore_errors=True)
+
+
+def replace_files(folder: str, write: Callable[[str], object]) -> None:
+    """By one worker. Each small file that `write` leaves in a scratch folder goes in whole."""
+    with tempfile.TemporaryDirectory(prefix="ringsum-") as scratch:
+        write(scratch)
+        for name in sorted(os.listdir(scratch)):
+            source = Path(scratch, name)
+            copy = partial(shutil.copytree if source.is_dir() else shutil.copyfile, source)
+            save_alone(copy, os.path.join(folder, name))
 
 
 def _switch_shards(index: Path, folder: Path) -> None:

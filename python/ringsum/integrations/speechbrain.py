@@ -27,6 +27,7 @@ from speechbrain.nnet.schedulers import NoamScheduler
 from speechbrain.processing.features import InputNormalization
 from speechbrain.utils import checkpoints, distributed
 from speechbrain.utils.epoch_loop import EpochCounter
+from speechbrain.utils.logger import MultiProcessLoggerAdapter
 from speechbrain.utils.train_logger import TrainLogger
 from torch.nn.modules.batchnorm import _BatchNorm
 from torch.utils.data import DataLoader
@@ -34,6 +35,7 @@ from torch.utils.data import DataLoader
 from ringsum import drafts
 from ringsum.errors import BadInput
 from ringsum.integrations.job import Job, Registered, overriding, start_backend_early
+from ringsum.integrations.left_to_rank_0 import watch, watching
 from ringsum.torch import Loader, Unsupported
 
 start_backend_early()  # Recipes prepare their data with run_on_main, before they make a Brain.
@@ -80,6 +82,15 @@ class Brain(sb.Brain):
             )
         self._epochs, self._plain_loader = epoch_counter, train_set
         super().fit(self._following(epoch_counter), train_set, *args, **kwargs)
+        watch.begin()
+        distributed.get_rank = watching(distributed.get_rank)
+        MultiProcessLoggerAdapter.log = watch.excusing()(MultiProcessLoggerAdapter.log)
+
+    @watch.excusing()
+    def evaluate(self, *args: Any, **kwargs: Any) -> Any:
+        """A recipe writes its test's results in `on_stage_end`, and often on rank 0 alone."""
+        with overriding(self, on_stage_end=watch.excusing(False)(self.on_stage_end)):
+            return super().evaluate(*args, **kwargs)
 
     def make_dataloader(
         self, dataset: Any, stage: Any, ckpt_prefix: Any = "dataloader-", **settings: Any
@@ -212,6 +223,7 @@ class Brain(sb.Brain):
         with self._job.over_present():
             return bool(self._job.collectives.broadcast_object(is_time, what="whether to save"))
 
+    @watch.excusing()
     def _log(self, usual: Callable[..., Any], /, *args: Any, **kwargs: Any) -> Any:
         result = None
         if self._job.writes():
@@ -221,6 +233,7 @@ class Brain(sb.Brain):
             self._job.collectives.barrier()  # The recipe may go on to read the log.
         return result
 
+    @watch.excusing()
     def _save(
         self,
         usual: Callable[..., Any],
@@ -267,6 +280,7 @@ class Brain(sb.Brain):
         files = {key: path / file for key, file in value["files"].items()}
         return checkpoints.Checkpoint(path, value["meta"], files)
 
+    @watch.excusing()
     def _delete(self, usual: Callable[..., Any], /, **choice: Any) -> None:
         """One worker lists what is to go, and nothing goes until all have agreed on those names."""
 

@@ -6,6 +6,7 @@ import json
 import logging
 import os
 import re
+import shutil
 import sys
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import AbstractContextManager, ExitStack
@@ -44,6 +45,7 @@ from ringsum.integrations.accelerate import (
     check_buffers,
     let_save_pretrained,
     unprepared,
+    watch_ranks,
 )
 from ringsum.integrations.job import (
     Job,
@@ -53,7 +55,8 @@ from ringsum.integrations.job import (
     sendable,
     start_backend_early,
 )
-from ringsum.integrations.lone_saves import LoneSaves
+from ringsum.integrations.left_to_rank_0 import watch, watched
+from ringsum.integrations.lone_saves import LoneSaves, replace_files
 from ringsum.torch import Unsupported
 from ringsum.torch.loader import EndlessLoader
 from ringsum.torch.prefetch import loading_settings
@@ -111,6 +114,7 @@ class Trainer(transformers.Trainer):
     _loss_before: Any = 0.0
     """The loss since the last log, as it was before this step."""
 
+    @watch.excusing()
     def __init__(
         self,
         *args: Any,
@@ -150,9 +154,21 @@ class Trainer(transformers.Trainer):
 
     def is_world_process_zero(self) -> bool:
         """Once training has ended, a script's last save under it does not need rank 0 alive."""
-        if self._has_trained:
-            return self._job.writes_unasked()
-        return bool(super().is_world_process_zero())
+        if not self._has_trained:
+            return bool(super().is_world_process_zero())
+        if not (is_zero := self._job.writes_unasked()):
+            watch.note()
+        return is_zero
+
+    @watch.excusing()
+    def evaluate(self, *args: Any, **kwargs: Any) -> Any:
+        return super().evaluate(*args, **kwargs)
+
+    @watch.excusing()
+    def predict(self, *args: Any, **kwargs: Any) -> Any:
+        return super().predict(*args, **kwargs)
+
+    log_metrics = watch.excusing()(transformers.Trainer.log_metrics)
 
     def _following(self, usual: Callable[[], Any]) -> Any:
         if self._loader is not None:
@@ -278,6 +294,7 @@ class Trainer(transformers.Trainer):
         self._job.note_writer(self._job.collectives.members[0])
         self.current_flos = 0
 
+    @watch.excusing()
     def save_model(self, output_dir: str | None = None, _internal_call: bool = False) -> None:
         """On every worker, or on rank 0 alone."""
         usual = super().save_model
@@ -293,10 +310,27 @@ class Trainer(transformers.Trainer):
             self._as_writer(lambda: writes, self.push_to_hub, **options)
 
     def save_state(self) -> None:
-        self._as_writer(self._job.writes_unasked, super().save_state)
+        self._save_small_files(super().save_state)
 
     def save_metrics(self, *args: Any, **kwargs: Any) -> None:
-        self._as_writer(self._job.writes_unasked, super().save_metrics, *args, **kwargs)
+        self._save_small_files(partial(super().save_metrics, *args, **kwargs), "all_results.json")
+
+    def _save_small_files(self, usual: Callable[[], None], *updated: str) -> None:
+        """Each is whole or untouched. After training, the job needs their writer to finish."""
+        folder = self.args.output_dir
+
+        def write(scratch: str) -> None:
+            for name in updated:
+                if os.path.exists(old := os.path.join(folder, name)):
+                    shutil.copy(old, scratch)
+            with overriding(self.args, output_dir=scratch):
+                self._as_writer(lambda: True, usual)
+
+        if self._job.writes_unasked():
+            with watch.excusing():
+                replace_files(folder, write)
+        elif self._has_trained:
+            watch.note()
 
     def _as_writer(self, writes: Callable[[], bool], method: Any, *args: Any, **kwargs: Any) -> Any:
         """What is written under `is_world_process_zero` does not need rank 0 alive."""
@@ -594,6 +628,9 @@ class _Follower(transformers.TrainerCallback):
         self._trainer._keep_only_the_best()
         self._trainer._has_trained = True
         state.is_world_process_zero = self._trainer.is_world_process_zero()
+        watch.begin()
+        watch_ranks(self._trainer.accelerator)
+        args.local_rank = watched(args.local_rank)
         # Only the worker that the script's own last files are left to can vouch for the job.
         if state.is_world_process_zero and self._trainer._saved_step == state.global_step:
             self._trainer._job.declare_at_end()

@@ -1,0 +1,73 @@
+"""A framework's last save is the job's result, unless the script then leaves work to rank 0.
+
+The other workers never see that work. All they see is the script's test of their rank. So once
+the framework has finished, a worker that such a test sends another way than rank 0 no longer
+vouches for the job. This can only fail a job that has lost rank 0, and never excuses one.
+"""
+
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from functools import wraps
+from typing import Any
+
+import torch.distributed as dist
+
+
+class Watch:
+    """One for the process, as the frameworks' ranks are."""
+
+    def __init__(self) -> None:
+        self.is_passed_over = False
+        self.is_in_framework: Callable[[], bool] = lambda: False
+        self._is_excused = self._has_begun = False
+
+    def begin(self) -> None:
+        self.is_passed_over = False
+        if not self._has_begun:
+            self._has_begun = True
+            dist.get_rank = watching(dist.get_rank)
+
+    def note(self) -> None:
+        """The script has been told that this worker is not the one to write."""
+        self.is_passed_over |= not (self._is_excused or self.is_in_framework())
+
+    @contextmanager
+    def excusing(self, applies: bool = True) -> Iterator[None]:
+        """Around the framework's own tests, which choose who prints. It is also a decorator."""
+        before, self._is_excused = self._is_excused, applies
+        try:
+            yield
+        finally:
+            self._is_excused = before
+
+
+watch = Watch()
+
+
+def _noting(test: Any) -> Callable[..., bool]:
+    def noted(rank: int, *other: Any) -> bool:
+        if (answer := test(rank, *other)) != test(0, *other):
+            watch.note()
+        return answer
+
+    return noted
+
+
+class Rank(int):
+    """It is saved and copied as a plain number."""
+
+    __eq__, __ne__, __bool__ = map(_noting, (int.__eq__, int.__ne__, int.__bool__))
+    __lt__, __le__ = map(_noting, (int.__lt__, int.__le__))
+    __gt__, __ge__ = map(_noting, (int.__gt__, int.__ge__))
+    __hash__ = int.__hash__
+
+    def __reduce_ex__(self, _: Any) -> Any:
+        return int, (int(self),)
+
+
+def watched(rank: Any) -> Any:
+    return Rank(rank) if type(rank) is int and rank > 0 else rank
+
+
+def watching(get_rank: Callable[..., Any]) -> Callable[..., Any]:
+    return wraps(get_rank)(lambda *args, **kwargs: watched(get_rank(*args, **kwargs)))

@@ -1,0 +1,115 @@
+"""Has an evaluation's loader give other samples than its rank's own."""
+
+import copy
+import math
+import os
+import zlib
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack, contextmanager
+from itertools import islice
+from typing import Any
+
+import torch
+import torch.distributed as dist
+from torch.utils._pytree import tree_leaves
+
+from ringsum.integrations.job import Job, overriding, portable
+from ringsum.settings import _LAUNCHERS
+from ringsum.torch.reading import ranked_layers
+
+
+class Recut:
+    """For a loader that the script loops over itself. Each pass that is an evaluation's is cut
+    among the workers of the last step. So is its `len()`, from then on."""
+
+    def __init__(self, job: Job, sampler: Any) -> None:
+        self._job, self._sampler = job, sampler
+        self._usual: dict[str, int] = {}
+        self._was_evaluation = False
+        self.ranks: list[int] = []
+        """Those among which it was cut last."""
+
+    def __reduce__(self) -> Any:
+        return type(None), ()
+
+    def update(self, *, is_pass: bool) -> None:
+        is_evaluation = not self._job.is_training() or (self._was_evaluation and not is_pass)
+        self._was_evaluation = is_evaluation
+        vars(self._sampler).update(self._usual)
+        if not is_evaluation:
+            self.ranks = []
+            return
+        self.ranks = ranks = self._job.sharers()
+        sampler = self._sampler
+        # Any other worker only listens, and must make as many calls as these do.
+        place = ranks.index(dist.get_rank()) if dist.get_rank() in ranks else 0
+        if len(ranks) < dist.get_world_size():
+            values = cut(sampler, place, len(ranks))
+            self._usual = {name: getattr(sampler, name) for name in values}
+            vars(sampler).update(values)
+
+
+def recut_in_each_pass(kind: Any) -> None:
+    """For a framework's class of loaders. It affects those that are given a `_recut`."""
+
+    def updating(usual: Callable[[Any], Any], is_pass: bool) -> Callable[[Any], Any]:
+        def method(loader: Any) -> Any:
+            if recut := vars(loader).get("_recut"):
+                recut.update(is_pass=is_pass)
+            return usual(loader)
+
+        return method
+
+    kind.__iter__, kind.__len__ = updating(kind.__iter__, True), updating(kind.__len__, False)
+
+
+def cut(sampler: Any, rank: int, size: int) -> dict[str, int]:
+    """The attributes with which a DistributedSampler, or Accelerate's shard, gives that part."""
+    if hasattr(sampler, "process_index"):
+        return {"process_index": rank, "num_processes": size}
+    samples = len(sampler.dataset)
+    own = samples // size if sampler.drop_last else math.ceil(samples / size)
+    return {"rank": rank, "num_replicas": size, "num_samples": own, "total_size": own * size}
+
+
+def read_as(rank: int, loader: Any) -> Iterator[Any]:
+    """That rank's batches, if the loader looks up its rank in each pass."""
+    loader = copy.copy(loader)
+    vars(loader).update(persistent_workers=False, _iterator=None)  # They know their own rank.
+    with _as(rank, loader):
+        batches = iter(loader)
+    while True:
+        with _as(rank, loader):
+            batch = [*islice(batches, 1)]
+        if not batch:
+            return
+        yield batch[0]
+
+
+def first_batch_as(rank: int, loader: Any) -> int | None:
+    """A digest of it. None if there is none, or the loader cannot stand being told so."""
+    try:
+        with torch.random.fork_rng(devices=[]):
+            return zlib.crc32(b"".join(map(_bytes, tree_leaves(next(read_as(rank, loader))))))
+    except Exception:
+        return None
+
+
+def _bytes(leaf: Any) -> bytes:
+    if isinstance(leaf, torch.Tensor):
+        return portable(leaf).reshape(-1).view(torch.uint8).numpy().tobytes()
+    return leaf.tobytes() if hasattr(leaf, "tobytes") else repr(leaf).encode()
+
+
+@contextmanager
+def _as(rank: int, loader: Any) -> Iterator[None]:
+    own = dist.get_rank()
+    with ExitStack() as stack:
+        for layer, name in ranked_layers(loader):
+            if vars(layer).get(name) == own:
+                stack.enter_context(overriding(layer, **{name: rank}))
+        stack.enter_context(overriding(dist, get_rank=lambda *_, **__: rank))
+        for name in (name for name, _ in _LAUNCHERS if os.environ.get(name) == str(own)):
+            stack.callback(os.environ.__setitem__, name, str(own))
+            os.environ[name] = str(rank)
+        yield

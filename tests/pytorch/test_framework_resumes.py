@@ -1,0 +1,32 @@
+"""Every integration stops at a SIGTERM, resumes, and then takes back a worker that it lost."""
+
+from types import SimpleNamespace
+
+import pytest
+from ringsum.integrations.job import Job
+from test_lost_writers import check
+
+
+@pytest.mark.parametrize(
+    "framework", ["accelerate", "fabric", "lightning", "speechbrain", "transformers"]
+)
+def test_a_preempted_job_resumes_on_as_many_or_more_and_survives_rank_0(tmp_path, framework):
+    check("framework_resumes.py", tmp_path, "resumes", framework)
+
+
+@pytest.mark.parametrize("framework", ["accelerate", "fabric"])
+def test_a_worker_with_a_later_epochs_copy_skips_its_old_epochs_save(tmp_path, framework):
+    check("framework_resumes.py", tmp_path, "copy_from_a_later_epoch", framework)
+
+
+@pytest.mark.parametrize(("caller", "follows"), [("w1", True), ("w0", False)])
+def test_a_worker_that_replays_follows_a_save_that_one_other_made(tmp_path, caller, follows):
+    """w0 has restarted, and the file exists. It skips the save only if nobody else made it."""
+    core = SimpleNamespace(collective_place=lambda: (9, 7, "w1"))
+    (job := Job.__new__(Job)).collectives = SimpleNamespace(
+        name="w0",
+        _astray=None,
+        _set_up=SimpleNamespace(ring=SimpleNamespace(_core=core, members=("w0", "w1"))),
+        gather_objects=lambda *_, **__: {caller: (0, str(tmp_path))},
+    )
+    assert job.agree_on_path(tmp_path) == (str(tmp_path) if follows else None)

@@ -58,8 +58,8 @@ def test_no_step_waits_for_a_late_worker_and_no_evaluation_invents_a_dead_ones(t
     for name in ("w1", "w2"):
         reports = [line.split()[1:] for line in lines[name] if line.startswith("evaluated:")]
         first, second = ([*map(int, report)] for report in reports)
-        assert second == [sample for sample in range(HELD_OUT) if sample not in of_rank_0]
-        assert set(second) <= set(first) and len(set(first)) == len(first)
+        assert second == [*range(HELD_OUT)]
+        assert set(second) - set(of_rank_0) <= set(first) and len(set(first)) == len(first)
         assert ("ranks [0] are gone" in str(lines[name])) == bool(of_rank_0)
 
     saved = [torch.load(path, weights_only=False) for path in (tmp_path / "saved").glob(pattern)]

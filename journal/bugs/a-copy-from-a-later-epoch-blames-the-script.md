@@ -1,15 +1,27 @@
 # After a copy from a later epoch, a save ends the worker and blames the script
 
-**How it showed.** Twice in the second check of the promises, under Accelerate (seed 1541340) and Fabric (1541344), both with `history=0`.
-Every worker saves `step-{model.step}` at each epoch's end. One was frozen, was given a copy from a later epoch, and raised `Unsupported`:
-"w1 saves step-73, and the others do not. Save on every worker ... at steps that depend on model.step". The script does just that.
-The others went on, and no checkpoint was harmed.
+**Fixed.** **Open** for a gather or a scheduler at that epoch's end, where the worker truthfully asks for a restart.
 
-**Cause.** The worker ends its old epoch alone, and so saves where the others do not. `agree_on_path` excuses that `CallMismatch` only
-if the path exists already, and a name made from the copy's step does not. This is from the records and the code, and was not reproduced at will.
+## How it showed
 
-**Fix.** **Open.** None has been tried. A restart brings the worker back.
+Twice in the second check of the promises, under Accelerate and Fabric, with `history=0`. Every worker saves `step-{model.step}` at each epoch's end.
+One was frozen, was given a copy from a later epoch, and raised `Unsupported`: "w1 saves step-73, and the others do not".
 
-**Test.** None yet.
+## Cause
 
-**Cost.** None.
+The worker ends its old epoch alone, and the loader has its calls refused until the next step. `agree_on_path` took that refusal for the script's mistake.
+
+## Fix
+
+Such a worker skips its saves and the frameworks' barriers, and says so. The others made that epoch's save long ago.
+
+A gather there still raises, since it has no right answer: the job no longer holds that one. This is the report that a copy across an epoch's end needs
+a restart under Accelerate. Left to try: keep the worker in the loop over batches until the job's own epoch ends, if the script does not use the epoch.
+
+## Test
+
+`test_a_worker_with_a_later_epochs_copy_skips_its_old_epochs_save`, whose case `accelerate-gather` is expected to fail.
+
+## Cost
+
+None.

@@ -1,25 +1,26 @@
 # Trainer exits 0 without a file that rank 0 alone was to write
 
-**Open**
+**Fixed**, but for a rank that [ringsum cannot see](a-checkpoint-stands-in-for-an-export.md).
 
 ## How it showed
 
-By reading, and then in a test. A script ends with `if args.process_index == 0: trainer.save_model("final")`, and rank 0 is lost for good.
-The others exit 0 with no `final`. The last checkpoint has the weights.
+A script ends with `if args.process_index == 0: trainer.save_model("final")`, and rank 0 is lost for good. The others exit 0 with no `final`.
+By reading: after a `save_model()` on every worker, all vouched for the job though the writer of `save_state()`, `save_metrics()` or
+`accelerator.save()` died in it, and left half a file.
 
 ## Cause
 
-A confirmed checkpoint of the last step counts as the job's result. The other workers make the same calls whether or not the script has that last line.
+A confirmed save of the last step counts as the job's result, whatever follows it.
 
 ## Fix
 
-None yet. It is closed for `is_world_process_zero()`, since only the worker that is told so can vouch for the job. The rest would be closed by
-removing `declare_at_end()` from `on_train_end`. Then every script that saves only checkpoints would exit 70 after the loss of rank 0, which the guide promises that it survives.
+A worker no longer vouches for the job once a test of its rank, `is_world_process_zero()` or one of those three calls has passed it over.
+The three write a draft, and rename it.
 
 ## Test
 
-`test_a_trainer_script_whose_last_save_is_rank_0s_alone_fails_without_it` in `tests/pytorch/test_hugging_face_saves.py`, which is expected to fail.
+`test_a_trainer_script_whose_last_save_is_rank_0s_alone_fails_without_it` and `test_a_worker_that_the_script_passes_over_at_its_end_cannot_vouch`.
 
 ## Cost
 
-None so far.
+A script that only prints under such a test, or that ever calls `accelerator.save()`, exits 70 without rank 0 unless it calls `declare_result()`.

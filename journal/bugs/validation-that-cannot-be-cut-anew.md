@@ -1,16 +1,34 @@
-# Open: some validations still lack a dead worker's samples
+# Some validations lack a dead worker's samples
 
-**How it showed.** **Open.** Inside Lightning's `fit()`, a validation from a stream or from a sampler that has fixed its part lacks
-the samples of a rank that is gone. So does a Fabric script's own loop over `setup_dataloaders`. Each logs a
-warning, and the partial score may pass for the best.
+**Fixed** inside Lightning's `fit()`, and in a script's own loop for a worker that had gone by the last step. **Open** in that loop for one that goes later, and for a stream.
 
-**Cause.** A stream chooses its part by means that ringsum cannot see. Under Fabric the script owns the loop, and ringsum
-does not know where an evaluation begins or ends.
+## How it showed
 
-**Fix.** None yet. Cutting anew, which fixed plain loaders, has no sampler to act on in a stream. Raising would end a
-long job at every restart. Ignoring partial scores would freeze "best" once a rank is gone for good. Under
-Fabric, cutting anew at each `iter()` would change `len(loader)` under a script that divides by it. Such a script should use `EvalLoader`.
+Inside Lightning's `fit()`, a validation from a stream or from a sampler that has fixed its part lacked the samples of a rank that was gone. So did a
+Fabric or Accelerate script's own loop. Each logged a warning, and the partial score could pass for the best.
 
-**Test.** `tests/pytorch/test_lightning_faults.py`, two cases that are expected to fail.
+## Cause
 
-**Cost.** None.
+A stream chooses its part by means that ringsum cannot see. Under Fabric and Accelerate nothing cut the loader anew.
+
+## Fix
+
+Under Lightning each worker reads a first batch as its neighbour's rank. If all find their neighbour's, the loader follows the rank, and they take the lost
+ranks' batches in turn. Otherwise the scores are marked partial: checkpoints, early stopping and plateau schedulers pass over them, the model is saved
+as `unranked.ckpt`, and a job that ends so exits 70.
+
+Under Fabric and Accelerate an evaluation's pass is cut among the workers of the last step, which all know with no call.
+
+**Open** for a worker that is lost after that step. Its sums are in the script's variables, so the pass cannot start again. More batches at the loop's end,
+as `EvalLoader` gives, would spoil a script that divides by a `len(loader)` taken before, which looks like one that gave it to a progress bar.
+Left to try: raise at the gather. That ends the job at each such death, against P83. Streams could be read as under Lightning.
+
+## Test
+
+`test_a_validation_that_ringsum_cannot_cut_anew_still_covers_every_sample`, the case `validations_of_streams` beside it, and
+`test_a_scripts_own_validation_has_the_samples_of_a_worker_that_is_lost`, whose case `in` is expected to fail.
+
+## Cost
+
+While a rank is gone, Lightning starts such a loader three more times, and every worker reads the lost batches. With a fixed part, "best" stands still
+until the rank is back. Under Fabric and Accelerate, a `len()` of the validation loader that was kept from an earlier step is too small while a worker is gone.

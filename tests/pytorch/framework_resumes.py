@@ -13,10 +13,13 @@ from pathlib import Path
 import forked_jobs
 import torch
 from forked_jobs import freeze, note, notes, once, run, wait_until, wake
+from ringsum import CallMismatch
 from ringsum.torch import Loader
 from torch.utils.data import DataLoader
 
 DATA, EPOCHS = torch.ones(12, 4), 10**4
+ENDS = []
+"""What Accelerate's script also does at an epoch's end."""
 PACKAGES = {"fabric": "lightning", "transformers": "transformers.trainer"}
 
 
@@ -48,6 +51,8 @@ def with_accelerate(after_step):
             optimizer.step()
             optimizer.zero_grad()
             ends = after_step(model, module)
+        for end in [*ENDS]:
+            end()
         accelerator.wait_for_everyone()
         accelerator.save_state(f"saved/step-{model.step}")
         if ends:
@@ -195,15 +200,30 @@ def preempt_and_resume(framework, workers):
     assert any(str(last) in name for name in os.listdir("saved")) and not once("stopped")
 
 
-def copy_from_a_later_epoch(framework):
-    """w1 is frozen in the first epoch, and saves at that one's end with a later one's model."""
+def copy_from_a_later_epoch(framework, gathers=False):
+    """w1 is frozen in the first epoch, and saves at that one's end with a later one's model.
+
+    Epochs are long, so that its copy is from the middle of one.
+    """
+    global DATA
+    DATA = torch.ones(300, 4)
 
     def after_step(rank, model, module):
         if (rank, model.step) == (1, 2):
             freeze()
-        if (rank, model.step) == (0, 14):
+        if (rank, model.step) == (0, 305):
             wake()
-        return ends_once_back(model, module, "w1", since=14)
+        if gathers and rank == 1 and model.step > 305 and once("gathered"):
+            ENDS.append(partial(gather, model))
+        return model.step > 305 and ends_once_back(model, module, "w1", since=305)
+
+    def gather(model):
+        ENDS.clear()
+        try:
+            model.collectives.gather_objects(None)
+        except CallMismatch as error:
+            assert "Restart it" in str(error)
+            note("refused")
 
     assert job(framework, after_step, 2, history=0) == [0, 0]
     assert all(abs(step - weight) < 1e-3 for step, weight in notes("steps"))

@@ -14,9 +14,16 @@ def test_a_preempted_job_resumes_on_as_many_or_more_and_survives_rank_0(tmp_path
     check("framework_resumes.py", tmp_path, "resumes", framework)
 
 
-@pytest.mark.parametrize("framework", ["accelerate", "fabric"])
-def test_a_worker_with_a_later_epochs_copy_skips_its_old_epochs_save(tmp_path, framework):
-    check("framework_resumes.py", tmp_path, "copy_from_a_later_epoch", framework)
+ALONE = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it gathers alone")
+
+
+@pytest.mark.parametrize(
+    "case", ["accelerate", "fabric", pytest.param("accelerate-gather", marks=ALONE)]
+)
+def test_a_worker_with_a_later_epochs_copy_skips_its_old_epochs_save(tmp_path, case):
+    check("framework_resumes.py", tmp_path, "copy_from_a_later_epoch", *case.split("-"))
+    if (tmp_path / "refused.notes").exists():
+        pytest.fail("it needs a restart")
 
 
 @pytest.mark.parametrize(("caller", "follows"), [("w1", True), ("w0", False)])

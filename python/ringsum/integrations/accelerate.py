@@ -295,7 +295,8 @@ class Accelerator(Gathering):
     def save(self, obj: Any, f: Any, *args: Any, **kwargs: Any) -> None:
         """Rank 0 writes it, whole or not at all, and the job then needs that rank to finish."""
         write = partial(super().save, obj)
-        self._job.can_vouch &= (is_main := self.is_main_process)
+        is_main = self.is_main_process
+        self._job.can_vouch &= is_main or watch.is_excused  # As in a hook of save_state().
         is_path = isinstance(f, str | os.PathLike) and (os.path.isfile(f) or not os.path.exists(f))
         if not (is_main and is_path):
             write(f, *args, **kwargs)

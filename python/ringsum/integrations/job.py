@@ -181,7 +181,8 @@ class Job:
 
     def _finish(self) -> None:
         assert self.model is not None
-        self.before_finishing()
+        with watch.excusing():
+            self.before_finishing()
         if self._result_round == self.round and self.can_vouch and not watch.is_passed_over:
             self.model.collectives.declare_result()
         self.model.collectives.finish()
@@ -209,6 +210,11 @@ class Job:
         before = self._missing[1] if self._missing[0] == step else set()
         self._missing = (step, before | set(range(size)).difference(there))
         return [rank for rank in range(size) if rank not in self._missing[1]]
+
+    @property
+    def lacks_a_rank(self) -> bool:
+        """As of the last gather."""
+        return bool(self._missing[1])
 
     def sharers(self) -> list[int]:
         """The ranks among which a script's own evaluation is cut. All know them with no call,

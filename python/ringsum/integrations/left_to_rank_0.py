@@ -19,7 +19,7 @@ class Watch:
     def __init__(self) -> None:
         self.is_passed_over = False
         self.is_in_framework: Callable[[], bool] = lambda: False
-        self._is_excused = self._has_begun = False
+        self.is_excused = self._has_begun = False
 
     def begin(self) -> None:
         self.is_passed_over = False
@@ -29,16 +29,16 @@ class Watch:
 
     def note(self) -> None:
         """The script has been told that this worker is not the one to write."""
-        self.is_passed_over |= not (self._is_excused or self.is_in_framework())
+        self.is_passed_over |= not (self.is_excused or self.is_in_framework())
 
     @contextmanager
     def excusing(self, applies: bool = True) -> Iterator[None]:
         """Around the framework's own tests, which choose who prints. It is also a decorator."""
-        before, self._is_excused = self._is_excused, applies
+        before, self.is_excused = self.is_excused, applies
         try:
             yield
         finally:
-            self._is_excused = before
+            self.is_excused = before
 
 
 watch = Watch()

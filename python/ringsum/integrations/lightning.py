@@ -219,7 +219,8 @@ class RingsumStrategy(Following, pl.strategies.DDPStrategy):
         """An epoch's mean is two reductions, which must be over the same workers. So they wait."""
         trainer = self._trainer()
         is_training = trainer.training and trainer._logger_connector._first_loop_iter is not None
-        if trainer.training and torch.is_tensor(tensor) and not is_training:
+        may_differ = trainer.training or (trainer.evaluating and self._job.lacks_a_rank)
+        if may_differ and torch.is_tensor(tensor) and not is_training:
             # After a fault the workers' counts of samples differ, and their mean is no integer.
             tensor = (
                 tensor.float() if reduce_op == "mean" and not tensor.is_floating_point() else tensor

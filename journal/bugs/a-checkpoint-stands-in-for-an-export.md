@@ -14,7 +14,8 @@ A checkpoint of the last step counts as the job's result, on every worker.
 ## Fix
 
 Once training has ended, those ranks are numbers that notice a test (`left_to_rank_0.py`). A worker that a test sends another way than rank 0 no longer
-vouches for the job, so rank 0 must finish. The framework's own tests are excused. This can fail a job, and never excuses one.
+vouches for the job, so rank 0 must finish. The framework's own tests are excused, and so are those before a `save_model()` on every
+worker, which names the result: counting them failed two ordinary scripts in `test_framework_faults.py`. This can fail a job, and never excuses one.
 
 **Given up** for `int(os.environ["RANK"])`, and for a rank or an answer that was kept from earlier. The test's cases `none` and `environment` show why:
 on the survivors both run the very same calls, the read of `RANK` included, and then end. One must exit 0 by P83, and the other must not by P59.

@@ -54,6 +54,7 @@ def left_to_rank_0(framework):
         calls.collectives.finish = lambda: None
         for end in ordinary, *exports:
             watch.is_passed_over = calls.collectives._has_result = False
+            job.can_vouch = True
             end()
             job._finish()
             assert calls.collectives._has_result == (end is ordinary), exports.index(end)

@@ -156,8 +156,8 @@ class Trainer(transformers.Trainer):
         """Once training has ended, a script's last save under it does not need rank 0 alive."""
         if not self._has_trained:
             return bool(super().is_world_process_zero())
-        if not (is_zero := self._job.writes_unasked()):
-            watch.note()
+        is_zero = self._job.writes_unasked()
+        self._job.can_vouch &= is_zero or watch.is_excused
         return is_zero
 
     @watch.excusing()
@@ -305,6 +305,8 @@ class Trainer(transformers.Trainer):
         if self._is_in_draft:
             return write(output_dir or self.args.output_dir)
         writes = self._lone_saves.save(write, output_dir or self.args.output_dir)
+        if self._has_trained:
+            watch.begin()  # The script has named its result, so only what follows is in doubt.
         if self.args.push_to_hub and not _internal_call:
             options = {"commit_message": "Model save", "revision": self.args.hub_revision}
             self._as_writer(lambda: writes, self.push_to_hub, **options)
@@ -330,7 +332,7 @@ class Trainer(transformers.Trainer):
             with watch.excusing():
                 replace_files(folder, write)
         elif self._has_trained:
-            watch.note()
+            self._job.can_vouch = False
 
     def _as_writer(self, writes: Callable[[], bool], method: Any, *args: Any, **kwargs: Any) -> Any:
         """What is written under `is_world_process_zero` does not need rank 0 alive."""
@@ -627,7 +629,8 @@ class _Follower(transformers.TrainerCallback):
         self._loader.warn_of_samples_left()
         self._trainer._keep_only_the_best()
         self._trainer._has_trained = True
-        state.is_world_process_zero = self._trainer.is_world_process_zero()
+        with watch.excusing():
+            state.is_world_process_zero = self._trainer.is_world_process_zero()
         watch.begin()
         watch_ranks(self._trainer.accelerator)
         args.local_rank = watched(args.local_rank)

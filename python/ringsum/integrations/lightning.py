@@ -306,6 +306,11 @@ class RingsumStrategy(Following, pl.strategies.DDPStrategy):
             _shift(batches.total, -inside)
             # Lightning would take the step before for one that it has yet to count.
             loop._batches_that_stepped -= batches.current.completed < batches.current.ready
+        is_uncounted = batches.current.completed < batches.current.processed
+        if is_uncounted and not hasattr(loop, "restarted_on_train_batch_end"):
+            # Before 2.5, Lightning would make the checkpoint's last batch again.
+            batches.increment_completed()
+            loop._batches_that_stepped += 1
 
     def _limit(self, loader: EndlessLoader, batches: float) -> None:
         if batches < (len(loader) if loader.has_length else math.inf):

@@ -14,7 +14,8 @@ raised `CallMismatch` after a copy.
 
 ## Fix
 
-It is alone only if no other worker is in the answer.
+It is alone only if no other worker is in the answer, and one has gone on without the call. By reading, the old rule also dropped the save of a
+reused name by a restarted worker whose only peer was still joining.
 
 ## Test
 

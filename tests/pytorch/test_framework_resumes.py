@@ -26,14 +26,24 @@ def test_a_worker_with_a_later_epochs_copy_skips_its_old_epochs_save(tmp_path, c
         pytest.fail("it needs a restart")
 
 
-@pytest.mark.parametrize(("caller", "follows"), [("w1", True), ("w0", False)])
-def test_a_worker_that_replays_follows_a_save_that_one_other_made(tmp_path, caller, follows):
-    """w0 has restarted, and the file exists. It skips the save only if nobody else made it."""
+@pytest.mark.parametrize(
+    ("caller", "passed", "follows"), [("w1", (), True), ("w0", ("w1",), False), ("w0", (), True)]
+)
+def test_a_worker_that_replays_follows_a_save_that_one_other_made(
+    tmp_path, caller, passed, follows
+):
+    """w0 has restarted, and the file exists. It skips the save only if w1 went on without one."""
+
+    def gather_objects(*_, **__):
+        job.collectives._log_missing(SimpleNamespace(that_are={"passed": passed}.get), None)
+        return {caller: (0, str(tmp_path))}
+
     core = SimpleNamespace(collective_place=lambda: (9, 7, "w1"))
     (job := Job.__new__(Job)).collectives = SimpleNamespace(
         name="w0",
         _astray=None,
         _set_up=SimpleNamespace(ring=SimpleNamespace(_core=core, members=("w0", "w1"))),
-        gather_objects=lambda *_, **__: {caller: (0, str(tmp_path))},
+        _log_missing=lambda *_: None,
+        gather_objects=gather_objects,
     )
     assert job.agree_on_path(tmp_path) == (str(tmp_path) if follows else None)

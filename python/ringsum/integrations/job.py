@@ -106,8 +106,15 @@ class Job:
             return None
         copied_at = (ring and ring._core.collective_place()[1]) or 0
         is_repeat = bool(copied_at) and os.path.exists(own)
+        passed, log_missing = list[str](), self.collectives._log_missing
+
+        def note(answer: Any, *rest: Any) -> None:
+            passed.extend(answer.that_are("passed"))
+            log_missing(answer, *rest)
+
         try:
-            calls = self.collectives.gather_objects((copied_at, own), what="paths to save to")
+            with overriding(self.collectives, _log_missing=note):
+                calls = self.collectives.gather_objects((copied_at, own), what="paths to save to")
         except CallMismatch as error:
             if not is_repeat:
                 raise Unsupported(
@@ -119,7 +126,7 @@ class Job:
             calls = {}
         # One that replays hears a save that the others made without it, and must hear the rest.
         is_unanswered = not calls.keys() - {self.collectives.name}
-        is_alone = is_repeat and is_unanswered and len(calls) < len(ring.members if ring else ())
+        is_alone = is_repeat and is_unanswered and (bool(passed) or not calls)
         agreed = None if is_alone else most_trusted([*calls.values()])
         if agreed != own:
             logger.warning(

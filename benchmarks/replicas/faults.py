@@ -9,8 +9,6 @@ from ringsum.lab.check import check, report
 from ringsum.lab.faults import nemesis
 from ringsum.lab.faults.scene import RecordedJob
 
-from benchmarks.faults import ALLOWANCE_S
-
 # The largest is encoded on the ring's own threads, and travels in several buckets and chunks.
 JOBS = [
     RecordedJob(3, topology=None, processes=processes, layout=layout, values=values, **mix)
@@ -38,7 +36,7 @@ def main(
     faults: int = 200,
     seed: int = 0,
     records: Path = Path("target/replica-faults"),
-    allowance: float = ALLOWANCE_S,
+    allowance: float = 0.0,
 ) -> None:
     count = -(-faults // len(JOBS))
     with ProcessPoolExecutor(len(JOBS)) as pool:

@@ -14,7 +14,7 @@ from typing import Annotated
 import typer
 
 from ringsum.cli import options
-from ringsum.drill.fence import Fence, kernel_version
+from ringsum.drill.fence import Fence
 from ringsum.drill.findings import Finding
 from ringsum.drill.plan import FEWEST_STEPS, Drill
 
@@ -37,6 +37,12 @@ def drill(
         ),
     ] = None,
     resume: Annotated[str, typer.Option(help="Arguments that the script needs to resume.")] = "",
+    trust_native_code: Annotated[
+        bool,
+        typer.Option(
+            "--trust-native-code", help="Go on where the kernel cannot guard all of your files."
+        ),
+    ] = False,
 ) -> None:
     """Try faults on a script, with three local workers: ringsum drill -- python train.py
 
@@ -47,11 +53,11 @@ def drill(
         [str(here), *filter(None, [os.getenv("PYTHONPATH")])]
     )
     scratch = scratch.resolve()
-    # Beside it, and with a short name, since a socket's path may not be long.
-    temporary = Path(tempfile.mkdtemp(prefix=""))
+    # Inside it, so that a file can be renamed from there. A socket's path may not be long.
+    (temporary := scratch / "t").mkdir()
     atexit.register(shutil.rmtree, temporary, ignore_errors=True)
     _redirect(temporary)
-    fence = Fence.around([scratch, temporary], here)
+    fence = Fence.around(scratch, here, trust_native_code)
     # A script may write beside its settings, or over them. So each run has copies.
     copied = [word for word in command[1:] if word.endswith(_SETTINGS) and _is_below(word)]
     command = [
@@ -80,9 +86,11 @@ def drill(
         f"The script runs up to five times, in empty folders under {scratch}.\nIt may change no "
         "file elsewhere, but what it sends over the network is really sent."
     )
-    if not kernel_version():
+    if fence.closed:
         typer.echo(
-            "This kernel has no Landlock, so native code and other programs are not stopped."
+            f"This machine allows no mount namespace, so {' and '.join(fence.closed)} can only be "
+            "read.\nIf the script must write there, as a DataLoader's workers do in /dev/shm, give "
+            "--trust-native-code."
         )
     typer.echo()
     trial = Drill(
@@ -113,8 +121,6 @@ def _redirect(temporary: Path) -> None:
     os.environ.setdefault("TRITON_CACHE_DIR", str(temporary / "triton"))
     if not os.path.isdir(os.path.expanduser("~/.cache")):
         os.environ.setdefault("XDG_CACHE_HOME", str(temporary / "cache"))
-    # A real job's residuals may be there, under the same names.
-    os.environ.pop("RINGSUM_STATE_DIR", None)
 
 
 def _report(found: list[Finding]) -> None:

@@ -15,6 +15,7 @@ from ringsum.ending import UNFINISHED
 from ringsum.errors import Error
 
 FEWEST_STEPS = 20
+_REFUSALS = ("PermissionError", "Permission denied", "Read-only file system")
 _FIRST_PATIENCE = 600.0
 _LOG = re.compile(r"\.(csv|jsonl|log|txt)$|tfevents")
 """No checkpoint, though a framework may rewrite it long before its first."""
@@ -36,7 +37,7 @@ class Drill:
         self.length = len(calm.steps)
         if calm.failed or calm.stuck or self.length < FEWEST_STEPS:
             output = "\n".join(calm.lines[[*calm.failed, "w0"][0]][-15:])
-            if "PermissionError" in output or "Permission denied" in output:
+            if any(refusal in output for refusal in _REFUSALS):
                 raise Error(
                     "the script was stopped, as it seems before it changed a file outside the "
                     "drill's folders. Give it a relative path to write to, which no --link "

@@ -175,7 +175,7 @@ class Probe:
         if not isinstance(target, str | os.PathLike):
             return
         # Where the scratch folder itself lies says nothing.
-        if _NOT_OUTPUT.search(os.path.abspath(target).removeprefix(self.fence.scratch[0])):
+        if _NOT_OUTPUT.search(os.path.abspath(target).removeprefix(self.fence.scratch)):
             return
         if any(frame.f_globals.get("__name__") == Draft.__module__ for frame in variables.frames()):
             return  # A save's own steps are told as one.

@@ -3,6 +3,8 @@
 import json
 import os
 import re
+import shutil
+import tempfile
 import time
 from collections import defaultdict
 from collections.abc import Sequence
@@ -66,6 +68,8 @@ class Run:
         may_skip = any(fault in ("late", "restarted") for _, _, fault in self.faults)
         env = {"RINGSUM_STRAGGLER_WAIT": "0.5" if may_skip else "inf"}
         env["OMP_NUM_THREADS"] = os.environ.get("OMP_NUM_THREADS", "1")
+        # A real job's residuals may be in the user's own, under the same names.
+        env["RINGSUM_STATE_DIR"] = tempfile.mkdtemp(dir=os.environ["TMPDIR"])
         env["RINGSUM_DRILL"] = json.dumps(plan | {"life": 1})
         os.chdir(self.work)
         with (
@@ -77,6 +81,7 @@ class Run:
                 worker.env["RINGSUM_DRILL"] = json.dumps(plan | {"life": 2})
             self._watch(fleet.workers, record, seconds, patience)
             kill_together([*fleet.workers.values()])
+        shutil.rmtree(env["RINGSUM_STATE_DIR"], ignore_errors=True)
         for name, lines in self.lines.items():
             (self.folder / f"{name}.log").write_text("\n".join(lines))
 

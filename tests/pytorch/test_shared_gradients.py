@@ -78,7 +78,6 @@ def test_memory_that_cannot_be_kept_is_not_moved_while_it_is_lent():
     assert tensor.share_memory_().is_shared()
 
 
-@pytest.mark.xfail(strict=True, reason="memory that is shared already is taken never to move")
 def test_an_array_keeps_shared_memory_that_is_shared_again_in_another_way():
     script = """
 import torch
@@ -93,3 +92,21 @@ with open("/proc/self/mem", "rb", 0) as memory:  # It fails where a read would c
     assert memory.read(4) == torch.ones(1).numpy().tobytes()
 """
     subprocess.run([sys.executable, "-c", script], check=True)
+
+
+def test_every_array_keeps_its_memory_as_the_way_of_sharing_changes_to_and_fro():
+    script = """
+import torch
+from ringsum.torch.memory import as_array
+
+tensor, arrays = torch.ones(100_000), []
+for strategy in ["file_system", "file_descriptor"] * 2:
+    torch.multiprocessing.set_sharing_strategy(strategy)
+    arrays.append(as_array(tensor))
+    address = tensor.share_memory_().data_ptr()
+    assert tensor.share_memory_().data_ptr() == address and tensor.is_shared()
+    tensor.add_(1)
+assert [{*array.tolist()} for array in arrays] == [{1}, {2}, {3}, {4}]
+"""
+    env = os.environ | {"MALLOC_PERTURB_": "85"}
+    subprocess.run([sys.executable, "-c", script], env=env, check=True)

@@ -67,8 +67,9 @@ def as_resizable_array(tensor: Tensor) -> NDArray[Any]:
 class _Loan:
     """Lives for as long as any array that was made of one storage."""
 
-    memory: object = None
-    """Owns what the storage has moved out of."""
+    def __init__(self) -> None:
+        self.memories: list[object] = []
+        """These own what the storage has moved out of."""
 
     @classmethod
     def of(cls, tensor: Tensor) -> "_Loan":
@@ -76,11 +77,14 @@ class _Loan:
 
 
 @contextmanager
-def _keeping_lent_memory(storage: torch.UntypedStorage) -> Iterator[None]:
+def _keeping_lent_memory(storage: torch.UntypedStorage, by_descriptor: bool) -> Iterator[None]:
     """`share_memory()` and a queue's `put()` free a storage's memory, whoever holds its tensors."""
     with _moving:
-        if (loan := _loans.get(private.identity(storage))) and not storage.is_shared():
-            loan.memory = _pages.get(storage.data_ptr()) or private.co_owner(storage)
+        if loan := _loans.get(private.identity(storage)):
+            if not storage.is_shared():
+                loan.memories.append(_pages.get(storage.data_ptr()) or private.co_owner(storage))
+            elif private.is_shared_by_descriptor(storage) != by_descriptor:
+                loan.memories.append(private.move_out(storage))
         yield
 
 

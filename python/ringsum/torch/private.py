@@ -211,18 +211,38 @@ def co_owner(storage: torch.UntypedStorage) -> Tensor:
         ) from error
 
 
-def around_sharing(block: Callable[[torch.UntypedStorage], Any]) -> None:
-    """From now on, every move of a storage to shared memory is made inside `with block(it)`."""
+def move_out(storage: torch.UntypedStorage) -> torch.UntypedStorage:
+    """Moves the storage to a copy of its memory. Returns the owner of the old."""
+    if not hasattr(storage, "_swap_data_ptr_"):
+        raise Unsupported(
+            "this tensor cannot be shared in another way while ringsum reads it; call "
+            "set_sharing_strategy() before any is shared"
+        )
+    storage._swap_data_ptr_(other := storage.clone())  # type: ignore[no-untyped-call]
+    return other  # type: ignore[no-any-return]
 
-    def wrap(usual: Callable[..., Any]) -> Callable[..., Any]:
+
+def is_shared_by_descriptor(storage: torch.UntypedStorage) -> bool:
+    try:
+        storage._get_shared_fd()  # type: ignore[no-untyped-call]
+    except RuntimeError:
+        return False
+    return True
+
+
+def around_sharing(block: Callable[[torch.UntypedStorage, bool], Any]) -> None:
+    """From now on, a storage is shared inside `with block(it, by_descriptor)`."""
+
+    def wrap(usual: Callable[..., Any], by_descriptor: bool) -> Callable[..., Any]:
         def share(storage: torch.UntypedStorage, *args: Any, **kwargs: Any) -> Any:
-            with block(storage):
+            with block(storage, by_descriptor):
                 return usual(storage, *args, **kwargs)
 
         return share
 
-    for name in ("_share_fd_cpu_", "_share_filename_cpu_"):
-        setattr(torch.UntypedStorage, name, wrap(getattr(torch.UntypedStorage, name)))
+    for name, by_descriptor in {"_share_fd_cpu_": True, "_share_filename_cpu_": False}.items():
+        usual = getattr(torch.UntypedStorage, name)
+        setattr(torch.UntypedStorage, name, wrap(usual, by_descriptor))
 
 
 def is_plain(tensor: Tensor) -> bool:

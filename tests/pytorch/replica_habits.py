@@ -71,7 +71,8 @@ def replicas_with_the_same_samples_are_refused():
         model, optimizer = wrap("whole", **settings)
         train(model, optimizer, torch.ones(4, WIDTH))  # As a warm-up may be, under DDP too.
         once("warm")
-        train(model, optimizer, torch.full((4, WIDTH), rank % 2.0))
+        for step in range(3):
+            train(model, optimizer, torch.full((4, WIDTH), rank % 2.0 + 2 * step))
 
     assert run(script, **PATIENT) == [1, 1]
     assert Path("warm").exists() and "the same samples in this step" in log()
@@ -86,8 +87,9 @@ def the_same_samples_are_found_in_any_batch():
     def script(rank):
         module = Model(WIDTH, 1)
         model = ringsum.replicas.DataParallel(module, optimizer := torch.optim.SGD([module.weight]))
-        spectrum = torch.full((4, WIDTH), rank % 2 + 1j).conj()
-        train(model, optimizer, make_dataclass("Batch", ["parts"])(UserDict(spectrum=spectrum)))
+        for step in range(3):
+            parts = UserDict(spectrum=torch.full((4, WIDTH), rank % 2 + step * 1j).conj())
+            train(model, optimizer, make_dataclass("Batch", ["parts"])(parts))
 
     assert run(script, **PATIENT) == [1, 1] and "the same samples in this step" in log()
 

@@ -29,7 +29,7 @@ def run_lab(job: RecordedJob, count: int, seed: int, records: Path, allowance: f
     verdict = check(folder, allowance)
     lines = [line for line in report.summary(verdict) if not line.startswith("kept")]
     print(f"{folder} (seed {seed})", *lines, sep="\n  ", flush=True)
-    return verdict.violations, verdict.recoveries
+    return [*verdict.violations, *verdict.unchecked], verdict.recoveries
 
 
 def main(

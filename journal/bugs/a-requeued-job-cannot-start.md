@@ -1,5 +1,7 @@
 # A requeued Slurm job could never start on etcd
 
+**Fixed**, for a requeue that Slurm announces.
+
 **How it showed.** The guide's script drew a new secret at each start, under the same job's name, and every worker was
 refused the first run's keys (`requeued_job_cannot_start`).
 
@@ -18,3 +20,15 @@ Slurm does.
 
 **Attack.** The rule on `SLURM_RESTART_COUNT` took a part of the job for the whole: see
 `a-requeued-task-shuns-its-running-job.md`. The reproducer was not rerun.
+
+## Why the reproducer as written must be refused
+
+It draws a new secret and does not set `SLURM_RESTART_COUNT`, which Slurm sets at every requeue. Its workers then see
+a job's keys that their secret does not verify, and nothing else. So do workers that are given a wrong secret while
+that job is running, and they need the opposite answer: with keys of their own, enough of them would begin a second
+run beside the first, and both would write the same checkpoints.
+
+Nothing that they can trust tells the two apart. They cannot ask the members, who refuse their secret. They could read
+an unverified mark that the run has finished, or its members' addresses, but then whoever can write to etcd could send
+a running job's restarts off to a second run, and it is promised that such a one cannot steer the job. A preempted run
+leaves no such mark anyway. The refusal is aloud, comes before any damage, and names the secret.

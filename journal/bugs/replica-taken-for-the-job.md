@@ -1,22 +1,46 @@
 # `torch.distributed` covered one replica, and said nothing
 
-**How it showed.** A ported script's `dist.all_reduce` of its errors gave one replica's rate. Its save under
-`dist.get_rank() == 0` ran in every replica, and one that replayed put step 10 over step 50
+**Fixed** for calls that name no group, and for installed libraries such as torchmetrics. **Given up** for `RANK`,
+`get_world_size()`, and the script's own code where it names `group.WORLD`.
+
+**How it showed.** A ported script's `dist.all_reduce` of its errors gave one replica's rate, and so did torchmetrics. Its
+save under `dist.get_rank() == 0` ran in every replica, and one that replayed put step 10 over step 50
 (`replica_all_reduce_covers_one`, `replica_rank0_saves_everywhere`).
 
 **Cause.** The default group is the replica, since FSDP and ZeRO need it to be.
 
 **Fix.** `replicas/scope.py` refuses `get_rank()`, reductions and gathers that name no group, unless PyTorch or ringsum
-makes them, and gives the line. To answer for the job instead was rejected: `get_world_size()` must stay the replica's
-for a device mesh, and a job's rank beside a replica's size would split data wrongly in a new way. **Open:** the
-variable `RANK`, and a library that names `group.WORLD` itself, as torchmetrics does. `init_process_group` needs the
-first to be the replica's, and a call with the second cannot be told from one that means the replica.
+makes them, and gives the line. It also refuses an installed library's reductions and gathers that name the default
+group, since a library that was written for DDP means the job by it.
 
-**Test.** `calls_that_name_no_group_are_refused` in `tests/pytorch/test_replica_habits.py`. The open part is
-`test_what_is_read_from_the_launcher_means_the_job`, which is expected to fail.
+**Test.** `calls_that_name_no_group_are_refused` and `test_torchmetrics_does_not_take_a_replica_for_the_job` in
+`tests/pytorch/test_replica_habits.py`. What is given up is `test_what_is_read_from_the_launcher_means_the_job`, which is
+expected to fail.
 
-**Cost.** A script that means its replica must give `group=dist.group.WORLD`, or use `ringsum.replicas.locally()`.
+**Cost.** A script that means its replica must give `group=dist.group.WORLD`, or use `ringsum.replicas.locally()`. An
+installed package, even the script's own, must use the latter.
 
-**Attack.** Refused as they should be: `async_op`, `all_reduce_coalesced`, `all_to_all_single`, `reduce_scatter_tensor` and `get_rank(None)`. Barriers, scatters and `new_group` pass.
+## What was given up
+
+We tried setting `RANK` and `WORLD_SIZE` to the job's once the group was made, on two replicas of two processes.
+
+| the script | as it is | with the job's `RANK` |
+|---|---|---|
+| saves under `RANK == 0` | both replicas save | one saves |
+| computes a mean under `RANK == 0`, and broadcasts it from 0 | right | **the second replica has zeros, and exits 0** |
+| trains on `data[RANK :: dist.get_world_size()]` | refused in the first step | **the replicas' samples overlap, and it exits 0** |
+
+So it trades one silent wrong answer for two. The first two rows read the same variable and need opposite answers.
+
+An error is no better. Ordinary scripts read `RANK` for `init_process_group(rank=...)`, libraries read it for their logs, and
+nothing shows what the number is used for later. `get_world_size()` must be the replica's for every device mesh. To refuse
+a `torch.save` in a replica that does not lead would refuse a file for each rank, and a copy on each server's own disk.
+
+A script that names `group.WORLD` in its own code has done what the first error tells it to do if it means the replica. A
+helper that it copied from a DDP script makes the very same call, and means the job.
+
+## Attack
+
+Refused as they should be: `async_op`, `all_reduce_coalesced`, `all_to_all_single`, `reduce_scatter_tensor` and `get_rank(None)`. Barriers, scatters and `new_group` pass.
 **Found and fixed:** `torch.distributed.nn.all_reduce`, its `all_gather` and `_all_gather_base` covered one replica in silence. They are now in the test. If `torch.distributed.nn`
-is first imported after the group is made, its default names that group, which is the open case above.
+is first imported after the group is made, its default names that group, which is the last case above.

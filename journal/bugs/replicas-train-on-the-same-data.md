@@ -1,5 +1,7 @@
 # All replicas trained on the same samples
 
+**Fixed.**
+
 **How it showed.** A stream, a sampler with a private rank, or a default `DistributedSampler` beside a right one, gave
 every replica the same batches (`replicas_train_on_same_data`).
 
@@ -16,5 +18,4 @@ those, the ones that ask `get_rank()` are refused there.
 the host and hashed. `check_batches=False` turns it off.
 
 **Attack.** **Found and fixed:** a batch in a dataclass or in a mapping that is no dict was not looked at, and a conjugated input crashed a healthy job: `the_same_samples_are_found_in_any_batch`.
-An empty batch passes. **Open:** only first processes are compared, so two replicas are refused if those two draw the same inputs by chance. To compare all would miss
-replicas of different sizes. `test_replicas_whose_first_processes_draw_one_sample_by_chance_go_on` is expected to fail.
+An empty batch passes. A false refusal was [fixed later](replicas-refused-by-chance.md), which changed the numbers above.

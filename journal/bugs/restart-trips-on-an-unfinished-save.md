@@ -1,18 +1,20 @@
 # A restart died of loading an unfinished folder
 
+**Fixed.**
+
 **How it showed.** A leader died in its first save, and each of its restarts found the folder and failed to load it
 (`restart_trips_on_unfinished_save`).
 
-**Cause.** The folder was written in place. A restarted script's load is ignored only after it has been made.
+**Cause.** The folder was written in place. A restarted script's load was ignored only after it had been made.
 
-**Fix.** With `model.save` a folder appears whole or not at all, and the reproducer was run so. **Open** for a script
-that writes its own folder: it must load only `if not model.ring.joined_late`. Its failure is aloud, and costs only that
-replica.
+**Fix.** With `model.save` a folder appears whole or not at all. For a folder of the script's own, `replicas/loading.py`
+ignores a failure of `torch.distributed.checkpoint.load` in the set-up of a replica that has been given the job's model.
+It does so only if that copy replaces all that was to be loaded: weights, optimizers, schedulers, `ringsum_state` and
+what is tracked. A load that would also fill a variable of the script's, or another model, still raises, since to go on
+without those would be silently wrong. So does one before wrapping, when nobody knows yet that the job is running.
 
-**Test.** `a_restart_finds_no_unfinished_save_and_all_its_processes_end_well` in `tests/pytorch/test_replica_saves.py`.
-The open part is `test_a_restart_survives_an_unfinished_folder_of_the_scripts_own` in
-`tests/pytorch/test_replica_habits.py`, which is expected to fail.
+**Test.** `test_a_restart_survives_an_unfinished_folder_of_the_scripts_own` and
+`a_restart_is_excused_only_a_load_of_what_it_was_given` in `tests/pytorch/test_replica_habits.py`;
+`a_restart_finds_no_unfinished_save_and_all_its_processes_end_well` in `tests/pytorch/test_replica_saves.py`.
 
-**Cost.** None.
-
-**Attack.** The fix was read and its test rerun, and no flaw was found. No other variant was run.
+**Cost.** A restarted replica imports `torch.distributed.checkpoint`, and wraps one private function of it.

@@ -1,5 +1,7 @@
 # A gradient that was moved to shared memory was used after it was freed
 
+**Fixed.**
+
 ## How it showed
 
 After `queue.put(p.grad)` or `model.share_memory()`, workers died of SIGSEGV, or applied an old
@@ -33,6 +35,8 @@ wraps two private methods of `torch.UntypedStorage`.
 
 ## Attack
 
-**Open:** a tensor that is shared already moves once more if the script changes PyTorch's sharing
-strategy, and an array of it is then left with unmapped memory. Expected to fail:
-`test_an_array_keeps_shared_memory_that_is_shared_again_in_another_way`.
+**Found and fixed:** a tensor that is shared already moves once more if the script changes PyTorch's
+sharing strategy, and an array of it was left with unmapped memory. ringsum now first swaps a copy
+into the storage, and keeps the old mapping. On a PyTorch that cannot swap, that move is refused
+while the ring reads it. Tests: `test_an_array_keeps_shared_memory_that_is_shared_again_in_another_way`
+and the one after it.

@@ -383,6 +383,52 @@ def a_librarys_sum_covers_the_job():
     assert run(script, **PATIENT) != [0, 0] or Path("counted 4").exists()
 
 
+def torchmetrics_is_refused():
+    from torchmetrics import SumMetric
+
+    def script(_):
+        (metric := SumMetric()).update(1)
+        with pytest.raises(Unsupported, match=r"torchmetrics.* would cover only this replica"):
+            metric.compute()
+        with ringsum.replicas.locally():
+            assert metric.compute() == 2
+
+    assert run(script) == [0, 0]
+
+
+def a_wait_in_ringsum_for_one_in_a_collective_ends_the_replica(stray):
+    def script(rank):
+        model, optimizer = wrap("whole", step_timeout=2)
+        if rank == int(stray):
+            dist.barrier()
+        train(model, optimizer)
+
+    assert run(script, 1, **PATIENT) == [1]
+    assert f"process {stray} is in a collective of torch.distributed" in log()
+
+
+def a_restart_is_excused_only_a_load_of_what_it_was_given():
+    def script(rank):
+        module, optimizer = build("sharded")
+        schedule = torch.optim.lr_scheduler.ConstantLR(optimizer, 1.0)
+        model = ringsum.replicas.DataParallel(module, optimizer)
+        if model.ring.joined_late:
+            weights, moments = get_state_dict(module, optimizer)
+            state = {"model": weights, "optimizer": moments, "ringsum": model.ringsum_state}
+            for own in [{"epoch": 0}, {"teacher": build("whole")[0].state_dict()}]:
+                with pytest.raises(checkpoints.CheckpointException):
+                    checkpoints.load(state | own, checkpoint_id="unfinished")
+            checkpoints.load(state | {"schedule": schedule}, checkpoint_id="unfinished")
+            set_state_dict(module, optimizer, model_state_dict=weights, optim_state_dict=moments)
+        _train_through_a_restart(model, optimizer, rank)
+        with pytest.raises(checkpoints.CheckpointException):
+            checkpoints.load(module.state_dict(), checkpoint_id="unfinished")
+
+    Path("unfinished").mkdir()
+    assert run(script, 3, restarts=1, **PATIENT) == [0, 0, 0]
+    assert "its failed load is ignored" in log()
+
+
 def a_restart_survives_an_unfinished_folder():
     def script(rank):
         model, optimizer = wrap("sharded")

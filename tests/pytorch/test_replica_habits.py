@@ -1,7 +1,14 @@
 """A script's habits give in replicas what they give under DDP, or an error."""
 
+import importlib.util
+import random
+from itertools import chain
+
 import pytest
+import torch
 from replica_cases import cases_of
+from ringsum.replicas import batches
+from ringsum.torch import Unsupported
 
 
 @pytest.fixture(scope="module")
@@ -33,6 +40,9 @@ def run():
         "a_save_of_one_shard_fails_the_job 0",
         "a_save_of_one_shard_fails_the_job 1",
         "a_job_fails_if_a_process_of_its_leader_never_ends",
+        "a_wait_in_ringsum_for_one_in_a_collective_ends_the_replica 0",
+        "a_wait_in_ringsum_for_one_in_a_collective_ends_the_replica 1",
+        "a_restart_is_excused_only_a_load_of_what_it_was_given",
         "a_doubt_of_any_process_fails_its_replica",
     ],
 )
@@ -48,15 +58,52 @@ def test_what_is_read_from_the_launcher_means_the_job(run, tmp_path, case):
     run(tmp_path, case)
 
 
-@pytest.mark.xfail(strict=True, reason="the script's load is made before it is ignored")
 def test_a_restart_survives_an_unfinished_folder_of_the_scripts_own(run, tmp_path):
     run(tmp_path, "a_restart_survives_an_unfinished_folder")
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="only first processes' inputs are compared"
-)
 def test_replicas_whose_first_processes_draw_one_sample_by_chance_go_on(run, tmp_path):
     run(tmp_path, "first_processes_draw_one_sample_by_chance")
     if not (tmp_path / "went on").exists():
         pytest.fail("the job was refused, though its replicas had different data")
+
+
+def test_torchmetrics_does_not_take_a_replica_for_the_job(run, tmp_path):
+    if not importlib.util.find_spec("torchmetrics"):
+        pytest.skip("torchmetrics is not installed")
+    run(tmp_path, "torchmetrics_is_refused")
+
+
+def is_refused(steps):
+    """Each step is a list of replicas, and each of those a list of its processes' inputs."""
+    processes = [[batches.Batches() for _ in replica] for replica in steps[0]]
+    is_even = len({*map(len, processes)}) == 1
+    for step in steps:
+        for each, given in zip(chain(*processes), chain(*step), strict=True):
+            each.note(given)
+        inputs = [[each.take() for each in replica] for replica in processes]
+        sums = sum(map(batches.combine, inputs))
+        try:
+            processes[0][0].check(inputs[0], sums, len(inputs), is_even)
+        except Unsupported:
+            return True
+    return False
+
+
+@pytest.mark.parametrize("sizes", [(1, 1), (2, 2), (2, 3)])
+def test_inputs_of_few_kinds_are_refused_only_if_they_are_drawn_by_the_local_rank(sizes):
+    def job(seed, classes, is_local):
+        seeds = [[f"{seed} {r} {is_local or i}" for r in range(n)] for i, n in enumerate(sizes)]
+        sources = [[*map(random.Random, replica)] for replica in seeds]
+        return [
+            [[(torch.full([8], s.randrange(classes)), torch.arange(8)) for s in r] for r in sources]
+            for _ in range(16)
+        ]
+
+    assert not any(is_refused(job(seed, 2 + seed % 9, False)) for seed in range(100))
+    assert all(is_refused(job(seed, 100, True)) for seed in range(10))
+
+
+def test_a_whole_batch_that_all_replicas_have_is_refused_at_once_and_two_samples_in_time():
+    assert is_refused([[[*torch.randn(2, 4, 8)]] * 2])
+    assert is_refused([[[torch.zeros(1), torch.ones(1)]] * 2] * 12)

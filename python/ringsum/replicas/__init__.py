@@ -13,6 +13,7 @@ ring. The others are told all that it says, at the same points of the script, so
     batches     whether the replicas train on the same samples
     collectives sums and gathers over every process, the leader, and the job's end
     writing     a save that all the processes of one replica make
+    loading     a restarted script's load that fails
     parallel    the wrapper
 """
 

@@ -16,7 +16,7 @@ from ringsum.replicas.ring import SharedRing
 from ringsum.replicas.state import Shares
 from ringsum.ring import Ring
 from ringsum.settings import resolve
-from ringsum.step import Array, Step
+from ringsum.step import Step
 from ringsum.torch.exchange import Exchange, Metadata, Outcome
 from ringsum.torch.support import Unsupported
 
@@ -42,9 +42,10 @@ class ReplicaExchange:
         self._real: Any = None
         self.bridge = SimpleNamespace(own_users=lambda _: 0)
 
-        patience = resolve(shares_model=True, **settings).heartbeat_timeout
+        resolved = resolve(shares_model=True, **settings)
         size = shared_bytes(self._parameters, self._layout.processes)
-        self._processes = Processes(settings["name"], size, patience)
+        timeouts = resolved.heartbeat_timeout, resolved.step_timeout
+        self._processes = Processes(settings["name"], size, *timeouts)
         self._gradients = Gradients(self._processes, self._parameters, self._hand_in)
         self._stand_ins = [*map(nn.Parameter, self._gradients.averages)]
         shares = Shares(self._processes, settings["state"], self._layout.common_bytes)
@@ -123,23 +124,25 @@ class ReplicaExchange:
             self._gradients.flush()
         own = {} if self._abstains else metadata()
 
-        def finish(parts: list[Any]) -> Array:
-            fingerprints, digests, files = zip(*parts, strict=True)
+        def finish(parts: list[Any]) -> tuple[batches.Inputs, ...]:
+            fingerprints, inputs, files = zip(*parts, strict=True)
             if why := writing.objection(files):
                 raise Unsupported(f"{self.ring.name} {why}")
-            batch = self._batches.combine([*digests])
+            batch = batches.combine(inputs)
             joined = {_FINGERPRINT: np.concatenate(fingerprints[: self._slots])} if own else {}
             count = np.array([self._layout.processes], np.float32)
             self._real.finish(lambda: {**own, **joined, _PROCESSES: count, _BATCH: batch})
-            return batch
+            return inputs
 
         try:
             part = own.get(_FINGERPRINT), self._batches.take(), writing.take_files()
-            batch = self.ring.call("the end of a backward pass", finish, part)
+            inputs = self.ring.call("the end of a backward pass", finish, part)
         finally:
             self._is_open, self._abstains = False, True
         if isinstance(outcome := self._outcome(), Step) and self.ring.name in outcome.members:
-            batches.check(batch, outcome.sums[_BATCH], len(outcome.members))
+            members = len(outcome.members)
+            is_even = outcome.sums[_PROCESSES][0] == members * self._layout.processes
+            self._batches.check(inputs, outcome.sums[_BATCH], members, is_even)
         return outcome
 
     def next_missed(self) -> Outcome | None:

@@ -12,7 +12,7 @@ import torch.distributed as dist
 from torch import Tensor, nn
 from torch.optim import Optimizer
 
-from ringsum.replicas import layout, writing
+from ringsum.replicas import layout, loading, writing
 from ringsum.replicas.batches import Batches
 from ringsum.replicas.collectives import ReplicaCollectives
 from ringsum.replicas.exchange import ReplicaExchange
@@ -139,6 +139,8 @@ class DataParallel(parallel.DataParallel):
         super().__init__(module, optimizer, layout=held, batches=self._batches, **settings)
         self._processes = processes = self._exchange.ring.processes  # type: ignore[attr-defined]
         self._replica.on_all = lambda holds: all(processes.gather("a look at the copy", holds))
+        if self._replica.joined_late:
+            loading.excuse_set_up(processes.name, module, self._replica)
         for each in self._replica.optimizers:
             self._hooks += [each.register_state_dict_post_hook(self._after_saving)]
         note_load = self._progress._after_loading

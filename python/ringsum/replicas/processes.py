@@ -31,14 +31,16 @@ logger = logging.getLogger("ringsum")
 
 _LOOKS_PER_TIMEOUT = 10
 _SECONDS_BETWEEN_COUNTS = 0.05
+_HOUR = 3600.0
 _ASIDE = ...
 T = TypeVar("T")
 
 
 class Processes:
-    """Those of the default group. If one dies, or is stopped for `patience` seconds, all exit."""
+    """Those of the default group. If one dies, or is stopped for `patience` seconds, all exit.
+    So they do once one has waited for `timeout` in a call, and another for it in a collective."""
 
-    def __init__(self, name: str, shared_bytes: int, patience: float) -> None:
+    def __init__(self, name: str, shared_bytes: int, patience: float, timeout: float) -> None:
         self.name, self.rank, self.size = name, dist.get_rank(), dist.get_world_size()
         self.group: Any = dist.new_group(backend="gloo")
         """For tensors on the CPU, apart from the script's own collectives."""
@@ -47,6 +49,9 @@ class Processes:
         """The first process's to a `question`. It is called on any thread."""
         self._count_collectives, self._counting = private.collectives_counter(), threading.Lock()
         self._has_parted, self._calls = False, 0
+        self._is_in_call, self._seconds_between_complaints = False, min(timeout / 2, _HOUR)
+        self._complaints: dict[int, object] = {}
+        """The last of each process that waited for this one, while this one was further on."""
         self._last_words: dict[int, Any] = {}
         """Of those that have said goodbye. None, unless the script has run to its end there."""
         self._links: dict[int, Any] = {}
@@ -70,6 +75,7 @@ class Processes:
         if self.is_closed:
             raise Error(f"{self.name} has closed its model, or was interrupted; restart it")
         try:
+            self._is_in_call = True
             result = (
                 self._lead(what, work, own) if self.rank == 0 else self._follow(what, own, servant)
             )
@@ -77,6 +83,7 @@ class Processes:
             self.close()  # Nobody can tell how far the others have come.
             raise
         self._calls += 1
+        self._is_in_call = False
         return _unwrap(result)  # type: ignore[no-any-return]
 
     def gather(self, what: str, own: T) -> list[T]:
@@ -194,7 +201,13 @@ class Processes:
 
     def _receive(self, rank: int, inboxes: Any = None) -> tuple[str, Any]:
         inbox = (inboxes or self._inboxes)[rank]
-        kind, body = inbox.get()
+        while True:
+            try:
+                kind, body = inbox.get(timeout=self._seconds_between_complaints)
+                break
+            except queue.Empty:
+                if inboxes is None:
+                    self._send(rank, "waiting", (self._count_collectives(), self._calls))
         if kind == "goodbye":
             inbox.put((kind, body))  # Whoever catches the error must not wait the next time.
             raise Error(f"process {rank} of {self.name} has ended or was interrupted, so all must")
@@ -208,6 +221,8 @@ class Processes:
                     self._send(rank, "answer", (message[1], _attempt(self.answer, message[1])))
                 elif message[0] == "fall out":
                     self._watch_counts(rank, *message[1])
+                elif message[0] == "waiting":
+                    self._hear_complaint(rank, *message[1])
                 elif message[0] == "goodbye":
                     self._hear_goodbye(rank, *message[1])
                     if rank or self._last_words[0] is None:  # Or else it still answers.
@@ -228,6 +243,23 @@ class Processes:
             inbox.put(("goodbye", None))
         if counts is not None and rank == 0:  # It lives on until we have ended.
             self._watch_counts(rank, counts, math.inf)
+
+    def _hear_complaint(self, rank: int, theirs: list[float], calls: int) -> None:
+        """That process waits for this one. A collective that it has not begun may be a background
+        thread's, as in `async_save`, so it must be missing twice running."""
+        with self._counting:
+            if self.is_closed or self._has_parted:
+                return
+            is_ahead = any(map(operator.gt, self._count_collectives(), theirs))
+        last, this = self._complaints.pop(rank, None), (calls, str(theirs))
+        if is_ahead and calls == self._calls and not self._is_in_call:
+            self._complaints[rank] = this
+            if this == last:
+                self._exit(
+                    f"process {self.rank} is in a collective of torch.distributed, while process "
+                    f"{rank} waits for it in ringsum. All must do the same, as under model.leads "
+                    "and not model.is_leader"
+                )
 
     def _watch_counts(self, rank: int, theirs: list[float], until_call: float) -> None:
         """Exits if this process begins a collective to which that one will never come."""

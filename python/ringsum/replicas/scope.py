@@ -11,6 +11,7 @@ from ringsum.torch.support import Unsupported
 
 _COMBINING = ("all_reduce", "reduce", "all_gather", "gather", "all_to_all")
 """How those functions' names begin whose result has a part from every rank."""
+_LIBRARIES = {"site-packages", "dist-packages"}
 _is_local = ContextVar("is_local", default=False)
 
 
@@ -25,8 +26,13 @@ def locally() -> Iterator[None]:
         _is_local.reset(before)
 
 
-def _check(function: str, caller: FrameType) -> None:
-    """PyTorch's own calls, as in FSDP or a sharded save, are about what the replica holds."""
+def _check(function: str, caller: FrameType, is_named: bool) -> None:
+    """PyTorch's own calls, as in FSDP or a sharded save, are about what the replica holds. A script
+    that names the group means the replica too. An installed library, such as torchmetrics, names
+    it for the whole job."""
+    is_library = not _LIBRARIES.isdisjoint(caller.f_code.co_filename.split(os.sep))
+    if is_named and (function == "get_rank" or not is_library):
+        return
     if function == "get_rank":
         why = (
             "counts only this replica's processes, so every replica would have a rank 0 that "
@@ -40,10 +46,11 @@ def _check(function: str, caller: FrameType) -> None:
     package = caller.f_globals.get("__name__", "").partition(".")[0]
     is_whole_job = "RINGSUM_REPLICA" not in os.environ or os.environ.get("RINGSUM_WORKERS") == "1"
     if not (package in ("torch", "ringsum") or is_whole_job or _is_local.get()):
+        naming = "" if is_library else "give group=torch.distributed.group.WORLD, or "
         raise Unsupported(
             f"{caller.f_code.co_filename}, line {caller.f_lineno}: torch.distributed.{function}() "
-            f"{why}. If this replica alone is meant, give group=torch.distributed.group.WORLD, or "
-            "call it inside `with ringsum.replicas.locally():`"
+            f"{why}. If this replica alone is meant, {naming}call it inside "
+            "`with ringsum.replicas.locally():`"
         )
 
 

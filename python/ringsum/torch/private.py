@@ -418,25 +418,54 @@ def keep_restarts_apart() -> None:
         handlers["env"] = handler
 
 
-def watch_default_group(check: Callable[[str, FrameType], None]) -> None:
-    """Gives `check` each function of `torch.distributed` that is called with no group, and its
-    caller. It is done from inside, since a script may have imported the function already."""
-    usual = distributed_c10d._get_default_group
+def watch_default_group(check: Callable[[str, FrameType, bool], None]) -> None:
+    """Gives `check` each function of `torch.distributed` that is called on the default group, its
+    caller, and whether that named the group. It is done from inside, since a script may have
+    imported the function already."""
+    get_default, is_outside = (
+        distributed_c10d._get_default_group,
+        distributed_c10d._rank_not_in_group,
+    )
+
+    def report(group: Any) -> None:
+        call, frame = None, sys._getframe(1).f_back
+        while frame is not None:
+            if frame.f_globals is vars(distributed_c10d):
+                call = frame
+            elif not _only_passes_on(frame):
+                break
+            frame = frame.f_back
+        if call and frame and call.f_locals.get("group", ...) is group:
+            check(call.f_code.co_name, frame, group is not None)
 
     def watched() -> Any:
         if not torch.compiler.is_compiling():
-            call, frame = None, sys._getframe().f_back
-            while frame is not None:
-                if frame.f_globals is vars(distributed_c10d):
-                    call = frame
-                elif not _only_passes_on(frame):
-                    break
-                frame = frame.f_back
-            if call and frame and call.f_locals.get("group", ...) is None:
-                check(call.f_code.co_name, frame)
-        return usual()
+            report(None)
+        return get_default()
+
+    def watched_if_named(group: Any) -> bool:
+        if not torch.compiler.is_compiling() and group and group is distributed_c10d.group.WORLD:
+            report(group)
+        return is_outside(group)
 
     distributed_c10d._get_default_group = watched
+    distributed_c10d._rank_not_in_group = watched_if_named
+
+
+def excuse_failed_loads(excuse: Callable[[Mapping[str, Any], BaseException], bool]) -> None:
+    """From now on, a load of `torch.distributed.checkpoint` that fails returns as usual if `excuse`
+    says so of its state. All processes of its group fail alike."""
+    loader: Any = importlib.import_module("torch.distributed.checkpoint.state_dict_loader")
+    usual = loader._load_state_dict
+
+    def load(state_dict: dict[str, Any], *args: Any, **kwargs: Any) -> None:
+        try:
+            usual(state_dict, *args, **kwargs)
+        except torch.distributed.checkpoint.CheckpointException as error:
+            if not excuse(state_dict, error):
+                raise
+
+    loader._load_state_dict = load
 
 
 def _only_passes_on(frame: FrameType) -> bool:

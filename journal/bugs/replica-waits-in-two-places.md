@@ -14,4 +14,5 @@ waited for as before.
 **Test.** `a_wait_in_ringsum_for_one_in_a_collective_ends_the_replica` in `tests/pytorch/test_replica_habits.py`.
 
 **Cost.** None. Groups that the script makes after wrapping, or over some of the processes, are not counted, and keep
-their own timeout.
+their own timeout. Gloo counts sends and receives too, so a process that has made more of those since ringsum's last call,
+and then keeps the others waiting for `step_timeout`, is taken for one in a collective.

@@ -407,6 +407,45 @@ def a_wait_in_ringsum_for_one_in_a_collective_ends_the_replica(stray):
     assert f"process {stray} is in a collective of torch.distributed" in log()
 
 
+def a_slow_process_is_waited_for_though_it_has_sent_more_messages():
+    def script(rank):
+        model, _ = wrap("whole")
+        processes = model.ring.processes
+        for other in [0] if rank else [1, 2]:
+            (dist.recv if rank else dist.send)(torch.ones(1), other)
+        processes.gather("a call", None)
+        processes._seconds_between_complaints = 0.2
+        time.sleep(0 if rank else 1)
+        processes.gather("a call", None)
+
+    assert run(script, 1, 3, **PATIENT) == [0]
+
+
+def a_process_does_not_end_under_a_thread_of_gloo():
+    def linger(_):
+        """It stands for a thread that is slow to let go of its tensors."""
+        once("is called")
+        deadline = time.monotonic() + 1
+        while time.monotonic() < deadline:
+            torch.ones(100, 100).sum()
+        once("let go")
+
+    def script(rank):
+        kept.append(dist.group.WORLD)  # As FSDP keeps it.
+        if rank:
+            until("is attached")
+        work = all_reduce(torch.ones(1), async_op=True)
+        if not rank:
+            work.get_future().then(linger)
+            once("is attached")
+        until("is called")
+        dist.destroy_process_group()
+        sys.exit(0)
+
+    kept = []
+    assert run(script, 1) == [0] and Path("let go").exists()
+
+
 def a_restart_is_excused_only_a_load_of_what_it_was_given():
     def script(rank):
         module, optimizer = build("sharded")

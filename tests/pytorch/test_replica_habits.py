@@ -43,6 +43,8 @@ def run():
         "a_wait_in_ringsum_for_one_in_a_collective_ends_the_replica 0",
         "a_wait_in_ringsum_for_one_in_a_collective_ends_the_replica 1",
         "a_restart_is_excused_only_a_load_of_what_it_was_given",
+        "a_slow_process_is_waited_for_though_it_has_sent_more_messages",
+        "a_process_does_not_end_under_a_thread_of_gloo",
         "a_doubt_of_any_process_fails_its_replica",
     ],
 )

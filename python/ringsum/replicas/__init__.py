@@ -14,11 +14,17 @@ ring. The others are told all that it says, at the same points of the script, so
     collectives sums and gathers over every process, the leader, and the job's end
     writing     a save that all the processes of one replica make
     loading     a restarted script's load that fails
+    gloo        its threads at the exit
     parallel    the wrapper
 """
 
+import atexit
+
+from ringsum.replicas import gloo
 from ringsum.replicas.layout import rank, world_size
 from ringsum.replicas.parallel import DataParallel
 from ringsum.replicas.scope import locally
 
 __all__ = ["DataParallel", "locally", "rank", "world_size"]
+
+atexit.register(gloo.wait_until_idle)

@@ -50,6 +50,7 @@ class Processes:
         self._count_collectives, self._counting = private.collectives_counter(), threading.Lock()
         self._has_parted, self._calls = False, 0
         self._is_in_call, self._seconds_between_complaints = False, min(timeout / 2, _HOUR)
+        self._counts_at_call = self._count_collectives()
         self._complaints: dict[int, object] = {}
         """The last of each process that waited for this one, while this one was further on."""
         self._last_words: dict[int, Any] = {}
@@ -83,7 +84,7 @@ class Processes:
             self.close()  # Nobody can tell how far the others have come.
             raise
         self._calls += 1
-        self._is_in_call = False
+        self._is_in_call, self._counts_at_call = False, self._count_collectives()
         return _unwrap(result)  # type: ignore[no-any-return]
 
     def gather(self, what: str, own: T) -> list[T]:
@@ -207,7 +208,7 @@ class Processes:
                 break
             except queue.Empty:
                 if inboxes is None:
-                    self._send(rank, "waiting", (self._count_collectives(), self._calls))
+                    self._send(rank, "waiting", (self._counts_and_growth(), self._calls))
         if kind == "goodbye":
             inbox.put((kind, body))  # Whoever catches the error must not wait the next time.
             raise Error(f"process {rank} of {self.name} has ended or was interrupted, so all must")
@@ -244,13 +245,19 @@ class Processes:
         if counts is not None and rank == 0:  # It lives on until we have ended.
             self._watch_counts(rank, counts, math.inf)
 
-    def _hear_complaint(self, rank: int, theirs: list[float], calls: int) -> None:
+    def _counts_and_growth(self) -> list[tuple[float, float]]:
+        """Gloo counts sends and receives too, so the counts may have differed at the last call."""
+        pairs = zip(self._count_collectives(), self._counts_at_call, strict=True)
+        return [(count, count - earlier) for count, earlier in pairs]
+
+    def _hear_complaint(self, rank: int, theirs: list[tuple[float, float]], calls: int) -> None:
         """That process waits for this one. A collective that it has not begun may be a background
         thread's, as in `async_save`, so it must be missing twice running."""
         with self._counting:
             if self.is_closed or self._has_parted:
                 return
-            is_ahead = any(map(operator.gt, self._count_collectives(), theirs))
+            groups = zip(self._counts_and_growth(), theirs, strict=False)
+        is_ahead = any(all(map(operator.gt, *group)) for group in groups)
         last, this = self._complaints.pop(rank, None), (calls, str(theirs))
         if is_ahead and calls == self._calls and not self._is_in_call:
             self._complaints[rank] = this

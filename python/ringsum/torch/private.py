@@ -218,13 +218,13 @@ def move_out(storage: torch.UntypedStorage) -> torch.UntypedStorage:
             "this tensor cannot be shared in another way while ringsum reads it; call "
             "set_sharing_strategy() before any is shared"
         )
-    storage._swap_data_ptr_(other := storage.clone())  # type: ignore[no-untyped-call]
+    storage._swap_data_ptr_(other := storage.clone())
     return other  # type: ignore[no-any-return]
 
 
 def is_shared_by_descriptor(storage: torch.UntypedStorage) -> bool:
     try:
-        storage._get_shared_fd()  # type: ignore[no-untyped-call]
+        storage._get_shared_fd()  # type: ignore[attr-defined]
     except RuntimeError:
         return False
     return True
@@ -449,7 +449,7 @@ def watch_default_group(check: Callable[[str, FrameType, bool], None]) -> None:
         return is_outside(group)
 
     distributed_c10d._get_default_group = watched
-    distributed_c10d._rank_not_in_group = watched_if_named
+    distributed_c10d._rank_not_in_group = watched_if_named  # type: ignore[assignment]
 
 
 def excuse_failed_loads(excuse: Callable[[Mapping[str, Any], BaseException], bool]) -> None:
@@ -457,11 +457,12 @@ def excuse_failed_loads(excuse: Callable[[Mapping[str, Any], BaseException], boo
     says so of its state. All processes of its group fail alike."""
     loader: Any = importlib.import_module("torch.distributed.checkpoint.state_dict_loader")
     usual = loader._load_state_dict
+    failure = importlib.import_module("torch.distributed.checkpoint").CheckpointException
 
     def load(state_dict: dict[str, Any], *args: Any, **kwargs: Any) -> None:
         try:
             usual(state_dict, *args, **kwargs)
-        except torch.distributed.checkpoint.CheckpointException as error:
+        except failure as error:
             if not excuse(state_dict, error):
                 raise
 

@@ -1,6 +1,6 @@
 # Replicas were refused when their inputs agreed by chance
 
-**Fixed.**
+**Fixed** for single samples and labels. **Given up** for whole batches that are picked at random from a few.
 
 **How it showed.** Two replicas with different data were told that they had the same, since their first processes had
 drawn the same class label in one step.
@@ -21,4 +21,4 @@ refused later, and not at all in a job that ends first.
 
 **What is left.** If each process picks one of a few whole batches at random, all may pick what their peers pick. That
 step is just what a split by `RANK` gives, which must be refused before it is applied. Such a script gives
-`check_batches=False`.
+`check_batches=False`. `test_replicas_that_draw_the_same_whole_batches_by_chance_go_on` is expected to fail.

@@ -488,5 +488,27 @@ def a_restart_survives_an_unfinished_folder():
     assert run(script, 3, restarts=1, **PATIENT) == [0, 0, 0]
 
 
+def a_restart_loads_an_unfinished_folder_before_wrapping():
+    def script(rank):
+        module, optimizer = build("sharded")
+        if Path("latest").exists():
+            try:
+                checkpoints.load(module.state_dict(), checkpoint_id="latest")
+                once("went on")
+            finally:
+                once("has tried")
+        model = ringsum.replicas.DataParallel(module, optimizer)
+        for step in model.steps(10_000):
+            train(model, optimizer)
+            if (rank, step) == (2, 1) and once("died"):
+                Path("latest").mkdir()
+                signal.raise_signal(signal.SIGKILL)
+            is_back(model)
+            if step > 1 and model.collectives.max(int(Path("has tried").exists())):
+                break
+
+    assert run(script, 3, 1, restarts=1, **PATIENT)[:2] == [0, 0]
+
+
 if __name__ == "__main__":
     main(globals())

@@ -109,3 +109,15 @@ def test_inputs_of_few_kinds_are_refused_only_if_they_are_drawn_by_the_local_ran
 def test_a_whole_batch_that_all_replicas_have_is_refused_at_once_and_two_samples_in_time():
     assert is_refused([[[*torch.randn(2, 4, 8)]] * 2])
     assert is_refused([[[torch.zeros(1), torch.ones(1)]] * 2] * 12)
+
+
+@pytest.mark.xfail(strict=True, reason="that step is the same as one of data that RANK has split")
+def test_replicas_that_draw_the_same_whole_batches_by_chance_go_on():
+    first, second, third = torch.randn(3, 4, 8)
+    assert not is_refused([[[first, second]] * 2, [[first, third], [second, first]]])
+
+
+@pytest.mark.xfail(strict=True, reason="before wrapping, nobody knows that the job is running")
+def test_a_restart_survives_an_unfinished_folder_that_it_loads_before_wrapping(run, tmp_path):
+    run(tmp_path, "a_restart_loads_an_unfinished_folder_before_wrapping")
+    assert (tmp_path / "went on").exists()

@@ -207,7 +207,7 @@ class Processes:
                 kind, body = inbox.get(timeout=self._seconds_between_complaints)
                 break
             except queue.Empty:
-                if inboxes is None:
+                if inboxes is None and self._is_in_call:
                     self._send(rank, "waiting", (self._counts_and_growth(), self._calls))
         if kind == "goodbye":
             inbox.put((kind, body))  # Whoever catches the error must not wait the next time.

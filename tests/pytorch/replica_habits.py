@@ -431,7 +431,7 @@ def a_process_does_not_end_under_a_thread_of_gloo():
         once("let go")
 
     def script(rank):
-        kept.append(dist.group.WORLD)  # As FSDP keeps it.
+        globals()["kept"] = dist.group.WORLD  # As FSDP keeps it.
         if rank:
             until("is attached")
         work = all_reduce(torch.ones(1), async_op=True)
@@ -442,7 +442,6 @@ def a_process_does_not_end_under_a_thread_of_gloo():
         dist.destroy_process_group()
         sys.exit(0)
 
-    kept = []
     assert run(script, 1) == [0] and Path("let go").exists()
 
 

@@ -480,11 +480,10 @@ def a_restart_survives_an_unfinished_folder():
             if (rank, step) == (4, 1) and once("died"):
                 Path("latest").mkdir()
                 signal.raise_signal(signal.SIGKILL)
-            is_back(model)
-            if step > 1 and model.collectives.max(int(Path("has tried").exists())):
+            if is_back(model) and step > 1:
                 break
 
-    assert run(script, 3, restarts=1, **PATIENT) == [0, 0, 0]
+    assert run(script, 3, restarts=1, **PATIENT) == [0, 0, 0] and Path("has tried").exists()
 
 
 def a_restart_loads_an_unfinished_folder_before_wrapping():

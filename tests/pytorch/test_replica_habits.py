@@ -3,6 +3,7 @@
 import importlib.util
 import random
 from itertools import chain
+from unittest.mock import patch
 
 import pytest
 import torch
@@ -76,6 +77,7 @@ def test_torchmetrics_does_not_take_a_replica_for_the_job(run, tmp_path):
     run(tmp_path, "torchmetrics_is_refused")
 
 
+@patch.object(batches, "SECONDS_TO_PASS_ON_A_COMMIT", 0)
 def is_refused(steps):
     """Each step is a list of replicas, and each of those a list of its processes' inputs."""
     processes = [[batches.Batches() for _ in replica] for replica in steps[0]]

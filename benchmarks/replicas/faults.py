@@ -9,8 +9,6 @@ from ringsum.lab.check import check, report
 from ringsum.lab.faults import nemesis
 from ringsum.lab.faults.scene import RecordedJob
 
-from benchmarks.faults import ALLOWANCE_S
-
 # The largest is encoded on the ring's own threads, and travels in several buckets and chunks.
 JOBS = [
     RecordedJob(3, topology=None, processes=processes, layout=layout, values=values, **mix)
@@ -31,14 +29,14 @@ def run_lab(job: RecordedJob, count: int, seed: int, records: Path, allowance: f
     verdict = check(folder, allowance)
     lines = [line for line in report.summary(verdict) if not line.startswith("kept")]
     print(f"{folder} (seed {seed})", *lines, sep="\n  ", flush=True)
-    return verdict.violations, verdict.recoveries
+    return [*verdict.violations, *verdict.unchecked], verdict.recoveries
 
 
 def main(
     faults: int = 200,
     seed: int = 0,
     records: Path = Path("target/replica-faults"),
-    allowance: float = ALLOWANCE_S,
+    allowance: float = 0.0,
 ) -> None:
     count = -(-faults // len(JOBS))
     with ProcessPoolExecutor(len(JOBS)) as pool:

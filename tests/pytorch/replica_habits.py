@@ -71,7 +71,8 @@ def replicas_with_the_same_samples_are_refused():
         model, optimizer = wrap("whole", **settings)
         train(model, optimizer, torch.ones(4, WIDTH))  # As a warm-up may be, under DDP too.
         once("warm")
-        train(model, optimizer, torch.full((4, WIDTH), rank % 2.0))
+        for step in range(3):
+            train(model, optimizer, torch.full((4, WIDTH), rank % 2.0 + 2 * step))
 
     assert run(script, **PATIENT) == [1, 1]
     assert Path("warm").exists() and "the same samples in this step" in log()
@@ -86,8 +87,9 @@ def the_same_samples_are_found_in_any_batch():
     def script(rank):
         module = Model(WIDTH, 1)
         model = ringsum.replicas.DataParallel(module, optimizer := torch.optim.SGD([module.weight]))
-        spectrum = torch.full((4, WIDTH), rank % 2 + 1j).conj()
-        train(model, optimizer, make_dataclass("Batch", ["parts"])(UserDict(spectrum=spectrum)))
+        for step in range(3):
+            parts = UserDict(spectrum=torch.full((4, WIDTH), rank % 2 + step * 1j).conj())
+            train(model, optimizer, make_dataclass("Batch", ["parts"])(parts))
 
     assert run(script, **PATIENT) == [1, 1] and "the same samples in this step" in log()
 
@@ -381,6 +383,90 @@ def a_librarys_sum_covers_the_job():
     assert run(script, **PATIENT) != [0, 0] or Path("counted 4").exists()
 
 
+def torchmetrics_is_refused():
+    from torchmetrics import SumMetric
+
+    def script(_):
+        (metric := SumMetric()).update(1)
+        with pytest.raises(Unsupported, match=r"torchmetrics.* would cover only this replica"):
+            metric.compute()
+        with ringsum.replicas.locally():
+            assert metric.compute() == 2
+
+    assert run(script) == [0, 0]
+
+
+def a_wait_in_ringsum_for_one_in_a_collective_ends_the_replica(stray):
+    def script(rank):
+        model, optimizer = wrap("whole", step_timeout=2)
+        if rank == int(stray):
+            dist.barrier()
+        train(model, optimizer)
+
+    assert run(script, 1, **PATIENT) == [1]
+    assert f"process {stray} is in a collective of torch.distributed" in log()
+
+
+def a_slow_process_is_waited_for_though_it_has_sent_more_messages():
+    def script(rank):
+        model, _ = wrap("whole")
+        processes = model.ring.processes
+        for other in [0] if rank else [1, 2]:
+            (dist.recv if rank else dist.send)(torch.ones(1), other)
+        processes.gather("a call", None)
+        processes._seconds_between_complaints = 0.2
+        time.sleep(0 if rank else 1)
+        processes.gather("a call", None)
+
+    assert run(script, 1, 3, **PATIENT) == [0]
+
+
+def a_process_does_not_end_under_a_thread_of_gloo():
+    def linger(_):
+        """It stands for a thread that is slow to let go of its tensors."""
+        once("is called")
+        deadline = time.monotonic() + 1
+        while time.monotonic() < deadline:
+            torch.ones(100, 100).sum()
+        once("let go")
+
+    def script(rank):
+        globals()["kept"] = dist.group.WORLD  # As FSDP keeps it.
+        if rank:
+            until("is attached")
+        work = all_reduce(torch.ones(1), async_op=True)
+        if not rank:
+            work.get_future().then(linger)
+            once("is attached")
+        until("is called")
+        dist.destroy_process_group()
+        sys.exit(0)
+
+    assert run(script, 1) == [0] and Path("let go").exists()
+
+
+def a_restart_is_excused_only_a_load_of_what_it_was_given():
+    def script(rank):
+        module, optimizer = build("sharded")
+        schedule = torch.optim.lr_scheduler.ConstantLR(optimizer, 1.0)
+        model = ringsum.replicas.DataParallel(module, optimizer)
+        if model.ring.joined_late:
+            weights, moments = get_state_dict(module, optimizer)
+            state = {"model": weights, "optimizer": moments, "ringsum": model.ringsum_state}
+            for own in [{"epoch": 0}, {"teacher": build("whole")[0].state_dict()}]:
+                with pytest.raises(checkpoints.CheckpointException):
+                    checkpoints.load(state | own, checkpoint_id="unfinished")
+            checkpoints.load(state | {"schedule": schedule}, checkpoint_id="unfinished")
+            set_state_dict(module, optimizer, model_state_dict=weights, optim_state_dict=moments)
+        _train_through_a_restart(model, optimizer, rank)
+        with pytest.raises(checkpoints.CheckpointException):
+            checkpoints.load(module.state_dict(), checkpoint_id="unfinished")
+
+    Path("unfinished").mkdir()
+    assert run(script, 3, restarts=1, **PATIENT) == [0, 0, 0]
+    assert "its failed load is ignored" in log()
+
+
 def a_restart_survives_an_unfinished_folder():
     def script(rank):
         model, optimizer = wrap("sharded")
@@ -394,11 +480,32 @@ def a_restart_survives_an_unfinished_folder():
             if (rank, step) == (4, 1) and once("died"):
                 Path("latest").mkdir()
                 signal.raise_signal(signal.SIGKILL)
+            if is_back(model) and step > 1:
+                break
+
+    assert run(script, 3, restarts=1, **PATIENT) == [0, 0, 0] and Path("has tried").exists()
+
+
+def a_restart_loads_an_unfinished_folder_before_wrapping():
+    def script(rank):
+        module, optimizer = build("sharded")
+        if Path("latest").exists():
+            try:
+                checkpoints.load(module.state_dict(), checkpoint_id="latest")
+                once("went on")
+            finally:
+                once("has tried")
+        model = ringsum.replicas.DataParallel(module, optimizer)
+        for step in model.steps(10_000):
+            train(model, optimizer)
+            if (rank, step) == (2, 1) and once("died"):
+                Path("latest").mkdir()
+                signal.raise_signal(signal.SIGKILL)
             is_back(model)
             if step > 1 and model.collectives.max(int(Path("has tried").exists())):
                 break
 
-    assert run(script, 3, restarts=1, **PATIENT) == [0, 0, 0]
+    assert run(script, 3, 1, restarts=1, **PATIENT)[:2] == [0, 0]
 
 
 if __name__ == "__main__":

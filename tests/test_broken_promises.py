@@ -2,7 +2,6 @@
 
 from pathlib import Path
 
-import pytest
 import ringsum
 from ringsum import drafts
 from support import until

@@ -74,7 +74,7 @@ impl Consensus {
     /// The dead acknowledge no view, so the first successor in a store that has lost nothing can have
     /// no rival. A store that may have lost one may have lost a ring that has stepped.
     fn succeed_the_dead(&mut self, stored: Stored, candidate: &Candidate, now: Duration) {
-        let Stored { version, view: Some(view), may_be_rolled_back: false } = stored else {
+        let Stored { version, view: Some(view), may_be_rolled_back: false, .. } = stored else {
             return;
         };
         let ours = self.view.ring;

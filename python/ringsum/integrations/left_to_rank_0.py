@@ -48,7 +48,7 @@ def _noting(test: Any) -> Callable[..., bool]:
     def noted(rank: int, *other: Any) -> bool:
         if (answer := test(rank, *other)) != test(0, *other):
             watch.note()
-        return answer
+        return bool(answer)
 
     return noted
 

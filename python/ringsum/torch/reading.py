@@ -71,6 +71,8 @@ class Reader:
         those that it owed."""
         self._spare: list[Any] = []
         self._place: tuple[int, str, int] | None = None
+        self._sought: tuple[tuple[int, str], int, Iterator[Any]] | None = None
+        """The epoch and lane in which `seek` has passed so many batches, and the rest of them."""
         self._next = 0
         self.close()
 
@@ -178,8 +180,7 @@ class Reader:
 
     def close(self) -> None:
         self._place = None
-        self._sought: tuple[tuple[int, str], int, Iterator[Any]] | None = None
-        """The epoch and lane in which `seek` has passed so many batches, and the rest of them."""
+        self._sought = None
         self._unnamed: Iterator[Any] = iter(())
         self._unloaded: Iterator[Any] = iter(())
         self._names: list[Any] = []

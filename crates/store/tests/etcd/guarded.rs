@@ -169,3 +169,25 @@ async fn a_value_is_doubtful_for_as_long_as_etcd_serves_no_metrics() {
     write(&grpc_only, "second").await;
     assert_eq!(read(&grpc_only).await.version, version, "it was written again, to no purpose");
 }
+
+#[tokio::test]
+async fn a_challenge_stands_until_an_owner_reads_and_ends_no_doubt() {
+    let mut etcd = Cluster::with_tls();
+    let [cacert, cert, key] = ["ca.crt", "client.crt", "client.key"].map(|name| etcd.file(name));
+    let store = open(&etcd.url(), &EtcdAccess { cacert, cert, key, ..EtcdAccess::default() });
+    let guarded = store.guarded(KEY);
+    let challenge = async || eventually(|| guarded.challenge()).await.unwrap();
+    back_up_old_value(&etcd, &store).await;
+
+    let (_, first) = challenge().await;
+    eventually(|| guarded.read_as_owner(|_| false)).await.unwrap();
+    let (seen, standing) = challenge().await;
+    assert_eq!(standing, first);
+    eventually(|| guarded.read_as_owner(|_| true)).await.unwrap();
+    assert!(!eventually(|| guarded.swap(seen.version, b"rival")).await.unwrap());
+    assert_ne!(challenge().await.1, first);
+
+    etcd.restart_from("backup", &[0, 1, 2]);
+    challenge().await;
+    assert_eq!(shown(&store).await, "old?");
+}

@@ -14,7 +14,8 @@ version at which one challenge has stood for seven eighths of the wait. A health
 
 **Test.** `test_a_ring_that_is_cut_off_from_the_store_and_from_newcomers_gets_no_rival`,
 `test_a_ring_that_reaches_the_store_is_not_replaced_by_newcomers_that_cannot_reach_it`, `test_a_ring_whose_lease_is_over_goes_on_when_the_store_is_back`
-and `a_ring_stops_before_newcomers_may_replace_it_unless_it_reaches_the_store`. The rendezvous simulator has a hidden run that reaches the store.
+and `a_ring_stops_before_newcomers_may_replace_it_unless_it_reaches_the_store`. The rendezvous simulator has a hidden run that reaches the store,
+and `a_challenge_stands_until_an_owner_reads_and_ends_no_doubt` runs on etcd.
 
 **Cost.** Steps go on for 450 s of a store's outage, and no longer without end. The ring then waits for the store, as for any view change.
 `RINGSUM_REPLACE_AFTER=inf` lifts that. If only rank 0 lacks the store, there is a view change every 450 s. A restart after kills waits 4.4 s from

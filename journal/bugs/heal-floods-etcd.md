@@ -11,8 +11,9 @@ That run has no baseline, and six idle cores were not tried.
 
 Then a member that has no view to write, or only asks whether the store is up, was made to peek, which needs no `/metrics`. It acknowledges a successor
 that it has peeked at, as one that may have been rolled back. On four cores of a machine at a load of 100 to 200, three forms of this took 21, 22 and 25 s,
-with 1,100 to 1,400 `/metrics`. So something still scrapes about once for each read. Next: count the full reads by their cause, let only the first in line
-that has a view make one, and stop `ASK_NEXT_AFTER` from making nine scrapes of two when etcd is slow.
+with 1,100 to 1,400 `/metrics`. A cap on the scrapes that one read has open gave 935 and 28 s, and was dropped. Those cores cannot judge a fix: with the embedded
+coordinator, which has no flood, no step came within 60 s, before these changes or after. Next: measure on six idle cores, count the full reads by their cause,
+and let only the first in line that has a view make one.
 
 **Test.** `a_large_ring_that_stays_blocked_asks_less_of_the_store`, and `a_large_ring_that_stays_blocked_reads_the_store_under_ten_times_a_second`, which is expected to fail. They count reads, and run no etcd. The peek has
 `a_member_has_the_store_vouch_for_its_view_only_once_it_has_the_next` and `a_minority_enters_no_view_that_it_has_only_peeked_at`; the simulator never peeks.

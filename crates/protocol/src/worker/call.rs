@@ -315,7 +315,7 @@ impl Call {
                 worker.advance(now);
                 // We may have been sitting the round out, and are about to hear that it is void.
                 let is_undecided = worker.consensus.rank().is_some() && worker.consensus.in_doubt();
-                match worker.failure.is_some() || worker.settling.is_busy || is_undecided {
+                match worker.failure.is_some() || worker.watchdog.has_work_out() || is_undecided {
                     true => limit.reached(worker, now).map(Err),
                     false => Some(restore(worker, checkpoint, now)),
                 }

@@ -164,7 +164,6 @@ impl<B: Backend> Reduction<B> {
             _ => return,
         };
         let abstains = submission.is_none();
-        // This also waits for the last attempt's jobs to end.
         let routing = backend.write().begin(consensus.position(), &membership.routing, !abstains);
         let (digests, mut run) = (vec![0; routing.chunks.len()], Run::new(routing, now));
         let mut is_finished = true;

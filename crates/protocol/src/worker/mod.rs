@@ -274,7 +274,7 @@ impl<B: Backend> Worker<B> {
         }
 
         self.exchange.drop_if_given_up(&self.consensus, &mut self.outbox);
-        if self.settling.is_done() {
+        if self.settling.is_done() && !self.watchdog.has_work_out() {
             let submission = self.delivery.submission.as_mut();
             self.exchange.start(&mut self.consensus, submission, &self.backend, now);
         }

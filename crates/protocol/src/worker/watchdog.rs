@@ -23,6 +23,11 @@ impl Watchdog {
         (self.out, self.waited) = (self.out.saturating_sub(1), Duration::ZERO);
     }
 
+    /// Such work holds the backend. To wait for that would stop the worker, and this watch with it.
+    pub fn has_work_out(&self) -> bool {
+        self.out > 0
+    }
+
     /// Returns for how long work has been out with none coming back.
     pub fn tick(&mut self, since_last: Duration) -> Duration {
         if self.out > 0 {

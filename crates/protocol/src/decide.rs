@@ -9,8 +9,8 @@ use crate::reports::{Progress, Reports};
 use crate::set::MemberSet;
 use crate::succession::{Standing, check_acks};
 use crate::view::{
-    Absentee, Incarnation, Launch, Member, Peer, Position, Quorum, Reason, ResidualVersion, RingId,
-    View, WriteOff, fingerprint,
+    Absentee, Incarnation, Launch, Member, Peer, Position, Quorum, Reason, ResidualVersion,
+    ResultDigest, RingId, View, WriteOff, fingerprint,
 };
 
 const WRITE_OFFS_KEPT: usize = 1024;
@@ -247,15 +247,20 @@ impl Decision<'_> {
         let is_new = |rank| self.view.is_new(rank, end);
         let mut camps = Vec::from_iter(self.reports.ready_with(end.round));
         let latest_epoch = camps.iter().map(|(result, _)| result.epoch).max();
-        camps.sort_by_key(|(result, members)| {
+        let ready = camps.iter().map(|(_, members)| members.len()).sum::<usize>();
+        let weight = |(result, members): &(ResultDigest, &MemberSet)| {
             let cannot_load =
                 |rank| self.reports.leaving.contains(rank) && Some(result.epoch) < latest_epoch;
             let has_resumed = end.round == 0 && result.epoch > 0;
             let established =
                 members.iter().filter(|&rank| !is_new(rank) && !cannot_load(rank)).count();
             (has_resumed, established, result.epoch, members.len())
-        });
-        let Some((winner, _)) = camps.pop() else { return Vec::new() };
+        };
+        camps.sort_by_key(weight);
+        let Some(best @ (winner, _)) = camps.pop() else { return Vec::new() };
+        // Those that were stopped before they had a result will break a tie in the next attempt.
+        camps
+            .retain(|camp| weight(camp) < weight(&best) || ready == self.reports.reporters().len());
         let losers = camps.iter().flat_map(|(result, members)| {
             members.iter().filter_map(move |rank| match result.epoch < winner.epoch {
                 true if self.reports.leaving.contains(rank) => Some((rank, Reason::MissedRollback)),

@@ -140,6 +140,14 @@ fn a_minority_with_another_digest_is_left_out_and_the_attempt_aborts() {
 }
 
 #[test]
+fn a_tie_blames_nobody_while_a_member_that_had_no_result_yet_could_break_it() {
+    let odd = Progress::Ready(ResultDigest { digest: 8, ..SUM });
+    let ring = Stopped::new(3, 2).reporting(&[READY, odd, Progress::Partial]);
+    assert_eq!((ring.next().start, names(&ring.next())), (ring.position, "abc".to_owned()));
+    assert_eq!(Stopped::new(3, 1).reporting(&[READY, odd]).next().members.len(), 1);
+}
+
+#[test]
 fn too_few_workers_are_refused_with_the_names_of_the_missing() {
     let blocked = Stopped::new(3, 2).reporting(&[READY]).decide(StoreState::Current).unwrap_err();
     let missing = vec!["b".to_owned(), "c".to_owned()];

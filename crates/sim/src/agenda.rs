@@ -45,6 +45,8 @@ pub enum Input {
     Collective(Box<CollectiveCall>),
     /// The trainer's time outside a call, which has this id, is over.
     Computed(u64),
+    /// The work that was put off under this id is due.
+    Worked(u64),
     Order(Order),
     /// Carries the time that it was set for, which tells it from those that it has replaced.
     Tick(Duration),

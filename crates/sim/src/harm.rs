@@ -1,4 +1,4 @@
-//! The kinds of fault.
+//! The kinds of fault, and of the failures that they may cause.
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Harm {
@@ -37,6 +37,33 @@ pub enum Harm {
     Newcomer,
     /// Half the time, it resumes from a checkpoint.
     JobRestart,
+    /// Some work never ends. Only rough schedules draw this and the next.
+    Stall,
+    /// Up to as many newcomers as the job has workers come at once.
+    Crowd,
+}
+
+/// Work that never ends.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Stuck {
+    Job,
+    Settlement,
+    /// The caller's, to save or load its model.
+    Callback,
+}
+
+/// Why a worker may end itself.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Cause {
+    Namesake,
+    NonFinite,
+    OtherBits,
+    LeftInARollback,
+    MissedCheckpoint,
+    TooFarBehind,
+    Stuck,
+    JobGone,
+    NoDonor,
 }
 
 impl Harm {

@@ -42,8 +42,8 @@ use std::ops::Range;
 use std::sync::Mutex;
 use std::{panic, thread};
 
-pub use harm::Harm;
-pub use scenario::FIRST_WIDE_SEED;
+pub use harm::{Cause, Harm, Stuck};
+pub use scenario::{FIRST_ROUGH_SEED, FIRST_WIDE_SEED};
 pub use script::Script;
 pub use stats::Stats;
 pub use trace::Trace;

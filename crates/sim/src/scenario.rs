@@ -11,6 +11,12 @@ use crate::script::Script;
 
 /// From this seed on, callers make collectives, and in most schedules firewalls refuse connections.
 pub const FIRST_WIDE_SEED: u64 = 1 << 32;
+/// From this one on, work may also be late or never end, a launcher's rank 0 is spared, absent
+/// workers are written off in time, and newcomers come in crowds.
+pub const FIRST_ROUGH_SEED: u64 = 2 << 32;
+pub const NEVER: Duration = Duration::from_secs(1 << 30);
+/// Documented: a thread is taken for stuck after `step_timeout`, and at least this long.
+const LEAST_STUCK_AFTER: Duration = Duration::from_secs(6);
 
 #[derive(Debug)]
 pub struct Scenario {
@@ -38,6 +44,11 @@ pub struct Scenario {
     pub refuses: bool,
     /// Until then, callers make a collective before some rounds.
     pub gathers: bool,
+    /// Until then, so much of all work ends late.
+    pub late_percent: usize,
+    pub has_launcher: bool,
+    pub join_timeout: Duration,
+    pub write_off_after: Duration,
 }
 
 impl Scenario {
@@ -85,6 +96,10 @@ impl Scenario {
             fault_count: rng.within(1..=10),
             refuses: false,
             gathers: false,
+            late_percent: 0,
+            has_launcher: false,
+            join_timeout: NEVER,
+            write_off_after: NEVER,
         }
     }
 
@@ -96,6 +111,27 @@ impl Scenario {
             scenario.harms.push(rng.one_of([Harm::Split, Harm::PairPartition, Harm::Flap]));
         }
         scenario
+    }
+
+    pub fn draw_rough(rng: &mut Rng) -> Self {
+        let mut scenario = if rng.percent(40) { Self::draw_wide(rng) } else { Self::draw(rng) };
+        scenario.late_percent = rng.one_of([0, 3, 10, 60]);
+        scenario.has_launcher = rng.percent(50);
+        if rng.percent(40) {
+            scenario.write_off_after = rng.up_to(4 * scenario.timing.heartbeat_timeout);
+        }
+        if rng.percent(25) {
+            scenario.harms.push(Harm::Stall);
+            scenario.join_timeout = 2 * LEAST_STUCK_AFTER;
+        }
+        scenario.harms.extend(rng.percent(15).then_some(Harm::Crowd));
+        scenario
+    }
+
+    /// How long a worker may take to give up on a thread.
+    pub fn longest_stuck(&self) -> Duration {
+        let settling = Some(self.join_timeout).filter(|&limit| limit < NEVER);
+        self.timing.step_timeout.max(settling.unwrap_or(LEAST_STUCK_AFTER))
     }
 
     /// Room for as many of the toy's rounds as `retention` has for rounds of `result_bytes`.

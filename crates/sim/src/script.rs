@@ -13,6 +13,7 @@
 //! pause W for 2s               the whole process
 //! hang W for 2s                its trainer
 //! stall W                      its next job on a chunk never ends
+//! stall-callback W             its next call to save or load its model never returns
 //! leave W                      it waits for its flush for as long as that takes
 //! interrupt W                  its trainer takes its gradient back
 //! poison W                     its gradients are not finite, until it is evicted
@@ -40,6 +41,7 @@ use std::time::Duration;
 
 use ringsum_protocol::Quorum;
 
+use crate::harm::Stuck;
 use crate::network::STORE;
 use crate::stats::Spent;
 
@@ -83,7 +85,7 @@ pub(crate) enum Deed {
     Poison,
     Corrupt,
     Damage,
-    Stall,
+    Stall(Stuck),
     Suspect,
     WriteOff,
 }
@@ -230,7 +232,8 @@ fn deed(verb: &str, lasts: Option<Duration>) -> Option<Deed> {
         ("poison", None) => Deed::Poison,
         ("corrupt", None) => Deed::Corrupt,
         ("damage", None) => Deed::Damage,
-        ("stall", None) => Deed::Stall,
+        ("stall", None) => Deed::Stall(Stuck::Job),
+        ("stall-callback", None) => Deed::Stall(Stuck::Callback),
         ("suspect", None) => Deed::Suspect,
         ("write-off", None) => Deed::WriteOff,
         _ => return None,

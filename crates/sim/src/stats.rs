@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use crate::harm::Harm;
+use crate::harm::{Cause, Harm, Stuck};
 
 /// What one worker has sent besides its steps, and how often its timer has woken it.
 /// A call or its reply is a message, but its bytes are left out.
@@ -30,6 +30,13 @@ pub struct Stats {
     pub faults: BTreeMap<Harm, u64>,
     /// The runs of a script that ended at each of its marks, having failed to reach it.
     pub missed_marks: BTreeMap<String, u64>,
+    /// Workers that ended themselves.
+    pub failures: BTreeMap<Cause, u64>,
+    /// Work that never ended, and work that ended late.
+    pub stuck: BTreeMap<Stuck, u64>,
+    pub late_work: u64,
+    /// Counted once for each worker that enters the ring.
+    pub rings_beyond_workers: u64,
     pub rounds: u64,
     pub views: u64,
     /// Counted once for each worker that sees the round in this way.
@@ -74,17 +81,23 @@ pub struct Stats {
     pub slowest_recovery: Duration,
 }
 
+fn add_counts<K: Ord>(counts: &mut BTreeMap<K, u64>, more: BTreeMap<K, u64>) {
+    for (key, count) in more {
+        *counts.entry(key).or_default() += count;
+    }
+}
+
 impl Stats {
     pub fn add(&mut self, other: Self) {
         self.schedules += other.schedules;
         self.largest_ring = self.largest_ring.max(other.largest_ring);
         self.events += other.events;
-        for (harm, count) in other.faults {
-            *self.faults.entry(harm).or_default() += count;
-        }
-        for (mark, count) in other.missed_marks {
-            *self.missed_marks.entry(mark).or_default() += count;
-        }
+        add_counts(&mut self.faults, other.faults);
+        add_counts(&mut self.missed_marks, other.missed_marks);
+        add_counts(&mut self.failures, other.failures);
+        add_counts(&mut self.stuck, other.stuck);
+        self.late_work += other.late_work;
+        self.rings_beyond_workers += other.rings_beyond_workers;
         self.rounds += other.rounds;
         self.views += other.views;
         self.commits_after_stopping += other.commits_after_stopping;

@@ -11,6 +11,7 @@ use ringsum_protocol::{
     Attempt, Backend, BadValue, Frame, Holdings, Position, Settlement, Summary,
 };
 
+use crate::checker::promise;
 use crate::residual::ResidualFile;
 use crate::rng::{Rng, mix};
 use crate::tokens::{Contribution, Gradient, Token};
@@ -92,6 +93,10 @@ pub struct Toy {
     /// Its next vote is to be for other bits.
     pub will_diverge: Cell<bool>,
     diverges: Cell<bool>,
+    /// By a job that never ends. The worker would wait for it, and do nothing else ever again.
+    pub is_held: Cell<bool>,
+    /// It has been, since this was last taken.
+    pub has_diverged: Cell<bool>,
 }
 
 impl Toy {
@@ -109,6 +114,8 @@ impl Toy {
             has_sent: false.into(),
             will_diverge: false.into(),
             diverges: false.into(),
+            is_held: false.into(),
+            has_diverged: false.into(),
         }
     }
 
@@ -131,6 +138,7 @@ impl Backend for Toy {
     type Sums = Sums;
 
     fn begin(&mut self, at: Position, routing: &Arc<Routing>, _: bool) -> Arc<Routing> {
+        promise!("recovery", !self.is_held.get(), "an attempt waits for a stuck job");
         self.change_file(ResidualFile::unseal);
         self.is_flush = at.is_flush();
         self.contribution.replace(Contribution { epoch: self.epoch, ..Contribution::default() });
@@ -191,6 +199,7 @@ impl Backend for Toy {
 
     fn measure(&self, _: u64) -> (Sums, Summary) {
         self.diverges.set(self.will_diverge.take());
+        self.has_diverged.set(self.diverges.get());
         Default::default()
     }
 

@@ -7,6 +7,7 @@ mod lineage;
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::sync::Arc;
+use std::time::Duration;
 
 use ringsum_protocol::collective::{self, Key};
 use ringsum_protocol::{Attempt, Founder, Incarnation, Position, RingId, View};
@@ -44,6 +45,8 @@ pub struct Checker {
     forfeited: BTreeMap<Name, BTreeSet<Attempt>>,
     /// Names that two hosts have borne at once. Either may turn up without the other's residual.
     doubled: BTreeSet<Name>,
+    /// When each absent worker's present absence began.
+    absent_since: BTreeMap<Name, Duration>,
     /// Workers that have been told to leave, and so may hand in nothing.
     leavers: BTreeSet<Name>,
     /// The first answer that any caller had to each collective of each run.
@@ -138,6 +141,10 @@ impl Checker {
         self.doubled.insert(worker);
     }
 
+    pub fn is_doubled(&self, worker: Name) -> bool {
+        self.doubled.contains(&worker)
+    }
+
     pub fn loaded(&mut self, caller: Incarnation, position: Position) {
         self.expected.insert(caller, (position.round, position.step));
     }
@@ -227,7 +234,7 @@ impl Checker {
     }
 
     /// A worker acts on a view.
-    pub fn entered(&mut self, view: &Arc<View>) {
+    pub fn entered(&mut self, view: &Arc<View>, now: Duration, write_off_after: Duration) {
         let (ring, newest) = (view.ring, self.newest_view().ring);
         if let Some(known) = self.views.get(&ring) {
             promise!(
@@ -237,7 +244,13 @@ impl Checker {
             );
         } else {
             promise!("one side", ring.number == newest.number + 1, "{ring:?} follows {newest:?}");
-            self.announced(view);
+            let since = std::mem::take(&mut self.absent_since);
+            self.announced(view, |worker| {
+                since.get(&worker).is_some_and(|&at| now - at >= write_off_after)
+            });
+            for worker in view.absent.iter().map(|absentee| Name::parse(&absentee.worker.name)) {
+                self.absent_since.insert(worker, since.get(&worker).copied().unwrap_or(now));
+            }
         }
     }
 
@@ -249,14 +262,16 @@ impl Checker {
             promise!("conservation", told, "{} lost the last run's residual silently", worker.name);
             self.forfeits(Name::parse(&worker.name));
         }
-        self.announced(view);
+        self.announced(view, |_| false);
         self.forfeited.clear();
     }
 
-    fn announced(&mut self, view: &Arc<View>) {
+    fn announced(&mut self, view: &Arc<View>, is_long_absent: impl Fn(Name) -> bool) {
         for lost in view.write_offs.iter().filter(|lost| lost.ring == view.ring.number) {
             let worker = Name::parse(&lost.worker);
-            let honest = self.forfeited.contains_key(&worker) || self.doubled.contains(&worker);
+            let honest = self.forfeited.contains_key(&worker)
+                || self.is_doubled(worker)
+                || is_long_absent(worker);
             promise!("conservation", honest, "{worker:?} was written off, but has its residual");
         }
         self.views.insert(view.ring, view.clone());

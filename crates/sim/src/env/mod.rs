@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ringsum_protocol::encoding::encode;
-use ringsum_protocol::{Fault, Incarnation, LinkSample, Pool, View};
+use ringsum_protocol::{Fault, Incarnation, LinkSample, Pool, RingId, View};
 
 use crate::agenda::{Agenda, Event, Input};
 use crate::checker::Checker;
@@ -17,7 +17,7 @@ use crate::network::{Fate, Network};
 use crate::packet::Packet;
 use crate::residual::ResidualFile;
 use crate::rng::Rng;
-use crate::scenario::{FIRST_WIDE_SEED, Scenario};
+use crate::scenario::{FIRST_ROUGH_SEED, FIRST_WIDE_SEED, Scenario};
 use crate::script::Script;
 use crate::stats::{Spent, Stats};
 use crate::store::Store;
@@ -27,6 +27,7 @@ use crate::trace::Trace;
 
 /// An incarnation reads as its host and its life: 7002 is the second process on host 7.
 const LIVES: u64 = 1_000;
+const LONGEST_LAG: Duration = Duration::from_millis(1_500);
 
 pub fn host_of(incarnation: Incarnation) -> usize {
     (incarnation.0 / LIVES) as usize
@@ -73,6 +74,10 @@ pub struct Env {
     pub breaking: BTreeSet<(Incarnation, Incarnation)>,
     /// The hosts whose cards damage large packets.
     pub damaged: BTreeSet<usize>,
+    /// Those that computed other bits in each ring.
+    pub divergers: BTreeMap<RingId, BTreeSet<Incarnation>>,
+    /// When all work that is late will have ended, and all that is stuck been given up.
+    pub busy_until: Duration,
     pub store_calls_hang_until: Duration,
     /// When a caller was first given the latest round.
     pub last_round_seen: Duration,
@@ -91,6 +96,7 @@ impl Env {
         let mut rng = Rng::new(seed);
         let scenario = match script {
             Some(script) => Scenario::draw_for(script, &mut rng),
+            None if seed >= FIRST_ROUGH_SEED => Scenario::draw_rough(&mut rng),
             None if seed >= FIRST_WIDE_SEED => Scenario::draw_wide(&mut rng),
             None => Scenario::draw(&mut rng),
         };
@@ -109,6 +115,8 @@ impl Env {
             votes: 0,
             breaking: BTreeSet::new(),
             damaged: BTreeSet::new(),
+            divergers: BTreeMap::new(),
+            busy_until: Duration::ZERO,
             store_calls_hang_until: Duration::ZERO,
             last_round_seen: Duration::ZERO,
             loads: BTreeSet::new(),
@@ -170,6 +178,15 @@ impl Env {
     /// Whether a small mishap of this likelihood happens. None does unless the network is in a storm.
     pub fn has_mishap(&mut self, percent: usize) -> bool {
         self.now() < self.network.storm.until && self.rng.percent(percent)
+    }
+
+    /// How late some work is to end, if at all.
+    pub fn lag(&mut self) -> Option<Duration> {
+        let Scenario { late_percent, latency, .. } = self.scenario;
+        (late_percent > 0 && self.rng.percent(late_percent)).then(|| {
+            let longest = if self.rng.percent(5) { LONGEST_LAG } else { 4 * latency };
+            self.rng.any_scale_up_to(longest)
+        })
     }
 
     pub fn is_alive(&self, worker: Incarnation) -> bool {

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use ringsum_protocol::encoding::encode;
 use ringsum_protocol::transfer::{LONGEST_WAIT, Request, Response, Unreachable};
-use ringsum_protocol::{CallError, CallId, Offer, Peer, Query, Reply, Shard};
+use ringsum_protocol::{CallError, CallId, Incarnation, Offer, Peer, Query, Reply, Shard};
 
 use super::Process;
 use crate::agenda::{Event, Input};
@@ -17,7 +17,11 @@ const MISHAP_PERCENT: usize = 20;
 
 #[derive(Default)]
 pub struct OpenCalls {
-    queries: BTreeSet<CallId>,
+    queries: BTreeMap<CallId, Incarnation>,
+    /// Those that have ever left a query of ours unanswered, or had yet to hear of our ring.
+    pub unanswered: BTreeSet<Incarnation>,
+    /// How often that was not by a refusal.
+    pub silences: usize,
     tickets: BTreeSet<u64>,
     serving: BTreeMap<u64, StateCall>,
 }
@@ -56,7 +60,7 @@ impl Process {
     }
 
     pub(super) fn query(&mut self, id: CallId, to: &Peer, query: Query, env: &mut Env) {
-        self.calls.queries.insert(id);
+        self.calls.queries.insert(id, to.incarnation);
         let fail = |error| Event::Process(self.id(), Input::Reply(id, Err(error)));
         if env.is_gone(to.incarnation, self.id()) {
             return env.agenda.after(env.rng.up_to(env.scenario.latency), fail(CallError::Gone));
@@ -90,7 +94,12 @@ impl Process {
         reply: Result<Reply<Shard>, CallError>,
         env: &Env,
     ) {
-        if self.calls.queries.remove(&id) {
+        if let Some(callee) = self.calls.queries.remove(&id) {
+            let ring = self.consensus().view().ring;
+            let lags =
+                matches!(&reply, Ok(Reply::Ring(theirs)) if theirs.ring.number < ring.number);
+            self.calls.unanswered.extend((reply.is_err() || lags).then_some(callee));
+            self.calls.silences += usize::from(lags || matches!(reply, Err(CallError::Silent)));
             self.worker.replied(id, reply, env.now());
         }
     }

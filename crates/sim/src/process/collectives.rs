@@ -6,9 +6,10 @@ use ringsum_protocol::collective::{Answer, Contribution, Key, Message, Wait};
 use ringsum_protocol::transfer::Unreachable;
 use ringsum_protocol::{Error, Incarnation, MessageId, Peer, WaitLimit};
 
-use super::{NEVER, Process};
+use super::Process;
 use crate::agenda::{Event, Input};
 use crate::env::Env;
+use crate::scenario::NEVER;
 
 const ROUNDS_WITH_A_COLLECTIVE_PERCENT: usize = 50;
 

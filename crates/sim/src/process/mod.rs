@@ -2,7 +2,9 @@
 
 mod calls;
 mod collectives;
+mod failure;
 mod trainer;
+mod work;
 
 use std::fmt;
 use std::rc::Rc;
@@ -20,6 +22,7 @@ pub use self::calls::StateCall;
 pub use self::collectives::CollectiveCall;
 use self::collectives::Gatherer;
 use self::trainer::Trainer;
+use self::work::Threads;
 use crate::agenda::{Event, Input};
 use crate::checker::promise;
 use crate::env::{Env, Moment, host_of};
@@ -32,7 +35,6 @@ use crate::toy::{Blocks, Effect, Toy};
 use crate::trace::{Trace, note};
 
 const CHORES_EVERY: Duration = Duration::from_millis(300);
-const NEVER: Duration = Duration::from_secs(1 << 30);
 
 pub struct Process {
     me: Peer,
@@ -41,12 +43,15 @@ pub struct Process {
     toy: Arc<RwLock<Toy>>,
     /// The number of effects on the world that it has left, so that it can die between any two.
     pub fuse: u64,
-    pub loses_next_job: bool,
+    pub threads: Threads,
+    started: Duration,
     trainer: Trainer,
     calls: OpenCalls,
     gatherer: Gatherer,
     /// The last that it has acted on.
     ring: RingId,
+    /// The last in which it voted.
+    voted_in: RingId,
     /// An attempt that we contributed to, and whose fate we do not know.
     unsettled: Option<Attempt>,
     /// The last ring in which we were asked for admission, which that ring will stop to give.
@@ -66,13 +71,13 @@ impl Process {
         let toy = Arc::new(RwLock::new(toy));
         let settings = Settings {
             job: "simulated".to_owned(),
-            launcher_rank: None,
+            launcher_rank: scenario.has_launcher.then_some(host.name.0 as u32),
             shape: Box::new(Blocks(scenario.blocks)),
             gradient_bytes: 0,
             schedule: scenario.schedule,
             timing: scenario.timing,
-            join_timeout: NEVER,
-            write_off_after: NEVER,
+            join_timeout: scenario.join_timeout,
+            write_off_after: scenario.write_off_after,
             shares_model: scenario.shares_model,
             same_start: false,
         };
@@ -83,11 +88,13 @@ impl Process {
             toy,
             me,
             fuse: u64::MAX,
-            loses_next_job: false,
+            threads: Threads::default(),
+            started: now,
             trainer: Trainer::default(),
             calls: OpenCalls::default(),
             gatherer: Gatherer::default(),
             ring,
+            voted_in: ring,
             unsettled: None,
             asked_in: None,
             last_counted: None,
@@ -120,9 +127,15 @@ impl Process {
         let (doomed, consensus) = (self.fuse < u64::MAX / 2, self.consensus());
         let ordered = self.trainer.has_orders()
             || self.toy.read().will_diverge.get()
+            || !self.threads.is_idle()
             || consensus.is_faulty();
         let will_stop = self.asked_in == Some(consensus.view().ring);
         !(doomed || ordered || will_stop || consensus.is_stopped())
+    }
+
+    pub fn may_lead(&self) -> bool {
+        self.name == Name(0)
+            || self.worker.collectives().place().leader.as_ref() == Some(&self.me.name)
     }
 
     pub fn has_counted_since(&self, step: u64) -> bool {
@@ -160,6 +173,7 @@ impl Process {
             Input::StateResponse(response) => self.take_state_response(*response, env),
             Input::Collective(call) => self.take_collective_call(*call, env),
             Input::Computed(id) => self.computed(id, env),
+            Input::Worked(id) => self.take_up(id, env),
             Input::Order(order) => self.obey(order, env),
             Input::Tick(due) if due == self.next_tick => {
                 self.next_tick = Duration::MAX;
@@ -193,25 +207,6 @@ impl Process {
         env.agenda.after(delay, Event::Process(self.id(), Input::Chores));
     }
 
-    /// Carries out the outputs, and does the work that is due, in no time.
-    fn follow_up(&mut self, env: &mut Env) {
-        loop {
-            self.carry_out(env);
-            if let Some(settle) = self.worker.next_settlement() {
-                self.worker.settled(settle.perform(&self.toy));
-            } else if let Some(job) = self.worker.next_job() {
-                if std::mem::take(&mut self.loses_next_job) {
-                    continue;
-                }
-                let done = job.perform(&self.toy.read(), &env.pool, &self.me.name);
-                self.worker.complete(done, |_| Default::default(), env.now());
-            } else {
-                return;
-            }
-            self.worker.advance(env.now());
-        }
-    }
-
     /// As in the runtime, a file is written at once, while what is to be sent may die in a queue.
     fn carry_out(&mut self, env: &mut Env) {
         let effects = self.toy.read().effects.take();
@@ -243,7 +238,9 @@ impl Process {
                     format_args!("enters ring {}.{:x}", view.ring.number, view.ring.nonce),
                 );
                 self.ring = view.ring;
-                env.checker.entered(&view);
+                env.checker.entered(&view, env.now(), env.scenario.write_off_after);
+                env.stats.rings_beyond_workers +=
+                    u64::from(view.members.len() > view.quorum.workers);
                 env.reached(Moment::Ring);
             }
             Output::ReadStore => self.call_store(Operation::Read, env),
@@ -270,9 +267,16 @@ impl Process {
             Output::Committed(record) => self.committed(&record, env),
             Output::Reached(Milestone::Voted, step) => {
                 self.note(env, format_args!("is ready with step {step}"));
+                self.voted_in = self.ring;
+                if self.toy.read().has_diverged.take() {
+                    env.divergers.entry(self.ring).or_default().insert(self.id());
+                }
                 env.reached(Moment::Ready);
             }
-            Output::Failed => self.exit(),
+            Output::Failed => {
+                let error = self.worker.failure().expect("it has failed").clone();
+                self.fail(&error, env);
+            }
             Output::SendCollective { to, message } => self.send_collective(&to, message, env),
             Output::CallAbsentee { to, keys } if env.has_collectives => {
                 self.call_absentee(&to, keys, env);
@@ -287,6 +291,8 @@ impl Process {
         let latest = self.worker.unseen().max_by_key(|outcome| outcome.at.round);
         let outcome = Rc::new(Outcome::of(latest.expect("it has just committed")));
         env.checker.skipped(outcome.attempt, &record.late);
+        let skips_rank_0 = record.late.iter().any(|&rank| record.names[rank] == "w0");
+        promise!("spared", !(env.scenario.has_launcher && skips_rank_0), "{:?}", outcome.attempt);
         env.checker.committed(&outcome);
         if outcome.sum.is_some() {
             self.check_flush_comes(outcome.result.flushed, env);

@@ -14,10 +14,11 @@ use ringsum_protocol::{
 };
 
 use super::Process;
+use super::work::Work;
 use crate::agenda::{Event, Input, Order};
 use crate::checker::promise;
 use crate::env::{Env, host_of};
-use crate::harm::Harm;
+use crate::harm::{Harm, Stuck};
 use crate::residual::ResidualFile;
 use crate::tokens::{Gradient, Outcome};
 use crate::toy::Toy;
@@ -40,6 +41,7 @@ pub struct Trainer {
     bad_gradients: u32,
     /// The last that it began was not, and may be the one that has it evicted.
     was_bad: bool,
+    was_ever_bad: bool,
     /// It takes its gradient back as soon as it is told that this is safe.
     gives_up: bool,
     wants_to_leave: bool,
@@ -52,7 +54,7 @@ pub struct Trainer {
 }
 
 #[derive(Clone, Copy)]
-enum Purpose {
+pub enum Purpose {
     Join,
     Finish(Gradient),
     CatchUp,
@@ -77,6 +79,10 @@ enum Move {
 impl Trainer {
     pub fn has_orders(&self) -> bool {
         self.wants_to_leave || self.bad_gradients > 0 || self.was_bad
+    }
+
+    pub fn was_ever_bad(&self) -> bool {
+        self.was_ever_bad
     }
 
     pub fn wake(&mut self) {
@@ -114,29 +120,48 @@ impl Process {
         while !self.is_dead()
             && let Some((mut call, purpose, _)) = self.trainer.call.take_if(|it| it.2 <= now)
         {
-            let mut turn = call.turn(&mut self.worker, now);
-            while let Turn::Do(task) = turn {
-                self.follow_up(env);
-                let performed = self.perform(task, env);
-                turn = call.performed(&mut self.worker, performed, now);
-            }
-            if let Turn::Return(result) = turn {
-                self.carry_out(env);
-                call.end(&mut self.worker, result.as_ref().err(), now);
-                self.follow_up(env);
-                self.returned(purpose, result.map(|it| it.as_ref().map(Outcome::of)), env);
-            } else {
-                self.trainer.call = Some((call, purpose, now + Call::POLL_EVERY));
-                self.follow_up(env);
-            }
+            let turn = call.turn(&mut self.worker, now);
+            self.take_turn(call, purpose, turn, env);
         }
+        // A caller that was busy with a task may have yet to be given the round that counted it.
         if let Some(gradient) = self.trainer.gradient()
             && self.trainer.gives_up
-            && !(self.consensus().in_doubt() || self.is_dead())
+            && !(self.consensus().in_doubt() || self.threads.has_jobs_out() || self.is_dead())
+            && !self.worker.unseen().any(|it| !it.round.skipped.contains(&self.me.name))
         {
             env.checker.withdrawn(gradient);
             self.interrupt(false, env);
             self.attend(env);
+        }
+    }
+
+    pub(super) fn take_turn(
+        &mut self,
+        mut call: Call,
+        purpose: Purpose,
+        mut turn: Turn<Toy>,
+        env: &mut Env,
+    ) {
+        let now = env.now();
+        while let Turn::Do(task) = turn {
+            self.follow_up(env);
+            if matches!(task, Task::Transfer { .. }) && self.sticks(Stuck::Callback, env) {
+                return;
+            }
+            if let Some(lag) = env.lag() {
+                return self.put_off(Work::Task(call, purpose, task), lag, env);
+            }
+            let performed = self.perform(task, env);
+            turn = call.performed(&mut self.worker, performed, now);
+        }
+        if let Turn::Return(result) = turn {
+            self.carry_out(env);
+            call.end(&mut self.worker, result.as_ref().err(), now);
+            self.follow_up(env);
+            self.returned(purpose, result.map(|it| it.as_ref().map(Outcome::of)), env);
+        } else {
+            self.trainer.call = Some((call, purpose, now + Call::POLL_EVERY));
+            self.follow_up(env);
         }
     }
 
@@ -179,6 +204,11 @@ impl Process {
             }
             (Purpose::Restore, Ok(_)) => {
                 self.note(env, format_args!("has loaded a checkpoint"));
+                promise!(
+                    "recovery",
+                    !self.toy.read().is_held.get(),
+                    "a load waits for a stuck job"
+                );
                 let (lost, step) = (self.worker.write_offs().last(), self.worker.seen().step);
                 promise!(
                     "conservation",
@@ -194,6 +224,7 @@ impl Process {
                 self.come_to_start(env);
                 catches_up = true;
             }
+            (Purpose::Join, Err(error)) => return self.fail(&error, env),
             (Purpose::CatchUp, Err(_)) => catches_up = true,
             _ => {}
         }
@@ -282,6 +313,7 @@ impl Process {
             }
             Move::GoOn { .. } => self.make_later(Move::Begin, env),
             Move::Begin => {
+                trainer.was_ever_bad |= trainer.bad_gradients > 0;
                 let bad = trainer.bad_gradients > 0 || self.worker.consensus().is_faulty();
                 trainer.bad_gradients = trainer.bad_gradients.saturating_sub(1);
                 trainer.was_bad = bad;
@@ -307,7 +339,7 @@ impl Process {
         }
     }
 
-    fn perform(&mut self, task: Task<Toy>, env: &mut Env) -> Performed<Toy> {
+    pub(super) fn perform(&mut self, task: Task<Toy>, env: &mut Env) -> Performed<Toy> {
         match task {
             Task::Transfer { task, seen, codec } => match (&task, codec) {
                 (transfer::Task::Describe, None) => {

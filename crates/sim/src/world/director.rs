@@ -167,9 +167,12 @@ impl World {
                 self.count(Harm::Storm);
                 self.env.damaged.insert(host);
             }
-            Deed::Stall => {
+            Deed::Stall(work) => {
                 self.count(Harm::Hang);
-                self.processes.get_mut(&host).into_iter().for_each(|it| it.loses_next_job = true);
+                self.processes
+                    .get_mut(&host)
+                    .into_iter()
+                    .for_each(|it| it.threads.will_stick = Some(work));
             }
             Deed::WriteOff => self.inflict(Harm::WriteOff, host, now..now),
             Deed::Suspect => {

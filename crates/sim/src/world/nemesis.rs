@@ -9,7 +9,7 @@ use ringsum_protocol::Fault;
 use super::World;
 use crate::agenda::{Event, Input, Order};
 use crate::env::Moment;
-use crate::harm::Harm;
+use crate::harm::{Harm, Stuck};
 use crate::network::{Network, Partitioned, STORE, Side, Storm};
 use crate::residual::ResidualFile;
 use crate::store::Backup;
@@ -179,6 +179,16 @@ impl World {
             Harm::Newcomer => {
                 let fresh = Name(env.hosts.len());
                 self.hire(fresh);
+            }
+            Harm::Crowd => {
+                let count = env.rng.within(1..=env.scenario.quorum.workers.min(RACK));
+                (0..count).for_each(|_| self.hire(Name(self.env.hosts.len())));
+            }
+            Harm::Stall => {
+                let work = env.rng.one_of([Stuck::Job, Stuck::Settlement, Stuck::Callback]);
+                if let Some(process) = self.processes.get_mut(&victim) {
+                    process.threads.will_stick = Some(work);
+                }
             }
             Harm::JobRestart => {
                 let delay = env.rng.any_scale_up_to(LONGEST_GAP);

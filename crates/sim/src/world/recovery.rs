@@ -11,7 +11,8 @@ use super::bound::{Lasting, recovery_bound, stalled_step_bound, step_bound};
 use crate::agenda::{Event, Input, Order};
 use crate::checker::promise;
 use crate::env::host_of;
-use crate::harm::Harm;
+use crate::harm::{Harm, Stuck};
+use crate::scenario::NEVER;
 use crate::tokens::Name;
 use crate::trace::{Brief, note};
 
@@ -54,7 +55,11 @@ impl World {
             Act::Healing(watch) => self.inspect_healing(watch),
             Act::LastingFault(fault, watch, bound) => self.inspect_recovery(fault, watch, bound),
             Act::Calming(victim, until) if self.env.now() >= until => {
-                self.await_recovery(Lasting::Freeze, &BTreeSet::from([victim]));
+                // One that may lead is never bypassed.
+                let is_spared =
+                    self.env.scenario.has_launcher && self.processes[&victim].may_lead();
+                let fault = if is_spared { Lasting::Pause } else { Lasting::Freeze };
+                self.await_recovery(fault, &BTreeSet::from([victim]));
                 self.env.hosts[victim].paused = self.env.now()..Duration::MAX / 2;
             }
             Act::Faults | Act::Calming(..) | Act::Over => {}
@@ -76,7 +81,15 @@ impl World {
     }
 
     fn begin_healing(&mut self) {
+        self.env.scenario.late_percent = 0;
+        self.processes.values_mut().for_each(|process| process.threads.will_stick = None);
+        if self.env.now() < self.env.busy_until {
+            return;
+        }
         note!(self.env, "THE FAULTS ARE OVER");
+        // A script that hangs in its own code is for the operator to end.
+        let hung = self.processes.iter().filter(|(_, p)| p.threads.stuck == Some(Stuck::Callback));
+        Vec::from_iter(hung.map(|(&host, _)| host)).into_iter().for_each(|host| self.kill(host));
         self.staff();
         (self.env.scenario.refuses, self.env.scenario.gathers) = (false, false);
         self.act = Act::Healing(self.watch());
@@ -87,7 +100,9 @@ impl World {
         for &host in staff.iter().filter(|host| !self.processes.contains_key(host)) {
             self.env.agenda.after(Duration::ZERO, Event::Start(host));
         }
-        self.write_off_the_retired(&staff);
+        if self.env.scenario.write_off_after == NEVER {
+            self.write_off_the_retired(&staff);
+        }
 
         let waited = self.env.now() - watch.since;
         if self.has_stepped(watch) && self.is_whole(&staff) && self.starves_nobody(watch) {

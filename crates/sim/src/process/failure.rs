@@ -1,0 +1,68 @@
+//! A worker may end itself only for a cause that the schedule has really given it.
+
+use ringsum_protocol::{Backend, Error};
+
+use super::Process;
+use crate::checker::promise;
+use crate::env::Env;
+use crate::harm::{Cause, Stuck};
+
+/// A newcomer gives up on a ring once so many of its queries have had no answer.
+const ENOUGH_SILENCES: usize = 8;
+
+impl Process {
+    pub(super) fn fail(&mut self, error: &Error, env: &mut Env) {
+        let cause = Cause::of(error);
+        let is_true = cause.is_some_and(|cause| self.has_had(cause, env));
+        promise!("no needless failure", is_true, "{:?} ended: {error}", self.name);
+        *env.stats.failures.entry(cause.expect("it is true")).or_default() += 1;
+        self.exit();
+    }
+
+    fn has_had(&self, cause: Cause, env: &Env) -> bool {
+        let (view, shares_model) = (self.consensus().view(), env.scenario.shares_model);
+        let missed_load = || env.loads.iter().any(|&round| round >= self.toy.read().epoch());
+        match cause {
+            Cause::Namesake => env.checker.is_doubled(self.name),
+            Cause::NonFinite => self.trainer.was_ever_bad(),
+            // The ring goes by those that have a result. One that is wrong can win only a tie, and
+            // only if nobody is left to break it.
+            Cause::OtherBits => env.divergers.get(&self.voted_in).is_some_and(|wrong| {
+                let last = env.checker.view(self.voted_in).expect("we have entered it");
+                let mut members = view.members.iter().map(|member| member.worker.incarnation);
+                let has_third =
+                    members.any(|it| last.rank_of(it).is_some() && !wrong.contains(&it));
+                wrong.contains(&self.id()) || wrong.len() > 1 || !has_third
+            }),
+            Cause::LeftInARollback => self.consensus().is_leaving() && missed_load(),
+            Cause::MissedCheckpoint => !shares_model && missed_load(),
+            Cause::TooFarBehind => !shares_model,
+            Cause::Stuck => matches!(self.threads.stuck, Some(Stuck::Job | Stuck::Settlement)),
+            // It then goes back to the rendezvous, which is slower to take a job for dead.
+            Cause::JobGone => {
+                let mut members = view.members.iter().map(|member| member.worker.incarnation);
+                members.all(|it| it == self.id() || self.calls.unanswered.contains(&it))
+                    || self.calls.silences >= ENOUGH_SILENCES
+            }
+            Cause::NoDonor => env.now() >= self.started + env.scenario.join_timeout,
+        }
+    }
+}
+
+impl Cause {
+    fn of(error: &Error) -> Option<Self> {
+        let says = |words| error.to_string().contains(words);
+        Some(match error {
+            Error::JobGone => Self::JobGone,
+            Error::TooFarBehind(_) => Self::TooFarBehind,
+            _ if says("worker named") => Self::Namesake,
+            _ if says("a NaN or an infinity") => Self::NonFinite,
+            _ if says("computed other bits") => Self::OtherBits,
+            _ if says("was leaving") => Self::LeftInARollback,
+            _ if says("have loaded a checkpoint") => Self::MissedCheckpoint,
+            _ if says("has been stuck") => Self::Stuck,
+            Error::Join(_) => Self::NoDonor,
+            _ => return None,
+        })
+    }
+}

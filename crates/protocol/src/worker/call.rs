@@ -370,6 +370,14 @@ fn next_round<B: Backend>(worker: &mut Worker<B>, now: Duration) -> Option<Turn<
                 let shards = worker.catch_up.next_missed().filter(|_| worker.failure.is_none())?;
                 let at = worker.consensus.position();
                 assert_eq!(shards[0].round.number, at.round, "rounds are fetched in order");
+                // A living namesake's gradient would be taken for the caller's own.
+                let Round { members, refusal, .. } = &shards[0].round;
+                let lists_us = refusal.is_none() && members.contains(&worker.consensus.me().name);
+                let is_anothers = lists_us && worker.consensus.has_counted(at.round) == Some(false);
+                if is_anothers && worker.settings.shares_model {
+                    worker.catch_up.want_snapshot(at.round + 1);
+                    return None;
+                }
                 return Some(Turn::Do(Task::Replay(Replay { at, shards: shards.to_vec() })));
             }
         }

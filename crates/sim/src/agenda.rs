@@ -61,6 +61,8 @@ pub enum Order {
     /// Bad gradients, until it is evicted for them.
     Poison,
     Diverge,
+    /// Its residual overflows so many rounds, and is then left out.
+    Rot(u32),
     /// Takes the gradient back once it is known not to count.
     Withdraw,
     /// Takes it back at once, or makes the same call again later.

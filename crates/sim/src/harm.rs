@@ -37,10 +37,12 @@ pub enum Harm {
     Newcomer,
     /// Half the time, it resumes from a checkpoint.
     JobRestart,
-    /// Some work never ends. Only rough schedules draw this and the next.
+    /// Some work never ends. Only rough schedules draw this and the next two.
     Stall,
     /// Up to as many newcomers as the job has workers come at once.
     Crowd,
+    /// A bit of a residual flips, or it has grown so large that the sum overflows.
+    Rot,
 }
 
 /// Work that never ends.

@@ -46,6 +46,8 @@ pub struct Scenario {
     pub gathers: bool,
     /// Until then, so much of all work ends late.
     pub late_percent: usize,
+    /// Members of different epochs cannot read one another's frames.
+    pub widens: bool,
     pub has_launcher: bool,
     pub join_timeout: Duration,
     pub write_off_after: Duration,
@@ -97,6 +99,7 @@ impl Scenario {
             refuses: false,
             gathers: false,
             late_percent: 0,
+            widens: false,
             has_launcher: false,
             join_timeout: NEVER,
             write_off_after: NEVER,
@@ -125,6 +128,8 @@ impl Scenario {
             scenario.join_timeout = 2 * LEAST_STUCK_AFTER;
         }
         scenario.harms.extend(rng.percent(15).then_some(Harm::Crowd));
+        scenario.widens = rng.percent(30);
+        scenario.harms.extend(rng.percent(20).then_some(Harm::Rot));
         scenario
     }
 
@@ -162,6 +167,8 @@ impl Scenario {
             harms: Vec::new(),
             fault_count: 0,
             refuses: script.refuses,
+            gathers: script.gathers,
+            widens: script.widens,
             ..Self::draw(rng)
         }
     }

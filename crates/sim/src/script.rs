@@ -3,10 +3,11 @@
 //! A script takes the place of a schedule's random faults. The seed still draws the latencies and
 //! the plan, and the job must heal afterwards as from any other faults. `heartbeat_timeout` is
 //! 500 ms, and `step_timeout` 3 s. With `skipping`, the last worker is always late. With `refusing`,
-//! a dial across a cut is refused.
+//! a dial across a cut is refused. With `gathering`, callers make collectives. With `widening`,
+//! members of different epochs cannot read one another's frames.
 //!
 //! ```text
-//! ring 5 min 3                 the first line; it may end in `skipping`, `no-model` or `refusing`
+//! ring 5 min 3                 the first line; it may end in one of those words, or in `no-model`
 //!
 //! kill W                       it stays dead until `start W`, or the script's end
 //! crash W                      it dies between two of its next few effects
@@ -19,6 +20,7 @@
 //! poison W                     its gradients are not finite, until it is evicted
 //! corrupt W                    all the history that it sends from now on fails its digest
 //! damage W                     each chunk that it is sent breaks its link, until the script's end
+//! block-dials W                its calls about collectives time out, until the script's end
 //! suspect W                    all others find that their link to it has broken
 //! write-off W                  it proposes to write off an absent worker
 //! rollback                     every script loads a checkpoint, two rounds from now
@@ -53,6 +55,8 @@ pub struct Script {
     pub(crate) skips: bool,
     pub(crate) shares_model: bool,
     pub(crate) refuses: bool,
+    pub(crate) gathers: bool,
+    pub(crate) widens: bool,
     /// Each with its text.
     pub(crate) lines: Vec<(String, Line)>,
 }
@@ -85,6 +89,7 @@ pub(crate) enum Deed {
     Poison,
     Corrupt,
     Damage,
+    BlockDials,
     Stall(Stuck),
     Suspect,
     WriteOff,
@@ -211,13 +216,19 @@ impl Script {
 
 fn header(words: &[&str]) -> Option<Script> {
     let ["ring", workers, "min", min_workers, option @ ..] = words else { return None };
-    matches!(option, [] | ["skipping" | "no-model" | "refusing"]).then_some(Script {
-        quorum: Quorum { workers: workers.parse().ok()?, min_workers: min_workers.parse().ok()? },
-        skips: option == ["skipping"],
-        shares_model: option != ["no-model"],
-        refuses: option == ["refusing"],
-        lines: Vec::new(),
-    })
+    matches!(option, [] | ["skipping" | "no-model" | "refusing" | "gathering" | "widening"])
+        .then_some(Script {
+            quorum: Quorum {
+                workers: workers.parse().ok()?,
+                min_workers: min_workers.parse().ok()?,
+            },
+            skips: option == ["skipping"],
+            shares_model: option != ["no-model"],
+            refuses: option == ["refusing"],
+            gathers: option == ["gathering"],
+            widens: option == ["widening"],
+            lines: Vec::new(),
+        })
 }
 
 fn deed(verb: &str, lasts: Option<Duration>) -> Option<Deed> {
@@ -232,6 +243,7 @@ fn deed(verb: &str, lasts: Option<Duration>) -> Option<Deed> {
         ("poison", None) => Deed::Poison,
         ("corrupt", None) => Deed::Corrupt,
         ("damage", None) => Deed::Damage,
+        ("block-dials", None) => Deed::BlockDials,
         ("stall", None) => Deed::Stall(Stuck::Job),
         ("stall-callback", None) => Deed::Stall(Stuck::Callback),
         ("suspect", None) => Deed::Suspect,

@@ -55,6 +55,10 @@ impl Gradient {
 /// What one worker puts into one attempt.
 #[derive(Clone, Debug, Default)]
 pub struct Contribution {
+    /// Its residual made the sum overflow.
+    pub overflows: bool,
+    /// It left its residual out, as damaged.
+    pub drops_residual: bool,
     /// `None` if it abstains.
     pub gradient: Option<Gradient>,
     /// Of the model that it takes part with.

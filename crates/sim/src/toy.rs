@@ -56,6 +56,35 @@ impl Shape for Blocks {
     }
 }
 
+/// The same model in longer messages, as a codec that has met a spike sends.
+struct Widened(Blocks, usize);
+
+impl Shape for Widened {
+    fn tensor_count(&self) -> usize {
+        TENSORS
+    }
+
+    fn tensors_in(&self, blocks: Range<usize>) -> Range<usize> {
+        self.0.tensors_in(blocks)
+    }
+
+    fn values(&self, blocks: Range<usize>) -> usize {
+        blocks.len()
+    }
+
+    fn message_len(&self, _: Range<usize>, _: i8) -> usize {
+        size_of::<usize>() + self.1
+    }
+
+    fn divisor_block(&self) -> Option<usize> {
+        None
+    }
+
+    fn plan(&self, sites: &[Site<'_>], schedule: Schedule) -> Plan {
+        self.0.plan(sites, schedule)
+    }
+}
+
 /// Sorted.
 #[derive(Clone, Default)]
 pub struct Sums(pub Rc<[Token]>);
@@ -85,6 +114,8 @@ pub struct Toy {
     /// Of the codec: a hash of every sum since the last checkpoint.
     state: u64,
     is_flush: bool,
+    /// Each epoch has messages of another length.
+    pub widens: bool,
     /// To the attempt under way.
     contribution: RefCell<Contribution>,
     pub effects: RefCell<Vec<Effect>>,
@@ -93,6 +124,11 @@ pub struct Toy {
     /// Its next vote is to be for other bits.
     pub will_diverge: Cell<bool>,
     diverges: Cell<bool>,
+    /// Its residual is to overflow so many more rounds, and then to be left out of one.
+    pub damage: Option<u32>,
+    /// The staged residual follows a loss, and then the current one.
+    staged_loss: Cell<bool>,
+    has_lost: bool,
     /// By a job that never ends. The worker would wait for it, and do nothing else ever again.
     pub is_held: Cell<bool>,
     /// It has been, since this was last taken.
@@ -109,13 +145,23 @@ impl Toy {
             epoch: 0,
             state: 0,
             is_flush: false,
+            widens: false,
             contribution: RefCell::default(),
             effects: RefCell::default(),
             has_sent: false.into(),
             will_diverge: false.into(),
             diverges: false.into(),
+            damage: None,
+            staged_loss: false.into(),
+            has_lost: false,
             is_held: false.into(),
             has_diverged: false.into(),
+        }
+    }
+
+    fn adopt_staged(&mut self) {
+        if self.staged_loss.take() {
+            (self.damage, self.has_lost) = (None, true);
         }
     }
 
@@ -126,7 +172,7 @@ impl Toy {
 
     fn tokens_in(&self, frames: &[Frame]) -> Vec<Token> {
         let index =
-            |frame: &Frame| usize::from_le_bytes(frame.body().try_into().expect("an index"));
+            |frame: &Frame| usize::from_le_bytes(*frame.body().first_chunk().expect("an index"));
         let messages = self.messages.borrow();
         frames.iter().flat_map(|frame| &messages[index(frame)]).copied().collect()
     }
@@ -141,8 +187,17 @@ impl Backend for Toy {
         promise!("recovery", !self.is_held.get(), "an attempt waits for a stuck job");
         self.change_file(ResidualFile::unseal);
         self.is_flush = at.is_flush();
-        self.contribution.replace(Contribution { epoch: self.epoch, ..Contribution::default() });
-        routing.clone()
+        self.staged_loss.set(false);
+        self.contribution.replace(Contribution {
+            epoch: self.epoch,
+            overflows: self.damage > Some(0),
+            drops_residual: self.damage == Some(0),
+            ..Contribution::default()
+        });
+        match self.widens {
+            true => Arc::new(routing.for_flush(&Widened(Blocks(self.blocks), self.epoch as usize))),
+            false => routing.clone(),
+        }
     }
 
     fn has_room(&self) -> bool {
@@ -168,11 +223,14 @@ impl Backend for Toy {
         if gradient.is_some_and(|gradient| gradient.bad) {
             return Err(BadValue { tensor: String::new(), is_overflow: false });
         }
+        if ours.overflows {
+            return Err(BadValue { tensor: String::new(), is_overflow: true });
+        }
 
         let is_here =
             |token: &Token| chunk.blocks.contains(&(token.gradient() as usize % self.blocks));
         let residual = file.current().expect("a member's residual is settled");
-        let is_live = !residual.stamp.version.is_zero(self.epoch);
+        let is_live = !(residual.stamp.version.is_zero(self.epoch) || ours.drops_residual);
         let mut sum =
             Vec::from_iter(residual.tokens.iter().copied().filter(|t| is_live && is_here(t)));
         ours.residual_before.extend(&sum);
@@ -184,7 +242,8 @@ impl Backend for Toy {
         }));
 
         let mut messages = self.messages.borrow_mut();
-        message.copy_from_slice(&messages.len().to_le_bytes());
+        message.fill(0);
+        message[..size_of::<usize>()].copy_from_slice(&messages.len().to_le_bytes());
         messages.push(sum);
         Ok(0)
     }
@@ -193,6 +252,7 @@ impl Backend for Toy {
 
     fn seal(&self, attempt: Attempt, flushed: bool, _: u64) {
         let ours = self.contribution.take();
+        self.staged_loss.set(ours.drops_residual);
         self.change_file(|file| file.seal(attempt, flushed, ours.residual_after[..].into()));
         self.effects.borrow_mut().push(Effect::Sealed(attempt, ours));
     }
@@ -205,6 +265,7 @@ impl Backend for Toy {
 
     fn commit(&mut self, at: Position, sums: &mut Sums, result: &[Frame], is_partial: bool) {
         self.change_file(ResidualFile::commit);
+        self.adopt_staged();
         *sums = self.replay(at, result, is_partial);
     }
 
@@ -251,9 +312,22 @@ impl Backend for Toy {
 
     fn settle(&mut self, settlement: Settlement, _: bool) -> Result<(), String> {
         if settlement != Settlement::Wait {
+            let version = |toy: &Self| toy.file.borrow().current().map(|it| it.stamp.version);
+            let before = version(self);
             self.change_file(|file| file.settle(settlement));
+            if matches!(settlement, Settlement::Use(_)) && version(self) != before {
+                self.adopt_staged();
+            }
         }
         Ok(())
+    }
+
+    fn note_overflow(&mut self) {
+        self.damage = self.damage.map(|overflows| overflows.saturating_sub(1));
+    }
+
+    fn take_loss(&mut self) -> bool {
+        std::mem::take(&mut self.has_lost)
     }
 
     fn residual_norm(&self) -> Option<f64> {

@@ -2,11 +2,14 @@
 
 use crate::simulation::{Ring, Tree, tensor, tuned};
 
-/// A ring in its steady state, and its usual error.
-pub fn settled(tree: Tree, bits: u8) -> (Ring, f64) {
-    let mut ring = Ring::new(tree, vec![tensor(&[8, 128])], tuned(bits, &[]));
-    let errors: Vec<_> = (0..300).map(|_| ring.gaussian_step(1.0)).collect();
-    (ring, errors[250..].iter().sum::<f64>() / 50.0)
+/// A ring in each steady state, with its usual error: one that stays as in a job's first 100 steps,
+/// and one that is well past them.
+pub fn settled(tree: Tree, bits: u8) -> [(Ring, f64); 2] {
+    [(&[("early_steps", "1000000")][..], 100), (&[], 300)].map(|(tuning, steps)| {
+        let mut ring = Ring::new(tree.clone(), vec![tensor(&[8, 128])], tuned(bits, tuning));
+        let errors: Vec<_> = (0..steps).map(|_| ring.gaussian_step(1.0)).collect();
+        (ring, errors[steps - 50..].iter().sum::<f64>() / 50.0)
+    })
 }
 
 fn rings_at_every_width() -> impl Iterator<Item = (Tree, u8)> {
@@ -18,14 +21,19 @@ fn rings_at_every_width() -> impl Iterator<Item = (Tree, u8)> {
 #[test]
 fn residuals_stop_growing_at_every_width() {
     for (tree, bits) in rings_at_every_width() {
-        let (mut ring, _) = settled(tree.clone(), bits);
-        let mut peak = || {
-            (0..300)
-                .map(|_| (ring.gaussian_step(1.0), ring.residual_energy()).1)
-                .fold(0.0, f64::max)
-        };
-        let (early, late) = (peak(), peak());
-        assert!(late < 1.3 * early, "{early} grew to {late}: {} at {bits} bits", tree.workers());
+        for (mut ring, _) in settled(tree.clone(), bits) {
+            let mut peak = || {
+                (0..300)
+                    .map(|_| (ring.gaussian_step(1.0), ring.residual_energy()).1)
+                    .fold(0.0, f64::max)
+            };
+            let (early, late) = (peak(), peak());
+            assert!(
+                late < 1.3 * early,
+                "{early} grew to {late}: {} at {bits} bits",
+                tree.workers()
+            );
+        }
     }
 }
 
@@ -34,19 +42,21 @@ fn residuals_drain_to_a_hundredth_in_60_steps_of_zeros() {
     for (tree, bits) in
         rings_at_every_width().chain([(Tree::flat(64, 1), 1), (Tree::flat(256, 2), 2)])
     {
-        let (mut ring, _) = settled(tree.clone(), bits);
-        let before = ring.residual_energy();
-        (0..60).for_each(|_| _ = ring.gaussian_step(0.0));
-        let left = (ring.residual_energy() / before).sqrt();
-        assert!(left < 0.01, "{left} is left: {} at {bits} bits", tree.workers());
+        for (mut ring, _) in settled(tree.clone(), bits) {
+            let before = ring.residual_energy();
+            (0..60).for_each(|_| _ = ring.gaussian_step(0.0));
+            let left = (ring.residual_energy() / before).sqrt();
+            assert!(left < 0.01, "{left} is left: {} at {bits} bits", tree.workers());
+        }
     }
 }
 
 #[test]
 fn idle_residuals_end_as_zeros_and_not_as_slow_subnormals() {
-    let (mut ring, _) = settled(Tree::flat(4, 2), 2);
-    (0..1500).for_each(|_| _ = ring.gaussian_step(0.0));
-    assert_eq!(ring.residual_energy(), 0.0);
+    for (mut ring, _) in settled(Tree::flat(4, 2), 2) {
+        (0..1500).for_each(|_| _ = ring.gaussian_step(0.0));
+        assert_eq!(ring.residual_energy(), 0.0);
+    }
 }
 
 #[test]
@@ -60,8 +70,9 @@ fn an_uncompressed_job_delivers_a_residual_that_it_was_handed() {
 
 #[test]
 fn a_gradient_that_never_changes_is_not_hoarded() {
-    let (mut ring, _) = settled(Tree::flat(4, 2), 2);
-    let gradients = ring.gradients(|_, _| 1.0);
-    (0..200).for_each(|_| _ = ring.step(&gradients));
-    assert!(ring.residual_energy() < 8.0, "{}", ring.residual_energy());
+    for (mut ring, _) in settled(Tree::flat(4, 2), 2) {
+        let gradients = ring.gradients(|_, _| 1.0);
+        (0..200).for_each(|_| _ = ring.step(&gradients));
+        assert!(ring.residual_energy() < 8.0, "{}", ring.residual_energy());
+    }
 }

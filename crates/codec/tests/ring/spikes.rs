@@ -1,14 +1,17 @@
 //! A spike's error ends when the spike does, and ordinary steps carry no more bits for that.
 
 use crate::feedback::settled;
-use crate::simulation::{Ring, Tree, energy};
+use crate::simulation::{Ring, Tree, energy, tensor, tuned};
 
 const SIZES: [f32; 12] = [3.0, 6.0, 8.0, 10.0, 15.0, 30.0, 60.0, 100.0, 150.0, 300.0, 1e4, 1e6];
 
-fn rings() -> impl Iterator<Item = (Ring, f64)> {
+fn trees() -> [(Tree, u8); 4] {
     let star = |bits| Tree::stars(&[(8, bits)]);
-    let trees = [(star(1), 1), (star(2), 2), (star(4), 4), (Tree::both_ways(&[2, 3, 4]), 2)];
-    trees.into_iter().map(|(tree, bits)| settled(tree, bits))
+    [(star(1), 1), (star(2), 2), (star(4), 4), (Tree::both_ways(&[2, 3, 4]), 2)]
+}
+
+fn rings() -> impl Iterator<Item = (Ring, f64)> {
+    trees().into_iter().flat_map(|(tree, bits)| settled(tree, bits))
 }
 
 /// Takes ordinary steps. The roles change before step `change_at`.
@@ -33,6 +36,30 @@ fn the_error_is_usual_in_the_third_step_after_any_spike_with_or_without_a_view_c
             let what = format!("{size} times, decaying over {steps} steps");
             assert_recovers(&mut ring, usual_error, (size as usize + steps) % 5, &what);
             assert!(ring.residual_energy() < 1.5 * usual_residual, "{what}");
+        }
+    }
+}
+
+/// The holdback that begins there is part of the residual, which so grows with no spike at all. The
+/// yardstick is therefore a ring of the same age that has had none.
+#[test]
+fn so_it_is_across_the_hundredth_step() {
+    for (tree, bits) in trees() {
+        let after = |steps| {
+            let mut ring = Ring::new(tree.clone(), vec![tensor(&[8, 128])], tuned(bits, &[]));
+            let errors = Vec::from_iter((0..steps).map(|_| ring.gaussian_step(1.0)));
+            (ring, errors)
+        };
+        for at in [90, 98, 99, 100, 101, 110] {
+            let (calm, errors) = after(at + 61);
+            let usual_error = errors[at + 1..].iter().sum::<f64>() / 60.0;
+            println!("{bits} {at} {}", calm.residual_energy() / after(100).0.residual_energy());
+            for size in SIZES {
+                let (mut ring, what) = (after(at).0, format!("{size} times in step {at}"));
+                ring.gaussian_step(size);
+                assert_recovers(&mut ring, usual_error, size as usize % 5, &what);
+                assert!(ring.residual_energy() < 1.5 * calm.residual_energy(), "{what}");
+            }
         }
     }
 }
@@ -63,43 +90,47 @@ fn so_it_is_when_a_large_residual_is_handed_over() {
 
 #[test]
 fn a_flush_delivers_what_the_spike_left() {
-    let (mut ring, _) = settled(Tree::flat(4, 2), 2);
-    ring.gaussian_step(1e4);
-    let total = |place| ring.residuals.iter().map(|residual| residual[place]).sum::<f32>();
-    let owed = Vec::from_iter((0..ring.residuals[0].len()).map(total));
-    let zeros = ring.gradients(|_, _| 0.0);
-    let sums = ring.step(&zeros).unwrap();
-    let missing = Vec::from_iter(sums.iter().zip(&owed).map(|(sum, owed)| sum - owed));
-    assert!(energy(&missing) < 1e-10 * energy(&owed));
-    assert_eq!(ring.residual_energy(), 0.0);
+    for (mut ring, _) in settled(Tree::flat(4, 2), 2) {
+        ring.gaussian_step(1e4);
+        let total = |place| ring.residuals.iter().map(|residual| residual[place]).sum::<f32>();
+        let owed = Vec::from_iter((0..ring.residuals[0].len()).map(total));
+        let zeros = ring.gradients(|_, _| 0.0);
+        let sums = ring.step(&zeros).unwrap();
+        let missing = Vec::from_iter(sums.iter().zip(&owed).map(|(sum, owed)| sum - owed));
+        assert!(energy(&missing) < 1e-10 * energy(&owed));
+        assert_eq!(ring.residual_energy(), 0.0);
+    }
 }
 
 #[test]
 fn a_mild_spike_is_flushed_once_and_at_8_bits() {
-    let (mut ring, _) = settled(Tree::flat(4, 2), 2);
-    let bytes = [30.0, 1.0, 1.0].map(|size| {
-        ring.gaussian_step(size);
-        ring.codec.layout().result_len(0..1)
-    });
-    assert_eq!(bytes, [258, 66, 66]);
+    for (mut ring, _) in settled(Tree::flat(4, 2), 2) {
+        let bytes = [30.0, 1.0, 1.0].map(|size| {
+            ring.gaussian_step(size);
+            ring.codec.layout().result_len(0..1)
+        });
+        assert_eq!(bytes, [258, 66, 66]);
+    }
 }
 
 #[test]
 fn so_is_a_spike_of_350_times() {
-    let (mut ring, _) = settled(Tree::both_ways(&[2, 3, 4]), 2);
-    let bytes = [350.0, 1.0, 1.0].map(|size| {
-        ring.gaussian_step(size);
-        ring.codec.layout().result_len(0..1)
-    });
-    assert_eq!(bytes, [258, 66, 66]);
+    for (mut ring, _) in settled(Tree::both_ways(&[2, 3, 4]), 2) {
+        let bytes = [350.0, 1.0, 1.0].map(|size| {
+            ring.gaussian_step(size);
+            ring.codec.layout().result_len(0..1)
+        });
+        assert_eq!(bytes, [258, 66, 66]);
+    }
 }
 
 #[test]
 fn so_is_a_fall_that_drowns_most_of_a_gradient_in_residual() {
-    let (mut ring, _) = settled(Tree::both_ways(&[2, 3, 4]), 2);
-    (0..30).for_each(|_| _ = ring.gaussian_step(32.0));
-    ring.gaussian_step(1.0);
-    assert_eq!(ring.codec.layout().result_len(0..1), 258);
+    for (mut ring, _) in settled(Tree::both_ways(&[2, 3, 4]), 2) {
+        (0..30).for_each(|_| _ = ring.gaussian_step(32.0));
+        ring.gaussian_step(1.0);
+        assert_eq!(ring.codec.layout().result_len(0..1), 258);
+    }
 }
 
 #[test]
@@ -114,8 +145,10 @@ fn gradients_that_waver_or_are_skipped_as_by_layerdrop_cause_no_flush() {
 
 #[test]
 fn a_joiner_that_loads_the_state_after_a_spike_flushes_too() {
-    let [(mut member, _), (mut joiner, _)] = [(); 2].map(|()| settled(Tree::flat(2, 2), 2));
-    member.gaussian_step(1e3);
-    joiner.codec.load_state(&member.codec.save_state()).unwrap();
-    assert_eq!(joiner.codec.layout().result_len(0..1), 1024);
+    let [members, joiners] = [(); 2].map(|()| settled(Tree::flat(2, 2), 2));
+    for ((mut member, _), (mut joiner, _)) in members.into_iter().zip(joiners) {
+        member.gaussian_step(1e3);
+        joiner.codec.load_state(&member.codec.save_state()).unwrap();
+        assert_eq!(joiner.codec.layout().result_len(0..1), 1024);
+    }
 }

@@ -1,6 +1,6 @@
 //! Conservation: each token is delivered once, or lies in one residual, or is written off aloud.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use ringsum_protocol::View;
 
@@ -12,6 +12,10 @@ pub struct Ledger {
     /// The tokens that were submitted in committed steps and have not been delivered, each with the
     /// worker that rounded it off.
     debts: BTreeMap<Token, Name>,
+    /// Those that have dropped a damaged residual. A write-off in their name may be of that alone,
+    /// so what they held then may yet be brought in.
+    damaged: BTreeSet<Name>,
+    doubtful: BTreeMap<Token, Name>,
     write_offs_seen: usize,
     epoch: u64,
 }
@@ -23,6 +27,7 @@ impl Ledger {
         promise!("agreement", epoch >= self.epoch, "a rollback to epoch {epoch} was undone");
         if std::mem::replace(&mut self.epoch, epoch) != epoch {
             self.debts.clear();
+            self.doubtful.clear();
         }
     }
 
@@ -41,20 +46,28 @@ impl Ledger {
         sum: &[Token],
     ) {
         for lost in &view.write_offs[self.write_offs_seen..] {
-            self.debts.retain(|_, holder| *holder != Name::parse(&lost.worker));
+            let worker = Name::parse(&lost.worker);
+            let held = self.debts.extract_if(.., |_, holder| *holder == worker);
+            self.doubtful.extend(held.filter(|_| self.damaged.contains(&worker)));
         }
         self.write_offs_seen = view.write_offs.len();
 
         let mut put_in: Vec<Token> = Vec::new();
         for (worker, contribution) in contributions {
             for token in &contribution.residual_before {
-                let owed = self.debts.remove(token) == Some(*worker);
+                let owed =
+                    self.debts.remove(token).or(self.doubtful.remove(token)) == Some(*worker);
                 promise!(
                     "conservation",
                     owed,
                     "{worker:?} brought in {token:?}, which is not owed"
                 );
             }
+            if contribution.drops_residual {
+                self.debts.retain(|_, holder| holder != worker);
+                self.damaged.insert(*worker);
+            }
+            self.doubtful.retain(|_, holder| holder != worker);
             put_in.extend(contribution.gradient.iter().flat_map(|gradient| gradient.tokens()));
             put_in.extend(&contribution.residual_before);
         }

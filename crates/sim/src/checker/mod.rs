@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ringsum_protocol::collective::{self, Key};
-use ringsum_protocol::{Attempt, Founder, Incarnation, Position, RingId, View};
+use ringsum_protocol::{Attempt, Founder, Incarnation, Position, RingId, View, WriteOff};
 
 use crate::tokens::{Contribution, Gradient, Name, Outcome, Token};
 use ledger::Ledger;
@@ -51,6 +51,10 @@ pub struct Checker {
     leavers: BTreeSet<Name>,
     /// The first answer that any caller had to each collective of each run.
     answers: BTreeMap<(u64, Key), Arc<Vec<collective::Contribution>>>,
+    /// Those that have dropped a damaged residual, which no view has announced yet.
+    pub unannounced: BTreeSet<Incarnation>,
+    /// Those that ever handed in a part without theirs.
+    damaged: BTreeSet<Name>,
     pub lineage: Lineage,
 }
 
@@ -83,6 +87,7 @@ impl Checker {
     }
 
     pub fn contributed(&mut self, worker: Name, attempt: Attempt, contribution: Contribution) {
+        self.damaged.extend(contribution.drops_residual.then_some(worker));
         let earlier = self.contributions.entry(attempt).or_default().insert(worker, contribution);
         promise!("exactly once", earlier.is_none(), "{worker:?} contributed twice to {attempt:?}");
     }
@@ -216,7 +221,9 @@ impl Checker {
             let withdrawn = self.withdrawn.contains(&gradient.id);
             promise!("abort", !withdrawn, "{worker:?} took back {gradient:?}");
         }
-        let bad = given.values().any(|contribution| contribution.gradient.is_some_and(|g| g.bad));
+        let bad = given.values().any(|contribution| {
+            contribution.overflows || contribution.gradient.is_some_and(|g| g.bad)
+        });
         promise!("refusal", bad == sum.is_none(), "{attempt:?} had bad input: {bad}");
     }
 
@@ -226,6 +233,16 @@ impl Checker {
         promise!("no gaps", follows, "{attempt:?} follows step {last:?}");
         let contributions = &self.contributions[&attempt];
         self.ledger.settle(&self.views[&attempt.ring], contributions, sum);
+        for member in &self.views[&attempt.ring].members {
+            let is_told = |lost: &WriteOff| {
+                lost.worker == member.worker.name && lost.ring > attempt.ring.number
+            };
+            if contributions[&Name::parse(&member.worker.name)].drops_residual
+                && !self.newest_view().write_offs.iter().any(is_told)
+            {
+                self.unannounced.insert(member.worker.incarnation);
+            }
+        }
         let counted = contributions.iter().filter(|(_, given)| given.gradient.is_some());
         self.last_counted.extend(counted.map(|(&worker, _)| (worker, attempt.step)));
         self.forfeited.retain(|worker, begun_before| {
@@ -269,8 +286,11 @@ impl Checker {
     fn announced(&mut self, view: &Arc<View>, is_long_absent: impl Fn(Name) -> bool) {
         for lost in view.write_offs.iter().filter(|lost| lost.ring == view.ring.number) {
             let worker = Name::parse(&lost.worker);
+            let bearers = self.views.values().filter_map(|it| it.find(&lost.worker));
+            bearers.for_each(|(peer, _)| _ = self.unannounced.remove(&peer.incarnation));
             let honest = self.forfeited.contains_key(&worker)
                 || self.is_doubled(worker)
+                || self.damaged.contains(&worker)
                 || is_long_absent(worker);
             promise!("conservation", honest, "{worker:?} was written off, but has its residual");
         }

@@ -74,6 +74,8 @@ pub struct Env {
     pub breaking: BTreeSet<(Incarnation, Incarnation)>,
     /// The hosts whose cards damage large packets.
     pub damaged: BTreeSet<usize>,
+    /// The hosts that keep their links, but can open no connection for a collective.
+    pub cannot_dial: BTreeSet<usize>,
     /// Those that computed other bits in each ring.
     pub divergers: BTreeMap<RingId, BTreeSet<Incarnation>>,
     /// When all work that is late will have ended, and all that is stuck been given up.
@@ -115,6 +117,7 @@ impl Env {
             votes: 0,
             breaking: BTreeSet::new(),
             damaged: BTreeSet::new(),
+            cannot_dial: BTreeSet::new(),
             divergers: BTreeMap::new(),
             busy_until: Duration::ZERO,
             store_calls_hang_until: Duration::ZERO,

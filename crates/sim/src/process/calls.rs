@@ -9,15 +9,21 @@ use ringsum_protocol::{CallError, CallId, Incarnation, Offer, Peer, Query, Reply
 
 use super::Process;
 use crate::agenda::{Event, Input};
+use crate::checker::promise;
 use crate::env::{Env, host_of};
 use crate::network::Fate;
 
 /// How often a reply with history is lost to a flipped bit, or put off, in a storm.
 const MISHAP_PERCENT: usize = 20;
+/// A shard is taken for forgotten once so many members lack it.
+const ENOUGH_HOLDERS: usize = 24;
 
 #[derive(Default)]
 pub struct OpenCalls {
-    queries: BTreeMap<CallId, Incarnation>,
+    /// Each with its callee, and the first round and the shard of each part of history that it asks for.
+    queries: BTreeMap<CallId, (Incarnation, Vec<(u64, usize)>)>,
+    /// Who has been asked in vain for each round's shards.
+    lacked: BTreeMap<(u64, usize), BTreeSet<Incarnation>>,
     /// Those that have ever left a query of ours unanswered, or had yet to hear of our ring.
     pub unanswered: BTreeSet<Incarnation>,
     /// How often that was not by a refusal.
@@ -60,7 +66,11 @@ impl Process {
     }
 
     pub(super) fn query(&mut self, id: CallId, to: &Peer, query: Query, env: &mut Env) {
-        self.calls.queries.insert(id, to.incarnation);
+        let parts = match &query {
+            Query::History(parts) => parts.iter().map(|it| (it.rounds.start, it.shard)).collect(),
+            _ => Vec::new(),
+        };
+        self.calls.queries.insert(id, (to.incarnation, parts));
         let fail = |error| Event::Process(self.id(), Input::Reply(id, Err(error)));
         if env.is_gone(to.incarnation, self.id()) {
             return env.agenda.after(env.rng.up_to(env.scenario.latency), fail(CallError::Gone));
@@ -94,7 +104,13 @@ impl Process {
         reply: Result<Reply<Shard>, CallError>,
         env: &Env,
     ) {
-        if let Some(callee) = self.calls.queries.remove(&id) {
+        if let Some((callee, parts)) = self.calls.queries.remove(&id) {
+            let offers = reply.as_ref().map_or(&[][..], Reply::offers);
+            for (index, part) in parts.into_iter().enumerate() {
+                if !matches!(offers.get(index), Some(Offer::Shards(shards)) if !shards.is_empty()) {
+                    self.calls.lacked.entry(part).or_default().insert(callee);
+                }
+            }
             let ring = self.consensus().view().ring;
             let lags =
                 matches!(&reply, Ok(Reply::Ring(theirs)) if theirs.ring.number < ring.number);
@@ -102,6 +118,24 @@ impl Process {
             self.calls.silences += usize::from(lags || matches!(reply, Err(CallError::Silent)));
             self.worker.replied(id, reply, env.now());
         }
+    }
+
+    /// It gives up on replaying its next round, which costs it a copy of the model, or its life.
+    pub(super) fn check_round_is_forgotten(&self) {
+        let (view, round) = (self.consensus().view(), self.consensus().position().round);
+        let others = view.members.len() - usize::from(self.consensus().rank().is_some());
+        let mut shards = self.calls.lacked.range((round, 0)..(round + 1, 0));
+        let has_asked = |lacking: &BTreeSet<_>| {
+            let members = lacking.iter().filter(|&&it| view.rank_of(it).is_some());
+            members.count() >= others.min(ENOUGH_HOLDERS)
+        };
+        let is_true = others == 0 || shards.any(|(_, lacking)| has_asked(lacking));
+        promise!(
+            "no needless failure",
+            is_true,
+            "{:?} gave up on round {round} too soon",
+            self.name
+        );
     }
 
     pub(super) fn ask_for_state(&mut self, to: Peer, request: Request, ticket: u64, env: &mut Env) {

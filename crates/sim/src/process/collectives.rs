@@ -77,11 +77,15 @@ impl Process {
 
     pub(super) fn send_collective(&mut self, to: &Peer, message: Message, env: &mut Env) {
         let (peer, id) = (to.incarnation, message.id());
-        let timed_out = !env.answers(peer, self.host()) && !env.is_gone(peer, self.id());
+        let cannot_dial = env.cannot_dial.contains(&self.host());
+        let timed_out =
+            cannot_dial || !(env.answers(peer, self.host()) || env.is_gone(peer, self.id()));
         let takes =
             if timed_out { env.scenario.timing.heartbeat_timeout } else { env.scenario.latency };
         env.agenda.after(takes, self.for_us(CollectiveCall::Sent { to: peer, id, timed_out }));
-        self.call_about_collective(to, CollectiveCall::Message(self.id(), message), env);
+        if !cannot_dial {
+            self.call_about_collective(to, CollectiveCall::Message(self.id(), message), env);
+        }
     }
 
     pub(super) fn call_absentee(&mut self, to: &Peer, keys: Vec<Key>, env: &mut Env) {

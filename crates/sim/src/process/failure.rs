@@ -54,6 +54,7 @@ impl Cause {
         let says = |words| error.to_string().contains(words);
         Some(match error {
             Error::JobGone => Self::JobGone,
+            _ if says("every member of the job has died") => Self::JobGone,
             Error::TooFarBehind(_) => Self::TooFarBehind,
             _ if says("worker named") => Self::Namesake,
             _ if says("a NaN or an infinity") => Self::NonFinite,

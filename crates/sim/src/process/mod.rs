@@ -66,7 +66,8 @@ impl Process {
         let (now, rng, ring) = (env.now(), Rng::new(env.rng.bits()), view.ring);
         let (host, scenario) = (&mut env.hosts[host_of(me.incarnation)], &env.scenario);
         host.running = Some(me.incarnation);
-        let toy = Toy::new(scenario.blocks, env.messages.clone(), host.file.clone(), rng);
+        let mut toy = Toy::new(scenario.blocks, env.messages.clone(), host.file.clone(), rng);
+        toy.widens = scenario.widens;
         #[expect(clippy::arc_with_non_send_sync, reason = "it is the runtime that has threads")]
         let toy = Arc::new(RwLock::new(toy));
         let settings = Settings {
@@ -127,6 +128,7 @@ impl Process {
         let (doomed, consensus) = (self.fuse < u64::MAX / 2, self.consensus());
         let ordered = self.trainer.has_orders()
             || self.toy.read().will_diverge.get()
+            || self.toy.read().damage.is_some()
             || !self.threads.is_idle()
             || consensus.is_faulty();
         let will_stop = self.asked_in == Some(consensus.view().ring);
@@ -259,6 +261,9 @@ impl Process {
             Output::Wake => self.trainer.wake(),
             Output::Log(_, line) => {
                 promise!("agreement", !line.contains("this is a bug"), "{line}");
+                if line.contains("the members no longer hold") {
+                    self.check_round_is_forgotten();
+                }
                 let has_stepped = self.consensus().position().round > 0;
                 env.stats.stale_copies +=
                     u64::from(has_stepped && line.contains("loaded a checkpoint"));

@@ -187,7 +187,16 @@ impl Process {
             }
             (Purpose::Leave, result) => {
                 match result {
-                    Ok(_) => env.stats.leaves += 1,
+                    Ok(_) => {
+                        let is_told = !env.checker.unannounced.contains(&self.id());
+                        promise!(
+                            "conservation",
+                            is_told,
+                            "{:?} left, and told nobody of its loss",
+                            self.name
+                        );
+                        env.stats.leaves += 1;
+                    }
                     Err(_) => *env.stats.faults.entry(Harm::Close).or_default() += 1,
                 }
                 return self.close(env);
@@ -235,6 +244,18 @@ impl Process {
     fn see(&mut self, outcome: &Rc<Outcome>, env: &mut Env) {
         let next = outcome.attempt.round + 1;
         self.note(env, format_args!("sees round {}", outcome.attempt.round));
+        let mut members =
+            env.checker.view(outcome.attempt.ring).into_iter().flat_map(|it| &it.members);
+        let had_namesake = members.any(|it| it.worker.name == self.me.name && it.worker != self.me);
+        let is_listed =
+            had_namesake && !outcome.skipped.contains(&self.name) && outcome.sum.is_some();
+        promise!(
+            "exactly once",
+            !(is_listed && env.scenario.shares_model),
+            "{:?} is named for another life's gradient in {:?}",
+            self.name,
+            outcome.attempt
+        );
         if self.survives() {
             let known = env.checker.round_count();
             env.checker.delivered(self.id(), outcome);
@@ -425,6 +446,7 @@ impl Process {
             }
             Order::Poison => self.trainer.bad_gradients = NON_FINITE_LIMIT + 1,
             Order::Diverge => self.toy.read().will_diverge.set(true),
+            Order::Rot(overflows) => self.toy.write().damage = Some(overflows),
             Order::Withdraw => self.trainer.gives_up = self.trainer.gradient().is_some(),
             Order::Interrupt => self.interrupt(true, env),
             Order::TakeBack => self.interrupt(false, env),

@@ -68,6 +68,7 @@ impl World {
             if !self.director.is_at_work() {
                 self.env.network.heal();
                 self.env.damaged.clear();
+                self.env.cannot_dial.clear();
                 // A connection that lost a message may take this long to break.
                 self.disturb_until(self.env.now() + self.env.scenario.timing.heartbeat_timeout);
             }
@@ -166,6 +167,10 @@ impl World {
             Deed::Damage => {
                 self.count(Harm::Storm);
                 self.env.damaged.insert(host);
+            }
+            Deed::BlockDials => {
+                self.count(Harm::Storm);
+                self.env.cannot_dial.insert(host);
             }
             Deed::Stall(work) => {
                 self.count(Harm::Hang);

@@ -184,6 +184,10 @@ impl World {
                 let count = env.rng.within(1..=env.scenario.quorum.workers.min(RACK));
                 (0..count).for_each(|_| self.hire(Name(self.env.hosts.len())));
             }
+            Harm::Rot => {
+                let overflows = env.rng.one_of([0, 3]);
+                self.tell(victim, Input::Order(Order::Rot(overflows)));
+            }
             Harm::Stall => {
                 let work = env.rng.one_of([Stuck::Job, Stuck::Settlement, Stuck::Callback]);
                 if let Some(process) = self.processes.get_mut(&victim) {

@@ -148,6 +148,7 @@ impl World {
             && self.env.now() > self.env.store_calls_hang_until
             && self.env.loads.last().is_none_or(|&round| round <= sum.round)
             && self.env.gatherings.range(sum.round + 1..).all(|(_, &is_made)| !is_made)
+            && !self.env.checker.unannounced.iter().any(|&it| self.env.is_alive(it))
             && view.absent.is_empty()
             && view.members.len() == staff.len()
             && view.members.iter().all(settled)

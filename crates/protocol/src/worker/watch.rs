@@ -141,7 +141,9 @@ impl Watch {
         for absentee in &view.absent {
             let (worker, reason) = (&absentee.worker, absentee.reason);
             let known = since.remove(&worker.incarnation);
-            self.absent_since.insert(worker.incarnation, known.unwrap_or(now));
+            // It may have been a member in a view that we have missed.
+            let unbroken = known.filter(|_| last == Some(view.ring.number - 1));
+            self.absent_since.insert(worker.incarnation, unbroken.unwrap_or(now));
             match evicted.iter_mut().find(|(same, _)| *same == reason) {
                 _ if known.is_some() => {}
                 Some((_, names)) => names.push(&worker.name),

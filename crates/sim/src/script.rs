@@ -21,6 +21,7 @@
 //! corrupt W                    all the history that it sends from now on fails its digest
 //! damage W                     each chunk that it is sent breaks its link, until the script's end
 //! block-dials W                its calls about collectives time out, until the script's end
+//! flip W                       a bit of its residual; after `swell W` that overflows the sum
 //! suspect W                    all others find that their link to it has broken
 //! write-off W                  it proposes to write off an absent worker
 //! rollback                     every script loads a checkpoint, two rounds from now
@@ -89,6 +90,7 @@ pub(crate) enum Deed {
     Poison,
     Corrupt,
     Damage,
+    Rot(u32),
     BlockDials,
     Stall(Stuck),
     Suspect,
@@ -244,6 +246,8 @@ fn deed(verb: &str, lasts: Option<Duration>) -> Option<Deed> {
         ("corrupt", None) => Deed::Corrupt,
         ("damage", None) => Deed::Damage,
         ("block-dials", None) => Deed::BlockDials,
+        ("flip", None) => Deed::Rot(0),
+        ("swell", None) => Deed::Rot(3),
         ("stall", None) => Deed::Stall(Stuck::Job),
         ("stall-callback", None) => Deed::Stall(Stuck::Callback),
         ("suspect", None) => Deed::Suspect,

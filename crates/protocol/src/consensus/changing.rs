@@ -123,7 +123,8 @@ impl Consensus {
 
     /// Takes on a proposal, to be put in the next view if we are the one to write it.
     pub fn propose(&mut self, proposal: Proposal) {
-        if self.rank().is_none()
+        // Nobody else knows of damage, so word of it waits for our return.
+        if (self.rank().is_none() && !matches!(proposal, Proposal::Damaged { .. }))
             || !self.is_current(&proposal)
             || self.proposals.contains(&proposal)
         {
@@ -395,6 +396,7 @@ impl Consensus {
         let Some(rank) = rank else {
             (self.phase, self.kept_waiting) = (Phase::Outside, Duration::ZERO);
             self.detector.enter_view(None, now);
+            proposals.into_iter().for_each(|proposal| self.propose(proposal));
             // We may be the only one to know, if we wrote this view ourselves.
             // A worker that has left will not be there to be asked for it.
             let news = if self.is_flushed() { Body::View(view.clone()) } else { Body::Announce };

@@ -96,7 +96,10 @@ impl Consensus {
             return;
         }
         // Nobody else knows what we have dropped, and so nobody else can announce it.
-        if self.proposals.iter().any(|proposal| matches!(proposal, Proposal::Damaged { .. })) {
+        // We hear of that only once the commit has been carried out.
+        if self.proposals.iter().any(|proposal| matches!(proposal, Proposal::Damaged { .. }))
+            || self.outputs.iter().any(|output| matches!(output, super::Output::Commit(_)))
+        {
             return;
         }
         let latest = self.position.max(self.view.start);

@@ -93,7 +93,7 @@ impl Settle {
         let erases = matches!(settlement, Settlement::StartFromZero(_)) && !self.is_announced;
         let erased = if erases { backend.leftover(self.run) } else { 0.0 };
         let erased = backend.settle(settlement, self.is_member).map(|()| erased);
-        let has_lost = self.is_member && backend.take_loss();
+        let has_lost = backend.take_loss();
         Settled { erased, norm: backend.residual_norm(), has_lost }
     }
 }

@@ -172,6 +172,10 @@ impl World {
                 self.count(Harm::Storm);
                 self.env.cannot_dial.insert(host);
             }
+            Deed::Rot(overflows) => {
+                self.count(Harm::Rot);
+                self.tell(host, Input::Order(Order::Rot(overflows)));
+            }
             Deed::Stall(work) => {
                 self.count(Harm::Hang);
                 self.processes

@@ -244,7 +244,7 @@ impl Decision<'_> {
     /// may new members undo a rollback: their copies are from just before it, and they fetch others.
     /// Nor may leavers, which cannot load anything.
     fn diverged(&self, end: Position) -> Vec<(usize, Reason)> {
-        let is_new = |rank| self.view.is_new(rank, end);
+        let is_new = |rank| self.view.is_new(rank, end) || self.reports.newborn.contains(rank);
         let mut camps = Vec::from_iter(self.reports.ready_with(end.round));
         let latest_epoch = camps.iter().map(|(result, _)| result.epoch).max();
         let ready = camps.iter().map(|(_, members)| members.len()).sum::<usize>();

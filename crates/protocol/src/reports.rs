@@ -63,6 +63,8 @@ pub struct Reports {
     pub excused: BTreeMap<usize, Reason>,
     /// Members whose callers have gone, and so load no checkpoint that the others do.
     pub leaving: MemberSet,
+    /// Those whose process has committed nothing, though an earlier life may be in the last sum.
+    pub newborn: MemberSet,
     /// Members that hold proposals, and so should be the first to write.
     pub proposers: MemberSet,
     /// The norms of the residuals that the suspects and the excused take into a round, by rank and
@@ -93,6 +95,7 @@ impl Reports {
         grew |= self.overdue.merge(&other.overdue) | self.lapsed.merge(&other.lapsed);
         grew |= self.hearing.merge(&other.hearing) | self.suspicions.merge(&other.suspicions);
         grew |= self.leaving.merge(&other.leaving);
+        grew |= self.newborn.merge(&other.newborn);
         for (&report, members) in &other.reports {
             grew |= self.reports.entry(report).or_default().merge(members);
         }
@@ -158,6 +161,7 @@ impl Reports {
         sets.all(|set| set.fits(members))
             && ranks.all(|&rank| rank < members)
             && self.leaving.fits(members)
+            && self.newborn.fits(members)
             && self.suspicions.fits(members)
     }
 

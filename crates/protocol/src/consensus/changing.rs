@@ -174,6 +174,9 @@ impl Consensus {
             if self.is_leaving() {
                 change.reports.leaving.insert(self.rank);
             }
+            if self.position.round > 0 && !self.skipping.pace.has_committed() {
+                change.reports.newborn.insert(self.rank);
+            }
             self.phase = Phase::Stopped(Box::new(change));
             self.lateness = None;
             self.detector.note_stop();

@@ -82,6 +82,7 @@ accuracy: everything
 simulate: toolchain
 	cargo run --release -p ringsum-sim sweep $(or $(SCHEDULES),1000000)
 	cargo run --release -p ringsum-sim sweep $(or $(SCHEDULES),1000000) --first-seed 4294967296
+	cargo run --release -p ringsum-sim sweep $(or $(SCHEDULES),1000000) --first-seed 8589934592
 	cargo run --release -p ringsum-sim transfer $(or $(TRANSFERS),20000)
 	cargo run --release -p ringsum-sim rendezvous $(or $(SCHEDULES),1000000)
 

@@ -1,6 +1,6 @@
 //! A share of the schedules. `make simulate` runs a million.
 
-use ringsum_sim::{FIRST_WIDE_SEED, Harm, Trace, simulate, sweep};
+use ringsum_sim::{FIRST_ROUGH_SEED, FIRST_WIDE_SEED, Harm, Trace, simulate, sweep};
 
 #[test]
 fn twenty_thousand_schedules_reach_every_fault_and_break_no_promise() {
@@ -28,8 +28,17 @@ fn collectives_have_one_answer_and_jobs_heal_though_firewalls_refuse() {
 }
 
 #[test]
+fn no_promise_is_broken_though_work_is_late_or_stuck_and_residuals_rot() {
+    let (stats, failures) = sweep(FIRST_ROUGH_SEED..FIRST_ROUGH_SEED + 4_000, None, 4, 1);
+    assert_eq!(failures, []);
+    assert!(stats.stuck.len() == 3 && stats.stuck.values().all(|&count| count > 10), "{stats:?}");
+    assert!(stats.late_work > 100_000 && stats.rings_beyond_workers > 10_000, "{stats:?}");
+    assert!(stats.faults[&Harm::Rot] > 300 && stats.faults[&Harm::Crowd] > 300, "{stats:?}");
+}
+
+#[test]
 fn a_seed_gives_the_same_run_whether_or_not_it_is_traced() {
-    for seed in 0..20 {
+    for seed in (0..20).chain(FIRST_ROUGH_SEED..FIRST_ROUGH_SEED + 20) {
         assert_eq!(simulate(seed, None, Trace::Off), simulate(seed, None, Trace::Story));
     }
 }

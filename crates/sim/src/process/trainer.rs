@@ -3,6 +3,7 @@
 //! Its model is a few chunks, each of which says only which round and epoch it is of. Large states
 //! and slow callbacks are for the world in `crate::transfer`.
 
+use std::ops::Range;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
@@ -35,8 +36,9 @@ pub struct Trainer {
     /// What it does once its time outside any call is over. An id tells that from earlier ones.
     next: Option<(u64, Move)>,
     hung_until: Duration,
-    /// When it last handed in a gradient for a round that was over.
-    stale_until: Duration,
+    /// When it began to compute its latest gradient, and when it computed each that came too late.
+    computing_since: Duration,
+    stale: Vec<Range<Duration>>,
     /// How many of its next gradients are not finite.
     bad_gradients: u32,
     /// The last that it began was not, and may be the one that has it evicted.
@@ -283,12 +285,14 @@ impl Process {
         env.agenda.at(at, Event::Process(self.id(), Input::Computed(id)));
     }
 
-    /// The last moment so far at which it was computing a gradient for a round that was over.
-    pub fn stale_until(&self, now: Duration) -> Duration {
+    /// When, so far, it was computing a gradient for a round that was over by the end of that.
+    pub fn stale_spells(&self, now: Duration) -> impl Iterator<Item = Range<Duration>> {
         let computes = matches!(self.trainer.next, Some((_, Move::Begin | Move::Finish(_))));
         let is_stale = self.worker.seen().round < self.consensus().position().round;
         let is_hung = now < self.trainer.hung_until;
-        if computes && is_stale && !is_hung { now } else { self.trainer.stale_until }
+        let present =
+            (computes && is_stale && !is_hung).then_some(self.trainer.computing_since..now);
+        self.trainer.stale.iter().cloned().chain(present)
     }
 
     pub(super) fn computed(&mut self, id: u64, env: &mut Env) {
@@ -332,7 +336,10 @@ impl Process {
             Move::GoOn { catches_up: true } | Move::CatchUp => {
                 self.call(Goal::NextMissed, Purpose::CatchUp, env);
             }
-            Move::GoOn { .. } => self.make_later(Move::Begin, env),
+            Move::GoOn { .. } => {
+                trainer.computing_since = now;
+                self.make_later(Move::Begin, env);
+            }
             Move::Begin => {
                 trainer.was_ever_bad |= trainer.bad_gradients > 0;
                 let bad = trainer.bad_gradients > 0 || self.worker.consensus().is_faulty();
@@ -345,13 +352,14 @@ impl Process {
                 self.make_later(Move::Finish(gradient), env);
             }
             Move::Repeat(gradient) => {
+                trainer.computing_since = now;
                 _ = self.worker.begin(now);
                 self.worker.supply(1, gradient, now);
                 self.make(Move::Finish(gradient), env);
             }
             Move::Finish(gradient) => {
                 if gradient.round < self.worker.consensus().position().round {
-                    trainer.stale_until = now;
+                    trainer.stale.push(trainer.computing_since..now);
                 }
                 self.worker.supply(0, gradient, now);
                 env.stats.resumable_calls += u64::from(self.digest(gradient));

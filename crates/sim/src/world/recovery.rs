@@ -2,6 +2,7 @@
 //! a bound. Then one more fault strikes and stays, and those that it spares must go on.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::time::Duration;
 
 use ringsum_protocol::{Consensus, Member, RingId, StragglerWait, View};
@@ -300,8 +301,7 @@ impl World {
             _ => bound,
         };
         let is_overdue = waited >= bound;
-        let bound =
-            bound.max((self.stale_gradients_done(watch) + step).saturating_sub(watch.since));
+        let bound = self.with_stale_gradients(bound, step, watch);
         self.env.stats.waits_for_stale_gradients |= u64::from(is_overdue);
         promise!(
             "recovery",
@@ -314,15 +314,23 @@ impl World {
         }
     }
 
-    /// When `min_workers` of a new ring's trainers had finished the gradients that they computed for
-    /// rounds which were over. Only a fresh one may count, and nothing can interrupt a trainer.
-    fn stale_gradients_done(&self, watch: Watch) -> Duration {
+    /// Only a fresh gradient may count, and nothing can interrupt a trainer. So each is excused the
+    /// time that it has spent computing stale ones, though never more than a `step` beyond the last.
+    /// A new ring needs `min_workers` of them.
+    fn with_stale_gradients(&self, bound: Duration, step: Duration, watch: Watch) -> Duration {
         let view = self.env.checker.newest_view();
         let members = view.members.iter().filter_map(|m| self.running(m.worker.incarnation));
-        let mut done = Vec::from_iter(members.map(|process| process.stale_until(self.env.now())));
-        done.sort_unstable();
-        let last_needed = done.get(view.quorum.min_workers - 1);
-        last_needed.filter(|_| Some(view.ring) != watch.ring).copied().unwrap_or_default()
+        let mut bounds = Vec::from_iter(members.map(|process| {
+            let [mut spent, mut last] = [Duration::ZERO; 2];
+            for Range { start, end } in process.stale_spells(self.env.now()) {
+                spent += end.saturating_sub(start.max(watch.since));
+                last = (end + step).saturating_sub(watch.since);
+            }
+            bound.max(Duration::min(last, bound + spent))
+        }));
+        bounds.sort_unstable();
+        let last_needed = bounds.get(view.quorum.min_workers - 1);
+        last_needed.filter(|_| Some(view.ring) != watch.ring).copied().unwrap_or(bound)
     }
 
     pub(super) fn describe(&self) -> String {

@@ -7,11 +7,13 @@ import subprocess
 import sys
 from collections.abc import Callable
 from pathlib import Path
+from types import SimpleNamespace
+from typing import Any
 
 import numpy as np
 import pytest
 from ringsum.lab.check import Verdict, check
-from ringsum.lab.check.recovery import BUSY_MACHINE_ALLOWANCE_S
+from ringsum.lab.check.recovery import BUSY_MACHINE_ALLOWANCE_S, _usual_healthy_flush
 from ringsum.lab.faults import nemesis, record
 from ringsum.lab.faults.record import Entry, pack, unpack
 from ringsum.lab.faults.scene import RecordedJob
@@ -328,11 +330,17 @@ def test_a_recovery_may_take_as_long_as_a_healthy_flush_only_if_its_step_is_one(
     def doctor(forgery: Forgery) -> None:
         delay_recovery(forgery, "kill", 20)
         killed = forgery.all("begin", fault="kill")[0]["time"]
+        whole = min(entry["time"] for entry in forgery.all("whole") if entry["time"] > killed)
         for step in forgery.all("step"):
-            step["flushed"] = step["number"] == 1 or (is_flush and step["time"] > killed)
+            step["flushed"] = step["number"] == 1 or (is_flush and killed < step["time"] < whole)
             step["time"] -= 30 * (step["number"] == 0)
 
     assert bool(forged(true_record, doctor, tmp_path).broken["recovery"]) != is_flush
+
+
+def test_one_slow_flush_excuses_no_recovery() -> None:
+    flush: Any = SimpleNamespace(is_flush=True)
+    assert _usual_healthy_flush([], [(time, flush) for time in (0, 1, 31, 33)]) == 2
 
 
 @pytest.fixture(scope="module")

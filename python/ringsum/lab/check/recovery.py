@@ -2,6 +2,7 @@
 
 import itertools
 import math
+import statistics
 from collections.abc import Iterator
 from dataclasses import dataclass
 
@@ -56,7 +57,7 @@ def violations(history: History, allowance_s: float) -> Iterator[str]:
 def recoveries(history: History) -> list[Recovery]:
     steps = list(history.steps.values())
     committed = [(_committed(step, after), step) for step, after in itertools.pairwise(steps)]
-    found, latest, flush_s = [], {}, _longest_healthy_flush(history.faults, committed)
+    found, latest, flush_s = [], {}, _usual_healthy_flush(history.faults, committed)
     for entry in history.faults:
         latest[entry["kind"]] = entry
         if entry["kind"] == "whole":
@@ -64,15 +65,15 @@ def recoveries(history: History) -> list[Recovery]:
     return found
 
 
-def _longest_healthy_flush(faults: list[Entry], committed: list[tuple[float, Step]]) -> float:
+def _usual_healthy_flush(faults: list[Entry], committed: list[tuple[float, Step]]) -> float:
     begins, ends = ([e["time"] for e in faults if e["kind"] == kind] for kind in ("begin", "whole"))
     troubles = list(itertools.zip_longest(begins, ends, fillvalue=math.inf))
-    periods = (
+    periods = [
         end - start
         for (start, _), (end, step) in itertools.pairwise(committed)
         if step.is_flush and all(end <= began or start >= ended for began, ended in troubles)
-    )
-    return max(periods, default=0.0)
+    ]
+    return statistics.median_low(periods or [0.0])
 
 
 def _committed(step: Step, after: Step) -> float:

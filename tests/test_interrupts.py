@@ -13,9 +13,10 @@ from typing import Any
 import numpy as np
 import pytest
 import ringsum
+import threaded_job
 from ringsum.set_up import SetUp
 from support import Interrupt, Interruption, until
-from threaded_job import Job, Tensors
+from threaded_job import Job, Tensors, gradient, norm_of
 
 SHAPES = {"a": (4,), "b": (4,)}
 
@@ -142,12 +143,18 @@ def test_collectives_that_are_interrupted_as_they_start_raise_the_interrupt(job:
 
 
 def test_leaving_can_be_tried_again_after_an_exception(job: Job) -> None:
-    (stayer,) = job.found(1, SHAPES)
+    (stayer,) = job.found(1)
+    tensors = gradient(threaded_job.SHAPES, 0)
     for point in itertools.count():
-        leaver = job.join("w1", SHAPES, workers=1)
+        leaver = job.join("w1", workers=1)
+        list(leaver.catch_up())
+        job.step([stayer, leaver])
+        assert norm_of(leaver) > 0
+        flushing = job.start(lambda: [stayer.allreduce(tensors).flushed for _ in range(2)])
         with (interruption := Interruption(point)):
             leaver.leave()
-        leaver.leave()
+        assert leaver.leave() and flushing.result() == [False, True]
+        job.step([stayer])  # This process may join again only once the job has moved on.
         if not interruption.has_struck:
             break
     assert point > 3 and stayer.write_offs == []

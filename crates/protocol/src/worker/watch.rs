@@ -189,3 +189,28 @@ impl Watch {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::decide::bootstrap;
+    use crate::decide::tests::candidate;
+    use crate::view::{Absentee, Quorum};
+
+    #[test]
+    fn an_absence_is_timed_afresh_after_a_missed_view() {
+        let founders = [candidate("a", 0, &[]).worker.into()];
+        let mut view = bootstrap(&founders, Quorum { workers: 1, min_workers: 1 }, 1);
+        let (worker, version) = (candidate("b", 1, &[]).worker, view.members[0].version);
+        let (ended, reason) = (view.start, Reason::Silent);
+        view.absent.push(Absentee { worker, version, ended, reason, norm: 1.0 });
+        let mut watch = Watch::default();
+        let since = [2, 3, 5].map(|number| {
+            view.ring.number = number;
+            let now = Duration::from_secs(number.into());
+            watch.enter_ring(&view, None, &mut Outbox::default(), now);
+            watch.absent_since[&Incarnation(1)].as_secs()
+        });
+        assert_eq!(since, [2, 2, 5]);
+    }
+}

@@ -47,8 +47,10 @@ impl Ledger {
     ) {
         for lost in &view.write_offs[self.write_offs_seen..] {
             let worker = Name::parse(&lost.worker);
-            let held = self.debts.extract_if(.., |_, holder| *holder == worker);
-            self.doubtful.extend(held.filter(|_| self.damaged.contains(&worker)));
+            if self.damaged.contains(&worker) {
+                self.doubtful.extend(self.debts.iter().filter(|&(_, &holder)| holder == worker));
+            }
+            self.debts.retain(|_, holder| *holder != worker);
         }
         self.write_offs_seen = view.write_offs.len();
 

@@ -43,3 +43,9 @@ fn a_stale_gradient_that_has_counted_is_said_to_have() {
     let (stats, failures) = sweep(0..SEEDS, Some(&script), 4, 1);
     assert!(failures.is_empty() && stats.counted_before_a_copy > 0, "{failures:?}");
 }
+
+/// About one seed in 1,000 has the member hang with a slice of the snapshot to copy.
+#[test]
+fn a_joiner_waits_only_once_for_a_holder_that_hangs() {
+    assert_eq!(sweep(0..2500, Some(&script("a_donor_that_hangs_is_given_up")), 4, 1).1, []);
+}

@@ -165,7 +165,9 @@ impl Download {
                 if holders.is_empty() {
                     return Choice::Nobody;
                 }
-                holders.sort_by_key(|holder| sources.is_silent(holder.incarnation));
+                holders.sort_by_key(|it| {
+                    (sources.is_silent(it.incarnation), sources.has_stalled(it.incarnation))
+                });
                 holders.into_iter().find(is_awake)
             }
         };
@@ -221,6 +223,9 @@ impl Download {
             Err(_) => {}
             Ok(_) if is_relay => self.sources.dismiss(source),
             Ok(response) => {
+                if matches!(response, Response::NotYet | Response::Away) {
+                    self.sources.note_stall(source);
+                }
                 self.has_met_difference |= matches!(response, Response::Differs);
                 self.refused.insert((index, source));
             }

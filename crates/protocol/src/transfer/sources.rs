@@ -23,6 +23,7 @@ struct Source {
     /// Since when, and how many times.
     silence: Option<(Duration, u32)>,
     is_dismissed: bool,
+    has_stalled: bool,
 }
 
 impl Sources {
@@ -41,6 +42,15 @@ impl Sources {
 
     pub fn is_silent(&self, peer: Incarnation) -> bool {
         self.get(peer).silence.is_some()
+    }
+
+    /// It has kept us waiting for a chunk in vain, and may do so as long again for each other.
+    pub fn note_stall(&mut self, peer: Incarnation) {
+        self.0.entry(peer).or_default().has_stalled = true;
+    }
+
+    pub fn has_stalled(&self, peer: Incarnation) -> bool {
+        self.get(peer).has_stalled
     }
 
     pub fn is_lost(&self, peer: Incarnation, view: &View, now: Duration) -> bool {

@@ -1,4 +1,4 @@
-"""What the check of the promises found, and nobody has fixed yet."""
+"""What the check of the promises found."""
 
 from pathlib import Path
 
@@ -9,9 +9,6 @@ from support import until
 from threaded_job import crash
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the old folder goes before the link is in its place"
-)
 def test_a_confirmed_folder_never_leaves_its_name_where_folders_cannot_be_exchanged(
     job, tmp_path, monkeypatch
 ):
@@ -38,9 +35,6 @@ def test_a_confirmed_folder_never_leaves_its_name_where_folders_cannot_be_exchan
     assert set(was_there) == {True}
 
 
-@pytest.mark.xfail(
-    strict=True, raises=ringsum.TooFarBehind, reason="only a step's members answer its collectives"
-)
 def test_a_member_that_has_just_returned_answers_a_collective_when_the_others_are_lost(job):
     settings = {"workers": 3, "min_workers": 1}
     *others, lost = rings = job.found(**settings)

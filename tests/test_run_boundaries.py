@@ -14,6 +14,8 @@ from pathlib import Path
 import numpy as np
 import pytest
 import ringsum
+from ringsum import drafts
+from support import until
 from threaded_job import Job, crash
 
 SHAPES = {"w": (8,)}
@@ -94,6 +96,43 @@ def test_a_job_that_dies_in_its_first_save_starts_again_and_in_its_second_must_r
         run(dies_in=1)
 
 
+@pytest.mark.parametrize("is_renamed", [False, True])
+def test_a_first_save_must_be_resumed_from_once_it_is_in_place_and_no_sooner(
+    job: Job, tmp_path: Path, monkeypatch: pytest.MonkeyPatch, is_renamed: bool
+) -> None:
+    (ring,) = job.found(1, SHAPES)
+    calls = ringsum.Collectives(ring)
+    call = calls._call
+
+    def die(*_: object) -> None:
+        crash(ring)
+        raise KeyboardInterrupt
+
+    if is_renamed:
+        monkeypatch.setattr(calls, "_call", lambda *a: (die if "(rename)" in a[1] else call)(*a))
+    else:
+        monkeypatch.setattr(drafts.Draft, "publish", die)
+    step(job, [ring])
+    ring.state_dict()
+    with pytest.raises(KeyboardInterrupt):
+        calls.save(lambda path: Path(path).touch(), tmp_path / "checkpoint")
+    [error] = job.errors(job.found(1, SHAPES), lambda ring: ring.allreduce(ONES))
+    assert (tmp_path / "checkpoint").exists() == is_renamed
+    assert "would start from step 0" in str(error) if is_renamed else error is None
+
+
+def test_a_script_that_dies_straight_after_its_own_first_checkpoint_must_resume(
+    job: Job, tmp_path: Path
+) -> None:
+    """It makes the same calls as one that dies in that checkpoint."""
+    (ring,) = job.found(1, SHAPES)
+    step(job, [ring])
+    (tmp_path / "checkpoint").write_text(str(ring.state_dict()))
+    crash(ring)
+    with pytest.raises(ringsum.Error, match="would start from step 0"):
+        step(job, job.found(1, SHAPES))
+
+
 def test_a_worker_that_is_catching_up_is_told_that_the_job_has_failed(job: Job) -> None:
     def fail(ring: ringsum.Ring) -> None:
         with contextlib.suppress(MemoryError), contextlib.closing(ring):
@@ -166,15 +205,30 @@ sys.exit(3)
 """
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="Python does not tell an exit handler the exit code"
-)
 def test_a_run_that_ends_by_sys_exit_with_an_error_has_not_finished(job: Job) -> None:
     command = [sys.executable, "-c", GIVES_UP, job.coordinator.url, str(job.state_dir)]
     with pytest.raises(subprocess.CalledProcessError, match="exit status 3"):
         subprocess.run(command, check=True)
     [error] = job.errors(job.found(1, SHAPES), lambda ring: ring.allreduce(ONES))
     assert "would start from step 0" in str(error)
+
+
+@pytest.mark.parametrize(
+    ("ending", "has_finished"),
+    [
+        ("ring.close(); raise SystemExit('no luck')", False),
+        ("sys.exit(0)", True),
+        ("ring.close(); os.wait() if os.fork() else sys.exit(3)", True),
+    ],
+)
+def test_a_run_has_finished_only_if_its_own_process_exits_0(
+    job: Job, ending: str, has_finished: bool
+) -> None:
+    script = GIVES_UP.replace("sys.exit(3)", f"import os; {ending}")
+    command = [sys.executable, "-c", script, job.coordinator.url, str(job.state_dir)]
+    assert (subprocess.run(command).returncode == 0) == has_finished
+    [error] = job.errors(job.found(1, SHAPES), lambda ring: ring.allreduce(ONES))
+    assert error is None if has_finished else "would start from step 0" in str(error)
 
 
 @contextlib.contextmanager
@@ -209,9 +263,6 @@ def relay(url: str) -> Iterator[str]:
                 end.close()
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a ring cannot tell its cut from the store's outage"
-)
 def test_a_ring_that_is_cut_off_from_the_store_and_from_newcomers_gets_no_rival(
     job: Job, monkeypatch: pytest.MonkeyPatch
 ) -> None:
@@ -227,7 +278,50 @@ def test_a_ring_that_is_cut_off_from_the_store_and_from_newcomers_gets_no_rival(
         assert job.errors([old, new], lambda ring: ring.allreduce(ONES)) != [None, None]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like the next job's worker")
+def test_a_ring_that_reaches_the_store_is_not_replaced_by_newcomers_that_cannot_reach_it(
+    job: Job, monkeypatch: pytest.MonkeyPatch, caplog: pytest.LogCaptureFixture
+) -> None:
+    with socket.create_server(("127.0.0.1", 0)) as deaf:
+        old = job.join("old", SHAPES, workers=1, advertise=f"127.0.0.1:{deaf.getsockname()[1]}")
+        step(job, [old])
+        monkeypatch.setenv("RINGSUM_REPLACE_AFTER", "10")
+        new = job.start(job.join, "new", SHAPES, workers=1, heartbeat_timeout=1)
+        until(lambda: new.done() or "reaches the store, but cannot be reached" in caplog.text)
+        assert not new.done()
+        step(job, [old])
+        old.close()
+    step(job, [new.result()])
+
+
+def test_a_ring_whose_lease_is_over_goes_on_when_the_store_is_back(
+    job: Job, monkeypatch: pytest.MonkeyPatch, caplog: pytest.LogCaptureFixture
+) -> None:
+    def train(ring: ringsum.Ring) -> None:
+        while ring.next_step < last[0]:
+            with contextlib.suppress(ringsum.StepAborted, ringsum.OutcomeUnknown):
+                ring.allreduce(ONES)
+
+    monkeypatch.setenv("RINGSUM_REPLACE_AFTER", "2")
+    rings, last = job.found(2, SHAPES), [sys.maxsize]
+    training = [job.start(train, ring) for ring in rings]
+    job.coordinator.close()
+    until(lambda: "a new run may replace this one" in caplog.text)
+    last[0] = rings[0].next_step + 3
+    job.coordinator = ringsum.Coordinator(job.coordinator.url.removeprefix("ringsum://"))
+    assert [each.result() for each in training] == [None, None]
+
+
+def test_a_ring_between_two_steps_shows_an_empty_store_where_it_is(job: Job) -> None:
+    def is_found() -> bool:
+        error = job.start(job.join, "w0", SHAPES, workers=2, join_timeout=5).exception()
+        return "already" in str(error)
+
+    step(job, job.found(2, SHAPES))
+    job.coordinator.close()
+    job.coordinator = ringsum.Coordinator(job.coordinator.url.removeprefix("ringsum://"))
+    until(is_found)
+
+
 def test_a_restart_that_comes_after_the_end_is_told_that_the_job_has_finished(job: Job) -> None:
     *others, lost = rings = job.found(3, SHAPES)
     step(job, rings)
@@ -236,6 +330,31 @@ def test_a_restart_that_comes_after_the_end_is_told_that_the_job_has_finished(jo
     job.each(others, ringsum.Ring.close)
     error = job.start(job.join, "w2", SHAPES, workers=3, join_timeout=3).exception()
     assert "finished" in str(error)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like the next job's worker")
+def test_a_restart_that_comes_after_the_end_does_not_wait_out_join_timeout(job: Job) -> None:
+    *others, lost = rings = job.found(3, SHAPES)
+    step(job, rings)
+    crash(lost)
+    step(job, others)
+    job.each(others, ringsum.Ring.close)
+    error = job.start(job.join, "w2", SHAPES, workers=3, join_timeout=3).exception()
+    assert "within 3 s" not in str(error)
+
+
+def test_the_next_job_starts_though_the_worker_that_the_last_one_lost_comes_first(
+    job: Job, caplog: pytest.LogCaptureFixture
+) -> None:
+    *others, lost = rings = job.found(3, SHAPES)
+    step(job, rings)
+    crash(lost)
+    step(job, others)
+    job.each(others, ringsum.Ring.close)
+    first = job.start(job.join, "w2", SHAPES, workers=3)
+    until(lambda: first.done() or "has finished without this worker" in caplog.text)
+    rest = job.each(["w0", "w1"], lambda name: job.join(name, SHAPES, workers=3))
+    step(job, [*rest, first.result()])
 
 
 @pytest.mark.xfail(strict=True, raises=ringsum.Error, reason="taking a state counts as saving it")

@@ -5,6 +5,7 @@ that a worker is missing from the answer.
 """
 
 import functools
+import hashlib
 import json
 import logging
 import os
@@ -14,6 +15,7 @@ import zlib
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass, replace
+from pathlib import Path
 from typing import Any, Concatenate, ParamSpec, TypeVar
 
 import numpy as np
@@ -25,7 +27,6 @@ from ringsum.errors import (
     CollectiveTimeout,
     Error,
     SaveFailed,
-    StepAborted,
     Unfinished,
     WorkerMissing,
 )
@@ -78,7 +79,8 @@ def _repeatable(
 ) -> "Callable[Concatenate[Collectives, P], T]":
     """After an exception, even once it has its answer, the next call is this same collective.
 
-    An error that every caller raises is an answer like any other.
+    An error that every caller raises is an answer like any other. Any call may follow a save
+    that the script has interrupted.
     """
 
     @functools.wraps(method)
@@ -95,6 +97,8 @@ def _repeatable(
                 "the function that a save is given runs on one worker, and so can make no "
                 "collective. Take what needs the others before the save"
             )
+        is_save = method.__name__ == "save"
+        self._end_interrupted_save((args[1:] or [kwargs.get("path")])[0] if is_save else None)
         before = self._locate(), self._set_up.cursor
         try:
             return method(self, *args, **kwargs)
@@ -146,8 +150,10 @@ class Collectives:
         self._doubt = -1, ""
         """Unless the job gets past that round, `finish` raises with that message."""
         self._astray: str | None = None
-        self._unanswered: dict[tuple[int, int | None], bytes] = {}
-        """The call that was given up, by round and index. Its contribution may yet count."""
+        self._given: dict[tuple[int, int], tuple[str, bytes]] = {}
+        """The kind and a digest of its latest contributions, by round and index."""
+        self._interrupted: tuple[int, str, Callable[[], None]] | None = None
+        """A save's round and path, and what makes the rest of its calls."""
         self._known: set[str] = set()
         self._logged_missing: tuple[str, ...] = ()
         self._start()
@@ -221,6 +227,7 @@ class Collectives:
         """For wrappers: a restarted worker's script is `rounds` before the step of its copy."""
         index, since_top = (None, 0) if is_top else (0, 1)
         self._place = replace(self._locate(), back=rounds, index=index, since_top=since_top)
+        self._given = {}
 
     def only_listen(self) -> None:
         """For wrappers: until the next step, this worker hears the answers, and is in none."""
@@ -285,6 +292,15 @@ class Collectives:
             logger.warning("%s: it %s", self.name, _OVERTAKEN)
             ending.tell_launcher(damage=True)
 
+    def own_up(self, error: BaseException | None) -> None:
+        """For wrappers: the process is ending by `error`, and may have been writing a file."""
+        if self._place.is_leader and (ring := self._set_up.ring) is not None:
+            if ending.is_evicted(ring):
+                self.note_overtaken()
+                ending.fail_at_exit()  # A restart would know nothing of it.
+            elif isinstance(error, Error):  # As when the job is over, and nobody is left to ask.
+                self.note_overtaken()
+
     def doubt(self, why: str, *, is_fatal: bool = True) -> None:
         """For wrappers: logs that the result may be wrong, and fails if no later step follows."""
         logger.warning("%s: %s", self.name, why)
@@ -342,20 +358,17 @@ class Collectives:
         self._saved_in = self._place.round
         if is_result:
             self._has_result, self._has_lost_result = False, True
-        saved = saving.save(self, write, path, remove, merge, is_doubtful)
-        if is_result:
-            self._has_result, self._has_lost_result = bool(saved.writer), False
-        try:
-            removed = saved.removed and saving.remove(self, saved.removed, saved.path)
-        except SaveFailed as error:
-            logger.warning("%s. %s is saved all the same", error, saved.path)
-            removed = ()
-        return replace(saved, removed=removed)
+
+        def on_saved(saved: Saved) -> None:
+            if is_result:
+                self._has_result, self._has_lost_result = bool(saved.writer), False
+
+        return saving.save(self, write, path, remove, merge, is_doubtful, on_saved)
 
     @_repeatable
     def remove(self, paths: Iterable[PathLike]) -> tuple[str, ...]:
         """All call it. Removes the files and folders that most name, and returns those."""
-        return saving.remove(self, paths, None)
+        return saving.remove(self, paths)
 
     def declare_result(self) -> None:
         """Says that the job's result is safe, so that it succeeds whatever becomes of rank 0."""
@@ -437,18 +450,8 @@ class Collectives:
         """The contributions by name. A caller whose `kind` is not that of most others raises."""
         timeout = self.timeout if timeout is None else timeout
         wait = Wait(not self._is_over_present, timeout, self.quorum_timeout)
-        key = self._place.round - self._place.back, self._place.index
-        if self._unanswered.get(key, data) != data:
-            raise CallMismatch(
-                f"{self.name} called a {kind} in place of one that raised StepAborted, and would "
-                "be given that one's answer. Make the same call again, with the same values"
-            )
-        try:
-            answer = self._call(data, kind, wait.for_behind, timeout)
-        except StepAborted:
-            self._unanswered = {key: data}
-            raise
-        self._unanswered = {}
+        self._note_values(data, kind)
+        answer = self._call(data, kind, wait.for_behind, timeout)
         if not self._is_recalling():
             self._log_missing(answer, wait)
         if wait.for_behind and (late := answer.that_are("late", "behind")):
@@ -459,6 +462,20 @@ class Collectives:
             )
         self.members = tuple(answer.parts)
         return answer.parts
+
+    def _note_values(self, data: bytes, kind: str) -> None:
+        """The first contribution in a place stands, even if an exception then ends its call."""
+        place = self._place
+        if place.index is None or self._is_recalling():
+            return
+        key, ours = (place.round - place.back, place.index), (kind, hashlib.sha256(data).digest())
+        self._given = {later: given for later, given in self._given.items() if later >= key}
+        first = self._given.setdefault(key, ours)
+        if first[0] == kind and first != ours:
+            raise CallMismatch(
+                f"{self.name} called a {kind} in place of one that an exception ended, and would "
+                "be given that one's answer. Make the same call again, with the same values"
+            )
 
     def _call(
         self,
@@ -475,7 +492,10 @@ class Collectives:
             return self._set_up.recall(kind, site, timeout)
         wait = Wait(for_behind, timeout, self.quorum_timeout, give_up_after)
         answer = self._ask(ring, kind, site, data, wait)
-        self._check_kind(kind, answer, wait)
+        if _is_premature(answer) and not for_behind and give_up_after is None:
+            answer = self._ask(ring, kind, site, data, wait._replace(for_behind=True))
+        if not (_is_premature(answer) and give_up_after):  # One that polls asks again itself.
+            self._check_kind(kind, answer, wait)
         if self._place.round == 0 or self._is_pinned:
             self._set_up.record(replace(answer, is_in_loop=self._place.since_top is not None))
         return answer
@@ -501,6 +521,29 @@ class Collectives:
         self.members = tuple(answer.parts)
         return answer.parts
 
+    @contextmanager
+    def _may_be_interrupted(self, path: str, withdraw: Callable[[], None]) -> Iterator[None]:
+        try:
+            yield
+        except BaseException as error:
+            if not isinstance(error, Error):
+                self._interrupted = self._place.round, path, withdraw
+            raise
+
+    def _end_interrupted_save(self, next_path: Any) -> None:
+        """Its first calls are on record, and other workers may be waiting in the rest."""
+        if self._interrupted is None:
+            return
+        (round, path, withdraw), self._interrupted = self._interrupted, None
+        before = self._locate(), self._set_up.cursor
+        if round == self._place.round and not (next_path and Path(next_path) == Path(path)):
+            try:
+                with self._may_be_interrupted(path, withdraw):
+                    withdraw()
+            finally:
+                if self._interrupted is not None:
+                    self._place, self._set_up.cursor = before
+
     def _on_first(self, work: Callable[[], T]) -> T:
         """Where a worker is several processes, the first does it, and all get the result."""
         return work()
@@ -510,7 +553,7 @@ class Collectives:
         return [work()]
 
     def _start(self) -> None:
-        self._place = _Place()
+        self._place, self._given = _Place(), {}
         self._locate()
         if self._set_up.ring is not None:
             self._known.update(self._set_up.ring.members)
@@ -528,6 +571,7 @@ class Collectives:
             round, leader = copied_at, None
         if (round, round == copied_at) == (place.round, place.is_copy):
             return place
+        self._given = {}
         if round == copied_at:
             self._place = _Place(round, None, True, None, 0 if place.since_top == 0 else None)
         else:
@@ -590,8 +634,20 @@ class Collectives:
         if place.listens:
             call, data = call._replace(kind=exchanges.LISTENING), b""
         round = place.round - place.back
+
+        def gather(index: int, first: Call, own: bytes, how: Wait) -> tuple[Answer, int]:
+            answer, index = exchanges.gather(ring, round, index, first, own, how)
+            if answer.parts or set(answer.missing.values()) - {"gone"}:
+                return answer, index
+            # Only listeners are left, so they make the call themselves. One that is at the top of
+            # the loop may have left out calls that another has yet to make.
+            again = call._replace(kind=f"{call.kind} at the top") if call.is_first else call
+            again = call if place.listens else again
+            answer, index = exchanges.gather(ring, round, index, again, data, wait)
+            return replace(answer, kind=kind) if answer.kind == again.kind else answer, index
+
         if place.index is not None:
-            answer, index = exchanges.gather(ring, round, place.index, call, data, wait)
+            answer, index = gather(place.index, call, data, wait)
         elif place.since_top is None:
             raise CallMismatch(
                 f"{self.name} has been given a copy of the model, and cannot tell which of the "
@@ -601,7 +657,7 @@ class Collectives:
             # Should the others have yet to make one of these, it must not hurry them.
             patient, index = wait._replace(for_behind=True, timeout=self.timeout), 0
             while True:
-                answer, index = exchanges.gather(ring, round, index, call, b"", patient)
+                answer, index = gather(index, call._replace(kind=exchanges.LISTENING), b"", patient)
                 if answer.is_first or not answer.parts:
                     break
         since_top = None if place.since_top is None else place.since_top + 1
@@ -634,6 +690,12 @@ class Collectives:
         array = np.asarray(values)
         gathered = self.gather_bytes(_encode(array), f"{verb} of {array.dtype}{list(array.shape)}")
         return [*map(_decode, gathered.values())]
+
+
+def _is_premature(answer: Answer) -> bool:
+    """No member had come to the call, as when an evicted worker asks those that were skipped."""
+    is_awaited = bool(answer.that_are("late", "behind"))
+    return is_awaited and not (answer.parts or answer.that_are("passed"))
 
 
 def _add(parts: list[NDArray[Any]], dtype: DTypeLike) -> NDArray[Any]:

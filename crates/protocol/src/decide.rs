@@ -304,7 +304,10 @@ impl Decision<'_> {
     /// and so is one that is more than a step old, as from a neighbour in an earlier ring.
     fn norm(&self, rank: usize, version: ResidualVersion, end: Position) -> f64 {
         let oldest = version.counted.map_or(0, |sum| sum.round).min(end.round);
-        let heard = self.reports.norms.range((rank, oldest)..=(rank, end.round)).next_back();
+        // A norm of zero is not announced, so only the one that came with its last sum is believed.
+        let is_of_last_sum = |round| version.counted.is_some_and(|sum| round == sum.round + 1);
+        let mut heard = self.reports.norms.range((rank, oldest)..=(rank, end.round));
+        let heard = heard.rfind(|&(&(_, round), &norm)| norm != 0.0 || is_of_last_sum(round));
         if version.is_zero(end.epoch) { 0.0 } else { heard.map_or(f64::NAN, |(_, &norm)| norm) }
     }
 
@@ -325,6 +328,18 @@ impl Decision<'_> {
     }
 }
 
+/// The successor of a short `view` whose members are all dead, as written by a worker outside it
+/// that has the model of its start. No round commits in a short view, so that model is the latest.
+pub fn take_over(view: &View, candidate: &Candidate, nonce: u32) -> View {
+    let (reports, memory) = (&Reports::default(), StoreState::Current);
+    let decision =
+        Decision { view, reports, proposals: &[], writer: 0, nonce, memory, absent_had_time: true };
+    let all_dead = (0..view.members.len()).map(|rank| (rank, Reason::Died)).collect();
+    let mut next = decision.successor(view.start, &all_dead);
+    next.admit(candidate);
+    next.put_in_order()
+}
+
 /// The first ring of a new run, called `run`, which must be drawn at random.
 ///
 /// Even if the same workers have just run a job of this name, it starts at step 0, and their
@@ -342,6 +357,7 @@ pub fn bootstrap(founders: &[Founder], quorum: Quorum, run: u64) -> View {
         write_offs: Vec::new(),
         restored: false,
         split: false,
+        is_put_back: false,
     };
     for Founder { worker, leftover } in founders {
         view.admit(&Candidate { worker: worker.clone(), holds: Vec::new() });
@@ -357,7 +373,14 @@ pub fn bootstrap(founders: &[Founder], quorum: Quorum, run: u64) -> View {
 impl View {
     fn emptied(&self, nonce: u32, start: Position) -> Self {
         let ring = RingId { number: self.ring.number + 1, nonce };
-        Self { ring, start, members: Vec::new(), restored: false, ..self.clone() }
+        Self {
+            ring,
+            start,
+            members: Vec::new(),
+            restored: false,
+            is_put_back: false,
+            ..self.clone()
+        }
     }
 
     fn admit(&mut self, candidate: &Candidate) {
@@ -371,7 +394,8 @@ impl View {
 
     fn write_off_where(&mut self, lost: impl Fn(&Absentee) -> bool) {
         let (Position { step, epoch, .. }, ring) = (self.start, self.ring.number);
-        let owed = self.absent.extract_if(.., |a| lost(a)).filter(|a| !a.version.is_zero(epoch));
+        let lost = self.absent.extract_if(.., |a| lost(a));
+        let owed = lost.filter(|a| !a.version.is_zero(epoch) && a.norm != 0.0);
         let write_offs = owed.map(|a| WriteOff { worker: a.worker.name, norm: a.norm, step, ring });
         self.write_offs.extend(write_offs);
     }

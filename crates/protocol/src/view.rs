@@ -269,11 +269,18 @@ pub struct View {
     pub restored: bool,
     /// The last ring's members were ready with different results for the first round of this one.
     pub split: bool,
+    /// One of its own members has put it back in the store, and so it has taken effect.
+    pub is_put_back: bool,
 }
 
 impl View {
     pub fn rank_of(&self, incarnation: Incarnation) -> Option<usize> {
         self.members.iter().position(|member| member.worker.incarnation == incarnation)
+    }
+
+    /// Whether it has too few members to step. Its ring stops at once, and commits nothing.
+    pub fn is_short(&self) -> bool {
+        self.members.len() < self.quorum.min_workers
     }
 
     pub fn absentee(&self, name: &str) -> Option<&Absentee> {

@@ -20,6 +20,7 @@ use serde::{Deserialize, Serialize};
 pub use embedded::Coordinator;
 pub use etcd::EtcdAccess;
 pub use guarded::{Guarded, Reading};
+pub use url::is_another_live_store;
 use url::{Scheme, Url};
 
 /// The largest value. By default etcd takes requests of up to 1.5 MiB, keys included.
@@ -124,6 +125,12 @@ impl Store {
             Client::Embedded(client) => client.read(key).await,
             Client::Etcd(client) => client.read(key).await,
         }
+    }
+
+    /// For how long the store has lost nothing, if it can tell. etcd cannot.
+    async fn age_at(&self, key: &str, version: u64) -> Option<Duration> {
+        let Client::Embedded(client) = &self.client else { return None };
+        client.age_at(key, version).await.ok()?
     }
 
     /// Writes a value if the key is still at `version`.

@@ -18,6 +18,8 @@ pub enum Query {
     },
     /// Any reply shows that this very incarnation is within reach.
     Ping,
+    /// To the first member: the asker is on its way back, so its residual is not to be written off.
+    Returning,
     /// To dial the asker. The driver answers this one, with `Done` or `Refused`.
     DialBack,
     History(Vec<Part>),
@@ -129,6 +131,8 @@ pub enum Failure {
     NameTaken(Peer),
     /// Nobody answers, and we have nothing to lose by looking for the job afresh.
     JobGone,
+    /// Every member is dead, and we have joined but were never one.
+    MembersDead,
     /// The members have loaded a checkpoint, and we cannot be given a copy of it.
     MissedCheckpoint,
     /// This step cannot be replayed, and we have no model to load.

@@ -38,6 +38,7 @@ use crate::blocked::Blocked;
 use crate::consensus::Consensus;
 use crate::decide::Candidate;
 use crate::history::{History, Kept, Part, fill_reply};
+use crate::rendezvous::REFUSED_FOR;
 use crate::reports::Fault;
 use crate::view::{Incarnation, Peer, Position, ResidualVersion, View};
 
@@ -97,6 +98,8 @@ pub struct CatchUp<S> {
     /// No member has answered since we last asked all that we know of.
     is_alone: bool,
     caller_seen: Option<Duration>,
+    /// When we last sent [`Query::Returning`].
+    announced: Option<Duration>,
     was_ever_member: bool,
     /// The last view that we entered listed us, as a member or as absent.
     is_listed: bool,
@@ -127,6 +130,7 @@ impl<S: Kept> CatchUp<S> {
             polls: 0,
             is_alone: false,
             caller_seen: None,
+            announced: None,
             was_ever_member: false,
             is_listed: false,
             follows_member: false,
@@ -193,6 +197,15 @@ impl<S: Kept> CatchUp<S> {
         self.caller_seen
     }
 
+    /// For as long as our caller works at coming back, tells the member that writes absentees off.
+    pub fn announce_return(&mut self, view: &View, every: Duration, now: Duration) {
+        let is_due = self.announced.is_none_or(|at| now - at >= every);
+        if is_due && self.caller_seen > self.announced && view.absentee(&self.me.name).is_some() {
+            self.announced = Some(now);
+            self.outbox.call(view.members[0].worker.clone(), Query::Returning);
+        }
+    }
+
     /// Our link to a member has failed.
     pub fn lost_touch(&mut self, peer: Incarnation, fault: Fault) {
         if fault != Fault::Broken {
@@ -237,7 +250,8 @@ impl<S: Kept> CatchUp<S> {
     }
 
     /// The driver has applied [`CatchUp::next_missed`], and moved the worker past it.
-    pub fn replayed(&mut self, worker: &Consensus) {
+    pub fn replayed(&mut self, worker: &Consensus, had_gradient: bool) {
+        self.gap.note_replayed(worker.position().round..self.target.round, had_gradient);
         let shards = self.replay.pop().into_iter().flatten();
         let has_siblings = self.ring.as_ref().is_some_and(|ring| !ring.siblings.is_empty());
         if has_siblings || self.may_gain_siblings(worker.view()) {
@@ -355,6 +369,11 @@ impl<S: Kept> CatchUp<S> {
                 return self.fail(Failure::JobGone);
             }
             (self.ring, self.is_alone) = (None, true);
+            if self.could_fill_short_ring(worker) {
+                self.take_over(worker, local);
+            } else if !self.was_ever_member && self.tracker.is_refused_for(REFUSED_FOR) {
+                return self.fail(Failure::MembersDead);
+            }
         }
         if !self.needs_snapshot() {
             self.fetch_rounds(worker);
@@ -362,6 +381,24 @@ impl<S: Kept> CatchUp<S> {
         // A leaver that has been let go stays only to pass the view on.
         if worker.rank().is_none() && !worker.is_flushed() {
             self.ask_for_admission(worker, local);
+        }
+    }
+
+    /// Whether we are outside a ring that is too short to step, and lack nothing that it has.
+    fn could_fill_short_ring(&self, worker: &Consensus) -> bool {
+        let view = worker.view();
+        let has_all = worker.position().round == view.start.round && !self.needs_snapshot();
+        view.is_short() && has_all && worker.rank().is_none() && !worker.is_leaving()
+    }
+
+    /// Not while a firewall may only be reloading. Nor unless our caller waits to step: members that
+    /// live behind one could then finish no collective, and we could answer none.
+    fn take_over(&self, worker: &mut Consensus, local: &impl Local) {
+        if self.tracker.is_refused_for(worker.timing().heartbeat_timeout)
+            && self.is_caller_present(self.outbox.now)
+            && let Some(holds) = local.holds(worker.view().run)
+        {
+            worker.take_over(Candidate { worker: self.me.clone(), holds });
         }
     }
 
@@ -440,14 +477,19 @@ impl<S: Kept> CatchUp<S> {
             && (ring.position.round.max(view.start.round)..self.target.round).contains(&round);
         let is_close = match self.base {
             Base::Lacking => self.is_admitted_first(),
-            _ if has_all_there_is => true,
+            _ if has_all_there_is || self.gap.is_outrun() => true,
             _ => self.gap.is_narrow(round, unfetched, self.history.sharding()),
         };
         // A ring that cannot go on needs us, however we have behaved.
         let is_rested = ring.stalled || worker.is_rested(now);
         let is_fit = ring.blocked.is_some() || !local.is_slow();
-        let checker = self.tracker.contact.as_ref().filter(|_| !ring.stalled);
-        if is_close && is_rested && is_fit && self.is_caller_present(now) {
+        let is_present = self.is_caller_present(now);
+        let checker = self.tracker.contact.as_ref().filter(|_| !(ring.stalled && is_present));
+        // A short ring may die before our caller's next step, and its answers to collectives with it.
+        // But it may be busy with those, so we pass every check first.
+        let is_needed =
+            self.could_fill_short_ring(worker) && worker.is_rested(now) && checker.is_some();
+        if is_close && is_rested && is_fit && (is_present || is_needed) {
             self.admission.apply(view, checker, &mut self.outbox);
         }
         let candidate =
@@ -560,7 +602,7 @@ impl<S: Kept> CatchUp<S> {
                 Reply::Done
             }
             Query::Admit { .. } => Reply::Refused,
-            Query::Ping | Query::DialBack => Reply::Done,
+            Query::Ping | Query::DialBack | Query::Returning => Reply::Done,
         }
     }
 

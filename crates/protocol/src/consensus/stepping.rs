@@ -13,7 +13,7 @@ use crate::skipping::Role;
 use crate::view::{Absentee, Reason, ResultDigest};
 
 /// How many members look at the store while all is well, and how often, in case it has forgotten.
-const STORE_WATCHERS: usize = 2;
+pub(super) const STORE_WATCHERS: usize = 2;
 const WATCH_STORE_EVERY: Duration = Duration::from_secs(2);
 /// How often a member that wants a view change checks that the store is there for it.
 const TRY_STORE_EVERY: Duration = Duration::from_millis(100);
@@ -129,6 +129,7 @@ impl Consensus {
             self.send(child, Body::Commit { round, vote, norm });
         }
         self.commit(vote.result, Some(vote.summary), now);
+        self.alibi.note_unanimous();
 
         // Every member voted after we saw the store empty, so none had stopped before: there is no
         // later view that it could have lost, and ours can simply be put back.
@@ -136,8 +137,7 @@ impl Consensus {
             && round > seen_at
             && self.store_call.is_none()
         {
-            self.store_forgot = None;
-            self.swap_store(version, self.view.clone());
+            self.put_view_back(version);
         }
         self.stop_for_proposals(now);
     }
@@ -266,8 +266,12 @@ impl Consensus {
         if self.non_finite.take_eviction() {
             return self.excuse(Reason::NonFinite, now);
         }
+        if self.progress == Progress::Partial {
+            self.alibi.note_incomplete(now);
+        }
         self.tick_skipping(now);
-        let watches = self.rank < STORE_WATCHERS && now >= self.store_watched + WATCH_STORE_EVERY;
+        let every = WATCH_STORE_EVERY.min(self.lease.term() / 4);
+        let watches = self.rank < STORE_WATCHERS && now >= self.store_watched + every;
         if watches {
             self.read_store(now);
         } else if !self.proposals.is_empty() {

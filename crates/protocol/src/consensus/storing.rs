@@ -3,9 +3,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use super::stepping::STORE_WATCHERS;
 use super::{Consensus, Output, Phase, StoreCall, Stored};
 use crate::blocked::Blocked;
-use crate::decide::{Decision, StoreState};
+use crate::decide::{Candidate, Decision, StoreState, take_over};
 use crate::rendezvous::{REFUSED_FOR, SILENT_FOR};
 use crate::set::MemberSet;
 use crate::succession::{Standing, Successor};
@@ -26,12 +27,30 @@ impl Consensus {
         self.outputs.push_back(Output::SwapStore { version, view });
     }
 
+    pub(super) fn put_view_back(&mut self, version: u64) {
+        self.store_forgot = None;
+        self.swap_store(version, Arc::new(View { is_put_back: true, ..(*self.view).clone() }));
+    }
+
     /// This process has stood still for `pause`. If the whole ring has, a new run may have taken its
     /// place. So after a long one it stops, since the next ring must come through the store.
     pub fn wake(&mut self, pause: Duration, now: Duration) {
         if pause > (2 * self.timing.heartbeat_timeout).clamp(REFUSED_FOR, SILENT_FOR / 2) {
             self.stop(now);
         }
+        if self.lapsed_lease(now).is_some() {
+            self.stop(now);
+        }
+    }
+
+    /// How long newcomers wait before they replace a run that is silent.
+    pub fn set_replace_after(&mut self, time: Duration) {
+        self.lease.set_replace_after(time);
+    }
+
+    /// That time, if we hold the ring's lease and it is over. No round commits without rank 0.
+    pub fn lapsed_lease(&self, now: Duration) -> Option<Duration> {
+        (self.rank() == Some(0) && self.lease.is_over(now)).then_some(self.lease.replace_after)
     }
 
     pub(super) fn dead(&self) -> MemberSet {
@@ -41,20 +60,71 @@ impl Consensus {
         }
     }
 
-    pub fn store_read(&mut self, result: Result<Stored, String>, now: Duration) {
-        let Some(StoreCall::Read { asked_in, held_proposals, dead }) = self.store_call.take()
-        else {
+    /// We are outside a short ring, have the model of its start, and have found all its members dead.
+    /// Call it again for as long as that holds.
+    pub fn take_over(&mut self, candidate: Candidate) {
+        assert!(self.rank().is_none() && self.view.is_short());
+        if self.store_call.is_none() && self.position.round == self.view.start.round {
+            let asked_in = self.view.ring;
+            self.store_call = Some(StoreCall::ReadToTakeOver { asked_in, candidate });
+            self.outputs.push_back(Output::ReadStore);
+        }
+    }
+
+    /// The dead acknowledge no view, so the first successor in a store that has lost nothing can have
+    /// no rival. A store that may have lost one may have lost a ring that has stepped.
+    fn succeed_the_dead(&mut self, stored: Stored, candidate: &Candidate, now: Duration) {
+        let Stored { version, view: Some(view), may_be_rolled_back: false, .. } = stored else {
             return;
         };
-        self.store_is_up = held_proposals && result.is_ok();
-        let Stored { version, view, may_be_rolled_back } = match result {
-            Ok(stored) => stored,
-            Err(error) => return self.block(Blocked::StoreUnreachable(error)),
+        let ours = self.view.ring;
+        if view.run != self.view.run {
+            self.outputs.push_back(Output::Replaced);
+        } else if view.ring == ours {
+            self.swap_store(version, Arc::new(take_over(&self.view, candidate, self.nonce(now))));
+        } else if view.ring.number == ours.number + 1 && !view.restored {
+            self.enter(view, now);
+        }
+    }
+
+    pub fn store_read(&mut self, result: Result<Stored, String>, now: Duration) {
+        let (asked_in, held_proposals, dead) = match self.store_call.take() {
+            Some(StoreCall::Read { asked_in, held_proposals, dead }) => {
+                (asked_in, held_proposals, dead)
+            }
+            Some(StoreCall::ReadToTakeOver { asked_in, candidate }) => {
+                if let Some(stored) = result.ok().filter(|_| asked_in == self.view.ring) {
+                    self.succeed_the_dead(stored, &candidate, now);
+                }
+                return;
+            }
+            _ => return,
         };
+        self.store_is_up = held_proposals && result.is_ok();
+        let Stored { version, view, may_be_rolled_back, empty_for } = match result {
+            Ok(stored) => stored,
+            Err(mut error) => {
+                if self.lapsed_lease(now).is_some() {
+                    error += "; it has been out of reach for so long that a new run may replace \
+                              this one, unless RINGSUM_REPLACE_AFTER=inf";
+                }
+                return self.block(Blocked::StoreUnreachable(error));
+            }
+        };
+        self.lease.renew(self.store_watched);
+        if view.is_some() {
+            self.alibi.note_view_in_store(self.store_watched);
+        }
         self.bypass_the_overdue(now);
         let ours = self.view.ring;
         match view {
             Some(view) if view.run != self.view.run => self.outputs.push_back(Output::Replaced),
+            // The store has lost a write in a way that nobody could see, and both sides have gone on.
+            Some(view)
+                if view.is_put_back && view.ring.number == ours.number && view.ring != ours =>
+            {
+                self.outputs.push_back(Output::Replaced);
+            }
             // The answer may be older than the view that reached us meanwhile.
             _ if asked_in != ours => {}
             Some(view) if view.ring.number > ours.number => {
@@ -64,7 +134,7 @@ impl Consensus {
                 } else {
                     Standing::MaybeRolledBack
                 };
-                self.follow(Successor { view, standing }, now);
+                self.follow(&view, standing, now);
             }
             Some(view) if view.ring == ours && !may_be_rolled_back => {
                 self.store_forgot = None;
@@ -73,8 +143,49 @@ impl Consensus {
             Some(view) if view.ring == ours => {
                 self.restore(version, StoreState::MaybeRolledBack, now)
             }
+            None if empty_for.is_some_and(|age| self.alibi.covers(age, now)) => {
+                self.put_view_back(version);
+            }
             _ => self.restore(version, StoreState::Lost, now),
         }
+    }
+
+    /// Whether we have no view to write, and are not watching for a store in doubt. The driver may
+    /// then answer a read with [`Consensus::store_peeked`], which costs etcd far less.
+    pub fn may_peek(&self, now: Duration) -> bool {
+        let has_view = matches!(self.next_view(StoreState::Current, now), Some(Ok(_)));
+        match self.phase {
+            Phase::Stepping(_) => self.rank >= STORE_WATCHERS,
+            Phase::Stopped(_) => !has_view,
+            Phase::Outside => false,
+        }
+    }
+
+    /// The store holds this view, rolled back or not, and no challenge. Returns false if that is not
+    /// enough, and the read is still to be answered.
+    pub fn store_peeked(&mut self, view: &View, now: Duration) -> bool {
+        let Some(StoreCall::Read { held_proposals, .. }) = self.store_call else { return false };
+        let ours = self.view.ring;
+        // Its writer has the store vouch for it, and most rings have acknowledgements enough anyway.
+        let is_news = view.ring.number == ours.number + 1
+            && self.successor().is_none()
+            && view.rank_of(self.me.incarnation).is_some();
+        if view.run != self.view.run || !(view.ring == ours || is_news) {
+            return false;
+        }
+        if is_news {
+            self.follow(view, Standing::MaybeRolledBack, now);
+        } else {
+            match self.next_view(StoreState::Current, now) {
+                Some(Ok(_)) => return false,
+                Some(Err(blocked)) => self.block(blocked),
+                None => {}
+            }
+        }
+        (self.store_call, self.store_is_up) = (None, held_proposals);
+        self.lease.renew(self.store_watched);
+        self.bypass_the_overdue(now);
+        true
     }
 
     /// Won or lost, we read what came of it. The store may have come back old since our last read.
@@ -88,7 +199,10 @@ impl Consensus {
     }
 
     /// The store holds a later view than ours.
-    fn follow(&mut self, later: Successor, now: Duration) {
+    fn follow(&mut self, view: &View, standing: Standing, now: Duration) {
+        // That mark is the store's copy's, and no part of the view.
+        let later =
+            Successor { view: Arc::new(View { is_put_back: false, ..view.clone() }), standing };
         self.stop(now);
         let is_next = later.view.ring.number - 1 == self.view.ring.number;
         // It may have taken effect among workers that we have never met.
@@ -103,31 +217,42 @@ impl Consensus {
         if self.store_forgot.is_none_or(|(seen, _)| seen != version) {
             self.store_forgot = Some((version, self.position.round));
         }
-        if self.is_stopped() {
+        // Our next step may be minutes away, and newcomers would meanwhile begin a run of their own.
+        if self.is_stopped() || memory == StoreState::Lost {
             self.outputs.push_back(Output::StoreForgot);
-            self.write_next_view(version, memory, now);
         }
+        self.write_next_view(version, memory, now);
     }
 
     fn write_next_view(&mut self, version: u64, memory: StoreState, now: Duration) {
-        let Phase::Stopped(change) = &self.phase else { return };
+        match self.next_view(memory, now) {
+            Some(Ok(view)) => self.swap_store(version, Arc::new(view)),
+            Some(Err(blocked)) => self.block(blocked),
+            None => {}
+        }
+    }
+
+    /// `None` if it is not for us to write one now.
+    fn next_view(&self, memory: StoreState, now: Duration) -> Option<Result<View, Blocked>> {
+        let Phase::Stopped(change) = &self.phase else { return None };
         // Once all have left, there is nobody to make a ring of.
         if self.has_left() || !change.may_write(now, self.timing.heartbeat_timeout) {
-            return;
+            return None;
         }
         let decision = Decision {
             view: &self.view,
             reports: &change.reports,
             proposals: &self.proposals,
             writer: self.rank,
-            nonce: fingerprint([self.me.incarnation.0, now.as_nanos() as u64]),
+            nonce: self.nonce(now),
             memory,
             absent_had_time: change.absent_had_time(now),
         };
-        match decision.next_view() {
-            Ok(view) => self.swap_store(version, Arc::new(view)),
-            Err(blocked) => self.block(blocked),
-        }
+        Some(decision.next_view())
+    }
+
+    fn nonce(&self, now: Duration) -> u32 {
+        fingerprint([self.me.incarnation.0, now.as_nanos() as u64])
     }
 
     pub(super) fn block(&mut self, why: Blocked) {
@@ -147,6 +272,8 @@ impl Consensus {
 
 #[cfg(test)]
 mod tests {
+    use std::ops::Range;
+
     use super::*;
     use crate::consensus::Timing;
     use crate::decide::bootstrap;
@@ -180,7 +307,12 @@ mod tests {
 
         let mut writes_at = |now| {
             frozen.tick(now);
-            let stored = Stored { version: 7, view: Some(view.clone()), may_be_rolled_back: false };
+            let stored = Stored {
+                version: 7,
+                view: Some(view.clone()),
+                may_be_rolled_back: false,
+                empty_for: None,
+            };
             frozen.store_read(Ok(stored), now);
             Vec::from_iter(frozen.outputs.drain(..))
                 .iter()
@@ -188,6 +320,85 @@ mod tests {
         };
         assert!(!writes_at(7 * second) && !writes_at(10 * second));
         assert!(writes_at(13 * second), "it may be the only one that reaches the store");
+    }
+
+    /// A ring that waits in a collective is cut in two. First d and e have the store, which then
+    /// loses what they wrote, and comes back to a, b and c empty or with the first view.
+    fn both_sides_go_on(min_workers: usize, fault: Fault, is_empty: bool) -> bool {
+        let founders = ["a", "b", "c", "d", "e"].into_iter().zip(0..);
+        let founders =
+            Vec::from_iter(founders.map(|(name, id)| candidate(name, id, &[]).worker.into()));
+        let view = Arc::new(bootstrap(&founders, Quorum { workers: 5, min_workers }, 0));
+        let timing = Timing {
+            heartbeat_timeout: Duration::from_secs(1),
+            step_timeout: Duration::MAX,
+            straggler_wait: crate::StragglerWait::Forever,
+        };
+        let goes_on = |side: Range<usize>, mut held: Option<Arc<View>>| {
+            let member = |rank: usize| {
+                let me = founders[rank].worker.clone();
+                let mut member = Consensus::new(me, timing, view.clone(), Duration::ZERO);
+                member.meet(0..5);
+                for other in (0..5).filter(|other| !side.contains(other)) {
+                    member.suspect(founders[other].worker.incarnation, fault, Duration::ZERO);
+                }
+                member
+            };
+            let mut members = Vec::from_iter(side.clone().map(member));
+            for now in (0..500).map(|tick| Duration::from_millis(20 * tick)) {
+                for index in 0..members.len() {
+                    let from = members[index].me.incarnation;
+                    members[index].hold_up_a_collective(now);
+                    members[index].tick(now);
+                    while let Some(output) = members[index].poll() {
+                        match output {
+                            Output::Send { to, message } => {
+                                let reached = members.iter_mut().find(|it| it.me.incarnation == to);
+                                reached
+                                    .into_iter()
+                                    .for_each(|it| it.receive(from, message.clone(), now));
+                            }
+                            Output::ReadStore => {
+                                let (view, may_be_rolled_back) = (held.clone(), false);
+                                let stored = Stored {
+                                    version: 7,
+                                    view,
+                                    may_be_rolled_back,
+                                    empty_for: None,
+                                };
+                                members[index].store_read(Ok(stored), now);
+                            }
+                            Output::SwapStore { view, .. } => {
+                                held = Some(view);
+                                members[index].store_swapped(Ok(()), now);
+                            }
+                            _ => {}
+                        }
+                    }
+                }
+            }
+            members.iter().any(|member| member.view.ring != view.ring)
+        };
+        goes_on(3..5, Some(view.clone())) && goes_on(0..3, (!is_empty).then(|| view.clone()))
+    }
+
+    #[test]
+    fn one_side_of_a_silent_cut_goes_on_though_the_store_forgets() {
+        assert!((1..=3).all(|min_workers| !both_sides_go_on(min_workers, Fault::Silent, true)));
+    }
+
+    /// Expected to fail: see journal/bugs/refusals-while-the-store-forgets.md.
+    #[test]
+    #[should_panic(expected = "both sides")]
+    fn one_side_of_a_cut_that_refuses_goes_on_though_the_store_forgets() {
+        assert!(!both_sides_go_on(3, Fault::Gone, true), "both sides have gone on");
+    }
+
+    /// Expected to fail: see journal/bugs/an-etcd-member-with-an-old-disk.md.
+    #[test]
+    #[should_panic(expected = "both sides")]
+    fn one_side_of_a_cut_goes_on_though_etcd_loses_a_write_and_shows_no_sign() {
+        assert!(!both_sides_go_on(2, Fault::Silent, false), "both sides have gone on");
     }
 
     /// A swap that is delayed until the store is restored can meet the version that a rival met.
@@ -211,7 +422,12 @@ mod tests {
                 Duration::ZERO,
             );
             (0..2).for_each(|second| member.tick(Duration::from_secs(second)));
-            let stored = Stored { version: 7, view: Some(view.clone()), may_be_rolled_back: false };
+            let stored = Stored {
+                version: 7,
+                view: Some(view.clone()),
+                may_be_rolled_back: false,
+                empty_for: None,
+            };
             member.store_read(Ok(stored), Duration::from_secs(1));
             std::iter::from_fn(|| member.poll()).find_map(|output| match output {
                 Output::SwapStore { view, .. } => Some(view.ring),

@@ -2,6 +2,7 @@
 //!
 //! Silence is not death, and a new process under an old name proves nothing about the old one.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -31,6 +32,8 @@ pub struct RunNote {
     pub closed: Vec<Incarnation>,
     /// The members that closed at `round` on their way to an error.
     pub failed: Vec<Incarnation>,
+    /// One that closed at `round` has since exited with an error.
+    pub has_error: bool,
     /// The first round at which a script took a checkpoint, or 0 if one is known to be on a disk.
     pub checkpoint: Option<u64>,
 }
@@ -40,6 +43,7 @@ impl RunNote {
     pub fn reach(&mut self, round: u64) {
         if round > self.round {
             (self.round, self.closed, self.failed) = (round, Vec::new(), Vec::new());
+            self.has_error = false;
         }
     }
 
@@ -55,6 +59,11 @@ impl RunNote {
         if round == self.round && !self.failed.contains(&member) {
             self.failed.push(member);
         }
+    }
+
+    /// It changes nothing in the note of a run that has gone on, or in a new one.
+    pub fn exit_with_error(&mut self, round: u64) {
+        self.has_error |= round == self.round && round > 0;
     }
 
     pub fn add_checkpoint(&mut self, round: u64) {
@@ -109,12 +118,27 @@ pub struct LastRun {
     silent_for: Duration,
     /// `None` unless all refused in the last round.
     refused_for: Option<Duration>,
+    /// The one that stands in the store, when we first saw it, and when we last did.
+    challenge: Option<(u64, Range<Duration>)>,
+    /// An earlier one was taken away.
+    has_answered: bool,
 }
 
 impl LastRun {
     pub fn new(view: Arc<View>) -> Self {
         let (note, last_round, rounds, asked_all, silent_for, refused_for) = Default::default();
-        Self { view, note, last_round, rounds, asked_all, silent_for, refused_for }
+        let (challenge, has_answered) = Default::default();
+        Self {
+            view,
+            note,
+            last_round,
+            rounds,
+            asked_all,
+            silent_for,
+            refused_for,
+            challenge,
+            has_answered,
+        }
     }
 
     /// Whom to call in the next round. Each worker tries its own few, and the host then the rest.
@@ -147,22 +171,63 @@ impl LastRun {
         };
     }
 
+    /// This challenge stands in the store now.
+    pub fn note_challenge(&mut self, challenge: u64, now: Duration) {
+        match &mut self.challenge {
+            Some((known, seen)) if *known == challenge => seen.end = now,
+            other => self.has_answered = other.replace((challenge, now..now)).is_some(),
+        }
+    }
+
+    /// Whether a member that we cannot reach has lately been to the store.
+    pub fn reaches_the_store(&self) -> bool {
+        self.has_answered && self.unanswered_for() < 2 * REFUSED_FOR
+    }
+
     pub fn is_heard(&self) -> bool {
         matches!(self.last_round, Some((_, Heard::Closing)))
     }
 
+    /// Whether it has ended, with no need to wait.
     pub fn has_ended(&self, orders: &Orders) -> bool {
         let open = self.note.open(&self.view).count();
         let is_closed = open < self.view.members.len();
         orders.launch.follows(self.view.launch)
             || open == 0
-            || self.refused_for.is_some_and(|time| is_closed || time >= REFUSED_FOR)
-            || (!self.is_heard() && self.silent_for >= orders.replace_after)
+            || self.refused_for.is_some() && (is_closed || self.has_ended_here())
+    }
+
+    fn has_ended_here(&self) -> bool {
+        matches!(self.last_round, Some((_, Heard::Ended)))
+    }
+
+    /// Ask just after [`LastRun::note_challenge`].
+    pub fn is_given_up(&self, orders: &Orders) -> bool {
+        let is_silent = !self.is_heard() && self.silent_for >= orders.replace_after;
+        let refuses = self.refused_for.is_some_and(|time| time >= REFUSED_FOR);
+        (is_silent && self.challenge_lacks(orders.replace_after).is_zero())
+            || (refuses && self.challenge_lacks(REFUSED_FOR).is_zero())
+    }
+
+    fn unanswered_for(&self) -> Duration {
+        self.challenge.as_ref().map_or(Duration::ZERO, |(_, seen)| seen.end - seen.start)
+    }
+
+    /// It must stand for seven eighths of a wait, which is more than the ring's lease.
+    fn challenge_lacks(&self, wait: Duration) -> Duration {
+        (wait - wait / 8).saturating_sub(self.unanswered_for())
+    }
+
+    pub fn has_finished_without(&self, name: &str) -> bool {
+        let closer =
+            self.view.find(name).filter(|(it, _)| self.note.closed.contains(&it.incarnation));
+        self.note.is_closing(&self.view) && closer.is_none()
     }
 
     /// Whether it leaves a checkpoint that a run from step 0 would overwrite.
     pub fn must_be_resumed(&self) -> bool {
-        let is_finished = self.note.is_closing(&self.view) && self.note.round > 0;
+        let is_finished =
+            self.note.is_closing(&self.view) && self.note.round > 0 && !self.note.has_error;
         let has_checkpoint = self.note.run == self.view.run && self.note.checkpoint.is_some();
         !is_finished && (has_checkpoint || self.view.must_resume)
     }
@@ -171,10 +236,15 @@ impl LastRun {
     pub fn doubt(&self, orders: &Orders) -> String {
         let names = Vec::from_iter(self.note.open(&self.view).map(|member| &member.name));
         let (names, left) = (some_of(&names), orders.replace_after.saturating_sub(self.silent_for));
+        let left = left.max(self.challenge_lacks(orders.replace_after));
         match self.last_round {
             Some((_, Heard::Closing)) => format!(
                 "this process has closed the job's last run, which some of {names} have yet to; \
                  give a job that is to run beside it a name of its own"
+            ),
+            _ if self.reaches_the_store() => format!(
+                "the job's last run ({names}) reaches the store, but cannot be reached from here; \
+                 mend the network, end that run, or give this job a name of its own"
             ),
             Some((_, Heard::Refusals)) => {
                 "the job's last run refuses connections, and is replaced if that lasts".to_owned()

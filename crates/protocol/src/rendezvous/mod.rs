@@ -41,7 +41,7 @@ pub struct Rendezvous {
     state: State,
     orders: Orders,
     closed: Option<Closed>,
-    /// What the store held when we last looked. None of its members has taken us in.
+    /// The last view that we saw in the store. None of its members has taken us in.
     last_run: Option<LastRun>,
     is_waiting_out: bool,
     is_hosting: bool,
@@ -63,6 +63,7 @@ enum State {
     CheckingForView(u64),
     ClaimingHost,
     ReadingNote,
+    Challenging(Vec<Founder>),
     PreparingView(Vec<Founder>),
     ProposingView(Arc<View>),
     GivingUp,
@@ -161,7 +162,7 @@ impl Rendezvous {
             (State::AskingMembers, Event::Gone) => self.hear(Heard::Refusals, now),
             (State::AskingMembers, Event::Ended) => self.hear(Heard::Ended, now),
             (State::AskingMembers, _) => self.hear(Heard::Nothing, now),
-            (State::ReadingNote, Event::Note(note)) => self.judge_last_run(note),
+            (State::ReadingNote, Event::Note(note)) => self.judge_last_run(note, now),
             (State::ReadingHost, Event::Host { version, host }) => {
                 self.is_hosting = host.as_ref() == Some(&self.me.worker);
                 match host {
@@ -185,14 +186,19 @@ impl Rendezvous {
             (State::PreparingView(founders), Event::Stored(stored))
                 if self.is_unchanged(&stored.view) =>
             {
-                // A swap that seems to have failed may yet take effect, so no two share a run.
-                self.run = self.run.wrapping_add(1);
-                let must_resume = !self.orders.starts_over
-                    && self.last_run.as_ref().is_some_and(LastRun::must_be_resumed);
-                let first = bootstrap(&founders, self.quorum, self.run);
-                let view = Arc::new(View { launch: self.orders.launch, must_resume, ..first });
-                let swap = Action::SwapView { version: stored.version, view: view.clone() };
-                self.then(State::ProposingView(view), swap)
+                self.propose_view(&founders, stored.version)
+            }
+            (State::Challenging(founders), Event::Challenged(stored, challenge))
+                if self.is_unchanged(&stored.view) =>
+            {
+                let last = self.last_run.as_mut().expect("only a run is challenged");
+                last.note_challenge(challenge, now);
+                if last.is_given_up(&self.orders) {
+                    return self.propose_view(&founders, stored.version);
+                }
+                let is_passing = !last.is_heard() && !last.reaches_the_store();
+                let why = last.doubt(&self.orders);
+                self.wait_in_doubt(Doubt { why, is_passing })
             }
             (State::ProposingView(view), Event::Swapped(true)) => Action::Finish(Ok(view)),
             (State::GivingUp, _) => {
@@ -208,8 +214,20 @@ impl Rendezvous {
         action
     }
 
+    fn propose_view(&mut self, founders: &[Founder], version: u64) -> Action {
+        // A swap that seems to have failed may yet take effect, so no two share a run.
+        self.run = self.run.wrapping_add(1);
+        let must_resume = !self.orders.starts_over
+            && self.last_run.as_ref().is_some_and(LastRun::must_be_resumed);
+        let first = bootstrap(founders, self.quorum, self.run);
+        let view = Arc::new(View { launch: self.orders.launch, must_resume, ..first });
+        self.then(State::ProposingView(view.clone()), Action::SwapView { version, view })
+    }
+
+    /// A run has not ended merely because the store has forgotten it.
     fn is_unchanged(&self, view: &Option<Arc<View>>) -> bool {
-        view.as_ref().map(|view| view.ring) == self.last_run.as_ref().map(|last| last.view.ring)
+        let known = self.last_run.as_ref().map(|last| last.view.ring);
+        view.as_ref().is_none_or(|view| Some(view.ring) == known)
     }
 
     fn look_at(&mut self, view: Option<Arc<View>>) -> Action {
@@ -232,13 +250,22 @@ impl Rendezvous {
         self.read_host()
     }
 
-    /// The roster is full.
-    fn judge_last_run(&mut self, note: RunNote) -> Action {
-        self.last_run.iter_mut().for_each(|last| last.note = note.clone());
-        let Some(last) = self.last_run.as_ref().filter(|last| !last.has_ended(&self.orders)) else {
-            return self.then(State::PreparingView(self.roster.founders()), Action::ReadView);
-        };
-        let doubt = Doubt { why: last.doubt(&self.orders), is_passing: !last.is_heard() };
+    /// Bootstraps the job if the roster is full, and the last run has ended.
+    fn judge_last_run(&mut self, note: RunNote, now: Duration) -> Action {
+        if let Some(last) = self.last_run.as_mut().filter(|last| last.view.run == note.run) {
+            last.note = note;
+        }
+        if self.roster.len() < self.quorum.workers {
+            return self.wait_for_more(now);
+        }
+        let founders = self.roster.founders();
+        if self.last_run.as_ref().is_none_or(|last| last.has_ended(&self.orders)) {
+            return self.then(State::PreparingView(founders), Action::ReadView);
+        }
+        self.then(State::Challenging(founders), Action::Challenge)
+    }
+
+    fn wait_in_doubt(&mut self, doubt: Doubt) -> Action {
         self.note_doubt(doubt.clone());
         let is_first = self.roster.last_run.replace(doubt).is_none();
         Action::Wait(if is_first { Duration::ZERO } else { HOST_LOOKS_EVERY })
@@ -314,17 +341,17 @@ impl Rendezvous {
         }
     }
 
-    /// Bootstraps the job if the roster is full.
     fn host(&mut self, now: Duration) -> Action {
-        let enrol_every = enrol_every(self.quorum.workers);
-        self.roster.drop_the_gone(&self.me.worker, enrol_every, now);
+        self.roster.drop_the_gone(&self.me.worker, enrol_every(self.quorum.workers), now);
         self.roster.enrol(self.me.clone(), None, now);
-        if self.roster.len() >= self.quorum.workers {
-            return match self.last_run {
-                Some(_) => self.then(State::ReadingNote, Action::ReadNote),
-                None => self.judge_last_run(RunNote::default()),
-            };
+        match self.last_run {
+            Some(_) => self.then(State::ReadingNote, Action::ReadNote),
+            None => self.judge_last_run(RunNote::default(), now),
         }
+    }
+
+    fn wait_for_more(&mut self, now: Duration) -> Action {
+        let enrol_every = enrol_every(self.quorum.workers);
         self.roster.last_run = None;
         let names = self.roster.names();
         self.note_progress(names.len(), self.roster.conflict.clone(), &some_of(&names));
@@ -344,10 +371,59 @@ impl Rendezvous {
         (self.most_present, self.is_waiting_out) = (self.most_present.max(present), false);
         let conflict = conflict.map(|conflict| format!(", and {conflict}")).unwrap_or_default();
         let workers = self.quorum.workers;
-        let last = self.last_run.as_ref().filter(|last| last.is_heard());
-        let last = last.map(|last| format!(", and {}", last.doubt(&self.orders)));
-        let last = last.unwrap_or_default();
+        let last = match &self.last_run {
+            Some(last) if last.is_heard() => format!(", and {}", last.doubt(&self.orders)),
+            Some(last) if last.has_finished_without(&self.me.worker.name) => {
+                "; the job's last run has finished without this worker, so if this is its restart, \
+                 there is nothing left to do"
+                    .to_owned()
+            }
+            _ => String::new(),
+        };
         self.waiting_for =
             format!("only {present} of {workers} workers have arrived ({who}){conflict}{last}");
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::consensus::Stored;
+    use crate::decide::tests::candidate;
+
+    /// When a lone newcomer replaces a run that stays silent, and whether it must resume.
+    fn replacement(store_forgets_at: Duration) -> (Duration, bool) {
+        let quorum = Quorum { workers: 1, min_workers: 1 };
+        let [old, me] = [0, 1].map(|id| candidate("a", id, &[]).worker);
+        let last = Arc::new(bootstrap(&[old.into()], quorum, 1));
+        let note = RunNote { run: 1, checkpoint: Some(5), ..RunNote::default() };
+        let mut rendezvous = Rendezvous::new(me.clone().into(), quorum, JobConfig([].into()), 7);
+        let (mut event, mut now) = (Event::Waited, Duration::ZERO);
+        loop {
+            let remembers = now < store_forgets_at;
+            let view = remembers.then(|| last.clone());
+            let stored = Stored { version: 0, view, may_be_rolled_back: false, empty_for: None };
+            event = match rendezvous.advance(event, now) {
+                Action::PeekView => Event::View(stored.view),
+                Action::ReadView => Event::Stored(stored),
+                Action::Challenge => Event::Challenged(stored, remembers.into()),
+                Action::ReadHost => Event::Host { version: 0, host: Some(me.clone()) },
+                Action::ReadNote if remembers => Event::Note(note.clone()),
+                Action::ReadNote => Event::Note(RunNote::default()),
+                Action::SwapView { view, .. } => return (now, view.must_resume),
+                Action::Wait(time) => {
+                    now += time;
+                    Event::Waited
+                }
+                _ => Event::Silent,
+            };
+        }
+    }
+
+    #[test]
+    fn newcomers_go_on_waiting_for_a_silent_run_when_the_store_forgets_it() {
+        let minute = Duration::from_secs(60);
+        assert_eq!(replacement(Duration::MAX), (SILENT_FOR, true));
+        assert_eq!(replacement(minute), (SILENT_FOR, true));
     }
 }

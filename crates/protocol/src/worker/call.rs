@@ -18,6 +18,7 @@ use crate::catch_up::Unreplayable;
 use crate::collective::{Answer, Contribution, Key};
 use crate::error::{CallerError, Error};
 use crate::history::shard::{Round, Shard, verified_result};
+use crate::rendezvous::SILENT_FOR;
 use crate::skipping::Role;
 use crate::transfer;
 use crate::view::{Position, WriteOff};
@@ -307,6 +308,8 @@ impl Call {
                     worker.consensus.await_commit(now);
                     None
                 }
+                // Until then we could answer no collective, if the others were lost.
+                None if worker.courier.machine.awaits_testimony(now) => None,
                 None if worker.is_caught_up() && !is_gradient_in_doubt(worker) => Some(Ok(())),
                 None => limit.reached(worker, now).map(Err),
             },
@@ -410,7 +413,8 @@ fn take_replayed<B: Backend>(
         Err(why) => return worker.catch_up.cannot_replay(&worker.consensus, why),
     };
     if catch_up_to(worker, at.after(round.ring, round.result)) {
-        worker.catch_up.replayed(&worker.consensus);
+        let had_gradient = worker.delivery.submission.as_ref().is_some_and(|it| it.has_gradient());
+        worker.catch_up.replayed(&worker.consensus, had_gradient);
         worker.delivery.next =
             Some(Outcome { at, round, sums, summary: None, attempts: 0, took_part: false });
     }
@@ -599,7 +603,12 @@ impl WaitLimit {
         self.troubled_since = trouble.as_ref().map(|_| self.troubled_since.unwrap_or(now));
         // A store that is down is likely to be back soon, and needs nothing of the caller.
         let limit = match consensus.blocked() {
-            Some(Blocked::StoreUnreachable(_)) => timing.step_timeout.max(refuse_after),
+            Some(Blocked::StoreUnreachable(_)) => match consensus.lapsed_lease(now) {
+                Some(replace_after) if replace_after < SILENT_FOR => {
+                    replace_after.max(LEAST_REFUSE_AFTER)
+                }
+                _ => timing.step_timeout.max(refuse_after),
+            },
             _ => refuse_after,
         };
         let hopeless = (attempts >= HOPELESS_ATTEMPTS && waited > 4 * refuse_after)

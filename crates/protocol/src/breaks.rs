@@ -29,7 +29,14 @@ impl Breaks {
         if *count >= MOST_BREAKS {
             self.bad.insert(peer, now);
         }
-        *count >= MOST_BREAKS
+        *count >= MOST_BREAKS || self.are_spread()
+    }
+
+    /// The other ends may count faster than we do, and so be evicted one after another before any
+    /// link has come to its limit here. So the breaks of several links count together.
+    fn are_spread(&self) -> bool {
+        let repeated = self.counts.values().map(|&(_, count)| count).filter(|&count| count > 1);
+        repeated.clone().count() > 1 && repeated.sum::<u32>() > MOST_BREAKS
     }
 
     pub fn note_commit(&mut self) {
@@ -38,6 +45,20 @@ impl Breaks {
 
     /// Whether links to several members have, so that the fault is likelier ours than theirs.
     pub fn are_ours(&self) -> bool {
-        self.bad.len() > 1
+        self.bad.len() > 1 || self.are_spread()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn breaks_of_several_links_count_together_and_are_ours() {
+        let mut breaks = Breaks::default();
+        let verdicts = [(1, 1), (1, 2), (1, 3), (2, 4), (2, 5)].map(|(peer, number)| {
+            breaks.note(Incarnation(peer), RingId { number, nonce: 0 }, Duration::ZERO)
+        });
+        assert!(verdicts == [false, false, false, false, true] && breaks.are_ours());
     }
 }

@@ -95,11 +95,8 @@ impl Consensus {
         if self.leaving == Leaving::No || (self.is_flushed() && self.is_stopped()) {
             return;
         }
-        // Nobody else knows what we have dropped, and so nobody else can announce it.
-        // We hear of that only once the commit has been carried out.
-        if self.proposals.iter().any(|proposal| matches!(proposal, Proposal::Damaged { .. }))
-            || self.outputs.iter().any(|output| matches!(output, super::Output::Commit(_)))
-        {
+        // We hear of damage only once the commit has been carried out.
+        if self.outputs.iter().any(|output| matches!(output, super::Output::Commit(_))) {
             return;
         }
         let latest = self.position.max(self.view.start);
@@ -111,6 +108,11 @@ impl Consensus {
             (None, listed) => listed.map(|(_, version)| version),
         };
         if version.is_none_or(|version| version.is_zero(latest.epoch)) && !self.in_doubt() {
+            // Nobody else knows what we have dropped, so a view must say so before we go.
+            if self.proposals.iter().any(|proposal| matches!(proposal, Proposal::Damaged { .. })) {
+                self.stop(now);
+                return;
+            }
             self.leaving = Leaving::Flushed;
             self.excuse(Reason::Left, now);
             self.handed_in.get_or_insert(now);

@@ -35,6 +35,8 @@ use crate::toy::{Blocks, Effect, Toy};
 use crate::trace::{Trace, note};
 
 const CHORES_EVERY: Duration = Duration::from_millis(300);
+/// A ring of one can step in no time, and would take all memory.
+const MOST_ROUNDS: u64 = 50_000;
 
 pub struct Process {
     me: Peer,
@@ -298,6 +300,7 @@ impl Process {
         env.checker.skipped(outcome.attempt, &record.late);
         let skips_rank_0 = record.late.iter().any(|&rank| record.names[rank] == "w0");
         promise!("spared", !(env.scenario.has_launcher && skips_rank_0), "{:?}", outcome.attempt);
+        promise!("recovery", outcome.attempt.round < MOST_ROUNDS, "rounds multiply without end");
         env.checker.committed(&outcome);
         if outcome.sum.is_some() {
             self.check_flush_comes(outcome.result.flushed, env);

@@ -3,21 +3,25 @@
 //! A script takes the place of a schedule's random faults. The seed still draws the latencies and
 //! the plan, and the job must heal afterwards as from any other faults. `heartbeat_timeout` is
 //! 500 ms, and `step_timeout` 3 s. With `skipping`, the last worker is always late. With `refusing`,
-//! a dial across a cut is refused. With `gathering`, callers make a collective before some rounds.
+//! a dial across a cut is refused. With `gathering`, callers make collectives. With `widening`,
+//! members of different epochs cannot read one another's frames.
 //!
 //! ```text
-//! ring 5 min 3                 the first line; it may end in one of those, or `no-model`
+//! ring 5 min 3                 the first line; it may end in one of those words, or in `no-model`
 //!
 //! kill W                       it stays dead until `start W`, or the script's end
 //! crash W                      it dies between two of its next few effects
 //! pause W for 2s               the whole process
 //! hang W for 2s                its trainer
 //! stall W                      its next job on a chunk never ends
+//! stall-callback W             its next call to save or load its model never returns
 //! leave W                      it waits for its flush for as long as that takes
 //! interrupt W                  its trainer takes its gradient back
 //! poison W                     its gradients are not finite, until it is evicted
 //! corrupt W                    all the history that it sends from now on fails its digest
 //! damage W                     each chunk that it is sent breaks its link, until the script's end
+//! block-dials W                its calls about collectives time out, until the script's end
+//! flip W                       a bit of its residual; after `swell W` that overflows the sum
 //! suspect W                    all others find that their link to it has broken
 //! write-off W                  it proposes to write off an absent worker
 //! rollback                     every script loads a checkpoint, two rounds from now
@@ -40,6 +44,7 @@ use std::time::Duration;
 
 use ringsum_protocol::Quorum;
 
+use crate::harm::Stuck;
 use crate::network::STORE;
 use crate::stats::Spent;
 
@@ -52,6 +57,7 @@ pub struct Script {
     pub(crate) shares_model: bool,
     pub(crate) refuses: bool,
     pub(crate) gathers: bool,
+    pub(crate) widens: bool,
     /// Each with its text.
     pub(crate) lines: Vec<(String, Line)>,
 }
@@ -84,7 +90,9 @@ pub(crate) enum Deed {
     Poison,
     Corrupt,
     Damage,
-    Stall,
+    Rot(u32),
+    BlockDials,
+    Stall(Stuck),
     Suspect,
     WriteOff,
 }
@@ -210,14 +218,19 @@ impl Script {
 
 fn header(words: &[&str]) -> Option<Script> {
     let ["ring", workers, "min", min_workers, option @ ..] = words else { return None };
-    matches!(option, [] | ["skipping" | "no-model" | "refusing" | "gathering"]).then_some(Script {
-        quorum: Quorum { workers: workers.parse().ok()?, min_workers: min_workers.parse().ok()? },
-        skips: option == ["skipping"],
-        shares_model: option != ["no-model"],
-        refuses: option == ["refusing"],
-        gathers: option == ["gathering"],
-        lines: Vec::new(),
-    })
+    matches!(option, [] | ["skipping" | "no-model" | "refusing" | "gathering" | "widening"])
+        .then_some(Script {
+            quorum: Quorum {
+                workers: workers.parse().ok()?,
+                min_workers: min_workers.parse().ok()?,
+            },
+            skips: option == ["skipping"],
+            shares_model: option != ["no-model"],
+            refuses: option == ["refusing"],
+            gathers: option == ["gathering"],
+            widens: option == ["widening"],
+            lines: Vec::new(),
+        })
 }
 
 fn deed(verb: &str, lasts: Option<Duration>) -> Option<Deed> {
@@ -232,7 +245,11 @@ fn deed(verb: &str, lasts: Option<Duration>) -> Option<Deed> {
         ("poison", None) => Deed::Poison,
         ("corrupt", None) => Deed::Corrupt,
         ("damage", None) => Deed::Damage,
-        ("stall", None) => Deed::Stall,
+        ("block-dials", None) => Deed::BlockDials,
+        ("flip", None) => Deed::Rot(0),
+        ("swell", None) => Deed::Rot(3),
+        ("stall", None) => Deed::Stall(Stuck::Job),
+        ("stall-callback", None) => Deed::Stall(Stuck::Callback),
         ("suspect", None) => Deed::Suspect,
         ("write-off", None) => Deed::WriteOff,
         _ => return None,

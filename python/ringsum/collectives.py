@@ -382,7 +382,7 @@ class Collectives:
             if is_result:
                 self._has_result, self._has_lost_result = bool(saved.writer), False
 
-        self._set_up.note_save(os.fspath(path), merge)
+        self._set_up.note_saves([] if merge else [os.fspath(path)])
         saved = saving.save(self, write, path, remove, merge, is_doubtful, on_saved)
         self._set_up.note_removal(saved.removed)
         return saved

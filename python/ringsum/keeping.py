@@ -5,9 +5,11 @@ A script may clear its folder when it starts, and a restarted worker runs those 
 """
 
 import errno
+import functools
 import json
 import logging
 import os
+import re
 import sys
 import time
 from contextlib import suppress
@@ -16,17 +18,23 @@ from pathlib import Path
 from typing import Any
 
 from ringsum import _core
-from ringsum.errors import Error
+from ringsum.errors import Error, JoinError
 from ringsum.settings import launcher_job, launcher_rank
 
 logger = logging.getLogger("ringsum")
 
 _TRAINER = "_RINGSUM_TRAINER"
 """A process that is past its set-up, and its store. What it starts, as an upload, is no restart."""
-_FRESH_SECONDS = 1.0
+_FRESH_SECONDS, _POLL_SECONDS, _JOIN_SECONDS = 1.0, 0.25, 300.0
+_REST_SECONDS = 30.0
+"""Between calls to a store that is down, each of which may take seconds."""
+_SKEW_SECONDS = 1.0
+"""By which a file server's clock may lag ours."""
 _TICK_SECONDS = 0.01
 """By which a file's time may lag the clock."""
-_EVENTS = frozenset({"open", "os.truncate", "os.remove", "os.rename"})
+_EVENTS = frozenset({"open", "os.truncate", "os.remove", "os.rename", "os.mkdir", "os.rmdir"})
+_SUFFIXES = frozenset({".pt", ".pth", ".ckpt", ".safetensors", ".distcp"})
+_DRAFT = re.compile(r"\.ringsum-[\w-]+\.(draft|switch|kept)")
 _ADVICE = (
     "A restarted worker runs the script's set-up again. Put this line under "
     "`if not ringsum.torch.joined_late():`"
@@ -37,8 +45,8 @@ _ADVICE = (
 class Notes:
     """What the job's workers publish for a restart, ahead of the log of their set-up."""
 
-    saves: dict[str, bool] = field(default_factory=dict)
-    """Each save's absolute path, and whether it was merged into a folder that holds more."""
+    saves: list[str] = field(default_factory=list)
+    """The absolute path of each save, or of each entry that one has merged into a folder."""
     began: float | None = None
     """The time of day of the job's first step."""
     has_foreign_group: bool = False
@@ -63,24 +71,35 @@ def is_worker() -> bool:
 
 def ask_job() -> Notes | None:
     """For a process that has yet to join. None unless its job is running, and answers."""
-    job, secret = (os.environ.get(f"RINGSUM_{key}") or None for key in ("JOB", "SECRET"))
-    with suppress(KeyError, OSError, ValueError):
-        observer = _core.Observer(os.environ["RINGSUM_COORDINATOR"], job or launcher_job(), secret)
-        if found := observer.set_up_log():
-            return Notes.unpack(found[0])[0]
+    with suppress(ConnectionError):
+        return _ask_job()
     return None
+
+
+def _ask_job() -> Notes | None:
+    job, secret = (os.environ.get(f"RINGSUM_{key}") or None for key in ("JOB", "SECRET"))
+    try:
+        observer = _core.Observer(os.environ["RINGSUM_COORDINATOR"], job or launcher_job(), secret)
+        return Notes.unpack(found[0])[0] if (found := observer.set_up_log()) else None
+    except ConnectionError:
+        raise
+    except (KeyError, OSError, ValueError):
+        return None
 
 
 class _Keeper:
     def __init__(self) -> None:
         self._pid: int | None = None
         """This process's, while it is watched."""
-        self._is_hooked = self._is_late = False
-        self._saves: dict[Path, bool] = {}
+        self._is_hooked = self._is_late = self._is_store_down = False
+        self._names: set[str] = set()
+        self._saves: set[Path] = set()
         self._began: float | None = None
         self._written: set[Path] = set()
         """By this process, with `torch.save` or a rename."""
-        self._asked_at = -_FRESH_SECONDS
+        self._made: set[Path] = set()
+        """By this process, where nothing was."""
+        self._asked_at = self._answered_at = 0.0
 
     def watch(self, notes: Notes | None = None) -> None:
         """With no notes, the job is asked only if a file is about to be lost."""
@@ -92,14 +111,21 @@ class _Keeper:
             sys.addaudithook(self._audit)
 
     def stop(self, is_training: bool) -> None:
-        self._pid, self._is_late, self._saves, self._began = None, False, {}, None
+        self._pid, self._is_late, self._began = None, False, None
+        self._names, self._saves, self._made = set(), set(), set()
         if is_training and self._is_hooked and is_worker():
             os.environ[_TRAINER] = f"{os.getpid()} {os.environ['RINGSUM_COORDINATOR']}"
+
+    def note_step(self) -> None:
+        """Of a script that marks no top of its loop."""
+        if self._pid is not None:
+            self.stop(is_training=True)
 
     def before_writing(self, path: Any) -> None:
         if self._pid == os.getpid():
             self._check("overwrite", path)
             self._note_written(path)
+            self._note_made(path)
 
     def _note_written(self, name: Any) -> None:
         if isinstance(name, str | bytes | os.PathLike):
@@ -108,34 +134,37 @@ class _Keeper:
     def _audit(self, event: str, given: tuple[Any, ...]) -> None:
         if self._pid is None or event not in _EVENTS or self._pid != os.getpid():
             return
-        if event == "os.remove":
+        if event in ("os.remove", "os.rmdir"):
             self._check("delete", *given)
+        elif event == "os.mkdir":
+            self._note_made(given[0], given[2])
         elif event == "os.rename":
             self._check("move", given[0], given[2])
             self._check("replace", given[1], given[3])
             self._note_written(given[1])
+            self._note_made(given[1], given[3])
         elif event == "os.truncate" or given[2] & os.O_TRUNC:
             self._check("overwrite", given[0])
+        if event == "open" and given[2] & os.O_CREAT:
+            self._note_made(given[0])
+
+    def _note_made(self, name: Any, folder: int = -1) -> None:
+        if (path := _path(name, folder)) and not os.path.lexists(path):
+            self._made.add(_entry(path))
 
     def _check(self, verb: str, name: Any, folder: int = -1) -> None:
-        if not isinstance(name, str | bytes | os.PathLike):
+        path = _path(name, folder)
+        # `tempfile` tells of a new file as if it wrote over the folder.
+        is_there = os.path.isfile(path) or (verb != "overwrite" and os.path.isdir(path))
+        if not is_there or "__pycache__" in path:
             return
-        path = os.path.join(f"/proc/self/fd/{folder}" if folder >= 0 else "", os.fsdecode(name))
-        if not (os.path.isfile(path) or os.path.isdir(path)) or "__pycache__" in path:
-            return
-        if time.monotonic() > self._asked_at + _FRESH_SECONDS:
-            if notes := ask_job():
-                self._take(notes)
-            elif not self._is_late:
-                return self.stop(is_training=False)
-            self._asked_at = time.monotonic()
         entry = Path(os.path.realpath(path)) if verb == "overwrite" else _entry(path)
-        # A folder that a save was merged into may also hold what the set-up writes, such as a log.
-        merges = (self._saves[each] for each in (entry, *entry.parents) if each in self._saves)
-        is_saved = any(verb in ("delete", "move") or not is_merged for is_merged in merges)
-        is_saved = is_saved or (verb == "delete" and self._is_scripts_checkpoint(entry))
-        if not (is_saved or (os.path.isdir(path) and any(entry in s.parents for s in self._saves))):
-            return
+        if not self._is_kept(verb, entry):
+            if not self._may_be_news(verb, entry):
+                return
+            self._ask(verb, entry)
+            if not self._is_kept(verb, entry):
+                return
         why = f"this worker has restarted, and may not {verb} what the job has saved"
         logger.warning("%s, at %s. %s", why, entry, _ADVICE)
         if verb == "delete":
@@ -143,21 +172,95 @@ class _Keeper:
             raise FileNotFoundError(errno.ENOENT, f"{why}. {_ADVICE}", str(entry))
         raise Error(f"{why}, at {entry}. {_ADVICE}")
 
+    def _is_kept(self, verb: str, entry: Path) -> bool:
+        if not self._is_late:
+            return False
+        places = (*reversed(entry.parents), entry)
+        draft = next((each for each in places if _DRAFT.fullmatch(each.name)), None)
+        if not self._saves.isdisjoint(places) or not (draft is None or draft in self._made):
+            return True
+        if verb == "delete":  # A folder that holds a save is not empty, and so stays.
+            return self._is_scripts_checkpoint(entry)
+        return entry.is_dir() and any(entry in save.parents for save in self._saves)
+
+    def _may_be_news(self, verb: str, entry: Path) -> bool:
+        """Whether the job may have saved it since it was last asked."""
+        with suppress(OSError):
+            is_own = entry in self._made
+            if is_own and not (verb == "move" if entry.is_dir() else _is_checkpoint(entry)):
+                return False  # A scratch file, as many imports make.
+            if self._is_store_down and not self._is_late:
+                return True
+            is_changed = entry.lstat().st_ctime > self._asked_at - _SKEW_SECONDS
+            return is_changed or time.time() > self._answered_at + _FRESH_SECONDS
+        return False
+
+    def _ask(self, verb: str, entry: Path) -> None:
+        """A worker can no more join without the store than be told what to spare, so it waits."""
+        must_know = not (self._is_late or entry in self._made) and _looks_saved(entry, verb)
+        deadline = time.monotonic() + float(os.environ.get("RINGSUM_JOIN_TIMEOUT") or _JOIN_SECONDS)
+        has_warned = False
+        while must_know or not self._is_store_down or time.time() > self._asked_at + _REST_SECONDS:
+            try:
+                self._asked_at = time.time()
+                notes = _ask_job()
+            except ConnectionError as error:
+                self._is_store_down = True
+                why = f"only the store can tell whether this worker may {verb} {entry}, and {error}"
+                if must_know and time.monotonic() > deadline:
+                    raise JoinError(f"{why}. Start the coordinator before this line") from None
+                if must_know and not has_warned:
+                    has_warned = True
+                    logger.warning("%s. Waiting for it", why)
+                time.sleep(must_know * _POLL_SECONDS)
+                continue
+            self._answered_at, self._is_store_down = time.time(), False
+            if notes is not None:
+                self._take(notes)
+            elif not self._is_late:
+                self.stop(is_training=False)
+            return
+
     def _is_scripts_checkpoint(self, path: Path) -> bool:
         """One that it wrote itself, once the job was training. Only its writer knew its name."""
         if self._began is None or path in self._written or path.is_symlink():
             return False
-        with suppress(OSError), path.open("rb") as file:
-            head = file.read(512)
-            is_archive = head.startswith(b"PK") and b"/data.pkl" in head  # As `torch.save` writes.
-            is_new = path.stat().st_mtime > self._began - _TICK_SECONDS
-            return is_new and (is_archive or path.suffix == ".safetensors")
+        with suppress(OSError):
+            return path.stat().st_mtime > self._began - _TICK_SECONDS and _is_checkpoint(path)
         return False
 
     def _take(self, notes: Notes) -> None:
         self._is_late, self._began = True, notes.began or self._began
-        for path, is_merged in notes.saves.items():
-            self._saves[_entry(path)] = self._saves[Path(os.path.realpath(path))] = is_merged
+        for path in {*notes.saves} - self._names:
+            self._saves |= {_entry(path), Path(os.path.realpath(path))}
+        self._names |= {*notes.saves}
+
+
+def _path(name: Any, folder: int) -> str:
+    if not isinstance(name, str | bytes | os.PathLike):
+        return ""
+    return os.path.join(f"/proc/self/fd/{folder}" if folder >= 0 else "", os.fsdecode(name))
+
+
+def _is_checkpoint(path: Path) -> bool:
+    """As `torch.save` or safetensors writes it."""
+    with suppress(OSError), path.open("rb") as file:
+        head = file.read(512)
+        return (head.startswith(b"PK") and b"/data.pkl" in head) or path.suffix == ".safetensors"
+    return False
+
+
+def _looks_saved(path: Path, verb: str) -> bool:
+    """With no store to name the saves. A set-up may rightly write its own files beside them."""
+    if path.is_dir():
+        return any(each.suffix in _SUFFIXES for each in path.rglob("*"))
+    is_beside_one = verb in ("delete", "move") and _has_checkpoints(path.parent)
+    return is_beside_one or path.suffix in _SUFFIXES or _is_checkpoint(path)
+
+
+@functools.lru_cache
+def _has_checkpoints(folder: Path) -> bool:
+    return any(each.suffix in _SUFFIXES for each in folder.glob("*"))
 
 
 def _entry(path: str) -> Path:

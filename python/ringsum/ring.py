@@ -20,6 +20,7 @@ import numpy as np
 from ringsum import _core
 from ringsum.errors import BadInput, Error, OutcomeUnknown, StaleGradient
 from ringsum.growth import GrowthWatch
+from ringsum.keeping import keeper
 from ringsum.outliers import OutlierWatch
 from ringsum.outputs import BFLOAT16, Outputs
 from ringsum.settings import Settings
@@ -105,6 +106,7 @@ class Ring:
             OutcomeUnknown: This worker is cut off. Call again with the same gradient.
         """
         began = time.perf_counter()
+        keeper.note_step()
         if fault := self._first_fault(gradients):
             pending = self.begin()
             pending.refuse(*fault)

@@ -64,6 +64,7 @@ class _Report(NamedTuple):
     failure: str | None = None
     value: Any = None
     kept: str | None = None
+    merged: tuple[str, ...] = ()
 
 
 class _Change:
@@ -75,6 +76,8 @@ class _Change:
         """Each of this attempt's drafts, with the attempts that the disk showed beside it."""
         self.kept: str | None = None
         """A whole draft, which must outlive a failure."""
+        self.merged: tuple[str, ...] = ()
+        """The paths that a merge will replace."""
         self.cause: Exception | None = None
         self.is_repeat = False
         """An earlier attempt was told to go ahead, and may have."""
@@ -159,6 +162,9 @@ class _Write(_Change):
         self.on_each(draft.sync)
         self.on_first(draft.seal)
         self.kept = str(draft.whole)
+        if self._merge:
+            names = self.on_first(lambda: os.listdir(draft.whole))
+            self.merged = tuple(os.path.join(self._path, name) for name in names)
         if not self.is_repeat:
             self.on_first(draft.check_nothing_is_lost)
         return value
@@ -293,7 +299,8 @@ class _Attempt:
             prepared = self._stage("draft", lambda: change.prepare(self.offer.token, remove))
             if prepared is not None and prepared.failure and self.is_ours:
                 change.give_up(earlier)
-            if self._has_succeeded(prepared):
+            if prepared is not None and self._has_succeeded(prepared):
+                change.calls._set_up.note_saves(prepared.merged)
                 change.is_repeat = True
                 if self._has_succeeded(self._stage("rename", lambda: change.commit(earlier))):
                     change.note_applied()
@@ -322,7 +329,7 @@ class _Attempt:
         change, calls, data = self.change, self.change.calls, b""
         if self.is_ours:
             try:
-                report = _Report(value=work())
+                report = _Report(value=work(), merged=change.merged)
             except _Failed as failure:
                 report = _Report(str(failure), kept=change.kept)
                 if change.kept is None:

@@ -94,15 +94,15 @@ class SetUp:
         self.close()
         self._keep_saves()
 
-    def note_save(self, path: str, is_merged: bool) -> None:
-        """Before it is written, so that no restart finds the file and not its name."""
-        if (path := os.path.abspath(path)) not in self.notes.saves:
-            self.notes.saves[path] = is_merged
+    def note_saves(self, paths: Iterable[str]) -> None:
+        """Before they are in place, so that no restart finds a file and not its name."""
+        if new := {*map(os.path.abspath, paths)}.difference(self.notes.saves):
+            self.notes.saves += new
             self._publish()
 
     def note_removal(self, paths: Iterable[str]) -> None:
-        for path in paths:
-            self.notes.saves.pop(os.path.abspath(path), None)
+        if gone := tuple(f"{os.path.abspath(path)}/" for path in paths):
+            self.notes.saves = [s for s in self.notes.saves if not f"{s}/".startswith(gone)]
 
     def note_foreign_group(self) -> None:
         self.notes.has_foreign_group = True
@@ -311,7 +311,7 @@ class SetUp:
         if found is None:
             return False
         (notes, log), is_complete = Notes.unpack(found[0]), found[1]
-        self.notes.saves |= notes.saves
+        self.notes.saves = [*{*self.notes.saves, *notes.saves}]
         self.notes.began = self.notes.began or notes.began
         self.notes.has_foreign_group |= notes.has_foreign_group
         self.is_complete |= is_complete

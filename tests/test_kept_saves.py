@@ -1,0 +1,114 @@
+"""What a restarted worker's set-up may do to files, while the job that it has yet to join saves."""
+
+import os
+import subprocess
+import sys
+import zipfile
+from pathlib import Path
+
+import pytest
+import ringsum
+from test_saving import contents, file_of, folder_of, start, visible
+
+IMPORTS = "import os, shutil, sys, tempfile, ringsum; from pathlib import Path\n"
+NO_STORE = "ringsum://127.0.0.1:1"
+
+
+def restart(url, folder, lines, **env):
+    env = os.environ | {"RANK": "0", "RINGSUM_COORDINATOR": url} | env
+    pipes = dict.fromkeys(("stdin", "stdout", "stderr"), subprocess.PIPE)
+    command = [sys.executable, "-uc", IMPORTS + lines]
+    return subprocess.Popen(command, cwd=folder, env=env, text=True, **pipes)
+
+
+def errors_of(*args, **env):
+    return restart(*args, **env).communicate()[1]
+
+
+@pytest.fixture
+def group(job):
+    _, (group,) = start(job, 1)
+    group.barrier()
+    return group
+
+
+@pytest.fixture
+def out(tmp_path):
+    (out := tmp_path / "out").mkdir()
+    return out
+
+
+def test_a_restart_takes_nothing_from_a_draft_that_is_being_written(job, group, out):
+    def write(draft):
+        folder_of(config="1")(draft)
+        Path(draft, "empty").mkdir()
+        errors_of(job.coordinator.url, out, "shutil.rmtree('.', ignore_errors=True)")
+        os.makedirs(draft, exist_ok=True)
+        Path(draft, "weights").write_text("1")
+
+    group.save(write, out / "best")
+    assert contents(out) == {"best": {"config": "1", "empty": {}, "weights": "1"}}
+
+
+def test_in_a_merged_folder_only_what_was_merged_is_kept_from_a_restart(job, group, out):
+    (out / "lock").touch()
+    group.save(folder_of(config="1", weights="1"), out, merge=True)
+    own = "os.remove('lock'); Path('new').write_text('0'); os.replace('new', 'arguments')"
+    assert errors_of(job.coordinator.url, out, own) == ""
+    assert "joined_late()" in errors_of(job.coordinator.url, out, "open('weights', 'w')")
+    assert visible(out) == {"arguments": "0", "config": "1", "weights": "1"}
+
+
+def test_a_restart_may_make_a_temporary_file_in_a_folder_that_holds_a_save(job, group, out):
+    group.save(file_of("1"), out / "best")
+    assert errors_of(job.coordinator.url, out, "tempfile.NamedTemporaryFile(dir='.').close()") == ""
+
+
+def test_a_restart_deletes_no_save_that_was_made_since_it_asked_the_job(job, group, out):
+    (out / "log").touch()
+    lines = "ringsum.keeping._FRESH_SECONDS = 1e9; os.remove('log'); input('ready\\n')"
+    with restart(job.coordinator.url, out, f"{lines}; os.remove('best')") as process:
+        process.stdout.readline()
+        group.save(file_of("1"), out / "best")
+        process.communicate("\n")
+    assert contents(out) == {"best": "1"}
+
+
+def test_a_restart_deletes_no_checkpoint_while_the_store_is_down(out):
+    with zipfile.ZipFile(out / "best", "w") as archive:
+        archive.writestr("best/data.pkl", "")
+    folder_of(**{"config.json": "1", "model.safetensors": "1"})(out / "last")
+    (out / "log").touch()
+    lines = """
+tempfile.TemporaryFile(dir='last').close()
+open('log', 'w').write('begun')
+for harm in ("open('best', 'w')", "shutil.rmtree('last')", "os.rename('last', 'old')"):
+    try:
+        exec(harm)
+    except ringsum.JoinError as error:
+        print(error, file=sys.stderr)
+"""
+    errors = errors_of(NO_STORE, out, lines, RINGSUM_JOIN_TIMEOUT="0.01")
+    assert zipfile.is_zipfile(out / "best") and len(contents(out / "last")) == 2
+    assert (out / "log").read_text() == "begun" and errors.count("Start the coordinator") == 3
+
+
+def test_a_restart_with_a_loop_of_its_own_ends_its_set_up_at_its_first_step(job, group, out):
+    group.save(file_of("1"), out / "old")
+    lines = """
+place = {"name": "w0", "workers": 1, "job": "another", "state_dir": "../state"}
+with ringsum.join({"w": (1,)}, **place) as ring:
+    Path("old").unlink(missing_ok=True)
+    assert os.path.exists("old")
+    ring.allreduce({"w": __import__("numpy").ones(1, "f")})
+    os.remove("old")
+"""
+    assert "Error" not in errors_of(job.coordinator.url, out, lines) and contents(out) == {}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a job's first start")
+def test_a_restart_deletes_no_save_while_the_store_has_forgotten_the_job(group, out):
+    group.save(file_of("1"), out / "best.pt")
+    with ringsum.Coordinator() as empty:
+        errors_of(empty.url, out, "os.remove('best.pt')")
+    assert contents(out) == {"best.pt": "1"}

@@ -155,3 +155,22 @@ def test_a_hugging_face_folder_keeps_its_other_files_after_a_death_among_the_ren
     (copy := tmp_path / "copy").mkdir()
     folders._keep_the_rest(path, copy)
     assert as_it_lies(copy) == OLD
+
+
+def test_a_death_in_a_subfolders_save_and_one_in_the_folders_bar_no_later_save(tmp_path):
+    for renames in range(20):
+        fill(path := tmp_path / str(renames), {"a": "1", "sub/b": "1", "sub/c": "1"})
+        assert is_killed(prepared(path / "sub", {"b": "2", "c": "2"}, True)[0], 2)
+        is_killed(prepared(path, {"a": "3", "sub/b": "3", "sub/c": "3"}, True)[0], renames)
+        assert len({*as_a_script_reads(path).values()}) == 1
+        save(path / "sub", {"b": "4", "c": "4"}, True)
+        assert as_a_script_reads(path / "sub") == {"b": "4", "c": "4"}
+
+
+def test_a_death_in_a_folders_save_and_one_in_its_subfolders_lose_no_file(tmp_path):
+    files = ("a", "sub/b", "sub/c")
+    fill(path := tmp_path / "last", dict.fromkeys(files, "1"))
+    assert is_killed(prepared(path, dict.fromkeys(files, "2"), True)[0], 5)
+    assert is_killed(prepared(path / "sub", {"b": "3", "c": "3"}, True)[0], 3)
+    save(path, {"other": "4"}, True)
+    assert as_a_script_reads(path) == dict.fromkeys(files, "2") | {"other": "4"}

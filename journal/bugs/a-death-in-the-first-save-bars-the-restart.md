@@ -1,6 +1,6 @@
 # A job that died in its first save could never start again
 
-**Fixed** for `save()`. **Given up** for a script that writes its own first checkpoint, where no fix is possible.
+**Fixed** for `save()`. **Open** for a script's own first `torch.save`. **Given up** for its other writes, where no fix is possible.
 
 **How it showed.** In the check of the promises: every restart was told to load a checkpoint that did not exist. After a first fix that
 still happened to a job that was killed between the whole draft and its rename.
@@ -23,3 +23,6 @@ refused, with an error that names `RINGSUM_START_OVER=1`. The same holds between
 
 **Cost.** Two more calls to the store in a worker's first save, of up to 2 s each if it is down. If the whole job dies between the
 first save's rename and the note, a script with no code to resume overwrites that save, which was never confirmed.
+
+**Attack.** Only read. Ringsum is now told the name that `torch.save` writes (`before_torch_save`), so the proof does not hold for that. Left to try: put
+the name in the note, and let a run start again if that file is there and cut short.

@@ -24,3 +24,7 @@ which kills two writers in a row at every rename. The case `link` of
 **Cost.** About ten calls to the file system for each file, and three copies of it where there are no hard links. After a whole job's
 death the folder may hold links until its next save, dead ones among them for files that only one of the two saves has.
 A name that is a folder in one save and a file in the other raises `SaveFailed`.
+
+**Attack.** Thousands of random series of five saves, most of them killed at a rename: whole, merged, of a subfolder, of one file, through a link, by
+`write_into`, and removals. **Found and fixed:** [a switch inside another](a-switch-inside-another-loses-files.md). A dead writer's draft of another name
+inside the folder makes a whole save raise, and names the draft.

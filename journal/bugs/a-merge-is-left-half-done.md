@@ -14,3 +14,5 @@ other checkpoints and open logs. To build the merged folder aside and exchange i
 
 **Cost.** As for the switch. On a file system without symbolic links, a merge of several entries now raises `SaveFailed` before it
 changes anything, and keeps its draft. So does one that would put a folder in the place of a link.
+
+**Attack.** As for [the switch](a-folder-leaves-its-name-on-nfs.md).

@@ -19,7 +19,7 @@ overwrite raises an error that says which guard to add. A checkpoint that the sc
 being later than the job's first step. It is kept only from deletion, since a set-up may rightly write its own files again.
 
 Left: `rm` through a shell, native code, and lines before the import, which no audit hook hears of; Landlock cannot be lifted once the
-set-up is over. So is a store that does not answer before the worker has joined. Left to try: hold a hard link to each save
+set-up is over. Left to try: hold a hard link to each save
 until the set-up is over, and put back what has gone.
 
 ## Test
@@ -31,3 +31,9 @@ Also `test_a_restart_deletes_no_checkpoint_that_the_script_wrote_itself`. Expect
 
 A restart whose set-up insists on deleting a save fails until the line is guarded. Every worker has an audit hook, which returns at once
 after its set-up, and asks the store once if its set-up replaces a file before it joins. The published log begins with a line of JSON.
+
+## Attack
+
+A restart in a second stage, and set-ups that use temporary folders and `save_alone`, came out right. **Found and fixed:** [deletions that got past the
+hook](a-restarts-deletions-get-past-the-keeper.md), and [ordinary lines that it refused](the-keeper-refuses-a-restarts-own-files.md). By reading: Trainer's
+`save_model()` publishes no names, so only its weights are kept, as a checkpoint of the script's own.

@@ -39,3 +39,8 @@ To fail every job whose rank 0 was ever restarted would cover these, and end sou
 
 A script that writes its own checkpoints on rank 0 exits 70 after a restart of that rank, even if no file fell in the gap. Each step sums four more
 floats, so workers of the old and the new version cannot share a job. A rank 0 that alone pickles a weight for something else, such as a broadcast, is taken to write files.
+
+## Attack
+
+With a restart of rank 0, a script exits 0 if all take the state in each step and rank 0 logs it, copies it or loads data in other processes. It
+exits 70 without need if all take the state and rank 0 alone pickles any tensor, as for `broadcast_object_list`. It is warned of that in its first steps.

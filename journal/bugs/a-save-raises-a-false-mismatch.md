@@ -20,3 +20,5 @@ in for the evicted worker, since a thread that replays asks to come back. The ca
 writer frozen and woken, the second killed, the third skipped. It raised on both survivors before the fix, and both exit 0 with the file after it.
 
 **Cost.** None.
+
+**Attack.** Read, and the three processes were run again on the merged code.

@@ -1,6 +1,6 @@
 # A writer that stalled spoils a newer checkpoint
 
-**Fixed** by `save()`. **Given up** for a script that writes its own files, where no fix is possible.
+**Fixed** by `save()`. **Open** for a script's own `torch.save` to a path. **Given up** for its other writes, where no fix is possible.
 
 ## How it showed
 
@@ -55,3 +55,6 @@ Four processes saved and rotated in every step, as a file, a folder and a merge,
 paths. Ranks 0 and 1 were killed or frozen at random, 41 times in 1,600 steps, and 55 warnings told of a save or a removal that began again. No confirmed save was missing or stale.
 **Found and fixed:** [the launcher forgave a leader that had spoilt a file](launcher-excuses-what-the-others-cannot-know.md). It still exits 0 if that leader
 is killed before it learns of its eviction. **Fixed since:** [a whole job's death in a merge](a-merge-is-left-half-done.md).
+
+The proof above does not hold for `torch.save` to a path, whose name ringsum is now told (`before_torch_save`). Left to try: send that write through
+a draft that is fenced by its round, as `lone_saves.write_into` does.

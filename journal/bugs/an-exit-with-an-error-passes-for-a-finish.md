@@ -16,3 +16,6 @@ last run that this process closed. Such a run has not finished, whoever else clo
 **Cost.** The run's note has a new field. An exit with an error waits up to 2 s for a store that is down. A script that closes its
 ring and then fails in something else must resume, or be given `RINGSUM_START_OVER=1`, if it took a checkpoint. A process that is killed
 between its close and its exit has finished, as before, and so has any on a C library other than glibc.
+
+**Attack.** The next run from step 0 is refused after `sys.exit` inside `with ring` or in a signal's handler, an exception after `close()`, and `os._exit(1)`
+with the ring open. A child's exit code changes nothing. After `close()`, `os._exit(1)` and Ctrl-C run no handler, and count as a kill does.

@@ -15,3 +15,5 @@ were, the save is dropped and nothing is removed. The function is never called a
 raised before the fix, and now save under the other name.
 
 **Cost.** A save's offer has one more field. A dropped save's draft stays until the next save or removal of its name.
+
+**Attack.** Read, and the three processes were run again on the merged code.

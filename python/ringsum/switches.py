@@ -39,6 +39,7 @@ class Switch:
     def replace(self, source: Path, names: Iterable[str]) -> None:
         """Each of `names` in the folder becomes what it is in `source`, which stays whole."""
         names = sorted(name for name in {*names} if not _DRAFT.fullmatch(name))
+        self._settle_inside(_tree(self._folder, names).folders)
         old, new = _tree(self._folder, names), _tree(source, names)
         if clash := {*old.files} & {*new.folders} | {*old.folders} & {*new.files}:
             raise FileExistsError(
@@ -73,6 +74,12 @@ class Switch:
         for name in filter(_SWITCH.fullmatch, os.listdir(self._folder)):
             self._settle(self._folder / name)
 
+    def _settle_inside(self, names: Iterable[str]) -> None:
+        """A subfolder's switch may lead through ours, and is none of that subfolder's files."""
+        for inner in (self._folder / name for name in sorted(names, reverse=True)):
+            if is_folder(inner):
+                Switch(inner, self._draft, self._sync).settle_earlier()
+
     def _fill(self, side: Path, root: Path, files: list[str], present: set[str]) -> None:
         side.mkdir()
         for number, name in enumerate(files):
@@ -86,6 +93,7 @@ class Switch:
 
     def _settle(self, switch: Path) -> None:
         plan, side = json.loads((switch / "plan").read_text()), os.readlink(switch / "current")
+        self._settle_inside({str(up) for name in plan["files"] for up in Path(name).parents[:-1]})
         for number, name in enumerate(plan["files"]):
             path, file = self._folder / name, switch / side / f"{number}.as-it-is"
             if path.is_symlink() and os.readlink(path) == _through(switch, number, name):

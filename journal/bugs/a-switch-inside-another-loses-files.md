@@ -1,0 +1,17 @@
+# A switch inside another lost a subfolder's files
+
+**Fixed.**
+
+**How it showed.** In an attack on [the switch](a-folder-leaves-its-name-on-nfs.md), by random series of saves that die at a rename. A job died in a
+folder's save, and then in a save of its subfolder. The folder's next save deleted the subfolder's files. With the two deaths the other way
+round, the subfolder's next save raised `KeyError`.
+
+**Cause.** The inner switch's old files were links through the outer one. That was settled first, did not see that they still led through it,
+and went with the files' last links. An outer switch also took an inner one for ordinary files, and put links in their place.
+
+**Fix.** The switches in a folder's subfolders are settled first, the deepest first, before the folder's own is settled or a new one is made.
+
+**Test.** `test_a_death_in_a_folders_save_and_one_in_its_subfolders_lose_no_file` and
+`test_a_death_in_a_subfolders_save_and_one_in_the_folders_bar_no_later_save`.
+
+**Cost.** A few more listings of each subfolder that a switch changes.

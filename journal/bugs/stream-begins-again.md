@@ -27,3 +27,6 @@ batches have no names, so nothing says which were given, and nothing makes it gi
 WebDataset's default shuffle and every augmented stream, which look the same. Test:
 `test_a_stream_that_never_has_the_same_order_resumes_with_the_samples_that_it_owed`. A stream that draws its seed once
 in each process is not even counted in `lost`.
+
+**Attack.** With real processes, [a long read ended the job](a-long-stream-holds-up-the-job.md), which is mended. A seed
+that is drawn once in each process [is open](a-stream-seeded-in-each-process.md), since its repeats could be counted.

@@ -2,6 +2,7 @@
 
 import inspect
 import logging
+import time
 import zlib
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from dataclasses import replace
@@ -18,7 +19,7 @@ from ringsum.set_up import _AT_TOP
 from ringsum.step import Step
 from ringsum.torch import shards
 from ringsum.torch.dealing import Dealer, Pass, Rules
-from ringsum.torch.lanes import ANEW, LAST, RESTARTED, SEEKING, Lanes
+from ringsum.torch.lanes import ANEW, LAST, RESTARTED, SEEKING, Lanes, Task
 from ringsum.torch.parallel import DataParallel
 from ringsum.torch.prefetch import Prefetcher
 from ringsum.torch.reading import Reader, are_ranks, compare, has_rank, is_stream
@@ -580,7 +581,8 @@ class Loader:
         elif not lanes.position or lanes.order is None:
             lanes.order = reader.order if lanes.layout.is_named or reader.counts else None
         task = lanes.task_of(self._name)
-        if task is not None and self._name in lanes.workers and not model._is_behind():
+        is_due = self._name in lanes.workers and not model._is_behind()
+        if task is not None and is_due and (self._is_unannounced or self._reaches(lanes, task)):
             note = RESTARTED
             if not self._is_unannounced:
                 note = SEEKING
@@ -607,6 +609,20 @@ class Loader:
             return samples, batch
 
         return count, repeats, real / count, load
+
+    def _reaches(self, lanes: Lanes, task: Task) -> bool:
+        """A stream's place, in time. The others' collectives wait for us, and would time out.
+
+        After a resume all are reading, so none gives up before the job has gone on without it.
+        """
+        assert self._reader is not None
+        seconds = min(self._model.ring._step_timeout, self._model.collectives.timeout) / 2
+        deadline = time.monotonic() + seconds
+
+        def is_late() -> bool:
+            return self._model._is_behind() or (self._joined_late and time.monotonic() > deadline)
+
+        return self._reader.read_towards(lanes, task, seconds, is_late)
 
     def _spare(self) -> Any:
         """Before any has counted, another worker's: ours may be what killed our last process."""

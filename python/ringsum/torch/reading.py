@@ -9,7 +9,7 @@ import random
 import time
 import zlib
 from collections import Counter
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from functools import cached_property
 from itertools import chain, islice, takewhile, tee
 from typing import Any
@@ -22,6 +22,7 @@ from ringsum.settings import rank_in
 from ringsum.torch import shards
 from ringsum.torch.dealing import TRIES
 from ringsum.torch.lanes import Lanes, Layout, Task
+from ringsum.torch.passing import Passing
 from ringsum.torch.prefetch import Feed, loading_settings
 from ringsum.torch.support import Unsupported
 
@@ -73,7 +74,7 @@ class Reader:
         self._place: tuple[int, str, int] | None = None
         self._sought: tuple[tuple[int, str], int, Iterator[Any]] | None = None
         """The epoch and lane in which `seek` has passed so many batches, and the rest of them."""
-        self._next = 0
+        self._next, self._passing = 0, Passing(())
         self.close()
 
     @property
@@ -144,6 +145,22 @@ class Reader:
         self._sought = lane, at, names
         return at == task.next
 
+    def read_towards(
+        self, lanes: Lanes, task: Task, seconds: float, is_late: Callable[[], bool]
+    ) -> bool:
+        """Reads a stream up to the task's next batch. False if that goes on in the background."""
+        if self.sampler is not None:
+            return True
+        if self._passed(lanes, task) is None:
+            self._open(lanes, task)
+            self._place, self._next = (lanes.epoch, task.lane, task.stride), task.next
+        # While most have no batch, steps must not go by at full speed.
+        is_needed = 2 * sum(not each.waited for each in lanes.plan) < len(lanes.workers)
+        place, self._place = self._place, None  # After an exception, it starts again.
+        is_there = self._passing.wait(seconds * is_needed, is_late)
+        self._place = place
+        return is_there
+
     def look(self, lanes: Lanes, task: Task, count: int) -> tuple[int, bool]:
         """How many of the task's next `count` batches there are, and whether they are its last."""
         if (done := self._passed(lanes, task)) is not None:
@@ -181,6 +198,8 @@ class Reader:
     def close(self) -> None:
         self._place = None
         self._sought = None
+        self._passing.stop()
+        self._passing = Passing(())
         self._unnamed: Iterator[Any] = iter(())
         self._unloaded: Iterator[Any] = iter(())
         self._names: list[Any] = []
@@ -191,6 +210,7 @@ class Reader:
     def _fill(self, names: int, batches: int) -> None:
         """Until so many are held. A stream's batch is named by its number, once it is loaded."""
         place, self._place = self._place, None  # After an exception, it starts again.
+        self._passing.wait()
         for name in islice(self._unnamed, max(0, names - len(self._names))):
             if self.sampler is None:
                 self._batches.append(name)
@@ -221,6 +241,7 @@ class Reader:
             self._prepare(lanes, task)
         if self.sampler is None:
             rest = self._stream(lanes, task)
+            self._passing = Passing(iter(rest.__next__, _END))
             self._unnamed = chain.from_iterable(zip(*[rest] * self._unit, strict=False))
             return
         if lanes.layout.is_named:
@@ -248,7 +269,10 @@ class Reader:
         return data.DataLoader(self._loader.dataset, **order, **loading_settings(self._loader))
 
     def _stream(self, lanes: Lanes, task: Task) -> Iterator[Any]:
-        """Ranks that shuffle their shards alike must be in the same epoch, or they overlap."""
+        """A None for each batch that is passed over, then `_END`, and then the task's batches.
+
+        Ranks that shuffle their shards alike must be in the same epoch, or they overlap.
+        """
         epoch, reads_through, self.reads_through = lanes.epoch, self.reads_through, None
         if is_unsure := reads_through is None:
             # A batch that it must pass over may be what keeps killing this worker.
@@ -260,6 +284,7 @@ class Reader:
                 "" if lanes.length else ". It is read to its end, which is not yet known",
             )
             self.is_anew = True
+            yield _END
             yield from self._reseeded(zlib.crc32(f"{task.worker} {lanes.steps}".encode()) >> 2)
             return
         if task.next:
@@ -272,18 +297,21 @@ class Reader:
             self._set_counters(epoch)
         # Some count an epoch only at its end, which a worker that lags may never reach.
         self._counted_to = None if self._counters and not lanes._limit else epoch + 1
-        if task.next and is_unsure:
-            yield from self._again(epoch, task.next)
-        else:
-            yield from islice(self._loader, task.next, None)
+        rest = self._again(epoch) if task.next and is_unsure else chain(self._loader)
+        for batch in islice(rest, task.next):
+            self._spare = self._spare or [copy.deepcopy(batch)]  # `spare` would open it again.
+            yield None
+        yield _END
+        yield from rest
         self._counted_to = epoch + 1
 
-    def _again(self, epoch: int, place: int) -> Iterator[Any]:
+    def _again(self, epoch: int) -> Iterator[Any]:
         """One that begins otherwise each time may not have the order that it had."""
         first = shards.checksum([*islice(self._loader, 1)])
         self._set_counters(epoch)
-        self.is_anew = first != shards.checksum([*islice(rest := iter(self._loader), 1)])
-        return islice(rest, place - 1, None)
+        second = [*islice(rest := iter(self._loader), 1)]
+        self.is_anew = first != shards.checksum(second)
+        return chain(second, rest)
 
     def _reseeded(self, seed: int) -> Iterator[Any]:
         order = self.order

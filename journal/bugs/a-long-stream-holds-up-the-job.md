@@ -1,0 +1,24 @@
+# A worker that read a long stream up to its place held up the job, and then ended it
+
+**Fixed** after a restart, and after a resume for those that are slower than most. **Open** for one that is much faster.
+
+**How it showed.** Three processes trained on an endless shuffled stream, with an `all_reduce` in each step. One was
+killed and restarted. The others stood still while it read, and then all raised `CollectiveTimeout`. By default that
+takes a read of half an hour. A resume in which one worker read for longer than the others ended the same way.
+
+**Cause.** [Streams are now read up to their place](stream-begins-again.md), and that was done inside one turn of the
+script's loop. A collective waits for a live worker, even an evicted one.
+
+**Fix.** A thread goes on with the reading, and the worker keeps up with the job on spare batches. A restarted worker
+does so after half of `step_timeout` or of the collectives' timeout, and any worker once the job has gone on without it.
+While fewer than half of the workers give batches, each step waits as long again, so that steps are not used up.
+
+**Test.** `test_the_others_sums_go_on_while_a_worker_reads_up_to_its_place`, in `tests/pytorch/test_long_streams.py`.
+
+**Cost.** The job waits once, for up to half of `step_timeout`. With `num_workers=0` the stream's code then runs in
+another thread, and draws from the global generators beside the script.
+
+**Open.** After a resume, a worker that is at its place five times `step_timeout` before a quorum is raises
+`StepAborted`, since those that read hand in nothing. Having them give up by the clock would make no long resume exact.
+Left to try: tell a reader that a step is waiting for it, which only its log knows now. Test:
+`test_a_worker_that_is_long_before_most_at_its_place_waits_for_them`.

@@ -1,0 +1,105 @@
+"""A stream that takes hours to read up to its place holds up no other worker."""
+
+import itertools
+import random
+import threading
+
+import pytest
+import test_right_data
+import torch
+from ringsum import StepAborted
+from ringsum.torch import Loader
+from ringsum.torch.passing import Passing
+from test_right_data import Stream, train
+from torch.utils.data import DataLoader, IterableDataset
+
+start = test_right_data.start
+PLACE = 40
+
+
+class Slow(IterableDataset):
+    """The way to its place takes 20 s, unless it is hurried."""
+
+    def __init__(self):
+        self.hurry, self.is_there = threading.Event(), False
+
+    def __iter__(self):
+        for sample in itertools.count():
+            self.hurry.wait(0.5)
+            self.is_there = sample >= PLACE - 1
+            yield torch.tensor(sample % 200)
+
+
+@pytest.mark.parametrize("how", ["restarted", "resumed"])
+def test_the_others_sums_go_on_while_a_worker_reads_up_to_its_place(job, start, how):
+    def run(rank):
+        loader, counted = Loader(model := models[rank], DataLoader(streams[rank])), []
+        loader.resume_at(PLACE)
+        if rank == 2 and how == "restarted":
+            loader._joined_late, model.ring._step_timeout = True, 0.1
+        elif rank == 2:
+            is_behind = model._is_behind
+            model._is_behind = lambda: is_behind() or (is_skipped and is_skipped.pop())
+        for batch in loader:
+            train(model, batch)
+            counted += batch.tolist() * len(loader.counted)
+            if rank == 2 and model.step >= 3 and not streams[2].hurry.is_set():
+                was_there.append(streams[2].is_there)
+                streams[2].hurry.set()
+            if model.collectives.sum(len(counted) >= 3) == 3:
+                return counted[:3], loader.lost
+
+    streams, was_there, is_skipped = [Slow() for _ in range(3)], [], [True, False]
+    for stream in streams[:2]:
+        stream.hurry.set()
+    with start(3, min_workers=2) as models:
+        assert job.each(range(3), run) == [([PLACE, PLACE + 1, PLACE + 2], 0)] * 3
+    assert was_there == [False]
+
+
+@pytest.mark.xfail(strict=True, raises=StepAborted, reason="those that read hand in nothing")
+def test_a_worker_that_is_long_before_most_at_its_place_waits_for_them(job, start):
+    def run(rank):
+        loader = Loader(models[rank], DataLoader(streams[rank]))
+        loader.resume_at(1000)
+        try:
+            train(models[rank], next(batches := iter(loader)))
+            batches.close()
+        finally:
+            for stream in streams:
+                stream.hurry.set()
+
+    (streams := [Slow() for _ in range(3)])[0].hurry.set()
+    with start(3, min_workers=2, step_timeout=0.5, quorum_timeout=0.1) as models:
+        if error := job.errors(range(3), run)[0]:
+            raise error
+
+
+def test_an_error_on_the_way_to_a_streams_place_reaches_the_script():
+    passing = Passing(1 / left for left in (2, 1, 0))
+    assert not passing.wait(is_late=lambda: True)
+    with pytest.raises(ZeroDivisionError):
+        passing.wait()
+
+
+def test_the_way_to_an_endless_streams_place_can_be_left():
+    passing = Passing(itertools.count())
+    assert not passing.wait(is_late=lambda: True)
+    assert not passing.wait(0)
+    passing.stop()
+    assert not passing._thread.is_alive()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing keeps its old first batch")
+def test_a_stream_that_draws_its_seed_once_in_each_process_counts_its_repeats_as_lost(start):
+    def run(seed, state=None):
+        with start(1) as (model,):
+            loader = Loader(model, DataLoader(Stream(random.Random(seed).sample(range(8), 8))))
+            if state:
+                loader.load_state_dict(state)
+            steps = [train(model, batch) or (int(batch), loader.state_dict()) for batch in loader]
+        return steps, loader.lost
+
+    before = run(0)[0][:4]
+    after, lost = run(1, before[-1][1])
+    assert 8 - len({sample for sample, _ in before + after}) <= lost

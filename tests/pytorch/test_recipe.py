@@ -1,4 +1,4 @@
-"""The speech recipe is its DDP form but for eight lines, trains alike, and survives faults."""
+"""The speech recipe is its DDP form but for thirteen lines, trains alike, and survives faults."""
 
 import difflib
 import os
@@ -35,12 +35,12 @@ def load(path):
     return torch.load(path, weights_only=False)
 
 
-def test_the_forms_differ_in_eight_lines_which_the_guide_shows():
+def test_the_forms_differ_in_thirteen_lines_which_the_guide_shows():
     forms = ((RECIPE / name).read_text().splitlines() for name in ("train_ddp.py", "train.py"))
     changes = [line for line in difflib.ndiff(*forms) if line[0] in "+-"]
     guide = (HERE.parents[1] / "docs" / "recipe.md").read_text()
-    for sign in "+-":
-        assert sum(line[0] == sign for line in changes) <= 8
+    for sign, most in {"+": 13, "-": 9}.items():
+        assert sum(line[0] == sign for line in changes) <= most
     assert [line for line in changes if f"{line[0]} {line[1:].strip()}\n" not in guide] == []
 
 

@@ -16,6 +16,7 @@ from lhotse.dataset.sampling.utils import find_pessimistic_batches
 from lhotse.utils import fix_random_seed
 from model import Recognizer, count_errors, ctc_loss
 from optim import Eden, ScaledAdam
+from ringsum import WorkerMissing
 from ringsum.torch import DataParallel as DDP, EvalLoader, Loader
 from torch.utils.data import DataLoader
 
@@ -89,7 +90,10 @@ def validate(model, valid_dl):
         result = recognize(model, batch)
         characters = sum(map(len, batch["supervisions"]["text"]))
         totals += torch.tensor([ctc_loss(*result), count_errors(*result), characters])
-    dist.all_reduce(totals)
+    try:
+        dist.all_reduce(totals)
+    except WorkerMissing:
+        return validate(model, valid_dl)
     model.train()
     return (totals[:2] / totals[2]).tolist()
 

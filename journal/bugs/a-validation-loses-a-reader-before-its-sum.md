@@ -17,5 +17,11 @@ nowhere else.
 `tests/pytorch/test_right_data.py`; `test_a_validation_is_read_again_for_a_worker_that_dies_waiting_for_the_others` and
 `test_only_a_sum_that_may_be_a_validations_needs_its_readers` in `test_right_data_variants.py`.
 
-**Cost.** One more small gather in each validation. A death in that window ends a job that does not catch the error,
-such as the recipe's, which resumes from its checkpoint. An unrelated sum in the window raises too.
+**Cost.** One more small gather in each validation. A death in that window ends a job that does not catch the error.
+The recipe catches it, which takes five more lines. An unrelated sum in the window raises too.
+
+**Attack.** A kill just before the recipe's sum ended the whole job. The recipe now validates again:
+`test_it_validates_again_if_a_worker_is_lost_just_before_the_sum`, in `tests/pytorch/test_recipe.py`. By reading: with
+the sum straight after the loop, the window is one small gather. It lasts until the next save or step for a script that
+makes another sum or gather, which cannot be told from a second metric's. With plain PyTorch, none of ringsum's own calls
+raises it.

@@ -119,6 +119,19 @@ def test_it_survives_a_kill_of_rank_0_a_freeze_and_a_resume_on_fewer_workers(dat
     assert resume(epochs=7)[:6] == from_the_middle, "an epoch that has ended is not made again"
 
 
+def test_it_validates_again_if_a_worker_is_lost_just_before_the_sum(data, tmp_path):
+    arguments = [RECIPE / "train.py", *options(data, tmp_path, 1), "--valid-interval=5"]
+    script, lines = command("recipe_lost_reader.py", *arguments), []
+    env = ONE_THREAD | {"RINGSUM_MIN_WORKERS": "2"}
+    with Fleet(script, 3, env=env, output=lambda _, line, __: lines.append(line)) as fleet:
+        fleet.start()
+        codes = [worker.wait() for worker in fleet.workers.values()]
+    assert [*map(bool, codes)] == [False, False, True], "\n".join(lines)
+    sizes = re.findall(r"validated on (\d+)", str(lines))
+    assert len(sizes) > 3
+    assert len(set(sizes)) == 1
+
+
 def check_files(exp_dir, epochs, *, is_short=False):
     """Against what the script's text says, since faults change the weights."""
     ends = [load(exp_dir / f"epoch-{epoch}.pt")["counters"] for epoch in range(epochs)]

@@ -17,3 +17,5 @@ follows prefers a member that had a batch, and else takes those that were kept.
 
 **Cost.** A copy of the shared buffers to the host in each step on a spare batch, and a broadcast in the step that
 announces the first member's restart.
+
+**Attack.** Only read, and its tests run. Nothing was found.

@@ -36,3 +36,9 @@ leaves `epochs()` and only then saves runs that end again, as it would from any 
 - After a `break` in the last step, a script may save before its epoch's end or after it. Refusing both would refuse
   every resume of a script that ends its epochs by `break` or `islice`. Likewise an iterator that is dropped just after
   a save looks like `save(); break`. Test: `test_an_epochs_end_is_run_if_the_script_saved_between_a_break_and_that_end`.
+
+**Attack.** Six loops were resumed from an epoch's last step, with and without `tqdm` and `set_epoch`, on the old code
+and the new. Only `range(loader.epoch, n)` with `tqdm` and no `set_epoch` was right and is now refused. Every other
+refused loop used to skip the epoch's end or make an epoch too many. That one makes the same calls as a script that logs
+`loader.epoch` and counts by `step // len(loader)`, so the refusal stays. A `len()` that was taken before the load is not
+seen, nor is `steps_per_epoch`, so those belong to the first pair above.

@@ -21,3 +21,5 @@ one taken back than the repeat.
 batches left. An error would come only at an epoch's end, or after a fault, and end a job for one batch. Trainer before
 5.27 counts its own batches, and keeps the repeats with a warning. Test:
 `test_a_short_last_step_counts_each_batch_once_if_the_script_makes_one_pass_of_them_all`.
+
+**Attack.** Only read, and its tests run. Nothing was found.

@@ -24,3 +24,6 @@ give gets a copy of an old batch, as a `DistributedSampler` pads with some.
 expected to fail. Add a batch to a metric only `if loader.counted:`.
 
 **Cost.** None.
+
+**Attack.** The reproducer stays BAD, since there is no early error. A copy that adds a batch only `if loader.counted:`
+has exactly the dataset's totals, after a pause and with an uneven last step.

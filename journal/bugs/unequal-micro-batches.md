@@ -17,3 +17,6 @@ script with accumulation whose dataset does not divide.
 fail. Divide each micro-batch's summed loss by the step's total, and give that to `model.weigh`.
 
 **Cost.** None.
+
+**Attack.** A copy of the reproducer gave the same micro-batches to real DDP. Each worker's samples weighed the same
+relative to each other, and a step's heaviest was 1.25 and 1.67 times its lightest under both.

@@ -1,0 +1,16 @@
+# A small step that loses a reader commits with less than an eighth of a full one
+
+**Open.**
+
+**How it showed.** The check of the promises saw a step of 4 samples in place of 48, at the end of a first epoch. Every
+sample still counted once.
+
+**Cause.** A step's size is judged when it is dealt. An epoch's last one may have just over an eighth, on two workers,
+and the ring commits it without one that has died.
+
+**Fix.** None yet. Left to try: have all treat such a step as one with no gradient, and deal its samples again.
+
+**Test.** `test_a_small_step_that_loses_a_reader_still_has_an_eighth_of_a_full_one`, in
+`tests/pytorch/test_small_steps.py`, is expected to fail.
+
+**Cost.** None.

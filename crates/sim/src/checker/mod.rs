@@ -7,10 +7,11 @@ mod lineage;
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::sync::Arc;
+use std::time::Duration;
 
 use ringsum_protocol::collective::{self, Key};
 use ringsum_protocol::encoding::encode;
-use ringsum_protocol::{Attempt, Founder, Incarnation, Position, RingId, View};
+use ringsum_protocol::{Attempt, Founder, Incarnation, Position, RingId, View, WriteOff};
 
 use crate::tokens::{Contribution, Gradient, Name, Outcome, Token};
 use ledger::Ledger;
@@ -45,10 +46,16 @@ pub struct Checker {
     forfeited: BTreeMap<Name, BTreeSet<Attempt>>,
     /// Names that two hosts have borne at once. Either may turn up without the other's residual.
     doubled: BTreeSet<Name>,
+    /// When each absent worker's present absence began.
+    absent_since: BTreeMap<Name, Duration>,
     /// Workers that have been told to leave, and so may hand in nothing.
     leavers: BTreeSet<Name>,
     /// The first answer that any caller had to each collective of each run.
     answers: BTreeMap<(u64, Key), Arc<Vec<collective::Contribution>>>,
+    /// Those that have dropped a damaged residual, which no view has announced yet.
+    pub unannounced: BTreeSet<Incarnation>,
+    /// Those that ever handed in a part without theirs.
+    damaged: BTreeSet<Name>,
     pub lineage: Lineage,
 }
 
@@ -81,6 +88,7 @@ impl Checker {
     }
 
     pub fn contributed(&mut self, worker: Name, attempt: Attempt, contribution: Contribution) {
+        self.damaged.extend(contribution.drops_residual.then_some(worker));
         let earlier = self.contributions.entry(attempt).or_default().insert(worker, contribution);
         promise!("exactly once", earlier.is_none(), "{worker:?} contributed twice to {attempt:?}");
     }
@@ -138,6 +146,10 @@ impl Checker {
 
     pub fn doubles(&mut self, worker: Name) {
         self.doubled.insert(worker);
+    }
+
+    pub fn is_doubled(&self, worker: Name) -> bool {
+        self.doubled.contains(&worker)
     }
 
     pub fn loaded(&mut self, caller: Incarnation, position: Position) {
@@ -211,7 +223,9 @@ impl Checker {
             let withdrawn = self.withdrawn.contains(&gradient.id);
             promise!("abort", !withdrawn, "{worker:?} took back {gradient:?}");
         }
-        let bad = given.values().any(|contribution| contribution.gradient.is_some_and(|g| g.bad));
+        let bad = given.values().any(|contribution| {
+            contribution.overflows || contribution.gradient.is_some_and(|g| g.bad)
+        });
         promise!("refusal", bad == sum.is_none(), "{attempt:?} had bad input: {bad}");
     }
 
@@ -221,6 +235,16 @@ impl Checker {
         promise!("no gaps", follows, "{attempt:?} follows step {last:?}");
         let contributions = &self.contributions[&attempt];
         self.ledger.settle(&self.views[&attempt.ring], contributions, sum);
+        for member in &self.views[&attempt.ring].members {
+            let is_told = |lost: &WriteOff| {
+                lost.worker == member.worker.name && lost.ring > attempt.ring.number
+            };
+            if contributions[&Name::parse(&member.worker.name)].drops_residual
+                && !self.newest_view().write_offs.iter().any(is_told)
+            {
+                self.unannounced.insert(member.worker.incarnation);
+            }
+        }
         let counted = contributions.iter().filter(|(_, given)| given.gradient.is_some());
         self.last_counted.extend(counted.map(|(&worker, _)| (worker, attempt.step)));
         self.forfeited.retain(|worker, begun_before| {
@@ -229,7 +253,7 @@ impl Checker {
     }
 
     /// A worker acts on a view.
-    pub fn entered(&mut self, view: &Arc<View>) {
+    pub fn entered(&mut self, view: &Arc<View>, now: Duration, write_off_after: Duration) {
         let (ring, newest) = (view.ring, self.newest_view().ring);
         if let Some(known) = self.views.get(&ring) {
             promise!(
@@ -239,7 +263,13 @@ impl Checker {
             );
         } else {
             promise!("one side", ring.number == newest.number + 1, "{ring:?} follows {newest:?}");
-            self.announced(view);
+            let since = std::mem::take(&mut self.absent_since);
+            self.announced(view, |worker| {
+                since.get(&worker).is_some_and(|&at| now - at >= write_off_after)
+            });
+            for worker in view.absent.iter().map(|absentee| Name::parse(&absentee.worker.name)) {
+                self.absent_since.insert(worker, since.get(&worker).copied().unwrap_or(now));
+            }
         }
     }
 
@@ -251,14 +281,19 @@ impl Checker {
             promise!("conservation", told, "{} lost the last run's residual silently", worker.name);
             self.forfeits(Name::parse(&worker.name));
         }
-        self.announced(view);
+        self.announced(view, |_| false);
         self.forfeited.clear();
     }
 
-    fn announced(&mut self, view: &Arc<View>) {
+    fn announced(&mut self, view: &Arc<View>, is_long_absent: impl Fn(Name) -> bool) {
         for lost in view.write_offs.iter().filter(|lost| lost.ring == view.ring.number) {
             let worker = Name::parse(&lost.worker);
-            let honest = self.forfeited.contains_key(&worker) || self.doubled.contains(&worker);
+            let bearers = self.views.values().filter_map(|it| it.find(&lost.worker));
+            bearers.for_each(|(peer, _)| _ = self.unannounced.remove(&peer.incarnation));
+            let honest = self.forfeited.contains_key(&worker)
+                || self.is_doubled(worker)
+                || self.damaged.contains(&worker)
+                || is_long_absent(worker);
             promise!("conservation", honest, "{worker:?} was written off, but has its residual");
         }
         self.views.insert(view.ring, view.clone());

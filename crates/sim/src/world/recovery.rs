@@ -2,6 +2,7 @@
 //! a bound. Then one more fault strikes and stays, and those that it spares must go on.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::time::Duration;
 
 use ringsum_protocol::{Consensus, Member, RingId, StragglerWait, View};
@@ -11,7 +12,8 @@ use super::bound::{Lasting, recovery_bound, stalled_step_bound, step_bound};
 use crate::agenda::{Event, Input, Order};
 use crate::checker::promise;
 use crate::env::host_of;
-use crate::harm::Harm;
+use crate::harm::{Harm, Stuck};
+use crate::scenario::NEVER;
 use crate::tokens::Name;
 use crate::trace::{Brief, note};
 
@@ -54,7 +56,11 @@ impl World {
             Act::Healing(watch) => self.inspect_healing(watch),
             Act::LastingFault(fault, watch, bound) => self.inspect_recovery(fault, watch, bound),
             Act::Calming(victim, until) if self.env.now() >= until => {
-                self.await_recovery(Lasting::Freeze, &BTreeSet::from([victim]));
+                // One that may lead is never bypassed.
+                let is_spared =
+                    self.env.scenario.has_launcher && self.processes[&victim].may_lead();
+                let fault = if is_spared { Lasting::Pause } else { Lasting::Freeze };
+                self.await_recovery(fault, &BTreeSet::from([victim]));
                 self.env.hosts[victim].paused = self.env.now()..Duration::MAX / 2;
             }
             Act::Faults | Act::Calming(..) | Act::Over => {}
@@ -76,7 +82,15 @@ impl World {
     }
 
     fn begin_healing(&mut self) {
+        self.env.scenario.late_percent = 0;
+        self.processes.values_mut().for_each(|process| process.threads.will_stick = None);
+        if self.env.now() < self.env.busy_until {
+            return;
+        }
         note!(self.env, "THE FAULTS ARE OVER");
+        // A script that hangs in its own code is for the operator to end.
+        let hung = self.processes.iter().filter(|(_, p)| p.threads.stuck == Some(Stuck::Callback));
+        Vec::from_iter(hung.map(|(&host, _)| host)).into_iter().for_each(|host| self.kill(host));
         self.staff();
         (self.env.scenario.refuses, self.env.scenario.gathers) = (false, false);
         self.act = Act::Healing(self.watch());
@@ -87,7 +101,9 @@ impl World {
         for &host in staff.iter().filter(|host| !self.processes.contains_key(host)) {
             self.env.agenda.after(Duration::ZERO, Event::Start(host));
         }
-        self.write_off_the_retired(&staff);
+        if self.env.scenario.write_off_after == NEVER {
+            self.write_off_the_retired(&staff);
+        }
 
         let waited = self.env.now() - watch.since;
         if self.has_stepped(watch) && self.is_whole(&staff) && self.starves_nobody(watch) {
@@ -133,6 +149,7 @@ impl World {
             && self.env.now() > self.env.store_calls_hang_until
             && self.env.loads.last().is_none_or(|&round| round <= sum.round)
             && self.env.gatherings.range(sum.round + 1..).all(|(_, &is_made)| !is_made)
+            && !self.env.checker.unannounced.iter().any(|&it| self.env.is_alive(it))
             && view.absent.is_empty()
             && view.members.len() == staff.len()
             && view.members.iter().all(settled)
@@ -284,8 +301,7 @@ impl World {
             _ => bound,
         };
         let is_overdue = waited >= bound;
-        let bound =
-            bound.max((self.stale_gradients_done(watch) + step).saturating_sub(watch.since));
+        let bound = self.with_stale_gradients(bound, step, watch);
         self.env.stats.waits_for_stale_gradients |= u64::from(is_overdue);
         promise!(
             "recovery",
@@ -298,15 +314,23 @@ impl World {
         }
     }
 
-    /// When `min_workers` of a new ring's trainers had finished the gradients that they computed for
-    /// rounds which were over. Only a fresh one may count, and nothing can interrupt a trainer.
-    fn stale_gradients_done(&self, watch: Watch) -> Duration {
+    /// Only a fresh gradient may count, and nothing can interrupt a trainer. So each is excused the
+    /// time that it has spent computing stale ones, though never more than a `step` beyond the last.
+    /// A new ring needs `min_workers` of them.
+    fn with_stale_gradients(&self, bound: Duration, step: Duration, watch: Watch) -> Duration {
         let view = self.env.checker.newest_view();
         let members = view.members.iter().filter_map(|m| self.running(m.worker.incarnation));
-        let mut done = Vec::from_iter(members.map(|process| process.stale_until(self.env.now())));
-        done.sort_unstable();
-        let last_needed = done.get(view.quorum.min_workers - 1);
-        last_needed.filter(|_| Some(view.ring) != watch.ring).copied().unwrap_or_default()
+        let mut bounds = Vec::from_iter(members.map(|process| {
+            let [mut spent, mut last] = [Duration::ZERO; 2];
+            for Range { start, end } in process.stale_spells(self.env.now()) {
+                spent += end.saturating_sub(start.max(watch.since));
+                last = (end + step).saturating_sub(watch.since);
+            }
+            bound.max(Duration::min(last, bound + spent))
+        }));
+        bounds.sort_unstable();
+        let last_needed = bounds.get(view.quorum.min_workers - 1);
+        last_needed.filter(|_| Some(view.ring) != watch.ring).copied().unwrap_or(bound)
     }
 
     pub(super) fn describe(&self) -> String {

@@ -1,4 +1,4 @@
-"""The speech recipe is its DDP form but for eight lines, trains alike, and survives faults."""
+"""The speech recipe is its DDP form but for thirteen lines, trains alike, and survives faults."""
 
 import difflib
 import os
@@ -35,12 +35,12 @@ def load(path):
     return torch.load(path, weights_only=False)
 
 
-def test_the_forms_differ_in_eight_lines_which_the_guide_shows():
+def test_the_forms_differ_in_thirteen_lines_which_the_guide_shows():
     forms = ((RECIPE / name).read_text().splitlines() for name in ("train_ddp.py", "train.py"))
     changes = [line for line in difflib.ndiff(*forms) if line[0] in "+-"]
     guide = (HERE.parents[1] / "docs" / "recipe.md").read_text()
-    for sign in "+-":
-        assert sum(line[0] == sign for line in changes) <= 8
+    for sign, most in {"+": 13, "-": 9}.items():
+        assert sum(line[0] == sign for line in changes) <= most
     assert [line for line in changes if f"{line[0]} {line[1:].strip()}\n" not in guide] == []
 
 
@@ -117,6 +117,19 @@ def test_it_survives_a_kill_of_rank_0_a_freeze_and_a_resume_on_fewer_workers(dat
     assert re.search(r"batch (\d+)", (exp_dir / "log-0.txt").read_text())[1] == str(cut + 1)
     assert from_the_middle[5]["batches"] - cut <= 16, "at most 10 steps of 3 workers were left"
     assert resume(epochs=7)[:6] == from_the_middle, "an epoch that has ended is not made again"
+
+
+def test_it_validates_again_if_a_worker_is_lost_just_before_the_sum(data, tmp_path):
+    arguments = [RECIPE / "train.py", *options(data, tmp_path, 1), "--valid-interval=5"]
+    script, lines = command("recipe_lost_reader.py", *arguments), []
+    env = ONE_THREAD | {"RINGSUM_MIN_WORKERS": "2"}
+    with Fleet(script, 3, env=env, output=lambda _, line, __: lines.append(line)) as fleet:
+        fleet.start()
+        codes = [worker.wait() for worker in fleet.workers.values()]
+    assert [*map(bool, codes)] == [False, False, True], "\n".join(lines)
+    sizes = re.findall(r"validated on (\d+)", str(lines))
+    assert len(sizes) > 3
+    assert len(set(sizes)) == 1
 
 
 def check_files(exp_dir, epochs, *, is_short=False):

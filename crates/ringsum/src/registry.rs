@@ -62,12 +62,6 @@ impl Registry {
         decode(key, self.store.guarded(key).peek().await?)
     }
 
-    /// The same, but `None` while a challenge stands.
-    pub async fn peek_unchallenged(&self) -> Result<Option<View>, StoreError> {
-        let key = &self.keys().await?.ring;
-        decode(key, self.store.guarded(key).peek_unchallenged().await?)
-    }
-
     /// The view and whether it is possibly rolled back, for one who must write nothing.
     pub async fn inspect_view(&self) -> Result<Stored, StoreError> {
         let key = &self.keys().await?.ring;

@@ -69,12 +69,6 @@ impl Guarded<'_> {
         Ok(self.open().await?.1.value)
     }
 
-    /// The same, but `None` while a challenge stands.
-    pub async fn peek_unchallenged(&self) -> Result<Option<Vec<u8>>, StoreError> {
-        let (_, envelope) = self.open().await?;
-        Ok(envelope.value.filter(|_| envelope.challenge.is_none()))
-    }
-
     /// The value, and whether it can be relied on. This writes nothing, so its version is no ground
     /// for a swap.
     pub async fn inspect(&self) -> Result<Reading, StoreError> {

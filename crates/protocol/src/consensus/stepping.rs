@@ -13,7 +13,7 @@ use crate::skipping::Role;
 use crate::view::{Absentee, Reason, ResultDigest};
 
 /// How many members look at the store while all is well, and how often, in case it has forgotten.
-pub(super) const STORE_WATCHERS: usize = 2;
+const STORE_WATCHERS: usize = 2;
 const WATCH_STORE_EVERY: Duration = Duration::from_secs(2);
 /// How often a member that wants a view change checks that the store is there for it.
 const TRY_STORE_EVERY: Duration = Duration::from_millis(100);

@@ -3,7 +3,6 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use super::stepping::STORE_WATCHERS;
 use super::{Consensus, Output, Phase, StoreCall, Stored};
 use crate::blocked::Blocked;
 use crate::decide::{Candidate, Decision, StoreState, take_over};
@@ -150,44 +149,6 @@ impl Consensus {
         }
     }
 
-    /// Whether we have no view to write, and are not watching for a store in doubt. The driver may
-    /// then answer a read with [`Consensus::store_peeked`], which costs etcd far less.
-    pub fn may_peek(&self, now: Duration) -> bool {
-        let has_view = matches!(self.next_view(StoreState::Current, now), Some(Ok(_)));
-        match self.phase {
-            Phase::Stepping(_) => self.rank >= STORE_WATCHERS,
-            Phase::Stopped(_) => !has_view,
-            Phase::Outside => false,
-        }
-    }
-
-    /// The store holds this view, rolled back or not, and no challenge. Returns false if that is not
-    /// enough, and the read is still to be answered.
-    pub fn store_peeked(&mut self, view: &View, now: Duration) -> bool {
-        let Some(StoreCall::Read { held_proposals, .. }) = self.store_call else { return false };
-        let ours = self.view.ring;
-        // Its writer has the store vouch for it, and most rings have acknowledgements enough anyway.
-        let is_news = view.ring.number == ours.number + 1
-            && self.successor().is_none()
-            && view.rank_of(self.me.incarnation).is_some();
-        if view.run != self.view.run || !(view.ring == ours || is_news) {
-            return false;
-        }
-        if is_news {
-            self.follow(view, Standing::MaybeRolledBack, now);
-        } else {
-            match self.next_view(StoreState::Current, now) {
-                Some(Ok(_)) => return false,
-                Some(Err(blocked)) => self.block(blocked),
-                None => {}
-            }
-        }
-        (self.store_call, self.store_is_up) = (None, held_proposals);
-        self.lease.renew(self.store_watched);
-        self.bypass_the_overdue(now);
-        true
-    }
-
     /// Won or lost, we read what came of it. The store may have come back old since our last read.
     pub fn store_swapped(&mut self, result: Result<(), String>, now: Duration) {
         let Some(StoreCall::Swap) = self.store_call.take() else { return };
@@ -225,19 +186,10 @@ impl Consensus {
     }
 
     fn write_next_view(&mut self, version: u64, memory: StoreState, now: Duration) {
-        match self.next_view(memory, now) {
-            Some(Ok(view)) => self.swap_store(version, Arc::new(view)),
-            Some(Err(blocked)) => self.block(blocked),
-            None => {}
-        }
-    }
-
-    /// `None` if it is not for us to write one now.
-    fn next_view(&self, memory: StoreState, now: Duration) -> Option<Result<View, Blocked>> {
-        let Phase::Stopped(change) = &self.phase else { return None };
+        let Phase::Stopped(change) = &self.phase else { return };
         // Once all have left, there is nobody to make a ring of.
         if self.has_left() || !change.may_write(now, self.timing.heartbeat_timeout) {
-            return None;
+            return;
         }
         let decision = Decision {
             view: &self.view,
@@ -248,7 +200,10 @@ impl Consensus {
             memory,
             absent_had_time: change.absent_had_time(now),
         };
-        Some(decision.next_view())
+        match decision.next_view() {
+            Ok(view) => self.swap_store(version, Arc::new(view)),
+            Err(blocked) => self.block(blocked),
+        }
     }
 
     fn nonce(&self, now: Duration) -> u32 {

@@ -165,34 +165,6 @@ fn a_ring_stops_before_newcomers_may_replace_it_unless_it_reaches_the_store() {
 }
 
 #[test]
-fn a_member_has_the_store_vouch_for_its_view_only_once_it_has_the_next() {
-    let mut a = member_a(View { quorum: Quorum { workers: 4, min_workers: 2 }, ..first_view() });
-    let (view, ring) = (a.view.clone(), a.view.ring);
-    (1..4).for_each(|id| a.suspect(Incarnation(id), Fault::Gone, Duration::ZERO));
-    for now in (0..60).map(|seconds| seconds * SECOND) {
-        a.tick(now);
-        assert!(a.may_peek(now));
-        assert!(a.store_call.is_none() || a.store_peeked(&view, now));
-    }
-    assert!(matches!(a.blocked(), Some(Blocked::TooFew { .. })));
-
-    let now = 60 * SECOND;
-    a.tick(now);
-    a.propose(Proposal::Admit { candidate: candidate("e", 4, &[]), ring });
-    assert!(!a.store_peeked(&view, now) && a.store_call.is_some() && !a.may_peek(now));
-}
-
-#[test]
-fn a_minority_enters_no_view_that_it_has_only_peeked_at() {
-    let mut a = member_a(first_view());
-    a.stop(SECOND);
-    a.read_store(SECOND);
-    assert!(a.store_peeked(&second_view(1), SECOND) && a.successor().is_some());
-    a.read_store(SECOND);
-    assert!(!a.store_peeked(&second_view(1), SECOND) && a.view.ring.number == 1);
-}
-
-#[test]
 fn of_two_rivals_that_have_both_taken_effect_one_ends() {
     let [mut first, mut second] = [1, 2].map(|nonce| member_a(second_view(nonce)));
     let ends_on_reading = |member: &mut Consensus, view| {

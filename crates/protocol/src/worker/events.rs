@@ -58,10 +58,6 @@ impl<B: Backend> Worker<B> {
         self.consensus.store_read(result, now);
     }
 
-    pub fn store_peeked(&mut self, view: &View, now: Duration) -> bool {
-        self.consensus.store_peeked(view, now)
-    }
-
     pub fn store_swapped(&mut self, result: Result<(), String>, now: Duration) {
         self.consensus.store_swapped(result, now);
     }

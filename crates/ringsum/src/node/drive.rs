@@ -70,10 +70,24 @@ impl Node {
                 state.stopped_since = None;
             }
 
-            Output::ReadStore => {
-                let may_peek = consensus.may_peek(self.now());
-                self.spawn(|node| async move { node.read_store(may_peek).await });
-            }
+            Output::ReadStore => self.spawn(|node| async move {
+                let stored = node.registry.view_as_member(node.me().incarnation).await;
+                let stored = stored.map_err(|error| error.to_string());
+                let view = stored.as_ref().ok().and_then(|stored| stored.view.clone());
+                let ours = node.update(|State { worker, .. }, now| {
+                    worker.store_read(stored, now);
+                    worker.consensus().view().clone()
+                });
+                // A worker that has slept through several views looks nothing up, since it is still
+                // a member of its own.
+                if let Some(view) = view
+                    && view.run == ours.run
+                    && view.ring.number > ours.ring.number
+                    && view.rank_of(node.me().incarnation).is_none()
+                {
+                    node.end_if_finished(&view).await;
+                }
+            }),
             Output::SwapStore { version, view } => self.spawn(|node| async move {
                 let swapped = node.registry.swap_view(version, &view).await;
                 failpoint::reach("swapped", view.start.step);
@@ -161,34 +175,6 @@ impl Node {
                 links.sever();
                 self.stop(state);
             }
-        }
-    }
-
-    async fn read_store(&self, may_peek: bool) {
-        let stored = async {
-            if may_peek
-                && let Some(view) = self.registry.peek_unchallenged().await?
-                && self.update(|state, now| state.worker.store_peeked(&view, now))
-            {
-                return Ok(None);
-            }
-            self.registry.view_as_member(self.me().incarnation).await.map(Some)
-        };
-        let Some(stored) = stored.await.transpose() else { return };
-        let stored = stored.map_err(|error| error.to_string());
-        let view = stored.as_ref().ok().and_then(|stored| stored.view.clone());
-        let ours = self.update(|State { worker, .. }, now| {
-            worker.store_read(stored, now);
-            worker.consensus().view().clone()
-        });
-        // A worker that has slept through several views looks nothing up, since it is still
-        // a member of its own.
-        if let Some(view) = view
-            && view.run == ours.run
-            && view.ring.number > ours.ring.number
-            && view.rank_of(self.me().incarnation).is_none()
-        {
-            self.end_if_finished(&view).await;
         }
     }
 

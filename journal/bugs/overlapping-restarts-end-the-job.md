@@ -20,3 +20,5 @@ To go on could commit a step's number twice. Resume from a checkpoint, and use e
 `test_a_job_survives_restarts_of_most_workers_that_overlap_the_coordinators` is expected to fail.
 
 **Cost.** The coordinator has one more request. This trusts clocks to agree to 1 part in 500, and to run while a process is paused.
+
+**Attack.** It was read. [A standby coordinator](a-standby-store-passes-for-an-alibi.md) fooled most members, which is fixed. The reason to give up the rest is sound.

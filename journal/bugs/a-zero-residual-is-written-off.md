@@ -14,4 +14,7 @@ unknown, and so NaN. At first any later zero was believed too, and the simulator
 
 **Test.** `no_write_off_has_a_norm_of_zero`.
 
-**Cost.** A residual so small that its squares are zero in float32 counts as zero.
+**Cost.** None.
+
+**Attack.** In 25 jobs of threads, a worker was lost just after it had abstained, been skipped, sent zeros, been refused, flushed or restarted, with gradients
+of 1, 1e-30 and 1e-41, at three ranks, or with other widths. Every residual that was not zero was written off, with its true norm.

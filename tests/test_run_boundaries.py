@@ -311,6 +311,13 @@ def test_a_ring_whose_lease_is_over_goes_on_when_the_store_is_back(
     assert [each.result() for each in training] == [None, None]
 
 
+def test_a_ring_steps_however_short_a_wait_it_was_told_to_give_the_last(
+    job: Job, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setenv("RINGSUM_REPLACE_AFTER", "0.00001")
+    job.start(lambda: step(job, job.found(2, SHAPES))).result(timeout=60)
+
+
 def test_a_ring_between_two_steps_shows_an_empty_store_where_it_is(job: Job) -> None:
     def is_found() -> bool:
         error = job.start(job.join, "w0", SHAPES, workers=2, join_timeout=5).exception()

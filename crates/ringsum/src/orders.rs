@@ -26,6 +26,8 @@ pub fn from_env() -> Result<Orders, Error> {
                 "RINGSUM_REPLACE_AFTER is {value}, and must be a number of seconds"
             ))
         })?;
+        // It also sets the ring's lease, which must outlast a tick and a read of the store.
+        let seconds = if seconds == 0.0 { seconds } else { seconds.max(1.0) };
         orders.replace_after = Duration::try_from_secs_f64(seconds).unwrap_or(Duration::MAX);
     }
     Ok(orders)

@@ -68,6 +68,7 @@ impl World {
             if !self.director.is_at_work() {
                 self.env.network.heal();
                 self.env.damaged.clear();
+                self.env.cannot_dial.clear();
                 // A connection that lost a message may take this long to break.
                 self.disturb_until(self.env.now() + self.env.scenario.timing.heartbeat_timeout);
             }
@@ -167,9 +168,20 @@ impl World {
                 self.count(Harm::Storm);
                 self.env.damaged.insert(host);
             }
-            Deed::Stall => {
+            Deed::BlockDials => {
+                self.count(Harm::Storm);
+                self.env.cannot_dial.insert(host);
+            }
+            Deed::Rot(overflows) => {
+                self.count(Harm::Rot);
+                self.tell(host, Input::Order(Order::Rot(overflows)));
+            }
+            Deed::Stall(work) => {
                 self.count(Harm::Hang);
-                self.processes.get_mut(&host).into_iter().for_each(|it| it.loses_next_job = true);
+                self.processes
+                    .get_mut(&host)
+                    .into_iter()
+                    .for_each(|it| it.threads.will_stick = Some(work));
             }
             Deed::WriteOff => self.inflict(Harm::WriteOff, host, now..now),
             Deed::Suspect => {

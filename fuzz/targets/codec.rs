@@ -16,7 +16,7 @@ fuzz_target!(|input: (u8, i8, &[u8], &[u8])| {
     let mut codec = Codec::new(tensors.into(), Settings::new(bits).unwrap(), 0);
 
     // Laid over a true state, so that most inputs get past the check of its length.
-    let mut overlaid = codec.save_state();
+    let mut overlaid = codec.save_state().to_vec();
     overlaid.iter_mut().zip(state).for_each(|(byte, flip)| *byte ^= flip);
     _ = codec.load_state(state);
     _ = codec.load_state(&overlaid);

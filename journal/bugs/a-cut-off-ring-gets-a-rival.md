@@ -21,3 +21,7 @@ and `a_challenge_stands_until_an_owner_reads_and_ends_no_doubt` runs on etcd.
 `RINGSUM_REPLACE_AFTER=inf` lifts that. If only rank 0 lacks the store, there is a view change every 450 s. A restart after kills waits 4.4 s from
 its last worker's arrival. The value in the store has a new field. Newcomers that are told a shorter time than the ring was can still give it a
 rival, as the operator has asked. So can refusals, if the ring lacks the store: see [refusals-while-the-store-forgets.md](refusals-while-the-store-forgets.md).
+
+**Attack.** Three processes with `RINGSUM_REPLACE_AFTER=4`, on etcd and on the embedded coordinator, kept their first ring through a barrier, a step and a
+save of 9 s each. Frozen, they were replaced after 29 s though `ringsum status` kept reading, and on waking ended with no further step. A killed job resumed
+at new ports in 6 s. [A very small value](a-short-wait-stops-a-healthy-ring.md) stopped a healthy ring, which is fixed.

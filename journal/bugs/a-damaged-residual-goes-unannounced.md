@@ -13,3 +13,6 @@ before the commit, which tells of the damage, had been carried out.
 **Test.** The scripts `a_loss_is_announced_though_its_worker_is_evicted_first` and `a_leaver_announces_its_loss_first`.
 
 **Cost.** A leaver with such a loss must be admitted again before it goes. A worker that dies first still tells only its log.
+
+**Attack.** It was read. `flipped_residual_bit` announced its damage in 21 jobs of 22. The other, on busy cores, had right sums and no write-off, and its log was not
+kept: the job may have ended before the next view, or both flips may have met the spare file.

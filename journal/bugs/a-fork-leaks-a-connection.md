@@ -13,3 +13,5 @@ Its peer would take that worker's death for silence.
 
 **Cost.** A fork may wait for a system call, and a new connection for a fork. A residual's file is still opened and marked in two steps, since a
 fork must not wait for a disk; if a child keeps it, a restart works from a copy.
+
+**Attack.** Its test was repeated under load. No variant was run.

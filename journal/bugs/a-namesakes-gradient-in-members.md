@@ -14,3 +14,5 @@ asks for a later copy.
 **Test.** The simulator checks every step that a caller sees. Seed 107 fails without the fix.
 
 **Cost.** Such a worker may fetch another copy before it learns that its name is taken. A job that shares no model is as before.
+
+**Attack.** It was read, and `earlier_life_in_members` still says OK.

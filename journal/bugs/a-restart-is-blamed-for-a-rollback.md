@@ -13,3 +13,5 @@ the last sum, and its earlier life was.
 **Test.** The script `a_restarted_worker_is_not_blamed_for_a_copy_from_before_a_rollback`.
 
 **Cost.** The reports of a view change have one more set of members.
+
+**Attack.** It was read, and `leavers_outvote_a_rollback` still says OK.

@@ -13,3 +13,5 @@ whose link is slow does not. A new first member waits half of that time before i
 **Test.** `test_a_worker_that_is_on_its_way_back_is_not_written_off`.
 
 **Cost.** One new query. A worker that keeps trying and never gets back keeps its residual, and so keeps checkpoints from being exact.
+
+**Attack.** It was read, and its test repeated under load. No flaw was seen: it can only put a write-off off.

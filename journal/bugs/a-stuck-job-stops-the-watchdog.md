@@ -13,3 +13,5 @@ again. The others would evict the silent worker, but no supervisor would restart
 **Test.** The script `a_stuck_job_holds_up_no_second_attempt`. It was not shown with real processes.
 
 **Cost.** A load that meets a job may return up to 0.1 s later.
+
+**Attack.** By reading, the driver completes every job that it takes. `hung_disk_hangs_the_job` and `fault_in_flush_never_recovers` still say OK.

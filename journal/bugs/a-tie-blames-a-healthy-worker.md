@@ -12,3 +12,5 @@ it and one healthy member had a result. The healthy one was told to suspect its 
 **Test.** `a_tie_blames_nobody_while_a_member_that_had_no_result_yet_could_break_it`, and seed 7860.
 
 **Cost.** One more attempt. Two members alone still cannot tell which is wrong.
+
+**Attack.** Only read. A tie can come again and again only where a node of the commit tree has one child.

@@ -12,3 +12,5 @@ member had missed the view in between, and timed the absence from the first evic
 **Test.** `an_absence_is_timed_afresh_after_a_missed_view`.
 
 **Cost.** A write-off may come later.
+
+**Attack.** Only read.

@@ -22,3 +22,5 @@ The frozen ring reads the store before its next step, and ends. One that is cut 
 `test_newcomers_do_not_replace_a_silent_run_that_the_store_has_forgotten` is expected to fail.
 
 **Cost.** To restart the coordinator no longer cuts the newcomers' wait short. `RINGSUM_REPLACE_AFTER=0` does.
+
+**Attack.** Only read. The two launches do look the same, so the reason to give up is sound.

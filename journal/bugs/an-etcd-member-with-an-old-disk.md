@@ -21,3 +21,5 @@ worker died near one. Only giving up that promise would close this, and only for
 **Test.** `one_side_of_a_cut_goes_on_though_etcd_loses_a_write_and_shows_no_sign`, expected to fail.
 
 **Cost.** None.
+
+**Attack.** Only read. The reason to give up is sound, and rests on keeping the promise about one member's restart.

@@ -20,3 +20,5 @@ A view that is put back now says so, and a ring that reads such a rival of its o
 `of_two_rivals_that_have_both_taken_effect_one_ends`.
 
 **Cost.** The view has one more field.
+
+**Attack.** Only read. The reason to give up is sound. Rivals end only if their numbers are equal: a ring that is behind follows the other's view.

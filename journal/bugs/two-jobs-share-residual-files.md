@@ -37,3 +37,6 @@ each address and file. A job that moves from one live store to another leaves it
 ## Attack
 
 The change was read, and no flaw was seen. No variant was run.
+
+The later change was read too, and the reproducer rerun. Any listener at the old coordinator's address passes for it, and a new run then leaves the old
+files with only `ringsum doctor` to name them.

@@ -13,3 +13,6 @@ four first, and be evicted, so that the count here stayed at three.
 **Test.** `breaks_of_several_links_count_together_and_are_ours`, and that script, which passed 6,000 seeds.
 
 **Cost.** On a network that breaks everybody's links, workers ask to be evicted sooner. None is below `min_workers`.
+
+**Attack.** Two resets of three workers' links, during one long step, were then enough for healthy workers to ask for eviction, in 48 seeds of 200. The breaks
+must now also span four rings, as those of one link must. The script `two_resets_of_many_links_evict_nobody` shows it, and the first still passes 6,000 seeds.

@@ -3,7 +3,7 @@
 //! One break says nothing about the member at the other end. But a card that damages packets breaks
 //! a link in every attempt, while it passes every heartbeat, and the same ring would form for ever.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use crate::view::{Incarnation, RingId};
@@ -16,6 +16,8 @@ const REMEMBERED_FOR: Duration = Duration::from_secs(600);
 pub struct Breaks {
     /// The last ring in which each link broke, and in how many it has.
     counts: BTreeMap<Incarnation, (RingId, u32)>,
+    /// The rings in which any has.
+    rings: BTreeSet<RingId>,
     /// When each was last found to keep breaking.
     bad: BTreeMap<Incarnation, Duration>,
 }
@@ -25,6 +27,7 @@ impl Breaks {
     pub fn note(&mut self, peer: Incarnation, ring: RingId, now: Duration) -> bool {
         let (last, count) = self.counts.entry(peer).or_insert((ring, 1));
         *count += u32::from(std::mem::replace(last, ring) != ring);
+        self.rings.insert(ring);
         self.bad.retain(|_, at| now < *at + REMEMBERED_FOR);
         if *count >= MOST_BREAKS {
             self.bad.insert(peer, now);
@@ -36,11 +39,13 @@ impl Breaks {
     /// link has come to its limit here. So the breaks of several links count together.
     fn are_spread(&self) -> bool {
         let repeated = self.counts.values().map(|&(_, count)| count).filter(|&count| count > 1);
-        repeated.clone().count() > 1 && repeated.sum::<u32>() > MOST_BREAKS
+        let is_lasting = self.rings.len() >= MOST_BREAKS as usize;
+        is_lasting && repeated.clone().count() > 1 && repeated.sum::<u32>() > MOST_BREAKS
     }
 
     pub fn note_commit(&mut self) {
         self.counts.clear();
+        self.rings.clear();
     }
 
     /// Whether links to several members have, so that the fault is likelier ours than theirs.

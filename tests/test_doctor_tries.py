@@ -28,3 +28,11 @@ def test_a_link_under_a_residuals_name_fails(tmp_path, monkeypatch):
     (tmp_path / "job.w0.residual.0").symlink_to("checkpoint")
     monkeypatch.setenv("RINGSUM_STATE_DIR", str(tmp_path))
     assert [check.grade for check in residuals.planted()] == [Grade.FAILED]
+
+
+def test_a_residual_that_anyone_may_write_to_is_named(tmp_path, monkeypatch):
+    (path := tmp_path / "job.w0.residual.0").touch(0o600)
+    monkeypatch.setenv("RINGSUM_STATE_DIR", str(tmp_path))
+    assert not [*residuals.planted()]
+    path.chmod(0o666)
+    assert [check.grade for check in residuals.planted()] == [Grade.WARNING]

@@ -20,3 +20,9 @@ names links and other users' files that have a residual's name.
 ## Cost
 
 With a fixed port, the doctor fails on a machine whose worker is running, and says so.
+
+## Attack
+
+Its checks were read against what a worker refuses. **Found and fixed:** it said nothing of a residual
+that anyone may write to (`test_a_residual_that_anyone_may_write_to_is_named`). A file that cannot
+stand in for a missing secret stops it with the worker's own error.

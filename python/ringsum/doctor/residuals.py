@@ -60,6 +60,9 @@ def planted() -> Iterator[Check]:
             elif path.stat().st_uid != os.geteuid():
                 found = f"{path} is another user's, so a worker of that name may not start"
                 yield Check("state_dir", Grade.WARNING, found, "Give each user a state_dir.")
+            elif path.stat().st_mode & stat.S_IWOTH:
+                found = f"anyone may write to {path}, so a worker of that name may not start"
+                yield Check("state_dir", Grade.WARNING, found, "Remove it.")
 
 
 def _is_plain(path: Path) -> bool:

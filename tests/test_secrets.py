@@ -3,6 +3,7 @@
 import os
 import socket
 import stat
+import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing
 from pathlib import Path
@@ -34,6 +35,16 @@ def test_without_a_secret_only_the_same_user_gets_in(file, monkeypatch):
         with pytest.raises(ringsum.JoinError, match="different secret"):
             ringsum.join(SHAPES, coordinator.url, job="other", name="w0", workers=1, secret="")
     assert stat.S_IMODE(file.stat().st_mode) == 0o600
+
+
+@pytest.mark.parametrize("guide", ["pytorch.md", "replicas.md"])
+def test_a_guides_slurm_script_leaves_a_job_without_a_secret_working(file, guide):
+    lines = (Path(__file__).parents[1] / "docs" / guide).read_text().splitlines()
+    (line,) = [each for each in lines if "umask 077" in each]
+    subprocess.run(
+        ["sh", "-c", line.replace("openssl rand -hex 32", "echo " + "a" * 64)], check=True
+    )
+    ringsum.Coordinator().close()
 
 
 @pytest.mark.parametrize("flaw", ["readable", "link", "empty", "pipe", "another's"])

@@ -16,3 +16,7 @@ waited for as before.
 **Cost.** None. Groups that the script makes after wrapping, or over some of the processes, are not counted, and keep
 their own timeout. Gloo counts sends and receives too, so a process that has made more of those since ringsum's last call,
 and then keeps the others waiting for `step_timeout`, is taken for one in a collective.
+
+**Attack.** **Found and fixed:** two processes that went on sending each other messages, while a third waited in ringsum,
+ended their replica. The awaited process must now have begun nothing between the two complaints. Test:
+`processes_that_go_on_sending_messages_are_waited_for`.

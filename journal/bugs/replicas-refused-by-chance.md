@@ -23,7 +23,7 @@ refused later, and not at all in a job that ends first.
 step is just what a split by `RANK` gives, which must be refused before it is applied. Such a script gives
 `check_batches=False`. `test_replicas_that_draw_the_same_whole_batches_by_chance_go_on` is expected to fail.
 
-**Attack.** Under load, one refused job in about 25 stood until `quorum_timeout`. One replica raised and exited before the
-other had heard of the commit, which then lacked a quorum. A replica now waits 3 s before it raises, while its ring passes
-the commit on. A barrier in place of that wait was tried, and does not wait for the others in the middle of a step. No test
-forces this race.
+**Attack.** Under load, one refused job in about 25 stood until `quorum_timeout`, which was
+[a bug of its own](replica-exits-with-a-commit-unsent.md). The rule was read for repeats that it now misses. One sample a
+process is refused in the third step. Two kinds pass that did not before: inputs of under 6 kinds, which differ between the
+processes in under 12 of the first 16 steps, and data that only the first processes of equal replicas share.

@@ -88,7 +88,7 @@ class Ring:
         self._is_closed = False
         self._wasted_gradients = 0
         self._pending: object | None = None
-        self._calling = threading.Lock()
+        self._calling, self._detaching = threading.Lock(), threading.RLock()
         self._pid = os.getpid()
         _open_rings.add(self)
 
@@ -304,7 +304,8 @@ class Ring:
     def _detach(self) -> None:
         """Ends this worker as a kill would, and so keeps its residual."""
         if os.getpid() == self._pid:
-            self._core.detach()
+            with self._detaching:  # A second thread must not go on to exit before it is done.
+                self._core.detach()
 
     def _reload(self) -> None:
         """Fetches the job's model once more."""

@@ -277,6 +277,20 @@ def a_process_that_raises_ends_its_replica_before_it_has_ended_itself():
     assert run(script, 3, **PATIENT) == [0, 0, 1]
 
 
+def a_replica_passes_on_its_last_commit_before_it_exits():
+    """Nothing can hold a commit back on its way, so this looks for the call that sends it."""
+
+    def script(rank):
+        detach = ringsum.Ring._detach
+        ringsum.Ring._detach = lambda ring: (detach(ring), once("passed on"))
+        train(*(_kept := wrap("whole")))
+        if rank == 0:
+            until("never")
+        raise ValueError
+
+    assert run(script, 1, **PATIENT) == [1] and Path("passed on").exists()
+
+
 def a_first_process_that_exits_keeps_no_other_waiting_in_gloo():
     def script(rank):
         model, optimizer = wrap("sharded")
@@ -416,6 +430,24 @@ def a_slow_process_is_waited_for_though_it_has_sent_more_messages():
         processes.gather("a call", None)
         processes._seconds_between_complaints = 0.2
         time.sleep(0 if rank else 1)
+        processes.gather("a call", None)
+
+    assert run(script, 1, 3, **PATIENT) == [0]
+
+
+def processes_that_go_on_sending_messages_are_waited_for():
+    """As in an evaluation that one of them has no part in."""
+
+    def script(rank):
+        model, _ = wrap("whole")
+        processes = model.ring.processes
+        if rank == 0:
+            theirs = processes._counts_and_growth(), processes._calls
+        for _ in range(3):
+            if rank < 2:
+                (dist.recv if rank else dist.send)(torch.ones(1), 1 - rank)
+            if rank == 0:
+                processes._hear_complaint(2, *theirs)
         processes.gather("a call", None)
 
     assert run(script, 1, 3, **PATIENT) == [0]

@@ -3,7 +3,6 @@
 import importlib.util
 import random
 from itertools import chain
-from unittest.mock import patch
 
 import pytest
 import torch
@@ -34,6 +33,7 @@ def run():
         "a_restart_that_changes_one_shard_fetches_again_on_all",
         "a_process_that_exits_while_it_gives_a_copy_ends_its_replica",
         "a_process_that_raises_ends_its_replica_before_it_has_ended_itself",
+        "a_replica_passes_on_its_last_commit_before_it_exits",
         "a_first_process_that_exits_keeps_no_other_waiting_in_gloo",
         "a_replica_that_was_evicted_does_not_lead leads",
         "a_replica_that_was_evicted_does_not_lead is_leader",
@@ -45,6 +45,7 @@ def run():
         "a_wait_in_ringsum_for_one_in_a_collective_ends_the_replica 1",
         "a_restart_is_excused_only_a_load_of_what_it_was_given",
         "a_slow_process_is_waited_for_though_it_has_sent_more_messages",
+        "processes_that_go_on_sending_messages_are_waited_for",
         "a_process_does_not_end_under_a_thread_of_gloo",
         "a_doubt_of_any_process_fails_its_replica",
     ],
@@ -77,7 +78,6 @@ def test_torchmetrics_does_not_take_a_replica_for_the_job(run, tmp_path):
     run(tmp_path, "torchmetrics_is_refused")
 
 
-@patch.object(batches, "SECONDS_TO_PASS_ON_A_COMMIT", 0)
 def is_refused(steps):
     """Each step is a list of replicas, and each of those a list of its processes' inputs."""
     processes = [[batches.Batches() for _ in replica] for replica in steps[0]]

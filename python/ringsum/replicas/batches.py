@@ -9,7 +9,6 @@ agreed, step after step, on several different samples, or for many steps.
 
 import dataclasses
 import hashlib
-import time
 from collections import Counter
 from collections.abc import Iterator, Mapping, Sequence
 from typing import Any, NamedTuple
@@ -28,7 +27,6 @@ FLOAT_COUNT = 2 * _BYTES
 _STEPS, _DEPTH = 16, 4
 _SAMPLES_BEYOND_CHANCE, _STEPS_BEYOND_CHANCE = 6, 12
 _ROWS = 8
-SECONDS_TO_PASS_ON_A_COMMIT = 3.0
 
 
 class Inputs(NamedTuple):
@@ -82,8 +80,6 @@ class Batches:
             self._split_steps += 1
         count = max(Counter(place for place, _ in self._common).values(), default=0)
         if count >= _SAMPLES_BEYOND_CHANCE or self._split_steps >= _STEPS_BEYOND_CHANCE:
-            # A replica exits at once. One that had yet to hear of the commit would wait for it.
-            time.sleep(SECONDS_TO_PASS_ON_A_COMMIT)
             raise Unsupported(
                 "all replicas gave the model the same samples in this step, so the data is split "
                 "by a rank that counts only one replica's processes, such as RANK. "

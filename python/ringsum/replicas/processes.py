@@ -32,6 +32,7 @@ logger = logging.getLogger("ringsum")
 _LOOKS_PER_TIMEOUT = 10
 _SECONDS_BETWEEN_COUNTS = 0.05
 _HOUR = 3600.0
+_MOST_SECONDS_TO_DETACH = 5.0
 _ASIDE = ...
 T = TypeVar("T")
 
@@ -47,6 +48,8 @@ class Processes:
         self.is_closed = False
         self.answer: Callable[[Any], Any] = lambda _: None
         """The first process's to a `question`. It is called on any thread."""
+        self.detach: Callable[[], object] = lambda: None
+        """Ends the first process's ring, which may have a commit yet to pass on."""
         self._count_collectives, self._counting = private.collectives_counter(), threading.Lock()
         self._has_parted, self._calls = False, 0
         self._is_in_call, self._seconds_between_complaints = False, min(timeout / 2, _HOUR)
@@ -233,7 +236,7 @@ class Processes:
             self._exit(f"process {rank} raised an exception")
         except (EOFError, OSError):
             if rank not in self._last_words:
-                self._exit(f"process {rank} died")
+                self._exit(f"process {rank} died", at_once=True)
         except Exception as error:
             self._exit(f"process {rank} sent {error!r}")
         self._answers.put(("goodbye", None))
@@ -252,13 +255,13 @@ class Processes:
 
     def _hear_complaint(self, rank: int, theirs: list[tuple[float, float]], calls: int) -> None:
         """That process waits for this one. A collective that it has not begun may be a background
-        thread's, as in `async_save`, so it must be missing twice running."""
+        thread's, as in `async_save`, so it must be missing twice running, with none begun since."""
         with self._counting:
             if self.is_closed or self._has_parted:
                 return
-            groups = zip(self._counts_and_growth(), theirs, strict=False)
+            groups = zip(ours := self._counts_and_growth(), theirs, strict=False)
         is_ahead = any(all(map(operator.gt, *group)) for group in groups)
-        last, this = self._complaints.pop(rank, None), (calls, str(theirs))
+        last, this = self._complaints.pop(rank, None), (calls, str([ours, theirs]))
         if is_ahead and calls == self._calls and not self._is_in_call:
             self._complaints[rank] = this
             if this == last:
@@ -305,11 +308,16 @@ class Processes:
                         logger.error("%s: process %d is stopped, and so is killed", self.name, rank)
                         process.kill()
 
-    def _exit(self, why: str) -> None:
+    def _exit(self, why: str, at_once: bool = False) -> None:
         """The script may be blocked in a collective, where no exception would reach it."""
         if not self.is_closed:
             logger.error("%s: %s, so process %d exits too", self.name, why, self.rank)
-            os._exit(1)
+            try:
+                if not at_once:
+                    (detaching := threading.Thread(target=self.detach, daemon=True)).start()
+                    detaching.join(_MOST_SECONDS_TO_DETACH)
+            finally:  # No thread can be started in an interpreter that is ending.
+                os._exit(1)
 
     def _connect(self, shared_bytes: int) -> list[int]:
         address, key = f"\0ringsum-{secrets.token_hex(16)}", secrets.token_bytes(32)

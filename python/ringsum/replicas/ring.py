@@ -49,6 +49,8 @@ class SharedRing:
 
         def start(_: object) -> dict[str, Any]:
             self._real = join()
+            detach = weakref.WeakMethod(self._real._detach)
+            processes.detach = lambda: (alive := detach()) and alive()
             return {key: getattr(self._real, key) for key in _FIXED}
 
         vars(self).update(self.call("the start", start))

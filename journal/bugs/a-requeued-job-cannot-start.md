@@ -32,3 +32,13 @@ Nothing that they can trust tells the two apart. They cannot ask the members, wh
 an unverified mark that the run has finished, or its members' addresses, but then whoever can write to etcd could send
 a running job's restarts off to a second run, and it is promised that such a one cannot steer the job. A preempted run
 leaves no such mark anyway. The refusal is aloud, comes before any damage, and names the secret.
+
+**A second opinion.** The argument from etcd's writers is not enough, since such a one can already delete the keys. And the
+reproducer's first run does finish. So newcomers could trust an unverified mark of that, in one of two ways. Neither was built.
+
+- They overwrite the keys. But the reproducer's first worker sees just what one mistyped secret sees, if it comes first when
+  a finished job is launched again. That one worker would then lock all the others out for good, where now it alone is refused.
+- They take keys of their own. Then two launches with different secrets no longer see each other, unless every `join` also
+  lists all the job's keys and judges runs that it cannot verify. That is a new layout of the store.
+
+Either would serve only a finished run, which Slurm does not requeue unasked, and a real requeue sets the variable.

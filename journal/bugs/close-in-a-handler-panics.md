@@ -19,3 +19,8 @@ It leaves the runtime to run them.
 ## Cost
 
 None.
+
+## Attack
+
+During `join`, handlers closed its own coordinator, joined and closed another job, and slept for 3 s
+while the other worker arrived. One closed the ring in the middle of a step. None panicked or hung.

@@ -41,3 +41,8 @@ guards no more than it did before.
 Under Landlock, a shell tried to write, truncate, move and remove a real file, to move its folder,
 and to reach it through a hard link, a symbolic link, `/proc/self/root` and `/proc/self/fd`. All
 were refused. `chmod` is refused only in a namespace; the contents stay.
+
+In a namespace, as root and as `nobody`, a shell tried to append to, truncate, `chmod`, `touch`, link, move and
+remove files in the project, in a cache and elsewhere. It went through a `--link`, a cache's symbolic and hard
+links, and the drill's own `/proc/PID/root` and `cwd`. As root that was repeated with a mount inside the cache,
+and one with a space in its name. No file's size, mode or time changed, and terminals and locks still worked.

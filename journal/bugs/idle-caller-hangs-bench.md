@@ -20,3 +20,8 @@ no secret it uses the user's own, and not an empty one.
 ## Cost
 
 The challenge has changed, so all machines of a benchmark need this version.
+
+## Attack
+
+1,500 callers stayed silent, sent all but one byte of an answer, reset the connection or sent urgent
+data. A real one was then admitted in 0.1 s. The test fails on the code before the fix.

@@ -26,4 +26,5 @@ The server name on the wire has changed. Two HMACs a connection, and at most 3 M
 
 ## Attack
 
-The change was read, and no flaw was seen. No variant was run.
+The change was read twice. Another spelling of a ticket earns nothing, since the whole name is compared and
+the number is what is spent. The test fails if a spent ticket is honoured. No other flood was run.

@@ -44,3 +44,7 @@ helper that it copied from a DDP script makes the very same call, and means the 
 Refused as they should be: `async_op`, `all_reduce_coalesced`, `all_to_all_single`, `reduce_scatter_tensor` and `get_rank(None)`. Barriers, scatters and `new_group` pass.
 **Found and fixed:** `torch.distributed.nn.all_reduce`, its `all_gather` and `_all_gather_base` covered one replica in silence. They are now in the test. If `torch.distributed.nn`
 is first imported after the group is made, its default names that group, which is the last case above.
+
+A library that names the group was refused by keyword and by position, for objects too, and again at a second `compute()`. Its barrier, broadcast and
+`get_rank`, a metric's `forward`, clipping, a sharded save and a full state all passed. One that sums over its own `new_group()` covers one replica in
+silence. That is the same call as a library makes on a group that the script gave it for the replica.

@@ -40,3 +40,7 @@ sharing strategy, and an array of it was left with unmapped memory. ringsum now 
 into the storage, and keeps the old mapping. On a PyTorch that cannot swap, that move is refused
 while the ring reads it. Tests: `test_an_array_keeps_shared_memory_that_is_shared_again_in_another_way`
 and the one after it.
+
+Then ten kinds of storage were each lent and shared four times, in alternating ways: plain, ringsum's own
+pages, a view, a lazy clone, `from_file` shared and private, already shared in either way, `from_numpy` and a
+mapped checkpoint. Every array kept its values. The last two refuse the move while they are lent.

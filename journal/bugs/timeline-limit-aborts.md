@@ -19,3 +19,8 @@ At most a million are reserved, and the list grows beyond that.
 ## Cost
 
 None.
+
+## Attack
+
+Limits of 0, 1, 2^63 - 1 and 2^64 - 1 worked. 2^64, -1 and a float raised an ordinary exception, and the
+ring went on.

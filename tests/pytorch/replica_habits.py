@@ -6,7 +6,7 @@ import signal
 import sys
 import time
 from collections import UserDict
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from dataclasses import make_dataclass
 from pathlib import Path
 
@@ -66,13 +66,26 @@ def calls_that_name_no_group_are_refused():
     assert run(script) == [0, 0]
 
 
+@contextmanager
+def _exiting_together(rank):
+    """A refused process stays until all four are, since a ring that ends lingers only a second."""
+    try:
+        yield
+    except Unsupported:
+        once(f"refused {rank}")
+        for each in range(4):
+            until(f"refused {each}")
+        raise
+
+
 def replicas_with_the_same_samples_are_refused():
     def script(rank, **settings):
         model, optimizer = wrap("whole", **settings)
         train(model, optimizer, torch.ones(4, WIDTH))  # As a warm-up may be, under DDP too.
         once("warm")
         for step in range(3):
-            train(model, optimizer, torch.full((4, WIDTH), rank % 2.0 + 2 * step))
+            with _exiting_together(rank):
+                train(model, optimizer, torch.full((4, WIDTH), rank % 2.0 + 2 * step))
 
     assert run(script, **PATIENT) == [1, 1]
     assert Path("warm").exists() and "the same samples in this step" in log()
@@ -89,7 +102,8 @@ def the_same_samples_are_found_in_any_batch():
         model = ringsum.replicas.DataParallel(module, optimizer := torch.optim.SGD([module.weight]))
         for step in range(3):
             parts = UserDict(spectrum=torch.full((4, WIDTH), rank % 2 + step * 1j).conj())
-            train(model, optimizer, make_dataclass("Batch", ["parts"])(parts))
+            with _exiting_together(rank):
+                train(model, optimizer, make_dataclass("Batch", ["parts"])(parts))
 
     assert run(script, **PATIENT) == [1, 1] and "the same samples in this step" in log()
 

@@ -15,3 +15,5 @@ wait for the thread, but FSDP and ZeRO keep their group.
 **Test.** `a_process_does_not_end_under_a_thread_of_gloo` in `tests/pytorch/test_replica_habits.py`.
 
 **Cost.** 20 ms at exit.
+
+**Attack.** The change was only read, and its tests were repeated under load.

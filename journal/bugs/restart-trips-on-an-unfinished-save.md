@@ -21,3 +21,5 @@ return in place of the file. `test_a_restart_survives_an_unfinished_folder_that_
 `a_restart_finds_no_unfinished_save_and_all_its_processes_end_well` in `tests/pytorch/test_replica_saves.py`.
 
 **Cost.** A restarted replica imports `torch.distributed.checkpoint`, and wraps one private function of it.
+
+**Attack.** The change was only read, and its tests were repeated under load.

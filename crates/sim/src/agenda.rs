@@ -45,6 +45,8 @@ pub enum Input {
     Collective(Box<CollectiveCall>),
     /// The trainer's time outside a call, which has this id, is over.
     Computed(u64),
+    /// The work that was put off under this id is due.
+    Worked(u64),
     Order(Order),
     /// Carries the time that it was set for, which tells it from those that it has replaced.
     Tick(Duration),
@@ -59,6 +61,8 @@ pub enum Order {
     /// Bad gradients, until it is evicted for them.
     Poison,
     Diverge,
+    /// Its residual overflows so many rounds, and is then left out.
+    Rot(u32),
     /// Takes the gradient back once it is known not to count.
     Withdraw,
     /// Takes it back at once, or makes the same call again later.

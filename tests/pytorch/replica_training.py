@@ -191,6 +191,10 @@ def leave(directory):
 
 def differ(directory):
     trainer = Trainer(True)
+    # On a busy machine, one replica's imports may take longer than the other would wait.
+    (directory / f"ready-{dist.get_world_size()}-{dist.get_rank(dist.group.WORLD)}").touch()
+    while len([*directory.glob("ready-*")]) < 3:
+        time.sleep(0.01)
     ringsum.replicas.DataParallel(trainer.module, trainer.optimizer, join_timeout=5)
 
 

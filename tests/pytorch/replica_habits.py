@@ -6,7 +6,7 @@ import signal
 import sys
 import time
 from collections import UserDict
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from dataclasses import make_dataclass
 from pathlib import Path
 
@@ -66,13 +66,26 @@ def calls_that_name_no_group_are_refused():
     assert run(script) == [0, 0]
 
 
+@contextmanager
+def _exiting_together(rank):
+    """A refused process stays until all four are, since a ring that ends lingers only a second."""
+    try:
+        yield
+    except Unsupported:
+        once(f"refused {rank}")
+        for each in range(4):
+            until(f"refused {each}")
+        raise
+
+
 def replicas_with_the_same_samples_are_refused():
     def script(rank, **settings):
         model, optimizer = wrap("whole", **settings)
         train(model, optimizer, torch.ones(4, WIDTH))  # As a warm-up may be, under DDP too.
         once("warm")
         for step in range(3):
-            train(model, optimizer, torch.full((4, WIDTH), rank % 2.0 + 2 * step))
+            with _exiting_together(rank):
+                train(model, optimizer, torch.full((4, WIDTH), rank % 2.0 + 2 * step))
 
     assert run(script, **PATIENT) == [1, 1]
     assert Path("warm").exists() and "the same samples in this step" in log()
@@ -89,7 +102,8 @@ def the_same_samples_are_found_in_any_batch():
         model = ringsum.replicas.DataParallel(module, optimizer := torch.optim.SGD([module.weight]))
         for step in range(3):
             parts = UserDict(spectrum=torch.full((4, WIDTH), rank % 2 + step * 1j).conj())
-            train(model, optimizer, make_dataclass("Batch", ["parts"])(parts))
+            with _exiting_together(rank):
+                train(model, optimizer, make_dataclass("Batch", ["parts"])(parts))
 
     assert run(script, **PATIENT) == [1, 1] and "the same samples in this step" in log()
 
@@ -277,6 +291,20 @@ def a_process_that_raises_ends_its_replica_before_it_has_ended_itself():
     assert run(script, 3, **PATIENT) == [0, 0, 1]
 
 
+def a_replica_passes_on_its_last_commit_before_it_exits():
+    """Nothing can hold a commit back on its way, so this looks for the call that sends it."""
+
+    def script(rank):
+        detach = ringsum.Ring._detach
+        ringsum.Ring._detach = lambda ring: (detach(ring), once("passed on"))
+        train(*(_kept := wrap("whole")))
+        if rank == 0:
+            until("never")
+        raise ValueError
+
+    assert run(script, 1, **PATIENT) == [1] and Path("passed on").exists()
+
+
 def a_first_process_that_exits_keeps_no_other_waiting_in_gloo():
     def script(rank):
         model, optimizer = wrap("sharded")
@@ -416,6 +444,24 @@ def a_slow_process_is_waited_for_though_it_has_sent_more_messages():
         processes.gather("a call", None)
         processes._seconds_between_complaints = 0.2
         time.sleep(0 if rank else 1)
+        processes.gather("a call", None)
+
+    assert run(script, 1, 3, **PATIENT) == [0]
+
+
+def processes_that_go_on_sending_messages_are_waited_for():
+    """As in an evaluation that one of them has no part in."""
+
+    def script(rank):
+        model, _ = wrap("whole")
+        processes = model.ring.processes
+        if rank == 0:
+            theirs = processes._counts_and_growth(), processes._calls
+        for _ in range(3):
+            if rank < 2:
+                (dist.recv if rank else dist.send)(torch.ones(1), 1 - rank)
+            if rank == 0:
+                processes._hear_complaint(2, *theirs)
         processes.gather("a call", None)
 
     assert run(script, 1, 3, **PATIENT) == [0]

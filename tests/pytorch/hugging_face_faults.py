@@ -460,6 +460,33 @@ def accelerate_validates_without_a_worker(when):
     run(work, 3)
 
 
+def accelerate_counts_a_validations_batches():
+    """Rank 1 is lost before the first validation, and rank 2 in the second."""
+
+    def work():
+        accelerator, model, steps = accelerated()
+        validation = accelerator.prepare(DataLoader(range(24)))
+        counts = {"kept": len(validation)}
+        for count in steps:
+            if RANK == 1:
+                fail_once("step")
+            if count == 3:
+                break
+        counts["before"] = len(validation)
+        model.eval()
+        counts["first"] = sum(1 for _ in map(accelerator.gather_for_metrics, validation))
+        counts["second"] = 0
+        for batch in validation:
+            if RANK == 2:
+                fail_once("validation")
+            accelerator.gather_for_metrics(batch)
+            counts["second"] += 1
+            counts["in"] = len(validation)
+        Path(f"counts-{RANK}").write_text(json.dumps(counts | {"after": len(validation)}))
+
+    run(work, 4)
+
+
 class Restart(TrainerCallback):
     """Rank 0 is killed at a step. Once it is back, the job goes on to a multiple of 4."""
 

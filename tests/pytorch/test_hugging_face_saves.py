@@ -125,6 +125,17 @@ def test_a_scripts_own_validation_has_the_samples_of_a_worker_that_is_lost(run, 
         assert batches == 6
 
 
+KEPT = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it was cut anew since")
+
+
+@pytest.mark.parametrize("when", ["before in after", pytest.param("kept", marks=KEPT)])
+def test_a_validation_has_as_many_batches_as_its_len_says(run, tmp_path, when):
+    run("accelerate_counts_a_validations_batches")
+    counts = json.loads((tmp_path / "counts-0").read_text())
+    if len({counts[key] for key in ("first", "second", *when.split())}) > 1:
+        pytest.fail(f"a mean over batches would be wrong: {counts}")
+
+
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="its tokens were counted")
 def test_trainer_divides_by_the_tokens_of_the_workers_whose_gradients_count(run, tmp_path):
     run("a_worker_is_lost_after_the_count_of_tokens")

@@ -143,7 +143,7 @@ class Job:
 
     def skips_an_old_save(self, path: object) -> bool:
         if why := self.collectives._astray:
-            logger.warning("%s. The others have saved that epoch, so it skips %s", why, path)
+            logger.warning("%s. It no longer has that epoch's, so it skips %s", why, path)
         return bool(why)
 
     def writes(self) -> bool:
@@ -231,8 +231,14 @@ class Job:
             return [*ranks]
         there = {*map(rank_in, (*step.members, *step.skipped))}
         before = self._missing[1] if self._missing[0] == model.step else set()
-        if None not in there:  # Other names do not tell the rank.
-            before = before | {*ranks}.difference(there)
+        gone = {*ranks}.difference(there)
+        if None not in there and gone - before:  # Other names do not tell the rank.
+            before = before | gone
+            logger.warning(
+                "ranks %s are gone at step %d. A prepared evaluation loader is cut among the rest, "
+                "so a len() of it from an earlier step is too small. Any other lacks their samples",
+                *(sorted(before), model.step),
+            )
         self._missing = (model.step, before)
         return [rank for rank in ranks if rank not in before] or [*ranks]
 

@@ -25,7 +25,9 @@ class Recut:
     def __init__(self, job: Job, sampler: Any) -> None:
         self._job, self._sampler = job, sampler
         self._usual: dict[str, int] = {}
-        self._was_evaluation = False
+        self._was_evaluation = True
+        self._read_at: int | None = None
+        """The round of the last pass."""
         self.ranks: list[int] = []
         """Those among which it was cut last."""
 
@@ -33,6 +35,10 @@ class Recut:
         return type(None), ()
 
     def update(self, *, is_pass: bool) -> None:
+        if is_pass:
+            self._read_at = self._job.round
+        elif self._read_at == self._job.round:
+            return  # The script may divide by it, though a worker has gone since that pass began.
         is_evaluation = not self._job.is_training() or (self._was_evaluation and not is_pass)
         self._was_evaluation = is_evaluation
         vars(self._sampler).update(self._usual)
@@ -40,9 +46,9 @@ class Recut:
             self.ranks = []
             return
         self.ranks = ranks = self._job.sharers()
-        sampler = self._sampler
+        sampler, own = self._sampler, int(dist.get_rank())
         # Any other worker only listens, and must make as many calls as these do.
-        place = ranks.index(dist.get_rank()) if dist.get_rank() in ranks else 0
+        place = ranks.index(own) if own in ranks else 0
         if len(ranks) < dist.get_world_size():
             values = cut(sampler, place, len(ranks))
             self._usual = {name: getattr(sampler, name) for name in values}

@@ -29,3 +29,10 @@ the examples among them. Nor can a survivor stand in by being told that it is ra
 ## Cost
 
 A script that only prints under such a test exits 70 without rank 0, unless it calls `declare_result()`.
+
+## Attack
+
+With rank 0 lost, ordinary last lines were run under Accelerate, Trainer and Lightning (default logger, progress bar, profiler, `test()`, `predict()`).
+An evaluation after Accelerate's `save_model()`, its logger, and `trainer.print()` each failed a job that had saved. They are now excused.
+`main_process_first()` and `get_process_log_level()` still count as tests. The number itself [broke healthy jobs](a-watched-rank-is-no-plain-number.md).
+The proof of what is given up is sound.

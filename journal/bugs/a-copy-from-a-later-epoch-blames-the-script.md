@@ -25,3 +25,8 @@ a restart under Accelerate. Left to try: keep the worker in the loop over batche
 ## Cost
 
 None.
+
+## Attack
+
+Only read, and its tests rerun. The warning said that the others had saved that epoch, which is false of a save by rank 0 alone. Such a file is missing, like
+those of the other epochs that rank 0 missed, and the README's known issue now says so.

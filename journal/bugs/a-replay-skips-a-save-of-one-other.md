@@ -24,3 +24,7 @@ reused name by a restarted worker whose only peer was still joining.
 ## Cost
 
 None.
+
+## Attack
+
+Only read, and its tests rerun. Nothing was found.

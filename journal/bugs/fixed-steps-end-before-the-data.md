@@ -23,3 +23,7 @@ counts twice before all have counted once, and a resume goes on with those that 
 ## Cost
 
 None.
+
+## Attack
+
+Only read. The proof is sound: the steps, the batch size and the workers that are left fix the number of samples.

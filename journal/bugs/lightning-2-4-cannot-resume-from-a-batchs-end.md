@@ -22,3 +22,7 @@ The cases `resume_from_inside_a_step` and `slurms_signal` in `test_lightning_fau
 ## Cost
 
 None.
+
+## Attack
+
+Only read, and not run on 2.4.

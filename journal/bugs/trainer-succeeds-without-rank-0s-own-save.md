@@ -24,3 +24,7 @@ The three write a draft, and rename it.
 ## Cost
 
 A script that only prints under such a test, or that ever calls `accelerator.save()`, exits 70 without rank 0 unless it calls `declare_result()`.
+
+## Attack
+
+`log()`, `save_model()`, and the arguments as JSON and YAML were tried on a survivor, and none failed the job. The small files' drafts were only read.

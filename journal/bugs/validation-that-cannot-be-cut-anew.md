@@ -32,3 +32,8 @@ Left to try: raise at the gather. That ends the job at each such death, against 
 
 While a rank is gone, Lightning starts such a loader three more times, and every worker reads the lost batches. With a fixed part, "best" stands still
 until the rank is back. Under Fabric and Accelerate, a `len()` of the validation loader that was kept from an earlier step is too small while a worker is gone.
+
+## Attack
+
+Under Lightning, streams with loader processes, `limit_val_batches` and TorchMetrics were whole after one loss and after two. The removal of `unranked.ckpt`, also
+under a linked `last.ckpt`, now has the case `unranked_checkpoints`. Under Accelerate and Fabric the fix [made `len()` wrong](a-validations-len-is-not-its-passs.md).

@@ -197,6 +197,43 @@ def validations_of_streams():
         assert torch.load(f"{folder}/unranked.ckpt", weights_only=False)["epoch"] == 2
 
 
+def unranked_checkpoints():
+    """Only the second epoch's score is partial. `last.ckpt` is the newest model throughout."""
+    lasts = {"link": "link", "copy": True}
+
+    class Scoring(Module):
+        def validation_step(self, batch):
+            self.log_dict(dict.fromkeys(lasts, 5.0 - self.current_epoch), sync_dist=True)
+
+    class Looking(lightning.Callback):
+        def on_validation_end(self, trainer, module):
+            if trainer.current_epoch == 1:
+                trainer.strategy._job.partial_scores.update(lasts)
+
+        def on_train_epoch_start(self, trainer, module):
+            if trainer.current_epoch:
+                look()
+
+    def look():
+        for folder in lasts:
+            last = torch.load(f"{folder}/last.ckpt", weights_only=False)["epoch"]
+            note(f"{folder}-{os.environ['RANK']}", [last, *sorted(os.listdir(folder))])
+
+    def work(_):
+        kept = [ModelCheckpoint(x, "{epoch}", monitor=x, save_last=lasts[x]) for x in lasts]
+        trainer = trainer_of(Looking(), *kept, max_epochs=3, num_sanity_val_steps=0)
+        trainer.fit(Scoring(), rows(4), rows(2))
+        look()
+
+    assert run(work, 2) == [0, 0]
+    for kind in "link-0", "copy-0":
+        assert notes(kind) == [
+            [0, "epoch=0.ckpt", "last.ckpt"],
+            [1, "epoch=0.ckpt", "last.ckpt", "unranked.ckpt"],
+            [2, "epoch=2.ckpt", "last.ckpt"],
+        ]
+
+
 def validation_in_fabric():
     from ringsum.integrations.fabric import RingsumStrategy
 

@@ -67,12 +67,20 @@ def left_to_rank_0(framework):
 
 
 def accelerates_ends(accelerator):
+    from accelerate.logging import get_logger
+
     def ordinary():
         accelerator.wait_for_everyone()
         accelerator.print(f"{accelerator.process_index} has finished")
         accelerator.save_state("again")
 
-    yield ordinary
+    def evaluates_and_logs():
+        with torch.no_grad():
+            assert len([*map(accelerator.gather_for_metrics, accelerator.prepare(rows(4)))]) == 4
+        get_logger(__name__).warning("finished")
+        assert torch.compile(lambda x: x + dist.get_rank(), backend="eager")(torch.ones(1)) == 2
+
+    yield lambda: (ordinary(), evaluates_and_logs())
     yield lambda: accelerator.is_main_process
     yield lambda: accelerator.is_local_main_process
     yield lambda: accelerator.save({}, "export.pt")
@@ -83,6 +91,7 @@ def lightnings_ends(trainer):
         trainer.lightning_module.test_step = lambda _: None
         trainer.test(trainer.lightning_module, rows(2))
         trainer.save_checkpoint(f"{dist.get_rank()}.ckpt")
+        trainer.print("finished")
 
     yield ordinary
     yield rank_zero_only(lambda: None)

@@ -15,6 +15,7 @@ from test_lost_writers import check
         "slurms_signal",
         "sigterm",
         "validations_of_streams",
+        "unranked_checkpoints",
     ],
 )
 def test_a_job_of_lightnings_has_the_right_outcome(tmp_path, case):

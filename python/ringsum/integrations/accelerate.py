@@ -20,6 +20,7 @@ from accelerate.data_loader import (
     DataLoaderShard,
     IterableDatasetShard,
 )
+from accelerate.logging import MultiProcessAdapter
 from accelerate.state import GradientState, PartialState
 from accelerate.utils import DistributedType, concatenate, recursively_apply, send_to_device
 from torch.optim import Optimizer
@@ -41,6 +42,7 @@ logger = logging.getLogger("ringsum")
 _PLAIN = (DistributedType.NO, DistributedType.MULTI_CPU, DistributedType.MULTI_GPU)
 
 recut_in_each_pass(DataLoaderShard)
+MultiProcessAdapter._should_log = staticmethod(watch.excusing()(MultiProcessAdapter._should_log))
 
 
 class Gathering(accelerate.Accelerator):
@@ -230,6 +232,7 @@ class Accelerator(Gathering):
             )
         for shard in getattr(prepared, "batch_sampler", None), getattr(prepared, "sampler", None):
             if isinstance(shard, BatchSamplerShard) and shard.num_processes == self.num_processes:
+                shard.process_index = int(shard.process_index)  # Its tests are not the script's.
                 prepared._recut = Recut(self._job, shard)
         return prepared
 

@@ -10,7 +10,9 @@ from contextlib import contextmanager
 from functools import wraps
 from typing import Any
 
+import torch
 import torch.distributed as dist
+import yaml  # Each of the frameworks needs it.
 
 
 class Watch:
@@ -65,8 +67,14 @@ class Rank(int):
         return int, (int(self),)
 
 
+torch.serialization.add_safe_globals([int])
+for _dumper in yaml.Dumper, yaml.SafeDumper:
+    _dumper.add_representer(Rank, lambda dumper, rank: dumper.represent_int(int(rank)))
+
+
 def watched(rank: Any) -> Any:
-    return Rank(rank) if type(rank) is int and rank > 0 else rank
+    is_plain = torch.compiler.is_compiling() or type(rank) is not int or rank <= 0
+    return rank if is_plain else Rank(rank)
 
 
 def watching(get_rank: Callable[..., Any]) -> Callable[..., Any]:

@@ -325,7 +325,8 @@ class RingsumStrategy(Following, pl.strategies.DDPStrategy):
         trainer = self._trainer()
         watch.begin()
         watch.is_in_framework = partial(_is_in_lightning, trainer.lightning_module)
-        vars(trainer)["save_checkpoint"] = watch.excusing()(trainer.save_checkpoint)
+        for name in "save_checkpoint", "print":
+            vars(trainer)[name] = watch.excusing()(getattr(trainer, name))
         self._watch_rank_zero_only()
         usual()
 

@@ -28,5 +28,6 @@ None.
 
 ## Attack
 
-Only read, and its tests rerun. The warning said that the others had saved that epoch, which is false of a save by rank 0 alone. Such a file is missing, like
-those of the other epochs that rank 0 missed, and the README's known issue now says so.
+Rank 0 was given such a copy, and left its loop there, so that it skipped the last save. If that was its alone, or `accelerator.save()`, the job failed aloud.
+If it was on every worker, the other wrote it. The warning said that the others had saved it, and no longer does. Rank 0 skips only if its script has asked
+who leads or used `model.save()`. Otherwise it asks for a restart before the epoch's end, as under plain PyTorch.

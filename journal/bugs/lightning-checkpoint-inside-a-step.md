@@ -10,3 +10,5 @@
 that never stopped.
 
 **Cost.** That step's first batches are made again. DDP drops their gradients.
+
+**Attack.** Only read. Nothing was found.

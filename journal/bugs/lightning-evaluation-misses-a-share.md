@@ -16,3 +16,6 @@ as lhotse's do. Any other, or a stream, makes `test()`, `validate()` and
 
 **Cost.** Three small collectives for each evaluation, which now always waits for a worker that is behind. A loss in the
 middle repeats it.
+
+**Attack.** Eight jobs of three workers each lost two, by SIGKILL or SIGTERM at a random hook, and restarted them. Accumulation and
+`val_check_interval` varied. Every validation had the whole set's score, and the two best checkpoints were the right ones.

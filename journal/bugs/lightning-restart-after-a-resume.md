@@ -12,3 +12,5 @@ another length. And all gathers of objects were of one kind.
 **Test.** `tests/pytorch/test_lightning_faults.py`, case `restart_after_a_resize`.
 
 **Cost.** One more collective in the set-up.
+
+**Attack.** Only read. Nothing was found.

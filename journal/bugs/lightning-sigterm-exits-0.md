@@ -9,3 +9,5 @@
 **Test.** `tests/pytorch/test_lightning_faults.py`, case `sigterm`.
 
 **Cost.** The exit code differs from DDP's.
+
+**Attack.** In three of [eight jobs](lightning-evaluation-misses-a-share.md) a worker got SIGTERM, at the start of an epoch or at either end of a validation. Each job ended right.

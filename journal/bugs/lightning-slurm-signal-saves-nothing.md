@@ -10,3 +10,5 @@ one of them requeues.
 **Test.** `tests/pytorch/test_lightning_faults.py`, case `slurms_signal`.
 
 **Cost.** Under Slurm, one small collective in each step. A signal that comes in a validation waits for the next step.
+
+**Attack.** Only read. Nothing was found.

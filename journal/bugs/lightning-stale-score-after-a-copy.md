@@ -11,3 +11,5 @@ its own only if it also logged the one to beat.
 **Test.** `tests/pytorch/test_lightning_faults.py`, cases `scores_after_a_copy` and `scores_that_differ_by_worker`.
 
 **Cost.** For a score without `sync_dist`, every worker's `best_model_score` is now the first worker's.
+
+**Attack.** In [eight jobs with restarts](lightning-evaluation-misses-a-share.md), no best checkpoint was vetoed. Scores without `sync_dist` were only read.

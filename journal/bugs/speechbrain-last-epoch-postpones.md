@@ -9,3 +9,5 @@
 **Test.** `tests/pytorch/test_lost_writers.py`, the test of SpeechBrain's last epoch.
 
 **Cost.** After such a fault the run has one more step, a small one.
+
+**Attack.** Only read. Nothing was found.

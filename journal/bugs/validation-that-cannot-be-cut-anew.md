@@ -36,4 +36,4 @@ until the rank is back. Under Fabric and Accelerate, a `len()` of the validation
 ## Attack
 
 Under Lightning, streams with loader processes, `limit_val_batches` and TorchMetrics were whole after one loss and after two. The removal of `unranked.ckpt`, also
-under a linked `last.ckpt`, now has the case `unranked_checkpoints`. Under Accelerate and Fabric the fix [made `len()` wrong](a-validations-len-is-not-its-passs.md).
+under a linked `last.ckpt`, now has the case `unranked_checkpoints`. Under Accelerate and Fabric the fix [made `len()` wrong](a-validations-len-is-wrong.md).

@@ -25,3 +25,9 @@ a restart under Accelerate. Left to try: keep the worker in the loop over batche
 ## Cost
 
 None.
+
+## Attack
+
+Rank 0 was given such a copy, and left its loop there, so that it skipped the last save. If that was its alone, or `accelerator.save()`, the job failed aloud.
+If it was on every worker, the other wrote it. The warning said that the others had saved it, and no longer does. Rank 0 skips only if its script has asked
+who leads or used `model.save()`. Otherwise it asks for a restart before the epoch's end, as under plain PyTorch.

@@ -95,9 +95,10 @@ def test_a_worker_that_has_yet_to_be_admitted_ends_soon_after_the_last_member(jo
     """Nobody can dial its address, which is all that keeps it out."""
     settings = {"workers": 1, "save_state": lambda: b"model", "load_state": lambda state: None}
     (member,) = job.found(**settings)
+    job.step([member])
     joining = job.start(job.join, "w1", advertise="127.0.0.1:1", **settings)
     while not joining.done():
-        job.step([member])
+        assert not list(member.catch_up())  # After a step, the joiner might need a second copy.
     crash(member)
 
     def catch_up():

@@ -2,8 +2,10 @@
 
 import contextlib
 import signal
+import socket
 import subprocess
 import sys
+import threading
 from pathlib import Path
 
 import numpy as np
@@ -26,6 +28,70 @@ for line in sys.stdin:
     calls.quorum_timeout = float(line)
     print(calls.sum(100), flush=True)
 """
+
+WAITS_TO_STEP = """
+import sys, ringsum, numpy as np
+url, state_dir = sys.argv[1:]
+ring = ringsum.join({"w": (8,)}, name="w1", coordinator=url, state_dir=state_dir, workers=2,
+                    min_workers=2)
+ring.allreduce({"w": np.ones(8, np.float32)})
+print(flush=True)
+input()
+try:
+    ring.allreduce({"w": np.ones(8, np.float32)})
+except (ringsum.StepAborted, ringsum.OutcomeUnknown):
+    print(*ring.members, flush=True)
+input()
+"""
+
+
+class Firewall:
+    """Relays to the one worker that is given its `settings`, until it is told to refuse."""
+
+    def __init__(self):
+        self._door = socket.create_server(("127.0.0.1", 0))
+        self._sockets, self._lock, port = (
+            [self._door],
+            threading.Lock(),
+            self._door.getsockname()[1],
+        )
+        # While the door holds this port on one address, nobody is given it for all of them.
+        self._inside = "127.77.0.1", port
+        self.settings = {"listen": f"127.77.0.1:{port}", "advertise": f"127.0.0.1:{port}"}
+        threading.Thread(target=self._accept, daemon=True).start()
+
+    def refuse(self):
+        with self._lock:
+            while self._sockets:
+                with contextlib.suppress(OSError):
+                    self._sockets.pop().shutdown(socket.SHUT_RDWR)
+
+    def close(self):
+        self.refuse()
+        self._door.close()
+
+    def _accept(self):
+        with contextlib.suppress(OSError):
+            while True:
+                ends = self._door.accept()[0], socket.create_connection(self._inside)
+                with self._lock:
+                    if not self._sockets:
+                        return [end.close() for end in ends]
+                    self._sockets += ends
+                for pair in (ends, ends[::-1]):
+                    threading.Thread(target=self._relay, args=pair, daemon=True).start()
+
+    def _relay(self, source, sink):
+        with source, contextlib.suppress(OSError):
+            while data := source.recv(1 << 16):
+                sink.sendall(data)
+            sink.shutdown(socket.SHUT_RDWR)
+
+
+@pytest.fixture
+def firewall():
+    with contextlib.closing(Firewall()) as firewall:
+        yield firewall
 
 
 @pytest.fixture
@@ -108,3 +174,36 @@ def test_a_worker_that_has_yet_to_be_admitted_ends_soon_after_the_last_member(jo
 
     with pytest.raises(ringsum.Error, match="every member of the job has died"):
         catch_up()
+
+
+def test_a_joiner_outlasts_a_firewall_that_refuses_it_while_the_members_live(job, firewall):
+    settings = {"workers": 1, "save_state": lambda: b"model", "load_state": lambda state: None}
+    member = job.join("w0", **settings, **firewall.settings)
+    job.step([member])
+    joining = job.start(job.join, "w1", advertise="127.0.0.1:1", **settings)
+    while not joining.done():
+        assert not list(member.catch_up())  # After a step, the joiner might need a second copy.
+    firewall.refuse()
+    for _ in range(2):  # Each waits for longer than refusals take to count.
+        with pytest.raises(ringsum.StepAborted):
+            list(joining.result().catch_up())
+
+
+def test_a_short_view_is_not_taken_from_a_member_that_lives_behind_a_firewall(job, firewall):
+    command = [sys.executable, "-c", WAITS_TO_STEP, job.coordinator.url, str(job.state_dir)]
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "bufsize": 0}
+    with subprocess.Popen(command, **pipes) as sleeper:
+        try:
+            ring = job.join("w0", {"w": (8,)}, workers=2, min_workers=2, **firewall.settings)
+            ring.allreduce({"w": np.ones(8, np.float32)})
+            sleeper.stdout.readline()
+            sleeper.send_signal(signal.SIGSTOP)
+            calls = ringsum.Collectives(ring)
+            assert calls.sum(1) == 1
+            firewall.refuse()
+            sleeper.send_signal(signal.SIGCONT)
+            sleeper.stdin.write(b"\n")
+            assert sleeper.stdout.readline() == b"w0\n"
+            assert calls.mean(2) == 2
+        finally:
+            sleeper.kill()

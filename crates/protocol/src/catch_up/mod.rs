@@ -340,6 +340,20 @@ impl<S: Kept> CatchUp<S> {
         self.tracker.looked_up();
     }
 
+    /// Whether a look-up should challenge the members, since we are about to take them for dead.
+    pub fn is_challenge_due(&self, worker: &Consensus, now: Duration) -> bool {
+        if self.could_fill_short_ring(worker) {
+            return self.tracker.is_challenge_due(worker.timing().heartbeat_timeout, now);
+        }
+        let may_fail = !self.was_ever_member && !self.needs_snapshot();
+        may_fail && self.tracker.is_challenge_due(REFUSED_FOR, now)
+    }
+
+    /// Before [`CatchUp::looked_up`]: the challenge that stands, if the store could be read.
+    pub fn challenged(&mut self, standing: Option<u64>, now: Duration) {
+        self.tracker.note_challenge(standing, now);
+    }
+
     fn poll_query(&self, view: &View) -> Query {
         let is_joiner = match self.base {
             Base::Own => !self.is_listed,

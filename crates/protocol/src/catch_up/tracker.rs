@@ -40,13 +40,15 @@ pub struct Tracker {
     looked_up: Duration,
     /// From the first to the latest of the last polls in a row that every member has refused.
     refused: Option<Range<Duration>>,
+    /// The challenge that we last saw beside the store's view, and when.
+    challenge: Option<(u64, Duration)>,
 }
 
 impl Tracker {
     pub fn new() -> Self {
         let stage = Stage::Resting { until: Duration::ZERO };
-        let (contact, search, misses, looked_up, refused) = Default::default();
-        Self { stage, contact, search, misses, looked_up, refused }
+        let (contact, search, misses, looked_up, refused, challenge) = Default::default();
+        Self { stage, contact, search, misses, looked_up, refused, challenge }
     }
 
     pub fn enter_view(&mut self) {
@@ -57,6 +59,18 @@ impl Tracker {
     /// Whether every member has refused every poll, for this long.
     pub fn is_refused_for(&self, time: Duration) -> bool {
         self.refused.as_ref().is_some_and(|refused| refused.end - refused.start >= time)
+    }
+
+    pub fn is_challenge_due(&self, every: Duration, now: Duration) -> bool {
+        self.refused.is_some() && self.challenge.is_none_or(|(_, at)| now >= at + every)
+    }
+
+    /// Refusals count only while one challenge stands, since a member that lives takes it away.
+    pub fn note_challenge(&mut self, standing: Option<u64>, now: Duration) {
+        if standing.is_none() || standing != self.challenge.map(|(known, _)| known) {
+            self.refused = self.refused.is_some().then_some(now..now);
+        }
+        self.challenge = standing.map(|standing| (standing, now));
     }
 
     pub fn poll_at_once(&mut self) {

@@ -66,6 +66,10 @@ impl<B: Backend> Worker<B> {
         self.consensus.store_swapped(result, now);
     }
 
+    pub fn challenged(&mut self, standing: Option<u64>, now: Duration) {
+        self.catch_up.challenged(standing, now);
+    }
+
     pub fn looked_up(&mut self, stored: Option<&View>) {
         self.catch_up.looked_up(&self.consensus, stored);
     }

@@ -48,7 +48,7 @@ pub enum Output {
         version: u64,
         view: Arc<View>,
     },
-    /// Read the store's view, for `looked_up`.
+    /// Read the store's view, for `looked_up`. If a challenge is due, leave one, for `challenged`.
     LookUp,
     /// The store has lost the view. Tell it where newcomers can find us.
     Advertise,

@@ -80,16 +80,10 @@ impl Node {
                 let swapped = swapped.map(drop).map_err(|error| error.to_string());
                 node.update(|state, now| state.worker.store_swapped(swapped, now));
             }),
-            Output::LookUp => self.spawn(|node| async move {
-                let stored = node.registry.peek_view().await.ok().flatten();
-                let (run, is_alone) = node.update(|State { worker, .. }, _| {
-                    worker.looked_up(stored.as_deref());
-                    (worker.consensus().view().run, worker.catch_up().is_alone())
-                });
-                if let Some(stored) = stored.filter(|stored| is_alone && stored.run == run) {
-                    node.end_if_finished(&stored).await;
-                }
-            }),
+            Output::LookUp => {
+                let challenges = state.worker.catch_up().is_challenge_due(consensus, self.now());
+                self.spawn(|node| async move { node.look_up(challenges).await });
+            }
             Output::Advertise => self.spawn(|node| async move {
                 if let Ok((version, _)) = node.registry.host().await {
                     _ = node.registry.swap_host(version, node.me()).await;
@@ -161,6 +155,27 @@ impl Node {
                 links.sever();
                 self.stop(state);
             }
+        }
+    }
+
+    async fn look_up(&self, challenges: bool) {
+        let (stored, standing) = match challenges {
+            true => self.registry.challenge().await.ok().map(|(it, id)| (it.view, id)).unzip(),
+            false => (self.registry.peek_view().await.ok(), None),
+        };
+        let stored = stored.flatten();
+        let (run, is_alone) = self.update(|State { worker, .. }, now| {
+            let run = worker.consensus().view().run;
+            if challenges {
+                // The answers of a run that has replaced ours show nothing.
+                let other_run = stored.as_ref().map(|view| view.run).filter(|&it| it != run);
+                worker.challenged(other_run.or(standing), now);
+            }
+            worker.looked_up(stored.as_deref());
+            (run, worker.catch_up().is_alone())
+        });
+        if let Some(stored) = stored.filter(|stored| is_alone && stored.run == run) {
+            self.end_if_finished(&stored).await;
         }
     }
 

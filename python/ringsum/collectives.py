@@ -142,6 +142,8 @@ class Collectives:
         """They differ only where a worker is several processes."""
         self.members: tuple[str, ...] = ()
         """The workers that contributed to the last collective."""
+        self.on_top: Callable[[], None] = lambda: None
+        """For wrappers: from there on a restarted worker's values may count, and it may save."""
         self._place = _Place()
         self._is_pinned = self._is_over_present = self._is_writing = False
         self._first_round: int | None = None
@@ -646,10 +648,11 @@ class Collectives:
         return self._is_first() if rank is None else rank == 0
 
     def _mark_top(self) -> None:
-        if (place := self._locate()).since_top is None:
+        if self._locate().since_top is None:
+            self.on_top()
             self._set_up.check_turns()
             keeper.stop(is_training=True)
-            self._place = replace(place, since_top=0, holders=frozenset())
+            self._place = replace(self._locate(), since_top=0, holders=frozenset())
 
     def _is_setting_up_again(self, ring: Ring) -> bool:
         has_stepped = self._set_up.has_ended or not (self._is_pinned or ring.last_outcome is None)

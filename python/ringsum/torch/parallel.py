@@ -50,6 +50,7 @@ from ringsum.torch.support import (
     check_parameters,
 )
 from ringsum.torch.uses import Uses
+from ringsum.torch.weak import WeakHook
 from ringsum.torch.widths import choose_bits, choose_tuning
 from ringsum.torch.writing import writer_of
 
@@ -183,6 +184,7 @@ class DataParallel(nn.Module):
                 self.ring, module, self._progress, self._is_mid_step
             )
             self.collectives = self._collectives_for(self.ring, quorum_timeout)
+            self.collectives.on_top = WeakHook(self._on_top)
             self._check_start()
             if self._progress.uses_leader:
                 self.collectives.note_absence("was restarted, in a script that asks who leads")
@@ -478,6 +480,10 @@ class DataParallel(nn.Module):
         self.collectives.begin_step()
         if self._replica.joined_late and self.step == self._progress.top:
             self.collectives.listen_back(self._progress.passes_owed, is_top=True)
+
+    def _on_top(self) -> None:
+        if not self._progress.in_loop:  # Or entering it has done this.
+            self._replica.undo_set_up(self.ring._reload)
 
     def _is_mid_step(self) -> bool:
         return self._missed is not None or self._progress.is_update_due

@@ -162,6 +162,9 @@ class Replica:
     def enter_loop(self, reload: Callable[[], None]) -> None:
         """What the loop reads or saves before its first backward pass is the job's too."""
         self.progress.enter_loop()
+        self.undo_set_up(reload)
+
+    def undo_set_up(self, reload: Callable[[], None]) -> None:
         if self._copy is not None:
             self._apply(self._intact_state(reload), self._find_parts(), is_final=False)
 

@@ -1,0 +1,60 @@
+"""A restarted worker that holds only a copy is left alone, and so makes the job's calls itself."""
+
+from pathlib import Path
+
+import forked_jobs
+import ringsum.torch
+import torch
+from forked_jobs import die, note, notes, once
+
+
+def save_before_the_first_backward_pass(loop):
+    """w0 gives the copy and admits w1 before a save, and dies. w1 has loaded an old optimizer."""
+
+    def work(rank):
+        module = torch.nn.Linear(4, 4)
+        optimizer = torch.optim.AdamW(module.parameters())
+        model = ringsum.torch.DataParallel(module, optimizer)
+        scheduler = torch.optim.lr_scheduler.ExponentialLR(optimizer, 0.9)
+        if is_restart := model.ring.joined_late:
+            optimizer.load_state_dict(torch.load("optimizer.pt"))
+            assert not [*model.ring.catch_up()]
+            note("admitted")
+
+        def state():
+            steps = [int(each["step"]) for each in optimizer.state.values()]
+            return [module.weight.tolist(), steps, scheduler.last_epoch]
+
+        for _ in model.steps(6) if loop == "steps" else range(6):
+            if loop == "begin_step":
+                model.collectives.begin_step()
+            if model.step == 2:
+                model.save(optimizer.state_dict(), "optimizer.pt")
+            if model.step == 4 and rank == 1 and not is_restart:
+                die()
+            loss = model(torch.ones(4)).square().sum()
+            while model.step == 4 and rank == 0:
+                assert not [*model.ring.catch_up()]
+                if notes("admitted"):
+                    note("state", state())
+                    return die()
+            if model.step == 4:
+                model.save(state(), "state.pt", is_result=True)
+                assert [torch.load("state.pt")] == notes("state"), torch.load("state.pt")[1:]
+            loss.backward()
+            optimizer.step()
+            scheduler.step()
+            optimizer.zero_grad()
+            if model.step == 6:
+                break
+
+    def life(rank):
+        if rank == 1 or once("w0"):
+            work(rank)
+
+    assert forked_jobs.run(life, 2, restarts=True, min_workers=1) == [0, 0]
+    assert Path("state.pt").exists()
+
+
+if __name__ == "__main__":
+    forked_jobs.main(globals())

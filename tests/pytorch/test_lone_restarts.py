@@ -1,0 +1,12 @@
+"""A restarted worker that is left alone before its first step saves the job's state."""
+
+import subprocess
+
+import pytest
+from launching import command
+
+
+@pytest.mark.parametrize("loop", ["steps", "range", "begin_step"])
+def test_a_restart_that_is_left_alone_saves_nothing_that_its_set_up_has_loaded(tmp_path, loop):
+    case = command("lone_restarts.py", tmp_path, "save_before_the_first_backward_pass", loop)
+    assert subprocess.run(case).returncode == 0

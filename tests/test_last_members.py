@@ -12,7 +12,7 @@ import numpy as np
 import pytest
 import ringsum
 from support import until
-from threaded_job import crash
+from threaded_job import SHAPES, crash, gradient
 
 PATIENCE = 120
 
@@ -207,3 +207,30 @@ def test_a_short_view_is_not_taken_from_a_member_that_lives_behind_a_firewall(jo
             assert calls.mean(2) == 2
         finally:
             sleeper.kill()
+
+
+def test_a_restart_finds_the_top_of_the_loop_past_calls_that_nobody_had_come_to(job):
+    """Only skipped members are left, and the one that asks first adds nothing."""
+    settings = {"workers": 3, "min_workers": 1, "straggler_wait": 0.2}
+    lost, *skipped = rings = job.found(**settings)
+    _, member, listener = map(ringsum.Collectives, rings)
+    job.step(rings)
+    lost.allreduce(gradient(SHAPES, 0))
+    job.each(skipped, lambda ring: ring.allreduce(gradient(SHAPES, 0)))
+    crash(lost)
+    listener.only_listen()
+
+    def mean_after_the_listener(value):
+        index, first = listener._place.index, job.start(listener.mean, 0.0)
+        until(lambda: listener._place.index > index)
+        assert member.mean(value) == first.result() == value
+
+    mean_after_the_listener(1.0)
+    member.begin_step()
+    mean_after_the_listener(1000.0)
+    joining = job.start(job.join, lost.name, **settings)
+    while not joining.done():
+        job.each(skipped, lambda ring: list(ring.catch_up()))
+    restart = ringsum.Collectives(joining.result(), timeout=PATIENCE)
+    restart.begin_step()
+    assert restart.mean(0.0) == 1000.0

@@ -10,6 +10,7 @@ import json
 import logging
 import os
 import pickle
+import time
 import traceback
 import zlib
 from collections.abc import Callable, Iterable, Iterator
@@ -529,8 +530,10 @@ class Collectives:
         if (ring := self._set_up.ring) is None or self._is_recalling():
             return self._set_up.recall(kind, site, timeout)
         wait = Wait(for_behind, timeout, self.quorum_timeout, give_up_after)
+        since_top = self._place.since_top
         answer = self._ask(ring, kind, site, data, wait)
         if _is_premature(answer) and not for_behind and give_up_after is None:
+            self._place = replace(self._place, since_top=since_top)
             answer = self._ask(ring, kind, site, data, wait._replace(for_behind=True))
         if not (_is_premature(answer) and give_up_after):  # One that polls asks again itself.
             self._check_kind(kind, answer, wait)
@@ -699,9 +702,14 @@ class Collectives:
             # Should the others have yet to make one of these, it must not hurry them.
             patient, index = wait._replace(for_behind=True, timeout=self.timeout), 0
             while True:
+                began = time.monotonic()
                 answer, index = gather(index, call._replace(kind=exchanges.LISTENING), b"", patient)
-                if answer.is_first or not answer.parts:
+                # The others ask again after one that is premature, wherever in the loop they are.
+                is_repeated = _is_premature(answer) and time.monotonic() - began < self.timeout
+                if answer.is_first or not (answer.parts or is_repeated):
                     break
+            if _is_premature(answer):
+                self._check_kind(kind, answer, patient)  # The next need not be the top's either.
         since_top = None if place.since_top is None else place.since_top + 1
         self._place = replace(place, index=index, since_top=since_top)
         return answer

@@ -158,27 +158,6 @@ impl Node {
         }
     }
 
-    async fn look_up(&self, challenges: bool) {
-        let (stored, standing) = match challenges {
-            true => self.registry.challenge().await.ok().map(|(it, id)| (it.view, id)).unzip(),
-            false => (self.registry.peek_view().await.ok(), None),
-        };
-        let stored = stored.flatten();
-        let (run, is_alone) = self.update(|State { worker, .. }, now| {
-            let run = worker.consensus().view().run;
-            if challenges {
-                // The answers of a run that has replaced ours show nothing.
-                let other_run = stored.as_ref().map(|view| view.run).filter(|&it| it != run);
-                worker.challenged(other_run.or(standing), now);
-            }
-            worker.looked_up(stored.as_deref());
-            (run, worker.catch_up().is_alone())
-        });
-        if let Some(stored) = stored.filter(|stored| is_alone && stored.run == run) {
-            self.end_if_finished(&stored).await;
-        }
-    }
-
     async fn read_store(&self, may_peek: bool) {
         let stored = async {
             if may_peek
@@ -216,6 +195,27 @@ impl Node {
                 }
                 failpoint::reach(stage, step);
             });
+        }
+    }
+
+    async fn look_up(&self, challenges: bool) {
+        let (stored, standing) = match challenges {
+            true => self.registry.challenge().await.ok().map(|(it, id)| (it.view, id)).unzip(),
+            false => (self.registry.peek_view().await.ok(), None),
+        };
+        let stored = stored.flatten();
+        let (run, is_alone) = self.update(|State { worker, .. }, now| {
+            let run = worker.consensus().view().run;
+            if challenges {
+                // The answers of a run that has replaced ours show nothing.
+                let other_run = stored.as_ref().map(|view| view.run).filter(|&it| it != run);
+                worker.challenged(other_run.or(standing), now);
+            }
+            worker.looked_up(stored.as_deref());
+            (run, worker.catch_up().is_alone())
+        });
+        if let Some(stored) = stored.filter(|stored| is_alone && stored.run == run) {
+            self.end_if_finished(&stored).await;
         }
     }
 }

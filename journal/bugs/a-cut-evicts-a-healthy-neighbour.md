@@ -23,3 +23,7 @@ In the simulator, one worker of five or seven was cut off for about `heartbeat_t
 ## Cost
 
 If one member wakes while another stays silent, the view change may take up to `heartbeat_timeout` longer.
+
+## Attack
+
+Only read. The added wait is bounded by `heartbeat_timeout`.

@@ -20,4 +20,8 @@ A worker that was never a member fails once every member has refused it for 5 s,
 
 ## Cost
 
-A firewall that refuses such a worker for 5 s costs it a restart.
+A firewall that refuses such a worker for 5 s costs it a restart, if the members [cannot reach the store](a-firewall-passes-for-the-members-death.md) either.
+
+## Attack
+
+A firewall [ended a joiner whose ring was healthy](a-firewall-passes-for-the-members-death.md). The test failed in one run of eight: its member stepped on, so that the joiner might need a second copy, and then raised another error. The member now stands still.

@@ -21,3 +21,7 @@ If it has computed a gradient for each of 16 missed steps and gained nothing, it
 ## Cost
 
 The whole ring waits for as many of that worker's gradients as it is behind, up to `step_timeout` at a time. `catch_up()` avoids that, as the warning says.
+
+## Attack
+
+Only read, and its test repeated under load. Each wait shortens the lag, so the ring's stall ends. A caller that uses `catch_up()` is never judged.

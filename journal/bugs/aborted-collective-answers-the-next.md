@@ -38,3 +38,7 @@ The lines that they call from do not tell them apart, and a repeat from a handle
 ## Cost
 
 A script that repeats a call must give the same values. Each contribution is hashed once.
+
+## Attack
+
+Only read, and its tests repeated under load. No false `CallMismatch` was found. The proof holds: an interrupted call is promised to be repeatable, so the second call cannot be refused.

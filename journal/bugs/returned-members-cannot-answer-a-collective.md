@@ -27,3 +27,7 @@ If an answer has only listeners, every caller makes that call once more, and the
 ## Cost
 
 The protocol has two more messages, and an admission takes one more round trip. Of several listeners, one that comes late to the repeated call counts as gone in it.
+
+## Attack
+
+No way to two answers was found in the testimony, by reading or in [those jobs](short-view-loses-its-last-member.md#attack), which also checked that every part of an answer came from the same call and the same weights. Under PyTorch, a worker that held only a copy [saved what its set-up had loaded](a-lone-restart-saves-what-its-set-up-loaded.md). Its search for the top of the loop [could stop too soon](a-restart-takes-an-empty-answer-for-the-top.md).

@@ -23,4 +23,8 @@ The swap decides between several such workers, and against members that live beh
 
 ## Cost
 
-If a firewall refuses for longer than `heartbeat_timeout` after a short view, a worker that waits to step takes the ring from members that live. One of those that has a collective of that round still to make then raises.
+If a firewall refuses for longer than `heartbeat_timeout` after a short view, a worker that waits to step takes the ring from members that live but [cannot reach the store](a-firewall-passes-for-the-members-death.md). One of those that has a collective of that round still to make then raises.
+
+## Attack
+
+A firewall [took the view from a member that lived](a-firewall-passes-for-the-members-death.md). Twenty jobs of three or four processes ran for 70 to 150 s each, with a kill, a freeze or a refusing cut every 1.5 s, and some with a coordinator that came back empty. No collective or step had two answers. A store that is rolled back was only read for: one that shows no sign of it is [the known case](an-etcd-member-with-an-old-disk.md).

@@ -21,3 +21,7 @@ Once a collective has waited for 2 s, members pass along the tree the names of u
 ## Cost
 
 One more small message on each link of the tree, five times a second, while a collective is slow. A job also shows as waiting while its writer saves. `--json` has the new field `awaited_in_collective`.
+
+## Attack
+
+Only read, and its test repeated under load. No answer and no eviction depends on the new message.

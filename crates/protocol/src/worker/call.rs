@@ -318,7 +318,7 @@ impl Call {
                 worker.advance(now);
                 // We may have been sitting the round out, and are about to hear that it is void.
                 let is_undecided = worker.consensus.rank().is_some() && worker.consensus.in_doubt();
-                match worker.failure.is_some() || worker.settling.is_busy || is_undecided {
+                match worker.failure.is_some() || worker.watchdog.has_work_out() || is_undecided {
                     true => limit.reached(worker, now).map(Err),
                     false => Some(restore(worker, checkpoint, now)),
                 }
@@ -373,6 +373,14 @@ fn next_round<B: Backend>(worker: &mut Worker<B>, now: Duration) -> Option<Turn<
                 let shards = worker.catch_up.next_missed().filter(|_| worker.failure.is_none())?;
                 let at = worker.consensus.position();
                 assert_eq!(shards[0].round.number, at.round, "rounds are fetched in order");
+                // A living namesake's gradient would be taken for the caller's own.
+                let Round { members, refusal, .. } = &shards[0].round;
+                let lists_us = refusal.is_none() && members.contains(&worker.consensus.me().name);
+                let is_anothers = lists_us && worker.consensus.has_counted(at.round) == Some(false);
+                if is_anothers && worker.settings.shares_model {
+                    worker.catch_up.want_snapshot(at.round + 1);
+                    return None;
+                }
                 return Some(Turn::Do(Task::Replay(Replay { at, shards: shards.to_vec() })));
             }
         }

@@ -3,6 +3,7 @@
 //! Its model is a few chunks, each of which says only which round and epoch it is of. Large states
 //! and slow callbacks are for the world in `crate::transfer`.
 
+use std::ops::Range;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
@@ -14,10 +15,11 @@ use ringsum_protocol::{
 };
 
 use super::Process;
+use super::work::Work;
 use crate::agenda::{Event, Input, Order};
 use crate::checker::promise;
 use crate::env::{Env, host_of};
-use crate::harm::Harm;
+use crate::harm::{Harm, Stuck};
 use crate::residual::ResidualFile;
 use crate::tokens::{Gradient, Outcome};
 use crate::toy::Toy;
@@ -34,12 +36,14 @@ pub struct Trainer {
     /// What it does once its time outside any call is over. An id tells that from earlier ones.
     next: Option<(u64, Move)>,
     hung_until: Duration,
-    /// When it last handed in a gradient for a round that was over.
-    stale_until: Duration,
+    /// When it began to compute its latest gradient, and when it computed each that came too late.
+    computing_since: Duration,
+    stale: Vec<Range<Duration>>,
     /// How many of its next gradients are not finite.
     bad_gradients: u32,
     /// The last that it began was not, and may be the one that has it evicted.
     was_bad: bool,
+    was_ever_bad: bool,
     /// It takes its gradient back as soon as it is told that this is safe.
     gives_up: bool,
     /// Those that it has given up in its latest such round. One may count in place of the next.
@@ -54,7 +58,7 @@ pub struct Trainer {
 }
 
 #[derive(Clone, Copy)]
-enum Purpose {
+pub enum Purpose {
     Join,
     Finish(Gradient),
     CatchUp,
@@ -79,6 +83,10 @@ enum Move {
 impl Trainer {
     pub fn has_orders(&self) -> bool {
         self.wants_to_leave || self.bad_gradients > 0 || self.was_bad
+    }
+
+    pub fn was_ever_bad(&self) -> bool {
+        self.was_ever_bad
     }
 
     pub fn wake(&mut self) {
@@ -116,29 +124,48 @@ impl Process {
         while !self.is_dead()
             && let Some((mut call, purpose, _)) = self.trainer.call.take_if(|it| it.2 <= now)
         {
-            let mut turn = call.turn(&mut self.worker, now);
-            while let Turn::Do(task) = turn {
-                self.follow_up(env);
-                let performed = self.perform(task, env);
-                turn = call.performed(&mut self.worker, performed, now);
-            }
-            if let Turn::Return(result) = turn {
-                self.carry_out(env);
-                call.end(&mut self.worker, result.as_ref().err(), now);
-                self.follow_up(env);
-                self.returned(purpose, result.map(|it| it.as_ref().map(Outcome::of)), env);
-            } else {
-                self.trainer.call = Some((call, purpose, now + Call::POLL_EVERY));
-                self.follow_up(env);
-            }
+            let turn = call.turn(&mut self.worker, now);
+            self.take_turn(call, purpose, turn, env);
         }
+        // A caller that was busy with a task may have yet to be given the round that counted it.
         if let Some(gradient) = self.trainer.gradient()
             && self.trainer.gives_up
-            && !(self.consensus().in_doubt() || self.is_dead())
+            && !(self.consensus().in_doubt() || self.threads.has_jobs_out() || self.is_dead())
+            && !self.worker.unseen().any(|it| !it.round.skipped.contains(&self.me.name))
         {
             env.checker.withdrawn(gradient);
             self.interrupt(false, env);
             self.attend(env);
+        }
+    }
+
+    pub(super) fn take_turn(
+        &mut self,
+        mut call: Call,
+        purpose: Purpose,
+        mut turn: Turn<Toy>,
+        env: &mut Env,
+    ) {
+        let now = env.now();
+        while let Turn::Do(task) = turn {
+            self.follow_up(env);
+            if matches!(task, Task::Transfer { .. }) && self.sticks(Stuck::Callback, env) {
+                return;
+            }
+            if let Some(lag) = env.lag() {
+                return self.put_off(Work::Task(call, purpose, task), lag, env);
+            }
+            let performed = self.perform(task, env);
+            turn = call.performed(&mut self.worker, performed, now);
+        }
+        if let Turn::Return(result) = turn {
+            self.carry_out(env);
+            call.end(&mut self.worker, result.as_ref().err(), now);
+            self.follow_up(env);
+            self.returned(purpose, result.map(|it| it.as_ref().map(Outcome::of)), env);
+        } else {
+            self.trainer.call = Some((call, purpose, now + Call::POLL_EVERY));
+            self.follow_up(env);
         }
     }
 
@@ -164,7 +191,16 @@ impl Process {
             }
             (Purpose::Leave, result) => {
                 match result {
-                    Ok(_) => env.stats.leaves += 1,
+                    Ok(_) => {
+                        let is_told = !env.checker.unannounced.contains(&self.id());
+                        promise!(
+                            "conservation",
+                            is_told,
+                            "{:?} left, and told nobody of its loss",
+                            self.name
+                        );
+                        env.stats.leaves += 1;
+                    }
                     Err(_) => *env.stats.faults.entry(Harm::Close).or_default() += 1,
                 }
                 return self.close(env);
@@ -181,6 +217,11 @@ impl Process {
             }
             (Purpose::Restore, Ok(_)) => {
                 self.note(env, format_args!("has loaded a checkpoint"));
+                promise!(
+                    "recovery",
+                    !self.toy.read().is_held.get(),
+                    "a load waits for a stuck job"
+                );
                 let (lost, step) = (self.worker.write_offs().last(), self.worker.seen().step);
                 promise!(
                     "conservation",
@@ -196,6 +237,7 @@ impl Process {
                 self.come_to_start(env);
                 catches_up = true;
             }
+            (Purpose::Join, Err(error)) => return self.fail(&error, env),
             (Purpose::CatchUp, Err(_)) => catches_up = true,
             _ => {}
         }
@@ -206,6 +248,18 @@ impl Process {
     fn see(&mut self, outcome: &Rc<Outcome>, env: &mut Env) {
         let next = outcome.attempt.round + 1;
         self.note(env, format_args!("sees round {}", outcome.attempt.round));
+        let mut members =
+            env.checker.view(outcome.attempt.ring).into_iter().flat_map(|it| &it.members);
+        let had_namesake = members.any(|it| it.worker.name == self.me.name && it.worker != self.me);
+        let is_listed =
+            had_namesake && !outcome.skipped.contains(&self.name) && outcome.sum.is_some();
+        promise!(
+            "exactly once",
+            !(is_listed && env.scenario.shares_model),
+            "{:?} is named for another life's gradient in {:?}",
+            self.name,
+            outcome.attempt
+        );
         if self.survives() {
             let known = env.checker.round_count();
             env.checker.delivered(self.id(), outcome);
@@ -233,12 +287,14 @@ impl Process {
         env.agenda.at(at, Event::Process(self.id(), Input::Computed(id)));
     }
 
-    /// The last moment so far at which it was computing a gradient for a round that was over.
-    pub fn stale_until(&self, now: Duration) -> Duration {
+    /// When, so far, it was computing a gradient for a round that was over by the end of that.
+    pub fn stale_spells(&self, now: Duration) -> impl Iterator<Item = Range<Duration>> {
         let computes = matches!(self.trainer.next, Some((_, Move::Begin | Move::Finish(_))));
         let is_stale = self.worker.seen().round < self.consensus().position().round;
         let is_hung = now < self.trainer.hung_until;
-        if computes && is_stale && !is_hung { now } else { self.trainer.stale_until }
+        let present =
+            (computes && is_stale && !is_hung).then_some(self.trainer.computing_since..now);
+        self.trainer.stale.iter().cloned().chain(present)
     }
 
     pub(super) fn computed(&mut self, id: u64, env: &mut Env) {
@@ -282,8 +338,12 @@ impl Process {
             Move::GoOn { catches_up: true } | Move::CatchUp => {
                 self.call(Goal::NextMissed, Purpose::CatchUp, env);
             }
-            Move::GoOn { .. } => self.make_later(Move::Begin, env),
+            Move::GoOn { .. } => {
+                trainer.computing_since = now;
+                self.make_later(Move::Begin, env);
+            }
             Move::Begin => {
+                trainer.was_ever_bad |= trainer.bad_gradients > 0;
                 let bad = trainer.bad_gradients > 0 || self.worker.consensus().is_faulty();
                 trainer.bad_gradients = trainer.bad_gradients.saturating_sub(1);
                 trainer.was_bad = bad;
@@ -294,13 +354,14 @@ impl Process {
                 self.make_later(Move::Finish(gradient), env);
             }
             Move::Repeat(gradient) => {
+                trainer.computing_since = now;
                 _ = self.worker.begin(now);
                 self.worker.supply(1, gradient, now);
                 self.make(Move::Finish(gradient), env);
             }
             Move::Finish(gradient) => {
                 if gradient.round < self.worker.consensus().position().round {
-                    trainer.stale_until = now;
+                    trainer.stale.push(trainer.computing_since..now);
                 }
                 self.worker.supply(0, gradient, now);
                 env.stats.resumable_calls += u64::from(self.digest(gradient));
@@ -309,7 +370,7 @@ impl Process {
         }
     }
 
-    fn perform(&mut self, task: Task<Toy>, env: &mut Env) -> Performed<Toy> {
+    pub(super) fn perform(&mut self, task: Task<Toy>, env: &mut Env) -> Performed<Toy> {
         match task {
             Task::Transfer { task, seen, codec } => match (&task, codec) {
                 (transfer::Task::Describe, None) => {
@@ -395,6 +456,7 @@ impl Process {
             }
             Order::Poison => self.trainer.bad_gradients = NON_FINITE_LIMIT + 1,
             Order::Diverge => self.toy.read().will_diverge.set(true),
+            Order::Rot(overflows) => self.toy.write().damage = Some(overflows),
             Order::Withdraw => self.trainer.gives_up = self.trainer.gradient().is_some(),
             Order::Interrupt => self.interrupt(true, env),
             Order::TakeBack => self.interrupt(false, env),

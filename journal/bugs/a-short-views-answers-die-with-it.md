@@ -23,3 +23,7 @@ Expected to fail: `test_a_worker_that_wakes_after_a_short_views_death_is_given_i
 ## Cost
 
 The steps since the last checkpoint.
+
+## Attack
+
+One more way there was seen once. A member is cut off in the very view that admits it, before it has heard any testimony, and then wins the short view. It raises `TooFarBehind` and ends, though the member that it evicted is alive. The same fix would serve.

@@ -4,7 +4,7 @@
 
 ## How it showed
 
-Two workers, and `min_workers=2`. One froze before a sum, and the other made it alone and was killed. The first woke, and its sum raised `StepAborted`, though it had the latest model. It was also seen with `min_workers` at 3 of 4 and at 2 of 3, and after a cut.
+Two workers, and `min_workers=2`. One froze before a sum, and the other made it alone and was killed. The first woke, and its sum raised `StepAborted`, though it had the latest model. It was also seen with `min_workers` at 3 of 4 and at 2 of 3, and after a cut. So it is if all members of a view that can step die in a collective. Nobody outside can then know that they made no step.
 
 ## Cause
 

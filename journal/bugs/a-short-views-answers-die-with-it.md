@@ -4,7 +4,7 @@
 
 ## How it showed
 
-Two workers, and `min_workers=2`. One froze before a sum, and the other made it alone and was killed. The first woke, and its sum raised `StepAborted`, though it had the latest model.
+Two workers, and `min_workers=2`. One froze before a sum, and the other made it alone and was killed. The first woke, and its sum raised `StepAborted`, though it had the latest model. It was also seen with `min_workers` at 3 of 4 and at 2 of 3, and after a cut. So it is if all members of a view that can step die in a collective. Nobody outside can then know that they made no step.
 
 ## Cause
 
@@ -23,3 +23,7 @@ Expected to fail: `test_a_worker_that_wakes_after_a_short_views_death_is_given_i
 ## Cost
 
 The steps since the last checkpoint.
+
+## Attack
+
+One more way there was seen once. A member is cut off in the very view that admits it, before it has heard any testimony, and then wins the short view. It raises `TooFarBehind` and ends, though the member that it evicted is alive. The same fix would serve.

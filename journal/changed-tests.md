@@ -93,3 +93,49 @@ Judged by someone who wrote none of them: the first by running it, and the rest 
 | 0a51d4a: a loop whose stop is counted from a step that only the optimizer gave | It only adds an assertion, which demands the refusal and its words. |
 | e5fc825: replicas of different sizes run the whole list | As strict as before a487a53: `["whole"]` again. It passed the one time that I ran it. |
 | e2437ad: the expected failure of a chance refusal may end with exit 70 too | The test was wrong: once in three runs of CI the refused job ended that way. It is as strict about the refusal. |
+
+## With the second set of fixes
+
+Each was judged by someone who did not write it.
+
+| Change | Verdict |
+|---|---|
+| 157a8b8: a plain folder is expected where folders cannot be exchanged | Right: the old one counted the link's hidden folder, which is gone by design. Stricter. |
+| 0faa880: the stalled leader waits for its successor's whole file | Right: the two writes raced. Same assertions. |
+| saving: marks taken off four tests and the case `all`; `parameters` and `text` added | Assertions untouched. |
+| 238a41b: a restart must get in after a rotation or under Gloo, and more ways of clearing | Only its keeper's tests were judged: stricter, though the harms in it are judged by the files and not by each raising. |
+| 3811ab1: an evicted worker does not answer alone | Stricter: one exact refusal where it took any error or an answer, and a control. 8 of 8 under load. |
+| 638ea54, 8e9492f: four xfail marks off | Only the marks. |
+| bece620: the script of a short view hangs its trainer longer, and waits 300 ms before the pause | A new test; the change makes the fault happen, and no bound is loosened. Read only. |
+| 3eb07b2: the slow caller's test counts the ring's steps, not time | A new test; same assertion, no sleep. 8 of 8 under load. |
+| e6105e0: a planted bug's text | It removes the same condition. Not hunted again. |
+| 59eaf32: `told_of` accepts a gradient that was given up in the same round | Right. docs/interface.md already said that it counts in place of the next. Only that process's, in that round's sum, and `counted: false` now fails there. |
+| 25f4143: views are compared by their bytes | As strict; `==` was wrong for a NaN. |
+| 87d37c8, f4ba633, 7594aee: true norms, hidden runs that reach the store, planted bugs restated | Not checked but for the toy's norms, which are stricter. The planted bugs were not run. |
+| a90ee46: a new expected failure shows the wait of a late restart | Right; the old test's assertion is unchanged. |
+| a6d431e: the codec's tests run in both regimes | Stricter. No limit changed. |
+| 1c501a8: stale gradients excuse less | Stricter: never above the old bound. |
+| 2d6067c: the median flush | Stricter. The forged record still tests both outcomes. |
+| efd4d98, 1ed71af, ba4455e | Stricter; they only add checks. |
+| 032d05c: drops a planted bug's scripted twin | Laxer, and acceptable: the same change stays planted against its unit test. Not run. |
+| 3367b00: two planted bugs name another promise | As strict, by reading. Not run. |
+| 8e71ed1: failures need a true cause; two excuses added | Stricter overall. The excuses match the documents, but a write-off during a return is checked only in Python. |
+| 2675567: a new script's limit grows from 12 s to 42 s | The 12 s were wrong: the 30 s wait is older than the script. Without c827ebd it fails at 42 s (seed 306). Seeds that need no such wait are now held only to 42 s. |
+| 2d1b51a (unlisted): `for 4s w0 member` became `within 4s w1 w2 evicted` | Weaker in one respect. Both are now checked. |
+| cd8b3d7: three expected failures expect a refusal | Sound. DESIGN allows the error, the other checkpoints keep their assertions, and each refusal is matched by its text. The old `untold` script, with `set_epoch(0)` in every epoch, is no longer tested; by reading it loses an epoch at epoch 0's end if it counts by `step // len`. |
+| 9207ca3: the validation expects `WorkerMissing` and validates again | Sound: the same counts, and the error is required. |
+| e592a93: two streams say `may_begin_again` | Sound: they test reseeding, which is now asked for; 2 reads is stricter than 4. |
+| 79739f9: webdataset's first epoch | Stricter. |
+| 1d1bd1a, 47375b7, b797027 (not listed): marks of expected failure removed | Assertions unchanged where read (1d1bd1a); the others remove one line each. |
+| 99df21d (not listed): `min_workers=3` in the author's own new test | Sound. |
+| 4c3f952: three steps in the two tests of repeated samples | Sound. One step of two constant values is chance, and three is the earliest refusal. These two no longer show a refusal in the first step; a unit test does. |
+| f1190c5: the unfinished folder's test trains until the restart counts | The old one could end before the restart was back. The new one is stricter. |
+| 18ba6a6: the replicas' campaign has no allowance | Stricter. I did not rerun the campaign. |
+| the three xfail marks taken off | Their assertions are unchanged. |
+| e5f15e7: the recipe's fault test needs a validation loss again, but in its two short resumes | Right, and stricter. Read, not run. |
+| e79bc6b: Accelerate's and Fabric's second validation must be whole | Right: it asserted the bug. The second is stricter, and the bound on the first is the same set. |
+| `forked_jobs.run(restarts=)` takes exit codes | `True` behaves as before. |
+| 772368a: the recipe may differ from its DDP form in 13 lines, not 8 | **Laxer.** The five lines catch `WorkerMissing`, without which one kill ends the recipe's job. It is a cost of that fix, and no promise names the number. |
+| 82e865c: refused replicas wait for one another | As strict, by reading: the same assertions, and all four processes must be refused. |
+| f286d30: replicas that differ begin to join together | The test was wrong: slow imports could use up the 5 s. Limit and assertions are the same. By reading. |
+| 3edf679: the member stands still while a joiner takes its copy | The test was wrong: a further step made another, correct error. The assertion is the same, but a member that steps on is no longer tried. By reading. |

@@ -46,6 +46,8 @@ class Job:
         self._turn = threading.Condition()
         self._waiting = self._meetings = 0
         self._error: BaseException | None = None
+        self._buffers: Any = None
+        """As the last step left them."""
         body = re.sub(r"^import (probe|ringsum|torch\.distributed).*", "", script, flags=re.M)
         self._code = compile(body, "train.py", "exec")
 
@@ -88,6 +90,7 @@ class Job:
     def start(self) -> None:
         for worker in self.workers[1:]:
             worker.model.module.load_state_dict(self.workers[0].model.module.state_dict())
+        self._buffers = self.workers[0].model.own_buffers()
 
     def step(self, event: Event) -> None:
         models = [worker.model for worker in self.workers]
@@ -99,9 +102,11 @@ class Job:
                 raise Wrong(f"gradient: step {event.step} was refused, though none overflowed")
         else:
             self._check_average(event, [models[rank] for rank in event.members])
-        offered = [plain(dict(model.module.named_buffers())) for model in models]
+        # A spare batch moves no buffer.
+        offered = [self._buffers if m.is_spare() else m.own_buffers() for m in models]
         if buffers not in (offered[rank] for rank in event.members or range(len(models))):
             raise Wrong(f"buffers: after step {event.step}, w{event.rank} has no member's")
+        self._buffers = buffers
         if models[0].loader:
             self._count_samples(event)
         for model in models:
@@ -229,6 +234,12 @@ class Model(torch.nn.Module):
     def is_leader(self) -> bool:
         return self.leader == self.worker.RANK
 
+    def own_buffers(self) -> Any:
+        return plain(dict(self.module.named_buffers()))
+
+    def is_spare(self) -> bool:
+        return self.loader is not None and not self.loader.samples
+
     def forward(self, *args: Any, **kwargs: Any) -> Any:
         return self.module(*args, **kwargs)
 
@@ -273,7 +284,7 @@ class Loader:
             ours = [event for event in self._dealings() if event.rank == rank]
             self.samples = ours[-1].samples if ours else []
             self.model.weigh(len(self.samples))
-            # A batch that is ignored can be any, but it moves the buffers all the same.
+            # A batch that is ignored can be any.
             ignored = torch.tensor(ours[-1].batch) if ours else self.clips[:1]
             yield self.clips[self.samples] if self.samples else ignored
             self._end_epoch_if_due()

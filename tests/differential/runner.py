@@ -135,6 +135,7 @@ def _work(case: Case, launch: Launch, folder: Path, url: str, rank: int, life: i
         **dict.fromkeys(["RINGSUM_WORKERS", "WORLD_SIZE"], launch.workers),
     }
     os.environ.update({key: str(value) for key, value in settings.items()})
+    sys.argv = ["train.py", "--steps", str(launch.steps)]
     # These two calls are what `python script.py` makes, so the interpreter ends as it would there.
     program = f"import probe; probe.run({str(folder.parent / 'train.py')!r}, globals())"
     has_raised = ctypes.pythonapi.PyRun_SimpleStringFlags(program.encode(), None)

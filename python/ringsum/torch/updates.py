@@ -21,7 +21,8 @@ class _Hooks(dict[int, Callable[[Optimizer], None]]):
         return handle
 
     def run(self, optimizer: Optimizer, *_: object) -> None:
-        for hook in self.copy().values():
+        # Not `copy()`, which a collection during it leaves with a wrong length.
+        for hook in [*self.values()]:
             hook(optimizer)
 
 
